@@ -1,0 +1,54 @@
+//! Who a broker is, and what an operator may set on it.
+
+use std::time::Duration;
+
+use hawser_model::metadata::Address;
+use hawser_model::{NodeId, Nonce};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The cluster's name, which clients see as its id.
+    pub cluster: String,
+    pub id: NodeId,
+    pub boot: Nonce,
+    pub rack: Option<String>,
+    /// As advertised to clients.
+    pub kafka: Address,
+    /// As advertised to other nodes.
+    pub peer: Address,
+    pub controllers: Vec<NodeId>,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub auto_create_topics: bool,
+    pub heartbeat_interval: Duration,
+    /// The least time by which a follower must trail its leader's own disk to be dropped.
+    pub follower_timeout: Duration,
+    /// The least time that a write must take for its disk to count as stalled.
+    pub disk_timeout: Duration,
+    /// How much committed data is kept in memory for followers and consumers.
+    pub tail_bytes: usize,
+    /// How long a silent producer's sequence is remembered.
+    pub producer_expiry: Duration,
+    /// How much a copy may log before its state is saved again. This bounds recovery.
+    pub replay_bytes: u64,
+    /// The most that one backfill request fetches.
+    pub backfill_chunk_bytes: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            auto_create_topics: true,
+            heartbeat_interval: Duration::from_millis(200),
+            follower_timeout: Duration::from_millis(1200),
+            disk_timeout: Duration::from_millis(1200),
+            tail_bytes: 64 << 20,
+            producer_expiry: Duration::from_secs(24 * 3600),
+            replay_bytes: 1 << 20,
+            backfill_chunk_bytes: 4 << 20,
+        }
+    }
+}

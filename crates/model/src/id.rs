@@ -1,0 +1,70 @@
+//! Names for nodes, disks, topics, partitions and copies.
+//!
+//! # Invariant
+//!
+//! Only a [`NodeId`] is ever reused. A re-created topic, an emptied disk and a re-added copy each
+//! get a new id, so a late message about the old one cannot touch the new one.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{number, signed_on_the_wire};
+
+number! {
+    /// A broker or controller, as numbered by the operator.
+    NodeId(u32), "{}"
+}
+signed_on_the_wire!(NodeId, i32);
+
+number! {
+    /// Drawn at random when an empty disk is labelled.
+    DiskId(u64), "{:016x}"
+}
+
+number! {
+    /// Counts the topics ever created.
+    TopicId(u32), "{}"
+}
+
+number! {
+    /// One copy of one partition on one disk. Counts the copies ever placed.
+    CopyId(u64), "{}"
+}
+
+number! {
+    /// Drawn at random when the metadata log begins. Controllers that lost everything and began
+    /// again have another, and brokers will not act on their word.
+    Lineage(u64), "{:016x}"
+}
+
+number! {
+    /// Drawn at random to tell one start of a process, or one opening of a disk, from the others.
+    Nonce(u64), "{:016x}"
+}
+
+impl TopicId {
+    /// The id that Kafka clients see.
+    pub fn to_uuid(self, lineage: Lineage) -> Uuid {
+        Uuid::from_u64_pair(lineage.0, u64::from(self.0))
+    }
+
+    /// `None` if this cluster never issued an id of that form.
+    pub fn from_uuid(uuid: Uuid, lineage: Lineage) -> Option<Self> {
+        let (high, low) = uuid.as_u64_pair();
+        u32::try_from(low).ok().filter(|_| high == lineage.0).map(Self)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartitionId {
+    pub topic: TopicId,
+    pub index: u32,
+}
+
+impl fmt::Display for PartitionId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.topic, self.index)
+    }
+}

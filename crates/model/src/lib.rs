@@ -1,0 +1,74 @@
+//! The words that every other crate uses: ids, offsets, epochs, time and the cluster's metadata.
+
+mod epoch;
+mod id;
+pub mod metadata;
+mod offset;
+mod producer;
+mod time;
+mod topic_settings;
+
+pub use epoch::{Incarnation, LeaderEpoch, LogPosition, PartitionVersion};
+pub use id::{CopyId, DiskId, Lineage, NodeId, Nonce, PartitionId, TopicId};
+pub use offset::Offset;
+pub use producer::{ProducerEpoch, ProducerId, Sequence};
+pub use time::{Instant, Now, Timestamp};
+pub use topic_settings::{Cleanup, Retention, TimestampKind, TopicSettings};
+
+/// A hash map whose order depends only on its history, so that a simulation replays exactly.
+/// Its hash is not keyed: where a client picks the keys freely, use a `BTreeMap`.
+pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
+
+/// The set that goes with [`Map`].
+pub type Set<T> = rustc_hash::FxHashSet<T>;
+
+/// Declares an integer with a meaning of its own, so that swapped arguments fail to compile.
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(
+            Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash,
+            serde::Serialize, serde::Deserialize,
+        )]
+        pub struct $name($inner);
+
+        impl $name {
+            pub const fn new(value: $inner) -> Self {
+                Self(value)
+            }
+
+            pub const fn get(self) -> $inner {
+                self.0
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{}({self})", stringify!($name))
+            }
+        }
+    };
+}
+
+/// Converts to and from Kafka's signed form, in which any negative number means "none".
+macro_rules! signed_on_the_wire {
+    ($name:ident, $wire:ty) => {
+        impl $name {
+            pub fn from_wire(value: $wire) -> Option<Self> {
+                value.try_into().ok().map(Self)
+            }
+
+            pub const fn to_wire(self) -> $wire {
+                self.0 as $wire
+            }
+        }
+    };
+}
+
+pub(crate) use {number, signed_on_the_wire};

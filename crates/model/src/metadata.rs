@@ -1,0 +1,16 @@
+//! What the controllers have decided, as every node sees it.
+//!
+//! # Invariant
+//!
+//! A [`Cluster`] equals a replay of the metadata log up to its position. One function,
+//! [`Cluster::apply`], does that replay on controllers and brokers alike.
+
+mod broker;
+mod cluster;
+mod partition;
+mod record;
+
+pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
+pub use cluster::{Cluster, Topic};
+pub use partition::{Member, Move, MoveReason, Partition, Standing};
+pub use record::{Change, Position, Record, Witness};

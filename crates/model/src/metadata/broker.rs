@@ -1,0 +1,75 @@
+//! Brokers and their disks.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskId, Incarnation, NodeId, Nonce};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Broker {
+    pub id: NodeId,
+    pub incarnation: Incarnation,
+    /// The process that holds this incarnation.
+    pub boot: Nonce,
+    pub state: BrokerState,
+    pub rack: Option<String>,
+    /// Where clients connect.
+    pub kafka: Address,
+    /// Where other nodes connect.
+    pub peer: Address,
+    pub disks: BTreeMap<DiskId, Disk>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BrokerState {
+    Live,
+    /// Handing over before a clean stop. It gains no leadership and joins no in-sync set.
+    Stopping,
+    /// Dead or silent. The same incarnation becomes live again if it is heard from.
+    Fenced,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    pub path: String,
+    pub state: DiskState,
+    /// The incarnation that last attached it. A shutdown mark counts only if it names this one.
+    pub incarnation: Incarnation,
+    /// The opening that was attached. The broker uses the disk once it finds its own here.
+    pub opening: Nonce,
+    /// How far its journal had come when last noted. A disk that opens behind this is an old one.
+    pub position: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskState {
+    Online,
+    /// Hung or very slow. Its copies lead only if no other can. It may recover.
+    Stalled,
+    /// Serves reads and deletes. Its copies lead only if no other can. It may recover.
+    Full,
+    /// Its broker has restarted and not opened it yet.
+    Absent,
+    /// A read, write or sync failed, or it could not be opened. It may come back, reopened.
+    Failed,
+    /// Another disk was found in its place.
+    Replaced,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Address {
+    pub host: String,
+    pub port: u16,
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.host.contains(':') {
+            write!(f, "[{}]:{}", self.host, self.port)
+        } else {
+            write!(f, "{}:{}", self.host, self.port)
+        }
+    }
+}

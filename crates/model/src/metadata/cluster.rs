@@ -1,0 +1,134 @@
+//! The whole of the metadata at one position of its log.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Broker, BrokerState, DiskState, Member, Partition, Position, Record, Witness};
+use crate::{CopyId, Incarnation, Lineage, NodeId, PartitionId, TopicId, TopicSettings};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// Set by whoever applies a change, once its records are in.
+    pub position: Position,
+    lineage: Option<Lineage>,
+    brokers: BTreeMap<NodeId, Broker>,
+    topics: BTreeMap<TopicId, Topic>,
+    topic_ids: BTreeMap<String, TopicId>,
+    last_incarnation: Incarnation,
+    last_topic: TopicId,
+    last_copy: CopyId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topic {
+    pub id: TopicId,
+    pub name: String,
+    pub settings: TopicSettings,
+    pub partitions: Vec<Partition>,
+}
+
+impl Cluster {
+    pub fn apply(&mut self, record: &Record) {
+        match record {
+            Record::Genesis(lineage) => self.lineage = Some(*lineage),
+            Record::Broker(broker) => {
+                self.last_incarnation = self.last_incarnation.max(broker.incarnation);
+                self.brokers.insert(broker.id, Broker::clone(broker));
+            }
+            Record::RemoveBroker(id) => {
+                self.brokers.remove(id);
+            }
+            Record::Topic { id, name, settings } => self.put_topic(*id, name, settings),
+            Record::RemoveTopic(id) => {
+                let topic = self.topics.remove(id).expect("only a known topic is removed");
+                self.topic_ids.remove(&topic.name);
+            }
+            Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
+        }
+    }
+
+    fn put_topic(&mut self, id: TopicId, name: &str, settings: &TopicSettings) {
+        self.last_topic = self.last_topic.max(id);
+        self.topic_ids.insert(name.to_owned(), id);
+        let partitions = self.topics.remove(&id).map(|old| old.partitions).unwrap_or_default();
+        let topic = Topic { id, name: name.to_owned(), settings: settings.clone(), partitions };
+        self.topics.insert(id, topic);
+    }
+
+    fn put_partition(&mut self, id: PartitionId, partition: Partition) {
+        let copies = partition.members.iter().map(|member| member.copy);
+        self.last_copy = copies.fold(self.last_copy, CopyId::max);
+        let topic = self.topics.get_mut(&id.topic).expect("a topic precedes its partitions");
+        if id.index as usize == topic.partitions.len() {
+            topic.partitions.push(partition);
+        } else {
+            topic.partitions[id.index as usize] = partition;
+        }
+    }
+
+    pub fn lineage(&self) -> Option<Lineage> {
+        self.lineage
+    }
+
+    pub fn witness(&self) -> Option<Witness> {
+        Some(Witness { lineage: self.lineage?, position: self.position })
+    }
+
+    pub fn broker(&self, id: NodeId) -> Option<&Broker> {
+        self.brokers.get(&id)
+    }
+
+    pub fn brokers(&self) -> impl Iterator<Item = &Broker> {
+        self.brokers.values()
+    }
+
+    pub fn topic(&self, id: TopicId) -> Option<&Topic> {
+        self.topics.get(&id)
+    }
+
+    pub fn topic_named(&self, name: &str) -> Option<&Topic> {
+        self.topic(*self.topic_ids.get(name)?)
+    }
+
+    pub fn topics(&self) -> impl Iterator<Item = &Topic> {
+        self.topics.values()
+    }
+
+    pub fn partition(&self, id: PartitionId) -> Option<&Partition> {
+        self.topic(id.topic)?.partitions.get(id.index as usize)
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
+        self.topics().flat_map(Topic::partitions)
+    }
+
+    /// The state of a member's disk, or `None` if its broker or disk has been removed.
+    pub fn disk_state(&self, member: &Member) -> Option<DiskState> {
+        Some(self.broker(member.node)?.disks.get(&member.disk)?.state)
+    }
+
+    /// Whether a member's broker is live and its disk online, as it must be to get in sync.
+    pub fn is_healthy(&self, member: &Member) -> bool {
+        self.broker(member.node).is_some_and(|broker| broker.state == BrokerState::Live)
+            && self.disk_state(member) == Some(DiskState::Online)
+    }
+
+    pub fn next_incarnation(&self) -> Incarnation {
+        self.last_incarnation.next()
+    }
+
+    pub fn next_topic(&self) -> TopicId {
+        TopicId::new(self.last_topic.get() + 1)
+    }
+
+    pub fn next_copy(&self) -> CopyId {
+        CopyId::new(self.last_copy.get() + 1)
+    }
+}
+
+impl Topic {
+    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
+        (0..).map(|index| PartitionId { topic: self.id, index }).zip(&self.partitions)
+    }
+}

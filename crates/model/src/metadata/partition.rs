@@ -1,0 +1,96 @@
+//! A partition's copies, and which of them can be trusted with its committed records.
+//!
+//! # Invariant
+//!
+//! Every member that is not [`Standing::Behind`] was given every committed record, durably. We
+//! call those the *holders*. A leader commits nothing that a holder lacks, and a holder is
+//! released only when its leader asks while enough others are in sync (or when its disk is proved
+//! to have lost data). So the controller may suspect whom it likes, as often as it likes: that
+//! alone never costs a copy its claim to lead.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CopyId, DiskId, LeaderEpoch, NodeId, PartitionVersion};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    pub version: PartitionVersion,
+    pub epoch: LeaderEpoch,
+    /// Always in sync.
+    pub leader: Option<CopyId>,
+    /// In order of preference as leader. During a move, the old and the new together; two of
+    /// them may then be on one broker.
+    pub members: Vec<Member>,
+    /// Nothing is accepted or committed while fewer brokers than this are in sync.
+    pub min_in_sync: u8,
+    pub moving: Option<Box<Move>>,
+}
+
+/// One copy of a partition: where it lies, and what it is known to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub copy: CopyId,
+    pub node: NodeId,
+    pub disk: DiskId,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    /// A holder that is keeping up.
+    InSync,
+    /// A holder that is not keeping up. It may lead.
+    Eligible,
+    /// A holder whose disk was reopened without a clean stop, and so may be older than it looks.
+    /// It may lead only after it has been compared with the other holders.
+    Doubtful,
+    /// May lack committed records. It does not count toward commit, and never leads.
+    Behind,
+}
+
+/// A change of members that is under way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The members to go back to if it is cancelled.
+    pub original: Vec<CopyId>,
+    /// The members once it is done.
+    pub target: Vec<CopyId>,
+    pub reason: MoveReason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MoveReason {
+    Requested,
+    Repair,
+    Drain,
+    Balance,
+}
+
+impl Standing {
+    pub fn is_holder(self) -> bool {
+        self != Self::Behind
+    }
+}
+
+impl Partition {
+    pub fn member(&self, copy: CopyId) -> Option<&Member> {
+        self.members.iter().find(|member| member.copy == copy)
+    }
+
+    pub fn leading_member(&self) -> Option<&Member> {
+        self.member(self.leader?)
+    }
+
+    pub fn in_sync(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.members.iter().filter(|member| member.standing == Standing::InSync)
+    }
+
+    /// Two in-sync copies on one broker count once.
+    pub fn has_enough_in_sync(&self) -> bool {
+        let is_first_on_its_broker = |&(place, member): &(usize, &Member)| {
+            self.in_sync().take(place).all(|earlier| earlier.node != member.node)
+        };
+        self.in_sync().enumerate().filter(is_first_on_its_broker).count()
+            >= usize::from(self.min_in_sync)
+    }
+}

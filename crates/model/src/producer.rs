@@ -1,0 +1,47 @@
+//! What an idempotent producer stamps on its batches.
+
+use crate::{Incarnation, number, signed_on_the_wire};
+
+number! {
+    /// One session of one idempotent producer.
+    ProducerId(u64), "{}"
+}
+signed_on_the_wire!(ProducerId, i64);
+
+number! {
+    /// Rises when a producer starts its sequences again, or is replaced. Unrelated to a leader's.
+    ProducerEpoch(u16), "{}"
+}
+signed_on_the_wire!(ProducerEpoch, i16);
+
+number! {
+    /// Numbers a producer's records within one partition and epoch. Wraps to 0 after `i32::MAX`.
+    Sequence(u32), "{}"
+}
+signed_on_the_wire!(Sequence, i32);
+
+impl ProducerId {
+    /// Each run of each broker owns a range of ids, so issuing one needs no controller.
+    pub const fn issued_by(incarnation: Incarnation, serial: u32) -> Self {
+        Self((incarnation.get() as u64) << 32 | serial as u64)
+    }
+}
+
+impl Sequence {
+    pub const ZERO: Self = Self(0);
+    const MASK: u32 = i32::MAX as u32;
+
+    pub const fn plus(self, records: u32) -> Self {
+        Self(self.0.wrapping_add(records) & Self::MASK)
+    }
+
+    pub const fn minus(self, records: u32) -> Self {
+        Self(self.0.wrapping_sub(records) & Self::MASK)
+    }
+
+    /// Whether this comes after `other`, going the short way round.
+    pub const fn is_after(self, other: Self) -> bool {
+        let distance = self.minus(other.0).0;
+        distance != 0 && distance <= Self::MASK / 2
+    }
+}

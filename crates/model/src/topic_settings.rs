@@ -1,0 +1,62 @@
+//! What can be set on a topic.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A topic's settings, with the cluster's defaults filled in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopicSettings {
+    /// What was set on this topic itself, under Kafka's names.
+    pub overrides: BTreeMap<String, String>,
+    /// Capped, for each partition, at its number of copies.
+    pub min_in_sync: u8,
+    pub max_batch_bytes: u32,
+    pub timestamps: TimestampKind,
+    pub cleanup: Cleanup,
+    pub retention: Retention,
+}
+
+/// Whose clock a record's timestamp comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimestampKind {
+    CreateTime,
+    LogAppendTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cleanup {
+    /// Old segments are dropped as [`Retention`] says.
+    pub delete: bool,
+    /// Only the latest record of each key is kept.
+    pub compact: bool,
+}
+
+/// How long a log is kept, and in what pieces it is let go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub age: Option<Duration>,
+    pub bytes: Option<u64>,
+    pub segment_age: Duration,
+    pub segment_bytes: u64,
+}
+
+impl Default for TopicSettings {
+    fn default() -> Self {
+        const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
+        Self {
+            overrides: BTreeMap::new(),
+            min_in_sync: 2,
+            max_batch_bytes: 1_048_588,
+            timestamps: TimestampKind::CreateTime,
+            cleanup: Cleanup { delete: true, compact: false },
+            retention: Retention {
+                age: Some(WEEK),
+                bytes: None,
+                segment_age: WEEK,
+                segment_bytes: 256 << 20,
+            },
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! Kafka's requests and responses.
+//!
+//! Most are the `kafka-protocol` crate's types. Those that carry records are our own, so that the
+//! broker's one thread never copies or checks a record's bytes.
+
+mod api;
+pub mod fetch;
+pub mod produce;
+
+pub use api::{Header, Request, RequestBody, Response, SERVED};
+pub use kafka_protocol::error::ResponseError as ErrorCode;
+pub use kafka_protocol::messages;
+pub use kafka_protocol::protocol::StrBytes;
+
+use hawser_model::metadata::Address;
+use hawser_model::{LeaderEpoch, NodeId};
+
+/// A topic as a client names it: newer versions of some requests go by id.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TopicRef {
+    Name(StrBytes),
+    Id(uuid::Uuid),
+}
+
+/// Tells a refused client who leads now, sparing it a Metadata request (KIP-951).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeaderHint {
+    pub node: NodeId,
+    pub epoch: LeaderEpoch,
+    pub address: Address,
+    pub rack: Option<String>,
+}

@@ -1,0 +1,69 @@
+//! The table of requests that Hawser serves.
+//!
+//! # Invariant
+//!
+//! What is advertised, what is decoded and what the broker must match on all come from this one
+//! table, so nothing can be advertised and not served.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use kafka_protocol::messages::{self as m, ApiKey};
+
+use super::{StrBytes, fetch, produce};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub key: ApiKey,
+    pub version: i16,
+    pub correlation_id: i32,
+    pub client_id: Option<StrBytes>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub header: Header,
+    pub body: RequestBody,
+}
+
+macro_rules! served {
+    ($($key:ident $versions:expr, $request:ty => $response:ty;)*) => {
+        pub const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[$((ApiKey::$key, $versions)),*];
+
+        #[derive(Clone, Debug)]
+        pub enum RequestBody {
+            $($key($request),)*
+        }
+
+        #[derive(Clone, Debug)]
+        pub enum Response {
+            $($key($response),)*
+            /// A body already encoded for the request's version, shared by many clients.
+            Encoded(Bytes),
+            /// The request is done with, and the client expects no answer (`acks=0`).
+            Silence,
+            /// Closes the connection, once the answers before this one have been sent.
+            HangUp,
+        }
+
+        $(impl From<$response> for Response {
+            fn from(response: $response) -> Self {
+                Self::$key(response)
+            }
+        })*
+    };
+}
+
+served! {
+    Produce 3..=13, produce::Request => produce::Response;
+    Fetch 4..=18, m::FetchRequest => fetch::Response;
+    ListOffsets 1..=11, m::ListOffsetsRequest => m::ListOffsetsResponse;
+    Metadata 0..=13, m::MetadataRequest => m::MetadataResponse;
+    ApiVersions 0..=4, m::ApiVersionsRequest => m::ApiVersionsResponse;
+    CreateTopics 2..=7, m::CreateTopicsRequest => m::CreateTopicsResponse;
+    DeleteTopics 1..=6, m::DeleteTopicsRequest => m::DeleteTopicsResponse;
+    InitProducerId 0..=5, m::InitProducerIdRequest => m::InitProducerIdResponse;
+    OffsetForLeaderEpoch 2..=4, m::OffsetForLeaderEpochRequest => m::OffsetForLeaderEpochResponse;
+    CreatePartitions 0..=3, m::CreatePartitionsRequest => m::CreatePartitionsResponse;
+    DescribeCluster 0..=2, m::DescribeClusterRequest => m::DescribeClusterResponse;
+}

@@ -1,0 +1,50 @@
+//! Messages between nodes.
+//!
+//! # What the network promises
+//!
+//! Very little. A message arrives intact or not at all, and at most once. Those from one node to
+//! another on one [`Channel`] arrive in order while a connection lasts; when it breaks, any number
+//! are lost, and stragglers may arrive after newer ones. Every protocol here detects that itself.
+
+pub mod admin;
+pub mod backfill;
+pub mod control;
+pub mod pull;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    ToController(control::FromBroker),
+    ToBroker(control::FromController),
+    /// Between controllers, in their own encoding.
+    Quorum(Bytes),
+    Pull(pull::Pull),
+    Feed(pull::Feed),
+    RangeRequest(backfill::RangeRequest),
+    RangeReply(backfill::RangeReply),
+}
+
+/// Each has its own connection, so that none queues behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Channel {
+    Control,
+    Live,
+    Bulk,
+}
+
+impl Message {
+    pub fn channel(&self) -> Channel {
+        match self {
+            Self::ToController(_) | Self::ToBroker(_) | Self::Quorum(_) => Channel::Control,
+            Self::Pull(_) | Self::Feed(_) => Channel::Live,
+            Self::RangeRequest(_) | Self::RangeReply(_) => Channel::Bulk,
+        }
+    }
+
+    /// Which role takes it, on a node that has both.
+    pub fn is_for_controller(&self) -> bool {
+        matches!(self, Self::ToController(_) | Self::Quorum(_))
+    }
+}

@@ -1,0 +1,78 @@
+//! What a broker asks of the controller on a client's or an operator's behalf.
+
+use std::collections::BTreeMap;
+
+use hawser_model::{NodeId, TopicId, TopicSettings};
+use serde::{Deserialize, Serialize};
+
+use crate::kafka::ErrorCode;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Changes nothing. Its answer proves that a position is up to date.
+    Barrier,
+    CreateTopics {
+        topics: Vec<NewTopic>,
+        validate_only: bool,
+    },
+    DeleteTopics(Vec<TopicId>),
+    CreatePartitions {
+        topics: Vec<Growth>,
+        validate_only: bool,
+    },
+}
+
+/// Lists are in the order of the request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Created(Vec<Result<CreatedTopic, Rejection>>),
+    Each(Vec<Result<(), Rejection>>),
+}
+
+/// Why nothing was changed, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    /// One of Kafka's error codes.
+    pub code: i16,
+    pub message: String,
+}
+
+impl Rejection {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code: code.code(), message: message.into() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewTopic {
+    pub name: String,
+    pub layout: Layout,
+    /// Under Kafka's names.
+    pub settings: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Layout {
+    /// The controller places the copies. `None` takes the cluster's default.
+    Counts { partitions: Option<u32>, copies: Option<u16> },
+    /// The brokers of each partition.
+    Assigned(Vec<Vec<NodeId>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreatedTopic {
+    /// `None` if it was only validated.
+    pub id: Option<TopicId>,
+    pub partitions: u32,
+    pub copies: u16,
+    pub settings: TopicSettings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Growth {
+    pub topic: TopicId,
+    pub total: u32,
+    /// The brokers of each new partition.
+    pub assigned: Option<Vec<Vec<NodeId>>>,
+}

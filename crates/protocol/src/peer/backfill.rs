@@ -1,0 +1,40 @@
+//! History, fetched by range from any copy that has it.
+//!
+//! Only committed records travel this way. They are the same on every copy, so no leader and no
+//! epoch is involved.
+
+use std::ops::Range;
+
+use hawser_model::{CopyId, Offset};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Batch;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeRequest {
+    pub source: CopyId,
+    pub target: CopyId,
+    pub range: Range<Offset>,
+    pub max_bytes: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RangeReply {
+    pub request: RangeRequest,
+    /// `None` if the source cannot serve the start of the range just now.
+    pub chunk: Option<Chunk>,
+}
+
+/// Every batch that a log has in a range. Compaction may have left gaps between them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// Never empty, and never ends within a batch.
+    pub range: Range<Offset>,
+    pub batches: Vec<Batch>,
+}
+
+impl Chunk {
+    pub fn size(&self) -> usize {
+        self.batches.iter().map(Batch::size).sum()
+    }
+}

@@ -1,0 +1,178 @@
+//! Between a broker and the active controller.
+//!
+//! A broker states what it sees and wants in heartbeats, and repeats it until the metadata shows
+//! that it was heard. So a lost message or a new controller needs no special case.
+
+use std::sync::Arc;
+
+use hawser_model::metadata::{Address, Change, Cluster, DiskState, Position, Witness};
+use hawser_model::{
+    CopyId, DiskId, Incarnation, LeaderEpoch, LogPosition, NodeId, Nonce, PartitionId,
+    PartitionVersion,
+};
+use serde::{Deserialize, Serialize};
+
+use super::admin;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromBroker {
+    /// Repeated until the broker finds its own `boot` in the metadata.
+    Register(Box<Registration>),
+    Heartbeat(Box<Heartbeat>),
+    /// Repeated, with the same id, if the active controller changes or no answer comes.
+    Ask {
+        id: AskId,
+        request: admin::Request,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromController {
+    /// From a controller that is not the active one.
+    Redirect { active: Option<NodeId> },
+    /// The active controller's answer to a heartbeat, and its greeting when it takes over.
+    Alive { committed: Position },
+    /// The registration must name this as the incarnation that it replaces.
+    Challenge { boot: Nonce, latest: Incarnation },
+    /// The registration cannot succeed, and the broker exits with this advice.
+    Refused { boot: Nonce, reason: String },
+    /// All committed metadata, for a broker that has none or is far behind.
+    Snapshot(Arc<Cluster>),
+    /// The committed changes that follow index `after`. Pushed as they commit.
+    Changes { after: u64, changes: Vec<Arc<Change>> },
+    /// Holds as of `position`, which was committed after the question arrived.
+    Answer { id: AskId, position: Position, reply: admin::Reply },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AskId {
+    pub boot: Nonce,
+    pub serial: u64,
+}
+
+/// Begins an incarnation. All of the broker's disks are absent until they arrive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Registration {
+    pub boot: Nonce,
+    /// Keeps a straggler from an earlier process from displacing a later one.
+    pub replaces: Option<Incarnation>,
+    pub rack: Option<String>,
+    pub kafka: Address,
+    pub peer: Address,
+    pub testimony: Testimony,
+}
+
+/// What a broker can tell a controller that is unsure how far the metadata log had come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Testimony {
+    /// Its disks are still being opened.
+    NotYet,
+    /// The furthest position in its memory or on its disks.
+    Seen(Option<Witness>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub incarnation: Incarnation,
+    /// Rises within an incarnation, so that a straggler can be ignored.
+    pub serial: u64,
+    pub applied: Position,
+    pub testimony: Testimony,
+    /// Asks for its leaderships to be handed over.
+    pub stopping: bool,
+    /// Opened disks that the metadata does not show as attached yet.
+    pub arrivals: Vec<Arrival>,
+    /// Every attached disk.
+    pub disks: Vec<DiskReport>,
+    /// The paths that could not be opened.
+    pub unreadable: Vec<String>,
+    /// New ones at once, and unsettled ones again with each periodic heartbeat.
+    pub proposals: Vec<Proposal>,
+    /// Every copy here whose partition has no leader.
+    pub candidates: Vec<Candidate>,
+    /// Copies whose figures have changed, about once a second; all of them to a new controller.
+    pub copies: Vec<CopyReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub disk: DiskId,
+    pub path: String,
+    pub opening: Nonce,
+    pub position: u64,
+    /// The incarnation that closed it cleanly, if nothing was written since.
+    pub closed_by: Option<Incarnation>,
+    /// Its journal was damaged: any of its copies may have lost durable records.
+    pub lossy: bool,
+    /// Copies that have lost durable records that may have been committed, or their saved state.
+    pub damaged: Vec<CopyId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub disk: DiskId,
+    pub opening: Nonce,
+    /// Online, stalled, full or failed.
+    pub state: DiskState,
+    pub position: u64,
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// A leader's wish for its in-sync set.
+///
+/// If `version` is current the controller always answers with a new version, granting as much as
+/// it may. So a leader knows that a proposal is settled exactly when the version has moved.
+///
+/// In-sync members that are left out become eligible. If enough are then in sync and the leader
+/// is among them, all other holders are released. A leader resigns by leaving itself out, which
+/// releases nobody, and is not granted unless another in-sync member can take over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub partition: PartitionId,
+    pub version: PartitionVersion,
+    /// A joiner is admitted only if it is healthy, and still the same [`Joiner`].
+    pub join: Vec<Joiner>,
+    /// The members that are in sync now and are to stay so.
+    pub keep: Vec<CopyId>,
+}
+
+/// A copy as the leader saw it catch up: in this run of its broker, on this opening of its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Joiner {
+    pub copy: CopyId,
+    pub incarnation: Incarnation,
+    pub opening: Nonce,
+}
+
+/// A copy's position, taken after it learnt that `epoch` has no leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub partition: PartitionId,
+    pub copy: CopyId,
+    pub epoch: LeaderEpoch,
+    pub position: LogPosition,
+    /// None of its history is missing.
+    pub complete: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub partition: PartitionId,
+    pub copy: CopyId,
+    pub bytes: u64,
+    pub bytes_per_second: u64,
+    pub backfill: Option<BackfillReport>,
+    /// It holds committed records that its leader lacks, and has stopped.
+    pub in_conflict: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackfillReport {
+    pub done_bytes: u64,
+    /// An estimate, from the size of the records seen so far.
+    pub remaining_bytes: u64,
+    pub bytes_per_second: u64,
+    /// No peer could serve the last range that it asked for.
+    pub lacks_source: bool,
+}

@@ -1,0 +1,112 @@
+//! The live stream: one for each follower broker and leader broker, for all that they share.
+//!
+//! The follower opens a session and says what it follows and what it has on disk. The leader
+//! sends what is new as soon as it has it, within the follower's credit. Both number their
+//! messages; on a gap the follower opens a new session and starts over. A stream with nothing
+//! unacknowledged is silent.
+
+use bytes::Bytes;
+use hawser_model::metadata::Position;
+use hawser_model::{CopyId, Incarnation, LeaderEpoch, Offset, PartitionId};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Batch;
+
+/// A later session of a follower replaces an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Session {
+    pub follower: Incarnation,
+    pub serial: u64,
+}
+
+/// What every message of a session carries, in either direction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub session: Session,
+    /// Counts the sender's messages in this session, from 1.
+    pub number: u64,
+    /// The number of the last message that the sender has received.
+    pub received: u64,
+    /// Asks for an answer now, even an empty one.
+    pub urgent: bool,
+    /// How far the sender's metadata has come.
+    pub metadata: Position,
+}
+
+/// From follower to leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pull {
+    pub envelope: Envelope,
+    /// How many bytes the leader may have sent that are not yet known to be received.
+    pub credit: u32,
+    /// Only what has changed, by the follower's copy.
+    pub updates: Vec<(CopyId, Update)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Update {
+    Follow(Box<Follow>),
+    Progress(Progress),
+    /// The follower has learnt of this epoch. A leader of an earlier one is deposed.
+    Unfollow {
+        epoch: LeaderEpoch,
+    },
+}
+
+/// Asks to be fed, and describes the follower's log well enough to find where it differs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Follow {
+    pub partition: PartitionId,
+    pub epoch: LeaderEpoch,
+    pub committed: Offset,
+    pub end: Offset,
+    /// Where each epoch begins, from that of the last committed batch on.
+    pub epochs: Vec<(LeaderEpoch, Offset)>,
+    /// The follower's saved state is damaged: it can only start again from a snapshot.
+    pub needs_snapshot: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub epoch: LeaderEpoch,
+    /// The follower's disk holds the leader's log up to here.
+    pub durable: Offset,
+    /// The log start that the follower has on disk.
+    pub start: Offset,
+    /// The disk also records that it has adopted this epoch. Only then does `durable` count.
+    pub adopted: bool,
+    /// None of the history is missing.
+    pub complete: bool,
+}
+
+/// From leader to follower.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Feed {
+    Items {
+        envelope: Envelope,
+        items: Vec<Item>,
+    },
+    /// The leader has missed a pull of this session, or does not know it.
+    Reset(Session),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Item {
+    /// The follower's copy.
+    pub copy: CopyId,
+    pub epoch: LeaderEpoch,
+    pub step: Step,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// Answers a [`Follow`]: the logs agree before `keep`, and the follower drops the rest.
+    Accept { keep: Offset, epoch_start: Offset },
+    /// Answers a [`Follow`]: the leader lacks records that the follower knows to be committed.
+    Conflict,
+    /// What the follower needs next is no longer in the leader's memory. It resumes at the
+    /// committed offset `at`, with the state as of there, and backfills the gap.
+    Jump { at: Offset, start: Offset, state: Bytes },
+    /// The next batches, if any, and the leader's bounds.
+    Append { batches: Vec<Batch>, committed: Offset, start: Offset },
+}

@@ -1,0 +1,177 @@
+//! What a broker asks of a disk, and what it hears back.
+//!
+//! # Invariant
+//!
+//! Writes become durable in the order of their tickets, and none is ever dropped: each becomes
+//! durable in the end, or the disk fails. After a crash the disk holds a prefix of the changes
+//! that it was given, which includes all that it reported durable.
+//!
+//! Reads and fills concern only committed records, which are never truncated. So they need no
+//! order with respect to writes, except that a read sees all that was reported durable or filled.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use hawser_model::metadata::Witness;
+use hawser_model::{CopyId, Incarnation, LeaderEpoch, Offset, PartitionId, Retention, Timestamp};
+use hawser_protocol::batch::Batch;
+use hawser_protocol::peer::backfill::Chunk;
+
+/// Numbers the writes to one opening of a disk, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+/// Pairs a read with its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReadId(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// `witness` is the metadata that the changes were decided on. It is durable with them.
+    Write {
+        ticket: Ticket,
+        witness: Witness,
+        changes: Vec<Change>,
+    },
+    /// Reads from the batch that contains `range.start`: at least that batch, then as many as fit
+    /// in `max_bytes` and begin before `range.end`. It may stop early, as at a missing range.
+    Read {
+        id: ReadId,
+        copy: CopyId,
+        range: Range<Offset>,
+        max_bytes: u32,
+        priority: Priority,
+    },
+    FindTime {
+        id: ReadId,
+        copy: CopyId,
+        range: Range<Offset>,
+        query: TimeQuery,
+    },
+    /// Stores history that was missing, without the journal. Whatever part of the chunk is not
+    /// missing is ignored. Sent only once the jump that left the gap is durable.
+    Fill {
+        copy: CopyId,
+        chunk: Chunk,
+    },
+    /// Not remembered across a restart. Until it is given, nothing of the copy expires.
+    Retain {
+        copy: CopyId,
+        retention: Retention,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// An empty log at offset 0.
+    Create { copy: CopyId, partition: PartitionId },
+    /// Continues the log at its end. Also notes that all before `committed` is committed, which
+    /// never falls and is never beyond the new end. There may be no batches.
+    Append { copy: CopyId, batches: Vec<Batch>, committed: Offset },
+    /// Drops the batches from `end` on. Never cuts a batch, nor anything noted as committed.
+    Truncate { copy: CopyId, end: Offset },
+    /// Notes that the log contains all that this epoch's leader had when it was elected.
+    Adopt { copy: CopyId, epoch: LeaderEpoch },
+    /// Stores the state as of `at`, which is a batch boundary and counts as committed.
+    Save { copy: CopyId, at: Offset, state: SavedState },
+    /// Moves the end up to `at` (or leaves it there) and replaces the saved state. Everything
+    /// before `at` counts as committed, and what was skipped is missing. The log starts at `start`
+    /// if that is later than it did.
+    Jump { copy: CopyId, at: Offset, start: Offset, state: Bytes },
+    /// Moves the log's start up, at most to the committed offset and perhaps into a batch.
+    /// Recovery still replays from the saved state, even if that lies before the start.
+    /// On a full disk this frees space without waiting for the writes ahead of it.
+    Trim { copy: CopyId, start: Offset },
+    /// On a full disk this frees space without waiting for the writes ahead of it.
+    Delete { copy: CopyId },
+    /// The last write before a clean stop.
+    Close { incarnation: Incarnation },
+}
+
+/// What replication has derived from a log. Opaque here.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SavedState {
+    /// Replaces all that was saved.
+    Full(Bytes),
+    /// Adds to what was saved.
+    Delta(Bytes),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// A client is waiting.
+    Client,
+    /// Backfill: yields to clients, and leaves the page cache alone.
+    Bulk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimeQuery {
+    /// The first record whose timestamp is at least this.
+    AtOrAfter(Timestamp),
+    /// The first record that has the greatest timestamp.
+    Greatest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeMatch {
+    pub offset: Offset,
+    pub timestamp: Timestamp,
+    pub epoch: LeaderEpoch,
+}
+
+#[derive(Clone, Debug)]
+pub enum Completion {
+    /// Every write up to this one is durable. `position` only grows, across restarts too.
+    Durable {
+        ticket: Ticket,
+        position: u64,
+    },
+    /// Every byte of the chunk has passed its checksum. Its range begins at or before the offset
+    /// asked for and ends after it.
+    Read {
+        id: ReadId,
+        result: Result<Chunk, ReadError>,
+    },
+    FoundTime {
+        id: ReadId,
+        result: Result<Option<TimeMatch>, ReadError>,
+    },
+    /// Answers each fill, once it is durable. `stored` is false if there was no room.
+    Filled {
+        copy: CopyId,
+        range: Range<Offset>,
+        stored: bool,
+    },
+    /// A read or the scrub found rot. The range, from one batch boundary to another, is missing
+    /// until it is filled, except for any part that is truncated.
+    Damaged {
+        copy: CopyId,
+        range: Range<Offset>,
+    },
+    /// Retention would let go of all before this offset. Nothing goes until it is trimmed.
+    Expired {
+        copy: CopyId,
+        before: Offset,
+    },
+    /// The copies whose size has changed, and the disk's room. At most about once a second.
+    Usage {
+        copies: Vec<(CopyId, u64)>,
+        total_bytes: u64,
+        free_bytes: u64,
+    },
+    /// The disk has run out of room (true), or has enough again (false). Writes may wait meanwhile.
+    Full(bool),
+    /// The disk is retired. Nothing more is heard from it, and nothing is retried.
+    Failed {
+        reason: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadError {
+    /// The answer lies in history that is missing or damaged here.
+    Missing,
+    /// The offset has been trimmed, or the copy deleted.
+    Gone,
+}
