@@ -1,5 +1,7 @@
 //! Elections, placement, moves and repair, decided by one controller and agreed through Raft.
 
+mod settings;
+
 use std::sync::Arc;
 
 use hawser_model::{Instant, NodeId, Now};
@@ -7,9 +9,7 @@ use hawser_protocol::peer::Message;
 use hawser_storage::fs::FileSystem;
 use hawser_storage::{OpenError, Owner};
 
-/// What an operator may set.
-#[derive(Clone, Debug, Default)]
-pub struct Settings {}
+pub use settings::Settings;
 
 pub struct Controller {}
 
@@ -23,6 +23,8 @@ pub enum Event {
     PeerDown(NodeId),
     /// The oldest unfinished [`Effect::Persist`] is durable.
     Persisted,
+    /// The process is about to exit. If this controller is the active one, it hands over.
+    Stop,
 }
 
 #[derive(Debug)]
@@ -70,6 +72,11 @@ impl Controller {
         _seed: u64,
         _now: Now,
     ) -> Self {
+        todo!()
+    }
+
+    /// Whether this is the controller that decides. After [`Event::Stop`], exit once it is not.
+    pub fn is_active(&self) -> bool {
         todo!()
     }
 

@@ -1,0 +1,77 @@
+//! What an operator may set on the controllers. All of them should be given the same.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The partitions of a topic that does not say.
+    pub default_partitions: u32,
+    /// The copies of a topic that does not say. A smaller cluster keeps one on each broker.
+    pub default_copies: u16,
+    /// What topics get unless they say otherwise, under Kafka's names for topic settings, such as
+    /// `min.insync.replicas` (2 if absent) and `retention.ms`. See [`Settings::check`].
+    pub topic_defaults: BTreeMap<String, String>,
+    /// The least silence after which a broker is fenced. One that is often late is given longer.
+    pub broker_timeout: Duration,
+    /// The least silence after which the controllers replace their active one.
+    pub election_timeout: Duration,
+    /// How long doubtful copies wait for every holder to be compared, before two suffice.
+    pub comparison_wait: Duration,
+    /// Whether lost copies are rebuilt without being asked for.
+    pub self_heal: bool,
+    /// How long a broker may be away, or a disk stalled, before its copies are rebuilt elsewhere.
+    pub repair_grace: Duration,
+    /// Whether copies are moved to fill new brokers and to relieve disks that are filling up.
+    pub auto_balance: bool,
+    /// How long the brokers and disks must have been unchanged before the balancer acts.
+    pub balance_delay: Duration,
+    /// Whether leadership goes back to each partition's preferred copy.
+    pub return_leadership: bool,
+    /// How long a preferred copy must have been in sync before it is given leadership again.
+    pub leadership_return_delay: Duration,
+    /// The most copies that repair, draining and balancing fill on one disk at a time.
+    pub moves_per_disk: u32,
+    /// The same for one broker.
+    pub moves_per_broker: u32,
+    /// How many other brokers each should share partitions with. 0 lifts the bound.
+    pub copyset_peers: u32,
+    /// The least that the metadata log grows between two snapshots.
+    pub snapshot_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            default_partitions: 1,
+            default_copies: 3,
+            topic_defaults: BTreeMap::new(),
+            broker_timeout: Duration::from_millis(1200),
+            election_timeout: Duration::from_millis(400),
+            comparison_wait: Duration::from_secs(30),
+            self_heal: true,
+            repair_grace: Duration::from_secs(300),
+            auto_balance: true,
+            balance_delay: Duration::from_secs(60),
+            return_leadership: true,
+            leadership_return_delay: Duration::from_secs(10),
+            moves_per_disk: 2,
+            moves_per_broker: 8,
+            copyset_peers: 14,
+            snapshot_bytes: 4 << 20,
+        }
+    }
+}
+
+impl Settings {
+    /// Says what is wrong with these settings, if anything, and how to mend it.
+    pub fn check(&self) -> Result<(), String> {
+        if self.default_partitions == 0 || self.default_copies == 0 {
+            return Err("default_partitions and default_copies must be at least 1".to_owned());
+        }
+        if self.moves_per_disk == 0 || self.moves_per_broker == 0 {
+            return Err("moves_per_disk and moves_per_broker must be at least 1".to_owned());
+        }
+        Ok(())
+    }
+}
