@@ -1,0 +1,226 @@
+//! A running cluster, and the ways to break it.
+//!
+//! # Invariant
+//!
+//! No node outlives its [`Cluster`]. Unless [`Cluster::finish`] was called, the end of each log is
+//! printed on the way out, which the test runner shows only for a test that failed.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::Signal;
+use serde::Deserialize;
+
+use crate::process::Process;
+use crate::sweeper::Sweeper;
+use crate::{Builder, Node, Ports, wait_until};
+
+const LOG_TAIL_LINES: usize = 25;
+
+#[derive(Debug)]
+pub struct Cluster {
+    shape: Builder,
+    binary: PathBuf,
+    dir: PathBuf,
+    manifest: Manifest,
+    shows_logs: bool,
+    // Dropped in this order: kill, reap, then free the ports.
+    sweeper: Sweeper,
+    processes: BTreeMap<u32, Process>,
+    ports: Ports,
+}
+
+#[derive(Debug, Default, Deserialize)]
+struct Manifest {
+    bootstrap: String,
+    nodes: Vec<Node>,
+}
+
+impl Cluster {
+    pub fn builder() -> Builder {
+        Builder::default()
+    }
+
+    pub(crate) fn start(shape: Builder) -> Result<Self> {
+        let binary = shape.binary.clone().map_or_else(crate::binary, Ok)?;
+        let ports = Ports::reserve(shape.port_count())?;
+        let dir = match &shape.dir {
+            Some(dir) => std::path::absolute(dir)?,
+            None => tempfile::Builder::new().prefix("hawser-").tempdir()?.keep(),
+        };
+        let sweeper = Sweeper::watch(&binary, &dir)?;
+        let keep = shape.dir.is_some() || std::env::var_os("HAWSER_KEEP").is_some();
+        let (manifest, processes) = Default::default();
+        let mut cluster =
+            Self { shape, binary, dir, manifest, shows_logs: true, sweeper, processes, ports };
+        if keep {
+            cluster.keep_folder();
+        }
+        cluster.up()?;
+        Ok(cluster)
+    }
+
+    /// The brokers' addresses, separated by commas.
+    pub fn bootstrap(&self) -> &str {
+        &self.manifest.bootstrap
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.manifest.nodes
+    }
+
+    pub fn brokers(&self) -> impl Iterator<Item = &Node> {
+        self.nodes().iter().filter(|node| node.is_broker())
+    }
+
+    pub fn controllers(&self) -> impl Iterator<Item = &Node> {
+        self.nodes().iter().filter(|node| !node.is_broker())
+    }
+
+    /// Brokers count from 1, and controllers from 1001.
+    pub fn node(&self, id: u32) -> &Node {
+        self.nodes().iter().find(|node| node.id == id).expect("the cluster has no such node")
+    }
+
+    /// True also while it is paused.
+    pub fn is_running(&self, id: u32) -> bool {
+        self.processes[&id].is_running()
+    }
+
+    /// Runs the binary, and returns what it printed if it succeeded.
+    pub fn hawser(&self, arguments: &[&str]) -> Result<String> {
+        run(Command::new(&self.binary).args(arguments))
+    }
+
+    /// Starts every node again, with its data, and waits until every broker serves clients.
+    pub fn up(&mut self) -> Result<()> {
+        run(&mut self.shape.up_command(&self.binary, &self.dir, self.ports.base()))?;
+        self.manifest = serde_json::from_slice(&fs::read(self.dir.join("cluster.json"))?)?;
+        self.processes =
+            self.nodes().iter().map(|node| (node.id, Process::adopt(node.pid))).collect();
+        Ok(())
+    }
+
+    /// Stops every node cleanly.
+    pub fn down(&self) -> Result<()> {
+        run(Command::new(&self.binary).args(["cluster", "down", "--dir"]).arg(&self.dir)).map(drop)
+    }
+
+    /// `kill -9`, waiting until the process has gone.
+    pub fn kill(&self, id: u32) -> Result<()> {
+        self.send_kill(id)?;
+        self.wait_for_exit(id)
+    }
+
+    /// `kill -9` without waiting: for several nodes at once, or for one stuck on a frozen disk.
+    pub fn send_kill(&self, id: u32) -> Result<()> {
+        self.signal(id, Signal::KILL)
+    }
+
+    /// SIGTERM, waiting until the node has handed over and gone.
+    pub fn terminate(&self, id: u32) -> Result<()> {
+        self.send_terminate(id)?;
+        self.wait_for_exit(id)
+    }
+
+    pub fn send_terminate(&self, id: u32) -> Result<()> {
+        self.signal(id, Signal::TERM)
+    }
+
+    pub fn pause(&self, id: u32) -> Result<()> {
+        self.signal(id, Signal::STOP)
+    }
+
+    pub fn resume(&self, id: u32) -> Result<()> {
+        self.signal(id, Signal::CONT)
+    }
+
+    pub fn wait_for_exit(&self, id: u32) -> Result<()> {
+        wait_until(&format!("node {id} to exit"), || !self.is_running(id))
+    }
+
+    /// Starts a node that is not running, and waits until it is ready.
+    pub fn restart(&mut self, id: u32) -> Result<()> {
+        self.spawn(id)?;
+        self.wait_until_ready(id)
+    }
+
+    /// Starts a node that is not running, without waiting for it.
+    pub fn spawn(&mut self, id: u32) -> Result<()> {
+        ensure!(!self.is_running(id), "node {id} is still running");
+        let node =
+            self.manifest.nodes.iter_mut().find(|node| node.id == id).context("no such node")?;
+        let log = fs::File::options().create(true).append(true).open(&node.log)?;
+        let mut command = Command::new(&node.command[0]);
+        command.args(&node.command[1..]).process_group(0);
+        let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
+        node.pid = child.id();
+        self.processes.insert(id, Process::own(child));
+        Ok(())
+    }
+
+    pub fn wait_until_ready(&self, id: u32) -> Result<()> {
+        let node = self.node(id);
+        wait_until(&format!("node {id} to be ready"), || node.is_ready() || !self.is_running(id))?;
+        ensure!(self.is_running(id), "node {id} exited:\n{}", node.log_tail(LOG_TAIL_LINES));
+        Ok(())
+    }
+
+    /// Empties every disk of a node that is not running.
+    pub fn wipe(&self, id: u32) -> Result<()> {
+        (0..self.node(id).disks.len()).try_for_each(|disk| self.wipe_disk(id, disk))
+    }
+
+    /// Empties one disk of a node that is not running. The folder stays: it may be a mount point.
+    pub fn wipe_disk(&self, id: u32, disk: usize) -> Result<()> {
+        ensure!(!self.is_running(id), "node {id} is still running");
+        for entry in fs::read_dir(&self.node(id).disks[disk])? {
+            let path = entry?.path();
+            if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+        }
+        Ok(())
+    }
+
+    /// Leaves the folder behind, to be looked at.
+    pub fn keep_folder(&mut self) {
+        self.sweeper.keep_folder();
+    }
+
+    /// Ends the cluster without printing its logs. Fails if any node ever panicked.
+    pub fn finish(mut self) -> Result<()> {
+        for node in self.nodes() {
+            if let Some(line) = node.log_text().lines().find(|line| line.contains("panicked")) {
+                bail!("node {} panicked: {line}", node.id);
+            }
+        }
+        self.shows_logs = false;
+        Ok(())
+    }
+
+    fn signal(&self, id: u32, signal: Signal) -> Result<()> {
+        self.processes[&id].signal(signal).with_context(|| format!("cannot signal node {id}"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for node in self.nodes().iter().filter(|_| self.shows_logs) {
+            eprintln!("--- {} ends:\n{}", node.log.display(), node.log_tail(LOG_TAIL_LINES));
+        }
+    }
+}
+
+fn run(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} failed:\n{complaint}");
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}

@@ -1,0 +1,34 @@
+//! Starts a cluster of real processes for a test or a benchmark, and breaks it on request.
+//!
+//! It knows only what any outsider knows: `hawser cluster up`, `cluster.json`, signals and HTTP.
+//!
+//! ```no_run
+//! # fn main() -> anyhow::Result<()> {
+//! let mut cluster = hawser_harness::Cluster::builder().brokers(3).disks(2).start()?;
+//! println!("clients connect to {}", cluster.bootstrap());
+//! cluster.kill(2)?;
+//! cluster.wipe_disk(2, 0)?;
+//! cluster.restart(2)?;
+//! # Ok(()) }
+//! ```
+//!
+//! `HAWSER_BIN` names a binary to use instead of building one. `HAWSER_KEEP=1` keeps every
+//! cluster's folder.
+
+mod binary;
+mod builder;
+mod cluster;
+mod metrics;
+mod node;
+mod ports;
+mod process;
+mod sweeper;
+mod wait;
+
+pub use binary::binary;
+pub use builder::Builder;
+pub use cluster::Cluster;
+pub use metrics::Metrics;
+pub use node::Node;
+pub use ports::Ports;
+pub use wait::{PATIENCE, wait_for, wait_until};

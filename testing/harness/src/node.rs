@@ -1,0 +1,70 @@
+//! One node as `cluster.json` describes it, and what can be asked of it without owning it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+
+use crate::Metrics;
+
+const HTTP_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub id: u32,
+    pub roles: Vec<String>,
+    /// Of its latest start.
+    pub pid: u32,
+    pub kafka: Option<String>,
+    /// Where it listens for other nodes.
+    pub peer: String,
+    pub http: String,
+    pub disks: Vec<PathBuf>,
+    pub log: PathBuf,
+    pub command: Vec<String>,
+}
+
+impl Node {
+    pub fn is_broker(&self) -> bool {
+        self.kafka.is_some()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.get("/ready").is_ok()
+    }
+
+    pub fn metrics(&self) -> Result<Metrics> {
+        self.get("/metrics").map(Metrics)
+    }
+
+    /// The body of a successful answer.
+    pub fn get(&self, path: &str) -> Result<String> {
+        let url = format!("http://{}{path}", self.http);
+        let body = agent().get(&url).call().and_then(|reply| reply.into_body().read_to_string());
+        body.with_context(|| format!("GET {url}"))
+    }
+
+    pub fn post(&self, path: &str, json: &serde_json::Value) -> Result<serde_json::Value> {
+        let url = format!("http://{}{path}", self.http);
+        let body =
+            agent().post(&url).send_json(json).and_then(|reply| reply.into_body().read_json());
+        body.with_context(|| format!("POST {url}"))
+    }
+
+    /// All that it has logged, over all its starts.
+    pub fn log_text(&self) -> String {
+        String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()
+    }
+
+    pub fn log_tail(&self, lines: usize) -> String {
+        let text = self.log_text();
+        let all: Vec<&str> = text.lines().collect();
+        all[all.len().saturating_sub(lines)..].join("\n")
+    }
+}
+
+fn agent() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).timeout_global(Some(HTTP_TIMEOUT)).build().into()
+}
