@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
@@ -95,6 +95,11 @@ impl Cluster {
         self.processes[&id].is_running()
     }
 
+    /// How a node ended. Known only if its latest start was by [`Self::spawn`].
+    pub fn exit_status(&mut self, id: u32) -> Option<ExitStatus> {
+        self.processes.get_mut(&id)?.exit_status()
+    }
+
     /// Runs the binary, and returns what it printed if it succeeded.
     pub fn hawser(&self, arguments: &[&str]) -> Result<String> {
         run(Command::new(&self.binary).args(arguments))
@@ -155,12 +160,18 @@ impl Cluster {
 
     /// Starts a node that is not running, without waiting for it.
     pub fn spawn(&mut self, id: u32) -> Result<()> {
+        self.spawn_with(id, |_| {})
+    }
+
+    /// Like [`Self::spawn`], with a last say over the command.
+    pub fn spawn_with(&mut self, id: u32, adjust: impl FnOnce(&mut Command)) -> Result<()> {
         ensure!(!self.is_running(id), "node {id} is still running");
         let node =
             self.manifest.nodes.iter_mut().find(|node| node.id == id).context("no such node")?;
         let log = fs::File::options().create(true).append(true).open(&node.log)?;
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).process_group(0);
+        adjust(&mut command);
         let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
         node.pid = child.id();
         self.processes.insert(id, Process::own(child));

@@ -5,7 +5,7 @@
 //! A process is known by its pid and its start time together, so a recycled pid is never signalled.
 
 use std::fs;
-use std::process::Child;
+use std::process::{Child, ExitStatus};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
@@ -14,7 +14,6 @@ use rustix::process::{Pid, Signal, kill_process};
 pub struct Process {
     pub pid: u32,
     started_at: Option<u64>,
-    /// Kept only to be reaped.
     child: Option<Child>,
 }
 
@@ -39,6 +38,10 @@ impl Process {
         status(self.pid).is_some_and(|now| !now.is_gone && Some(now.started_at) == self.started_at)
     }
 
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.as_mut()?.try_wait().ok()?
+    }
+
     pub fn signal(&self, signal: Signal) -> Result<()> {
         ensure!(self.is_running(), "process {} is not running", self.pid);
         let pid = Pid::from_raw(self.pid.try_into()?).context("0 is not a pid")?;
@@ -48,9 +51,8 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        if let Some(child) = &mut self.child {
-            let _ = child.try_wait();
-        }
+        // Reaps it, if it has ended.
+        self.exit_status();
     }
 }
 
