@@ -1,4 +1,97 @@
-//! The file system under one disk.
+//! The file system under one disk: a flat folder of files.
+//!
+//! # Invariant
+//!
+//! Only syncs promise anything. A file's bytes and length survive a power loss once
+//! [`File::sync`] has returned, and its name once [`FileSystem::sync_folder`] has. Until then any
+//! sector of any write, and any change of name, may be lost. A rename happens wholly or not at all.
 
-/// One disk's folder. Paths are relative to it.
-pub trait FileSystem: Send + Sync {}
+mod aligned;
+mod faulty;
+mod memory;
+mod real;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub use aligned::{AlignedBuffer, BLOCK_BYTES};
+pub use faulty::{Fault, FaultyFileSystem};
+pub use memory::{Image, MemoryFileSystem};
+pub use real::RealFileSystem;
+
+/// One disk's folder. Running out of room is [`io::ErrorKind::StorageFull`].
+pub trait FileSystem: Send + Sync {
+    /// Claims the folder until the claim is dropped, without writing to it.
+    /// Fails with [`io::ErrorKind::WouldBlock`] if it is in use.
+    fn lock(&self) -> io::Result<Claim>;
+
+    /// Creates a file, or empties the one of that name.
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+
+    /// Opens an existing file for reading and writing.
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+
+    /// The files, in order of name. Folders are left out.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Replaces `to` if it exists.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes earlier creations, renames and removals durable.
+    fn sync_folder(&self) -> io::Result<()>;
+
+    /// Fails if the folder is gone, or may no longer be read and written.
+    fn space(&self) -> io::Result<Space>;
+
+    /// A whole file.
+    fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        let file = self.open(name, Access::Buffered)?;
+        let mut bytes = vec![0; usize::try_from(file.size()?).map_err(io::Error::other)?];
+        let read = file.read_at(0, &mut bytes)?;
+        bytes.truncate(read);
+        Ok(bytes)
+    }
+}
+
+pub trait File: Send + Sync {
+    /// Fills the buffer, unless the file ends first. Returns how much was read.
+    fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<usize>;
+
+    /// Writes all the bytes. After an error any part of them may have been written.
+    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn size(&self) -> io::Result<u64>;
+
+    fn resize(&self, size: u64) -> io::Result<()>;
+
+    /// Makes the file's bytes and size durable, but not its name.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Hints that these bytes should start on their way to the device, and need not stay cached.
+    fn release(&self, _range: Range<u64>) {}
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Buffered,
+    /// Bypasses the page cache where the file system allows it. Positions, lengths and buffers
+    /// must be aligned to [`BLOCK_BYTES`].
+    Direct,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// Keeps others out of a folder for as long as it lives.
+pub type Claim = Box<dyn Send + Sync>;
+
+/// Whether an error means that there is no room, as opposed to a broken disk.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}

@@ -1,0 +1,149 @@
+//! A folder of the operating system's.
+//!
+//! Files are found by path each time, so a folder that is deleted or unmounted is noticed.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use super::{Access, Claim, File, FileSystem, Space};
+
+const OWNER_AND_GROUP_MAY_WRITE: u32 = 0o220;
+
+pub struct RealFileSystem {
+    folder: PathBuf,
+}
+
+impl RealFileSystem {
+    /// Touches nothing. The folder is created, if need be, when it is locked.
+    pub fn new(folder: impl Into<PathBuf>) -> Self {
+        Self { folder: folder.into() }
+    }
+
+    fn open_file(&self, name: &str, access: Access, create: bool) -> io::Result<Arc<dyn File>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(create).truncate(create);
+        let file = options.open(self.folder.join(name))?;
+        if access == Access::Direct {
+            bypass_cache(&file);
+        }
+        Ok(Arc::new(RealFile(file)))
+    }
+
+    fn create_folder(&self) -> io::Result<()> {
+        let missing = self.folder.ancestors().take_while(|folder| !folder.exists()).count();
+        fs::create_dir_all(&self.folder)?;
+        for parent in fs::canonicalize(&self.folder)?.ancestors().skip(1).take(missing) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        Ok(())
+    }
+}
+
+impl FileSystem for RealFileSystem {
+    fn lock(&self) -> io::Result<Claim> {
+        self.create_folder()?;
+        let folder = fs::File::open(&self.folder)?;
+        folder.try_lock()?;
+        Ok(Box::new(folder))
+    }
+
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.open_file(name, access, true)
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.open_file(name, access, false)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.folder)? {
+            let entry = entry?;
+            if !entry.file_type()?.is_dir() {
+                names.push(entry.file_name().to_string_lossy().into_owned());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.folder.join(from), self.folder.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.folder.join(name))
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        fs::File::open(&self.folder)?.sync_all()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let folder = fs::File::open(&self.folder)?;
+        // The superuser could write regardless, but whoever took the permission away meant it.
+        if folder.metadata()?.permissions().mode() & OWNER_AND_GROUP_MAY_WRITE == 0 {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        let stats = rustix::fs::fstatvfs(&folder)?;
+        Ok(Space {
+            total_bytes: stats.f_blocks.saturating_mul(stats.f_frsize),
+            free_bytes: stats.f_bavail.saturating_mul(stats.f_frsize),
+        })
+    }
+}
+
+/// A file system that has no direct I/O refuses the flag, and the file stays buffered.
+#[cfg(target_os = "linux")]
+fn bypass_cache(file: &fs::File) {
+    let _ = rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT);
+}
+
+#[cfg(not(target_os = "linux"))]
+fn bypass_cache(_file: &fs::File) {}
+
+struct RealFile(fs::File);
+
+impl File for RealFile {
+    fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut filled = 0;
+        while filled < buffer.len() {
+            match self.0.read_at(&mut buffer[filled..], position + filled as u64) {
+                Ok(0) => break,
+                Ok(read) => filled += read,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+
+    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, position)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.0.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    /// Linux starts to write the dirty pages, without waiting, and drops the clean ones.
+    fn release(&self, _range: Range<u64>) {
+        #[cfg(target_os = "linux")]
+        if let Some(length) = std::num::NonZeroU64::new(_range.end - _range.start) {
+            let advice = rustix::fs::Advice::DontNeed;
+            let _ = rustix::fs::fadvise(&self.0, _range.start, Some(length), advice);
+        }
+    }
+}
