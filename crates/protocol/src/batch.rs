@@ -6,9 +6,22 @@
 //! they are shared by reference and never rewritten: what the leader decides (offset, epoch, time)
 //! lies beside them in the [`BatchHeader`], and is put in front of them again on the way out.
 
-use bytes::Bytes;
+mod build;
+mod check;
+mod compression;
+mod layout;
+mod record;
+
+pub use build::Builder;
+pub use check::{Allowance, Invalid};
+pub use compression::Compression;
+pub use record::{Record, Records};
+
+use bytes::{Buf, BufMut, Bytes};
 use hawser_model::{LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use layout::Fields;
 
 /// The base offset, length and leader epoch that open a batch in Kafka's format.
 pub const PREFIX_BYTES: usize = 16;
@@ -31,7 +44,7 @@ pub struct BatchHeader {
     pub contents: Contents,
 }
 
-/// What a batch's body says about itself.
+/// What a batch's body says about itself: always equal to [`Contents::of`] that body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     /// The offsets it covers: at least 1. After compaction it may hold fewer records.
@@ -82,9 +95,18 @@ impl Submitted {
         PREFIX_BYTES + self.body.len()
     }
 
+    /// Writes it in Kafka's format, as a producer would.
+    pub fn write(&self, out: &mut impl BufMut) {
+        out.put_slice(&layout::prefix(Offset::ZERO, -1, &self.body));
+        out.put_slice(&self.body);
+    }
+
     /// Marks every record as written at `time`, for a topic that goes by the broker's clock.
-    pub fn with_log_append_time(self, _time: Timestamp) -> Self {
-        todo!()
+    pub fn with_log_append_time(self, time: Timestamp) -> Self {
+        let (fields, records) = Fields::of_checked(&self.body);
+        let attributes = fields.attributes | layout::LOG_APPEND_TIME;
+        let body = Fields { attributes, max_timestamp: time, ..fields }.seal(records);
+        Self { contents: Contents { max_timestamp: time, ..self.contents }, body, ..self }
     }
 
     pub fn place(self, base: Offset, epoch: LeaderEpoch, appended_at: Timestamp) -> Batch {
@@ -107,11 +129,79 @@ impl Batch {
 
     /// Whether the body still matches its CRC.
     pub fn is_intact(&self) -> bool {
-        todo!()
+        Fields::verify(&self.body).is_ok()
+    }
+
+    pub fn compression(&self) -> Result<Compression, Invalid> {
+        Fields::split(&self.body)?.0.compression()
+    }
+
+    /// Decompresses the records, if need be.
+    pub fn records(&self) -> Result<Records, Invalid> {
+        Records::of(self.header.base, &self.body)
     }
 
     /// The first record at or after `from` whose timestamp is at least `time`.
-    pub fn find_time(&self, _from: Offset, _time: Timestamp) -> Option<(Offset, Timestamp)> {
-        todo!()
+    pub fn find_time(&self, from: Offset, time: Timestamp) -> Option<(Offset, Timestamp)> {
+        if self.header.contents.max_timestamp < time || self.header.end() <= from {
+            return None;
+        }
+        let records = self.records().ok()?;
+        let found = records.iter().find(|record| record.offset >= from && record.timestamp >= time);
+        found.map(|record| (record.offset, record.timestamp))
+    }
+
+    /// The same batch with only some of its records, or none. Its header stays as it is, so that
+    /// its offsets and its producer's sequence survive compaction.
+    pub fn retain(&self, mut keep: impl FnMut(&Record) -> bool) -> Result<Self, Invalid> {
+        let (fields, _) = Fields::split(&self.body)?;
+        let (mut count, mut kept) = (0, Vec::new());
+        for record in self.records()?.iter().filter(|record| keep(record)) {
+            count += 1;
+            kept.extend_from_slice(record.encoded);
+        }
+        if count == fields.count {
+            return Ok(self.clone());
+        }
+        let compression = if count == 0 { Compression::None } else { fields.compression()? };
+        let fields = Fields { count, ..fields }.with_compression(compression);
+        Ok(Self { header: self.header, body: fields.seal(&compression.compress(&kept)) })
+    }
+
+    /// What comes before the body in Kafka's format.
+    pub fn prefix(&self) -> [u8; PREFIX_BYTES] {
+        layout::prefix(self.header.base, self.header.epoch.to_wire(), &self.body)
+    }
+
+    /// Writes it in Kafka's format.
+    pub fn write(&self, out: &mut impl BufMut) {
+        out.put_slice(&self.prefix());
+        out.put_slice(&self.body);
+    }
+
+    /// Reads what a Fetch returned for one partition, checking each CRC. As in any client, a batch
+    /// that is cut short at the end is ignored. The wire does not carry `appended_at`, which is 0.
+    pub fn parse_all(mut bytes: Bytes) -> Result<Vec<Self>, Invalid> {
+        let mut batches = Vec::new();
+        while let Some((base, epoch, body_bytes)) = layout::read_prefix(&bytes)? {
+            bytes.advance(PREFIX_BYTES);
+            let body = bytes.split_to(body_bytes);
+            let header = BatchHeader {
+                base: Offset::from_wire(base).ok_or(Invalid::Offsets)?,
+                epoch: LeaderEpoch::from_wire(epoch).unwrap_or_default(),
+                appended_at: Timestamp::default(),
+                contents: Contents::of(&body)?,
+            };
+            batches.push(Self { header, body });
+        }
+        Ok(batches)
+    }
+}
+
+impl Contents {
+    /// Checks a stored body's CRC, and reads what it says about itself.
+    pub fn of(body: &[u8]) -> Result<Self, Invalid> {
+        let (fields, records) = Fields::verify(body)?;
+        fields.contents(records)
     }
 }

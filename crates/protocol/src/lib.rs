@@ -8,3 +8,4 @@
 pub mod batch;
 pub mod kafka;
 pub mod peer;
+mod varint;

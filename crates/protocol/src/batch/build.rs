@@ -1,0 +1,107 @@
+//! Makes batches: the coordinators' own records, transaction markers, and load for tests.
+
+use hawser_model::{LeaderEpoch, ProducerEpoch, ProducerId, Sequence, Timestamp};
+
+use super::layout::{self, Fields};
+use super::{Compression, Outcome, Stamp, Submitted, record};
+
+#[derive(Clone, Debug)]
+pub struct Builder {
+    fields: Fields,
+    compression: Compression,
+    all_keyed: bool,
+    records: Vec<u8>,
+}
+
+impl Default for Builder {
+    fn default() -> Self {
+        let fields = Fields {
+            attributes: 0,
+            last_offset_delta: -1,
+            base_timestamp: Timestamp::default(),
+            max_timestamp: Timestamp::new(i64::MIN),
+            producer_id: -1,
+            producer_epoch: -1,
+            base_sequence: -1,
+            count: 0,
+        };
+        Self { fields, compression: Compression::None, all_keyed: true, records: Vec::new() }
+    }
+}
+
+impl Builder {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn producer(mut self, stamp: Stamp) -> Self {
+        self.fields.producer_id = stamp.id.to_wire();
+        self.fields.producer_epoch = stamp.epoch.to_wire();
+        self.fields.base_sequence = stamp.sequence.map_or(-1, Sequence::to_wire);
+        self
+    }
+
+    /// As part of this producer's open transaction.
+    pub fn transactional(mut self, stamp: Stamp) -> Self {
+        self.fields.attributes |= layout::TRANSACTIONAL;
+        self.producer(stamp)
+    }
+
+    pub fn compression(self, compression: Compression) -> Self {
+        Self { compression, ..self }
+    }
+
+    pub fn push(&mut self, time: Timestamp, key: Option<&[u8]>, value: Option<&[u8]>) {
+        let fields = &mut self.fields;
+        if fields.count == 0 {
+            fields.base_timestamp = time;
+        }
+        let timestamp_delta = time.get().wrapping_sub(fields.base_timestamp.get());
+        record::write(&mut self.records, timestamp_delta, fields.count, [key, value]);
+        fields.max_timestamp = fields.max_timestamp.max(time);
+        fields.last_offset_delta = fields.count;
+        fields.count += 1;
+        self.all_keyed &= key.is_some();
+    }
+
+    /// [`Self::push`], for a chain of calls.
+    pub fn record(mut self, time: Timestamp, key: Option<&[u8]>, value: Option<&[u8]>) -> Self {
+        self.push(time, key, value);
+        self
+    }
+
+    pub fn count(&self) -> u32 {
+        self.fields.count.unsigned_abs()
+    }
+
+    /// The size of the records so far, before compression.
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+
+    /// # Panics
+    ///
+    /// If it holds no record.
+    pub fn finish(self) -> Submitted {
+        let fields = self.fields.with_compression(self.compression);
+        let contents = fields.contents(&self.records).expect("a batch has at least one record");
+        let body = fields.seal(&self.compression.compress(&self.records));
+        Submitted { contents, all_keyed: self.all_keyed, body }
+    }
+}
+
+impl Submitted {
+    /// The control batch that ends a producer's transaction in one partition.
+    pub fn marker(
+        id: ProducerId,
+        epoch: ProducerEpoch,
+        outcome: Outcome,
+        coordinator_epoch: LeaderEpoch,
+        time: Timestamp,
+    ) -> Self {
+        let mut builder = Builder::new().transactional(Stamp { id, epoch, sequence: None });
+        builder.fields.attributes |= layout::CONTROL;
+        let (key, value) = layout::marker_record(outcome, coordinator_epoch);
+        builder.record(time, Some(&key), Some(&value)).finish()
+    }
+}

@@ -1,0 +1,149 @@
+//! Decides whether a client's bytes may enter a log.
+//!
+//! # Invariant
+//!
+//! A batch that passes can be read to its end by any consumer, and its header tells the truth
+//! about its records. Checking it takes bounded memory, and time in proportion to the request.
+
+use bytes::Bytes;
+use hawser_model::Timestamp;
+
+use super::layout::{self, Fields};
+use super::record::{self, Skim, Source};
+use super::{Compression, PREFIX_BYTES, Submitted};
+use crate::kafka::ErrorCode;
+
+/// What is wrong with a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}", self.message())]
+pub enum Invalid {
+    NotOneBatch,
+    Length,
+    Format,
+    Checksum,
+    Attributes,
+    Codec,
+    Compression,
+    TooLarge,
+    Count,
+    Offsets,
+    Record,
+    Producer,
+}
+
+impl Invalid {
+    pub fn code(self) -> ErrorCode {
+        match self {
+            Self::Length | Self::Checksum => ErrorCode::CorruptMessage,
+            Self::Codec => ErrorCode::UnsupportedCompressionType,
+            Self::TooLarge => ErrorCode::MessageTooLarge,
+            _ => ErrorCode::InvalidRecord,
+        }
+    }
+
+    pub fn message(self) -> &'static str {
+        match self {
+            Self::NotOneBatch => "send exactly one whole batch for each partition",
+            Self::Length => "the batch is shorter than its own header",
+            Self::Format => "only batches of format 2 (Kafka 0.11 and later) are accepted",
+            Self::Checksum => "the batch does not match its CRC",
+            Self::Attributes => "the batch has an attribute that only a broker may set",
+            Self::Codec => "the batch's compression is unknown, or too new for this request",
+            Self::Compression => "the records cannot be decompressed",
+            Self::TooLarge => "the records are too large once decompressed: send smaller batches",
+            Self::Count => "the batch does not hold the number of records that it declares",
+            Self::Offsets => "the records' offsets must count up from 0 to the batch's last",
+            Self::Record => "a record is malformed",
+            Self::Producer => "the producer's id, epoch and sequence must be given together",
+        }
+    }
+}
+
+/// How many bytes the batches of one request may still decompress to.
+#[derive(Debug)]
+pub struct Allowance {
+    bytes: usize,
+}
+
+impl Allowance {
+    /// No batch may decompress to more.
+    pub const BATCH_BYTES: usize = 64 << 20;
+    /// Beyond one full batch, a request earns this much for each byte that it sent.
+    const RATIO: usize = 16;
+
+    pub fn for_request(request_bytes: usize) -> Self {
+        Self { bytes: Self::BATCH_BYTES + Self::RATIO * request_bytes }
+    }
+}
+
+impl Submitted {
+    /// Checks what a Produce request carries for one partition. The body shares `bytes`.
+    pub fn check(bytes: Bytes, allowance: &mut Allowance) -> Result<Self, Invalid> {
+        let (_, _, body_bytes) = layout::read_prefix(&bytes)?.ok_or(Invalid::NotOneBatch)?;
+        let (fields, records) = Fields::verify(&bytes[PREFIX_BYTES..][..body_bytes])?;
+        if bytes.len() != PREFIX_BYTES + body_bytes {
+            return Err(Invalid::NotOneBatch);
+        }
+        check_fields(&fields)?;
+        let Survey { max_timestamp, all_keyed } = match fields.compression()? {
+            Compression::None => survey(&mut &*records, &fields)?,
+            codec => survey_compressed(codec, records, &fields, allowance)?,
+        };
+
+        // Some clients leave the greatest timestamp unset, and lookups by time depend on it.
+        let corrected = Fields { max_timestamp, ..fields };
+        let contents = corrected.contents(records)?;
+        let body = if max_timestamp == fields.max_timestamp {
+            bytes.slice(PREFIX_BYTES..)
+        } else {
+            corrected.seal(records)
+        };
+        Ok(Self { contents, all_keyed, body })
+    }
+
+    pub fn compression(&self) -> Compression {
+        Fields::of_checked(&self.body).0.compression().expect("the codec was checked")
+    }
+}
+
+fn check_fields(fields: &Fields) -> Result<(), Invalid> {
+    if fields.has_reserved_attribute() {
+        Err(Invalid::Attributes)
+    } else if fields.count <= 0 || fields.last_offset_delta != fields.count - 1 {
+        Err(Invalid::Count)
+    } else if fields.producer_id >= 0 && fields.base_sequence < 0 {
+        Err(Invalid::Producer)
+    } else {
+        Ok(())
+    }
+}
+
+struct Survey {
+    max_timestamp: Timestamp,
+    all_keyed: bool,
+}
+
+fn survey(source: &mut impl Source, fields: &Fields) -> Result<Survey, Invalid> {
+    let mut survey = Survey { max_timestamp: Timestamp::new(i64::MIN), all_keyed: true };
+    for expected in 0..fields.count.unsigned_abs() {
+        let record = record::read(source)?;
+        if record.offset_delta != expected {
+            return Err(Invalid::Offsets);
+        }
+        survey.max_timestamp = survey.max_timestamp.max(record.timestamp(fields));
+        survey.all_keyed &= record.key.is_some();
+    }
+    if source.byte().is_some() { Err(Invalid::Count) } else { Ok(survey) }
+}
+
+fn survey_compressed(
+    codec: Compression,
+    records: &[u8],
+    fields: &Fields,
+    allowance: &mut Allowance,
+) -> Result<Survey, Invalid> {
+    let limit = allowance.bytes.min(Allowance::BATCH_BYTES);
+    let (result, bytes) = codec.stream(records, limit, |plain| survey(&mut Skim(plain), fields));
+    allowance.bytes = allowance.bytes.saturating_sub(bytes);
+    result
+}

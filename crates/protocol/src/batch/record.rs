@@ -1,0 +1,200 @@
+//! The records inside a batch.
+//!
+//! One parser serves two purposes. Over a slice it lends out each key and value. Over a
+//! decompressing stream it skips them, so that checking a batch takes no memory for its contents.
+
+use std::io::BufRead;
+
+use bytes::{BufMut, Bytes};
+use hawser_model::{Offset, Timestamp};
+
+use super::layout::{self, Fields};
+use super::{Allowance, Compression, Invalid};
+use crate::varint;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub offset: Offset,
+    pub timestamp: Timestamp,
+    pub key: Option<&'a [u8]>,
+    /// `None` in a tombstone.
+    pub value: Option<&'a [u8]>,
+    /// All of it as it lies in the batch, headers included.
+    pub encoded: &'a [u8],
+}
+
+/// A batch's records, decompressed and known to be well formed.
+#[derive(Clone, Debug)]
+pub struct Records {
+    base: Offset,
+    fields: Fields,
+    plain: Bytes,
+}
+
+impl Records {
+    pub(super) fn of(base: Offset, body: &Bytes) -> Result<Self, Invalid> {
+        let (fields, stored) = Fields::split(body)?;
+        let plain = match fields.compression()? {
+            Compression::None => body.slice_ref(stored),
+            codec => codec.decompress(stored, Allowance::BATCH_BYTES)?.into(),
+        };
+        let mut rest = &plain[..];
+        for _ in 0..fields.count {
+            read(&mut rest)?;
+        }
+        if !rest.is_empty() {
+            return Err(Invalid::Count);
+        }
+        Ok(Self { base, fields, plain })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
+        let mut rest = &self.plain[..];
+        std::iter::from_fn(move || {
+            let before = rest;
+            let parsed = read(&mut rest).ok()?;
+            Some(Record {
+                offset: self.base + u64::from(parsed.offset_delta),
+                timestamp: parsed.timestamp(&self.fields),
+                key: parsed.key,
+                value: parsed.value,
+                encoded: &before[..before.len() - rest.len()],
+            })
+        })
+    }
+}
+
+/// What records are parsed from.
+pub trait Source {
+    /// What becomes of a key or a value.
+    type Field;
+
+    fn byte(&mut self) -> Option<u8>;
+    fn field(&mut self, length: usize) -> Option<Self::Field>;
+}
+
+impl<'a> Source for &'a [u8] {
+    type Field = &'a [u8];
+
+    fn byte(&mut self) -> Option<u8> {
+        self.split_off_first().copied()
+    }
+
+    fn field(&mut self, length: usize) -> Option<&'a [u8]> {
+        self.split_off(..length)
+    }
+}
+
+/// Passes over keys and values. An error in the stream reads as its end.
+pub struct Skim<R>(pub R);
+
+impl<R: BufRead> Source for Skim<R> {
+    type Field = ();
+
+    fn byte(&mut self) -> Option<u8> {
+        let byte = *self.0.fill_buf().ok()?.first()?;
+        self.0.consume(1);
+        Some(byte)
+    }
+
+    fn field(&mut self, mut length: usize) -> Option<()> {
+        while length > 0 {
+            let step = self.0.fill_buf().ok().filter(|bytes| !bytes.is_empty())?.len().min(length);
+            self.0.consume(step);
+            length -= step;
+        }
+        Some(())
+    }
+}
+
+pub struct Parsed<Field> {
+    timestamp_delta: i64,
+    pub offset_delta: u32,
+    pub key: Option<Field>,
+    pub value: Option<Field>,
+}
+
+impl<Field> Parsed<Field> {
+    pub fn timestamp(&self, fields: &Fields) -> Timestamp {
+        if fields.has(layout::LOG_APPEND_TIME) {
+            return fields.max_timestamp;
+        }
+        Timestamp::new(fields.base_timestamp.get().wrapping_add(self.timestamp_delta))
+    }
+}
+
+pub fn read<S: Source>(source: &mut S) -> Result<Parsed<S::Field>, Invalid> {
+    let mut record = Within { source, bytes_left: MAX_VARINT_BYTES };
+    let length = record.int().ok_or(Invalid::Count)?;
+    record.bytes_left = length.try_into().map_err(|_| Invalid::Record)?;
+    record.parse().filter(|_| record.bytes_left == 0).ok_or(Invalid::Record)
+}
+
+/// Clients refuse a longer one where 32 bits are expected, even if its value is small.
+const MAX_VARINT_BYTES: usize = 5;
+
+/// Reads no further than the length that a record declares.
+struct Within<'a, S> {
+    source: &'a mut S,
+    bytes_left: usize,
+}
+
+impl<S: Source> Within<'_, S> {
+    fn parse(&mut self) -> Option<Parsed<S::Field>> {
+        let _attributes = self.byte()?;
+        let timestamp_delta = varint::read_signed(|| self.byte())?;
+        let offset_delta = self.int()?.try_into().ok()?;
+        let (key, value) = (self.nullable_field()?, self.nullable_field()?);
+        for _header in 0..u32::try_from(self.int()?).ok()? {
+            let _name = self.nullable_field()??;
+            let _value = self.nullable_field()?;
+        }
+        Some(Parsed { timestamp_delta, offset_delta, key, value })
+    }
+
+    fn byte(&mut self) -> Option<u8> {
+        self.bytes_left = self.bytes_left.checked_sub(1)?;
+        self.source.byte()
+    }
+
+    fn int(&mut self) -> Option<i32> {
+        let before = self.bytes_left;
+        let value = varint::read_signed(|| self.byte())?;
+        value.try_into().ok().filter(|_| before - self.bytes_left <= MAX_VARINT_BYTES)
+    }
+
+    fn nullable_field(&mut self) -> Option<Option<S::Field>> {
+        let length = match self.int()? {
+            -1 => return Some(None),
+            length => length.try_into().ok()?,
+        };
+        self.bytes_left = self.bytes_left.checked_sub(length)?;
+        self.source.field(length).map(Some)
+    }
+}
+
+/// Writes a record without headers.
+pub fn write(
+    out: &mut Vec<u8>,
+    timestamp_delta: i64,
+    offset_delta: i32,
+    key_and_value: [Option<&[u8]>; 2],
+) {
+    const ATTRIBUTES_AND_HEADER_COUNT_BYTES: usize = 2;
+    let wire_length = |field: Option<&[u8]>| field.map_or(-1, |bytes| bytes.len() as i64);
+    let size = |field| varint::signed_size(wire_length(field)) + field.map_or(0, <[u8]>::len);
+    let length = ATTRIBUTES_AND_HEADER_COUNT_BYTES
+        + varint::signed_size(timestamp_delta)
+        + varint::signed_size(offset_delta.into())
+        + key_and_value.into_iter().map(size).sum::<usize>();
+
+    varint::write_signed(out, length as i64);
+    out.put_u8(0);
+    varint::write_signed(out, timestamp_delta);
+    varint::write_signed(out, offset_delta.into());
+    for field in key_and_value {
+        varint::write_signed(out, wire_length(field));
+        out.put_slice(field.unwrap_or_default());
+    }
+    out.put_u8(0);
+}
