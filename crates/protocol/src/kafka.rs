@@ -4,13 +4,20 @@
 //! broker's one thread never copies or checks a record's bytes.
 
 mod api;
+pub mod client;
 pub mod fetch;
+mod frame;
 pub mod produce;
+mod rationed;
+mod versions;
+mod wire;
 
 pub use api::{Header, Request, RequestBody, Response, SERVED};
+pub use frame::{Malformed, Unencodable, request_size, split_request};
 pub use kafka_protocol::error::ResponseError as ErrorCode;
 pub use kafka_protocol::messages;
 pub use kafka_protocol::protocol::StrBytes;
+pub use versions::api_versions;
 
 use hawser_model::metadata::Address;
 use hawser_model::{LeaderEpoch, NodeId};

@@ -9,7 +9,10 @@
 pub mod admin;
 pub mod backfill;
 pub mod control;
+mod frame;
 pub mod pull;
+
+pub use frame::{BadFrame, Hello, VERSION};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

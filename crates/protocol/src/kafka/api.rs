@@ -7,10 +7,11 @@
 
 use std::ops::RangeInclusive;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::{self as m, ApiKey};
 
-use super::{StrBytes, fetch, produce};
+use super::frame::{Decode, Encode};
+use super::{Malformed, StrBytes, Unencodable, fetch, produce};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -44,6 +45,31 @@ macro_rules! served {
             Silence,
             /// Closes the connection, once the answers before this one have been sent.
             HangUp,
+        }
+
+        impl RequestBody {
+            pub(super) fn decode(header: &Header, body: Bytes) -> Result<Self, Malformed> {
+                let &Header { key, version, .. } = header;
+                match key {
+                    $(ApiKey::$key => Decode::decode_body(body, version).map(Self::$key),)*
+                    _ => Err(Malformed::Unsupported { key: key as i16, version }),
+                }
+            }
+        }
+
+        impl Response {
+            pub(super) fn write_body(
+                &self,
+                version: i16,
+                out: &mut BytesMut,
+            ) -> Result<(), Unencodable> {
+                match self {
+                    $(Self::$key(body) => body.write_body(version, out)?,)*
+                    Self::Encoded(body) => out.put_slice(body),
+                    Self::Silence | Self::HangUp => {}
+                }
+                Ok(())
+            }
         }
 
         $(impl From<$response> for Response {

@@ -1,8 +1,11 @@
 //! The answer to a Fetch, with its batches still shared with the log.
 
+use bytes::BytesMut;
 use hawser_model::{NodeId, Offset, ProducerId};
 
-use super::{ErrorCode, LeaderHint, TopicRef};
+use super::frame::Encode;
+use super::wire::Writer;
+use super::{ErrorCode, LeaderHint, TopicRef, Unencodable};
 use crate::batch::Batch;
 
 #[derive(Clone, Debug, Default)]
@@ -50,5 +53,85 @@ pub struct Refusal {
 impl From<ErrorCode> for Refusal {
     fn from(code: ErrorCode) -> Self {
         Self { code, leader: None }
+    }
+}
+
+/// The first version with each feature.
+mod since {
+    pub const LOG_START: i16 = 5;
+    pub const SESSION: i16 = 7;
+    pub const READ_FROM: i16 = 11;
+    pub const FLEXIBLE: i16 = 12;
+    pub const LEADER_HINT: i16 = 16;
+}
+
+const LEADER_TAG: u8 = 1;
+/// About what a partition's answer takes beside its batches.
+const PARTITION_BYTES: usize = 64;
+
+impl Encode for Response {
+    fn write_body(&self, version: i16, out: &mut BytesMut) -> Result<(), Unencodable> {
+        out.reserve(self.partitions.iter().map(|result| PARTITION_BYTES + result.size()).sum());
+        let mut writer = Writer { out, flexible: version >= since::FLEXIBLE };
+        writer.i32(0); // Throttle time.
+        if version >= since::SESSION {
+            writer.i16(self.error.map_or(0, |error| error.code()));
+            writer.i32(self.session_id);
+        }
+
+        let mut sorted: Vec<_> = self.partitions.iter().collect();
+        sorted.sort_by_key(|result| &result.topic);
+        let topics = sorted.chunk_by(|a, b| a.topic == b.topic);
+        writer.length(Some(topics.clone().count()));
+        for partitions in topics {
+            writer.topic(&partitions[0].topic);
+            writer.length(Some(partitions.len()));
+            partitions.iter().for_each(|partition| partition.write(version, &mut writer));
+            writer.no_tags();
+        }
+        writer.endpoints_tag(self.partitions.iter().filter_map(|result| result.hint(version)));
+        Ok(())
+    }
+}
+
+impl PartitionResult {
+    fn write(&self, version: i16, writer: &mut Writer) {
+        let fetched = self.result.as_ref().ok();
+        let bounds = fetched.map(|fetched| fetched.bounds);
+        writer.i32(self.index);
+        writer.i16(self.result.as_ref().err().map_or(0, |refusal| refusal.code.code()));
+        writer.i64(bounds.map_or(-1, |bounds| bounds.high_watermark.to_wire()));
+        writer.i64(bounds.map_or(-1, |bounds| bounds.last_stable.to_wire()));
+        if version >= since::LOG_START {
+            writer.i64(bounds.map_or(-1, |bounds| bounds.start.to_wire()));
+        }
+
+        let aborted = fetched.and_then(|fetched| fetched.aborted.as_ref());
+        writer.length(aborted.map(Vec::len));
+        for (producer, first) in aborted.into_iter().flatten() {
+            writer.i64(producer.to_wire());
+            writer.i64(first.to_wire());
+            writer.no_tags();
+        }
+        if version >= since::READ_FROM {
+            writer.i32(fetched.and_then(|fetched| fetched.read_from).map_or(-1, NodeId::to_wire));
+        }
+
+        // Never null, even beside an error: librdkafka cannot read that.
+        writer.length(Some(self.size()));
+        self.batches().iter().for_each(|batch| batch.write(writer.out));
+        writer.leader_tag(LEADER_TAG, self.hint(version));
+    }
+
+    fn batches(&self) -> &[Batch] {
+        self.result.as_ref().map_or(&[], |fetched| &fetched.batches)
+    }
+
+    fn size(&self) -> usize {
+        self.batches().iter().map(Batch::size).sum()
+    }
+
+    fn hint(&self, version: i16) -> Option<&LeaderHint> {
+        self.result.as_ref().err()?.leader.as_deref().filter(|_| version >= since::LEADER_HINT)
     }
 }

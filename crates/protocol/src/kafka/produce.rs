@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::{Bytes, BytesMut};
 use hawser_model::{Offset, Timestamp};
 
-use super::{ErrorCode, LeaderHint, StrBytes, TopicRef};
-use crate::batch::Submitted;
+use super::frame::{Decode, Encode};
+use super::wire::{Reader, Writer};
+use super::{ErrorCode, LeaderHint, Malformed, StrBytes, TopicRef, Unencodable};
+use crate::batch::{Allowance, Compression, Invalid, Submitted};
 
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -55,5 +58,106 @@ pub struct Refusal {
 impl From<ErrorCode> for Refusal {
     fn from(code: ErrorCode) -> Self {
         Self { code, message: None, leader: None }
+    }
+}
+
+impl From<Invalid> for Refusal {
+    fn from(invalid: Invalid) -> Self {
+        Self { code: invalid.code(), message: Some(invalid.message()), leader: None }
+    }
+}
+
+/// The first version with each feature.
+mod since {
+    pub const LOG_START: i16 = 5;
+    pub const ZSTD: i16 = 7;
+    pub const ERROR_MESSAGE: i16 = 8;
+    pub const FLEXIBLE: i16 = 9;
+    pub const LEADER_HINT: i16 = 10;
+    pub const TOPIC_ID: i16 = 13;
+}
+
+/// An empty entry takes 6 bytes on the wire and 20 times that in memory.
+const MAX_PARTITIONS: usize = 1 << 16;
+const LEADER_TAG: u8 = 0;
+
+impl Decode for Request {
+    fn decode_body(bytes: Bytes, version: i16) -> Result<Self, Malformed> {
+        let mut reader = Reader { bytes, flexible: version >= since::FLEXIBLE };
+        read_request(&mut reader, version)
+            .ok_or_else(|| Malformed::Body("a length or a count is false".to_owned()))
+    }
+}
+
+fn read_request(reader: &mut Reader, version: i16) -> Option<Request> {
+    let mut allowance = Allowance::for_request(reader.bytes.len());
+    let transactional_id = reader.nullable_string()?;
+    let acks = reader.i16()?;
+    let timeout = Duration::from_millis(reader.i32()?.try_into().unwrap_or(0));
+    let mut partitions = Vec::new();
+    for _ in 0..reader.count()? {
+        let topic = match version {
+            since::TOPIC_ID.. => TopicRef::Id(reader.uuid()?),
+            _ => TopicRef::Name(reader.nullable_string()??),
+        };
+        for _ in 0..reader.count().filter(|count| partitions.len() + count <= MAX_PARTITIONS)? {
+            let index = reader.i32()?;
+            let records = reader.nullable_bytes()?.unwrap_or_default();
+            reader.skip_tags()?;
+            let batch = check_batch(records, version, &mut allowance).map_err(Refusal::from);
+            partitions.push(PartitionData { topic: topic.clone(), index, batch });
+        }
+        reader.skip_tags()?;
+    }
+    reader.skip_tags()?;
+    Some(Request { transactional_id, acks, timeout, partitions })
+}
+
+fn check_batch(
+    records: Bytes,
+    version: i16,
+    allowance: &mut Allowance,
+) -> Result<Submitted, Invalid> {
+    let batch = Submitted::check(records, allowance)?;
+    let too_new = version < since::ZSTD && batch.compression() == Compression::Zstd;
+    if too_new { Err(Invalid::Codec) } else { Ok(batch) }
+}
+
+impl Encode for Response {
+    fn write_body(&self, version: i16, out: &mut BytesMut) -> Result<(), Unencodable> {
+        let mut writer = Writer { out, flexible: version >= since::FLEXIBLE };
+        let topics = self.partitions.chunk_by(|a, b| a.topic == b.topic);
+        writer.length(Some(topics.clone().count()));
+        for partitions in topics {
+            writer.topic(&partitions[0].topic);
+            writer.length(Some(partitions.len()));
+            partitions.iter().for_each(|partition| partition.write(version, &mut writer));
+            writer.no_tags();
+        }
+        writer.i32(0); // Throttle time.
+        writer.endpoints_tag(self.partitions.iter().filter_map(|result| result.hint(version)));
+        Ok(())
+    }
+}
+
+impl PartitionResult {
+    fn write(&self, version: i16, writer: &mut Writer) {
+        let (written, refusal) = (self.result.as_ref().ok(), self.result.as_ref().err());
+        writer.i32(self.index);
+        writer.i16(refusal.map_or(0, |refusal| refusal.code.code()));
+        writer.i64(written.map_or(-1, |written| written.base.to_wire()));
+        writer.i64(written.and_then(|written| written.log_append_time).map_or(-1, Timestamp::get));
+        if version >= since::LOG_START {
+            writer.i64(written.map_or(-1, |written| written.log_start.to_wire()));
+        }
+        if version >= since::ERROR_MESSAGE {
+            writer.length(Some(0)); // Errors of single records.
+            writer.string(refusal.and_then(|refusal| refusal.message));
+        }
+        writer.leader_tag(LEADER_TAG, self.hint(version));
+    }
+
+    fn hint(&self, version: i16) -> Option<&LeaderHint> {
+        self.result.as_ref().err()?.leader.as_deref().filter(|_| version >= since::LEADER_HINT)
     }
 }

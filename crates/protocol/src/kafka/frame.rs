@@ -1,0 +1,157 @@
+//! From a connection's bytes to requests, and from responses to bytes.
+//!
+//! A frame is a length of four bytes, a header and a body. Kafka has no answer for one that it
+//! cannot read, so any [`Malformed`] closes the connection.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use kafka_protocol::messages::ApiKey;
+use kafka_protocol::protocol::{Decodable, Encodable};
+
+use super::rationed::Rationed;
+use super::wire::Reader;
+use super::{Header, Request, RequestBody, Response, versions};
+
+pub const LENGTH_BYTES: usize = 4;
+/// As Kafka's `socket.request.max.bytes`.
+pub const MAX_PRODUCE_BYTES: usize = 100 << 20;
+/// For requests without records. The largest are the assignments of big groups.
+pub const MAX_OTHER_BYTES: usize = 16 << 20;
+/// A key, a version, a correlation id and a null client id.
+const MIN_REQUEST_BYTES: usize = 10;
+/// Headers of this version and later end in tagged fields.
+const FLEXIBLE_REQUEST_HEADER: i16 = 2;
+const FLEXIBLE_RESPONSE_HEADER: i16 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    #[error("a frame of {0} bytes is out of bounds; is the client speaking TLS or HTTP?")]
+    Length(i32),
+    #[error("request {key} version {version} is not served")]
+    Unsupported { key: i16, version: i16 },
+    #[error("the frame's header is unreadable")]
+    Header,
+    #[error("the frame's body is unreadable: {0}")]
+    Body(String),
+}
+
+/// A message does not fit its version: a bug in whoever filled it in.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot encode version {version}: {reason}")]
+pub struct Unencodable {
+    pub version: i16,
+    pub reason: String,
+}
+
+/// The size of the frame that begins `buffer`, length included, once enough has come to tell.
+/// It is only a claim: let the buffer grow as bytes arrive, not in advance.
+pub fn request_size(mut buffer: &[u8]) -> Result<Option<usize>, Malformed> {
+    let Ok(length) = buffer.try_get_i32() else { return Ok(None) };
+    let key = buffer.try_get_i16().ok();
+    let may_be_produce = key.is_none_or(|key| key == ApiKey::Produce as i16);
+    let limit = if may_be_produce { MAX_PRODUCE_BYTES } else { MAX_OTHER_BYTES };
+    match usize::try_from(length) {
+        Ok(size) if (MIN_REQUEST_BYTES..=limit).contains(&size) => Ok(Some(LENGTH_BYTES + size)),
+        _ => Err(Malformed::Length(length)),
+    }
+}
+
+/// Takes the next frame, without its length, if all of it has come.
+pub fn split_request(buffer: &mut BytesMut) -> Result<Option<Bytes>, Malformed> {
+    Ok(request_size(buffer)?.and_then(|size| split(buffer, size)))
+}
+
+pub(super) fn split(buffer: &mut BytesMut, size: usize) -> Option<Bytes> {
+    (size <= buffer.len()).then(|| {
+        buffer.advance(LENGTH_BYTES);
+        buffer.split_to(size - LENGTH_BYTES).freeze()
+    })
+}
+
+impl Request {
+    /// Reads a frame without its length. A Produce shares the frame's memory.
+    pub fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        let mut reader = Reader { bytes: frame, flexible: false };
+        let (key, version) = reader.i16().zip(reader.i16()).ok_or(Malformed::Header)?;
+        let correlation_id = reader.i32().ok_or(Malformed::Header)?;
+        let unsupported = || Malformed::Unsupported { key, version };
+        let key = ApiKey::try_from(key).map_err(|()| unsupported())?;
+        let mut header = Header { key, version, correlation_id, client_id: None };
+
+        if !versions::is_served(key, version) {
+            // This one a client must send before it can know what we serve.
+            let body = RequestBody::ApiVersions(Default::default());
+            return (key == ApiKey::ApiVersions)
+                .then_some(Self { header, body })
+                .ok_or_else(unsupported);
+        }
+        header.client_id = reader.nullable_string().ok_or(Malformed::Header)?;
+        reader.flexible = key.request_header_version(version) >= FLEXIBLE_REQUEST_HEADER;
+        reader.skip_tags().ok_or(Malformed::Header)?;
+        if key != ApiKey::Produce {
+            header.client_id = header.client_id.map(|id| id.as_str().to_owned().into());
+        }
+        Ok(Self { body: RequestBody::decode(&header, reader.bytes)?, header })
+    }
+}
+
+impl Response {
+    /// Appends the frame that answers `request`: nothing for `Silence`, `HangUp`, or on error.
+    pub fn encode(&self, request: &Header, out: &mut BytesMut) -> Result<(), Unencodable> {
+        if matches!(self, Self::Silence | Self::HangUp) {
+            return Ok(());
+        }
+        let &Header { key, version, correlation_id, .. } = request;
+        let version = if versions::is_served(key, version) { version } else { 0 };
+        framed(out, |out| {
+            out.put_i32(correlation_id);
+            if key.response_header_version(version) >= FLEXIBLE_RESPONSE_HEADER {
+                out.put_u8(0);
+            }
+            self.write_body(version, out)
+        })
+    }
+
+    /// For a [`Response::Encoded`].
+    pub fn encode_body(&self, version: i16) -> Result<Bytes, Unencodable> {
+        let mut body = BytesMut::new();
+        self.write_body(version, &mut body)?;
+        Ok(body.freeze())
+    }
+}
+
+/// Puts the length in front of what `write` appends, or takes it back if that fails.
+pub(super) fn framed(
+    out: &mut BytesMut,
+    write: impl FnOnce(&mut BytesMut) -> Result<(), Unencodable>,
+) -> Result<(), Unencodable> {
+    let start = out.len();
+    out.put_u32(0);
+    write(out).inspect_err(|_| out.truncate(start))?;
+    let (length, frame) = out[start..].split_at_mut(LENGTH_BYTES);
+    length.copy_from_slice(&(frame.len() as u32).to_be_bytes());
+    Ok(())
+}
+
+/// A request's body, whether the library's or our own.
+pub(super) trait Decode: Sized {
+    fn decode_body(bytes: Bytes, version: i16) -> Result<Self, Malformed>;
+}
+
+/// A response's body, whether the library's or our own.
+pub(super) trait Encode {
+    fn write_body(&self, version: i16, out: &mut BytesMut) -> Result<(), Unencodable>;
+}
+
+impl<T: Decodable> Decode for T {
+    fn decode_body(bytes: Bytes, version: i16) -> Result<Self, Malformed> {
+        T::decode(&mut Rationed::new(bytes), version)
+            .map_err(|error| Malformed::Body(error.to_string()))
+    }
+}
+
+impl<T: Encodable> Encode for T {
+    fn write_body(&self, version: i16, out: &mut BytesMut) -> Result<(), Unencodable> {
+        self.encode(out, version)
+            .map_err(|error| Unencodable { version, reason: error.to_string() })
+    }
+}

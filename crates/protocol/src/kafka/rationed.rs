@@ -1,0 +1,60 @@
+//! Bounds the memory that the `kafka-protocol` crate spends on one request.
+//!
+//! The crate believes an array's count if that many *bytes* remain, and reserves that many
+//! *elements*, each a hundred times larger. So it reads through a buffer that admits to no more
+//! bytes than the request has fields left to spend. Long strings and bytes count as one field.
+
+use std::ops::Range;
+
+use bytes::{Buf, Bytes};
+use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
+
+/// Enough for a Fetch of 70,000 partitions from one broker.
+pub const MAX_FIELDS: usize = 1 << 19;
+
+pub struct Rationed {
+    bytes: Bytes,
+    fields_left: usize,
+}
+
+impl Rationed {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { bytes, fields_left: MAX_FIELDS }
+    }
+
+    fn spend(&mut self) {
+        self.fields_left = self.fields_left.saturating_sub(1);
+    }
+}
+
+impl Buf for Rationed {
+    fn remaining(&self) -> usize {
+        self.bytes.len().min(self.fields_left)
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes[..self.remaining()]
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.spend();
+        self.bytes.advance(count);
+    }
+}
+
+impl ByteBuf for Rationed {
+    fn peek_bytes(&mut self, range: Range<usize>) -> Bytes {
+        self.bytes.slice(range)
+    }
+
+    /// A copy: what the broker keeps of a request must not keep a whole read buffer alive.
+    fn get_bytes(&mut self, size: usize) -> Bytes {
+        let copy = Bytes::copy_from_slice(&self.bytes[..size]);
+        self.bytes.advance(size);
+        copy
+    }
+
+    fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {
+        if size <= self.bytes.len() { Ok(self.get_bytes(size)) } else { Err(NotEnoughBytesError) }
+    }
+}

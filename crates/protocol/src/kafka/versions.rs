@@ -1,0 +1,28 @@
+//! ApiVersions: tells a client which requests it may send.
+
+use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
+
+use super::{ErrorCode, SERVED};
+
+pub fn is_served(key: ApiKey, version: i16) -> bool {
+    SERVED.iter().any(|(served, versions)| *served == key && versions.contains(&version))
+}
+
+/// The answer to an ApiVersions of `version`. One that is too new gets an error and the list all
+/// the same, encoded as version 0, so that the client can ask again.
+pub fn api_versions(version: i16) -> ApiVersionsResponse {
+    let ranges = SERVED.iter().map(|(key, versions)| {
+        // As Kafka does: librdkafka before 2.11 compresses only if it sees Produce 0 offered,
+        // though it then sends the newest version.
+        let min = if *key == ApiKey::Produce { 0 } else { *versions.start() };
+        ApiVersion::default()
+            .with_api_key(*key as i16)
+            .with_min_version(min)
+            .with_max_version(*versions.end())
+    });
+    let error = (!is_served(ApiKey::ApiVersions, version)).then_some(ErrorCode::UnsupportedVersion);
+    ApiVersionsResponse::default()
+        .with_error_code(error.map_or(0, |error| error.code()))
+        .with_api_keys(ranges.collect())
+}

@@ -1,0 +1,159 @@
+//! Kafka's primitive types, for the few messages that we read and write by hand.
+//!
+//! From a certain version on, each message is *flexible*: its lengths are varints, offset by one
+//! so that 0 can mean null, and each of its structures ends in a list of tagged fields.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use uuid::Uuid;
+
+use super::{LeaderHint, StrBytes, TopicRef};
+use crate::varint;
+
+/// Every method returns `None` if the bytes run out or make no sense.
+pub struct Reader {
+    pub bytes: Bytes,
+    pub flexible: bool,
+}
+
+impl Reader {
+    pub fn i16(&mut self) -> Option<i16> {
+        self.bytes.try_get_i16().ok()
+    }
+
+    pub fn i32(&mut self) -> Option<i32> {
+        self.bytes.try_get_i32().ok()
+    }
+
+    pub fn uuid(&mut self) -> Option<Uuid> {
+        self.bytes.try_get_u128().ok().map(Uuid::from_u128)
+    }
+
+    pub fn nullable_string(&mut self) -> Option<Option<StrBytes>> {
+        let length = if self.flexible { self.varint()? - 1 } else { self.i16()?.into() };
+        match self.take_nullable(length)? {
+            Some(bytes) if bytes.len() > i16::MAX as usize => None,
+            Some(bytes) => StrBytes::from_utf8(bytes).ok().map(Some),
+            None => Some(None),
+        }
+    }
+
+    pub fn nullable_bytes(&mut self) -> Option<Option<Bytes>> {
+        let length = self.length()?;
+        self.take_nullable(length)
+    }
+
+    /// How many elements an array claims to have.
+    pub fn count(&mut self) -> Option<usize> {
+        self.length()?.try_into().ok()
+    }
+
+    pub fn skip_tags(&mut self) -> Option<()> {
+        for _ in 0..if self.flexible { self.varint()? } else { 0 } {
+            let (_tag, length) = (self.varint()?, self.varint()?);
+            self.take_nullable(length)?;
+        }
+        Some(())
+    }
+
+    fn length(&mut self) -> Option<i64> {
+        Some(if self.flexible { self.varint()? - 1 } else { self.i32()?.into() })
+    }
+
+    fn varint(&mut self) -> Option<i64> {
+        u32::try_from(varint::read(|| self.bytes.try_get_u8().ok())?).ok().map(i64::from)
+    }
+
+    fn take_nullable(&mut self, length: i64) -> Option<Option<Bytes>> {
+        let Ok(length) = usize::try_from(length) else { return Some(None) };
+        (length <= self.bytes.len()).then(|| Some(self.bytes.split_to(length)))
+    }
+}
+
+pub struct Writer<'a> {
+    pub out: &'a mut BytesMut,
+    pub flexible: bool,
+}
+
+impl Writer<'_> {
+    pub fn i16(&mut self, value: i16) {
+        self.out.put_i16(value);
+    }
+
+    pub fn i32(&mut self, value: i32) {
+        self.out.put_i32(value);
+    }
+
+    pub fn i64(&mut self, value: i64) {
+        self.out.put_i64(value);
+    }
+
+    pub fn string(&mut self, text: Option<&str>) {
+        if self.flexible {
+            self.length(text.map(str::len));
+        } else {
+            self.i16(text.map_or(-1, |text| text.len() as i16));
+        }
+        self.out.put_slice(text.unwrap_or_default().as_bytes());
+    }
+
+    /// Of an array or of bytes.
+    pub fn length(&mut self, length: Option<usize>) {
+        if self.flexible {
+            varint::write(self.out, length.map_or(0, |length| length as u64 + 1));
+        } else {
+            self.i32(length.map_or(-1, |length| length as i32));
+        }
+    }
+
+    /// An answer names a topic in the way that its request did.
+    pub fn topic(&mut self, topic: &TopicRef) {
+        match topic {
+            TopicRef::Name(name) => self.string(Some(name)),
+            TopicRef::Id(id) => self.out.put_slice(id.as_bytes()),
+        }
+    }
+
+    pub fn no_tags(&mut self) {
+        if self.flexible {
+            self.out.put_u8(0);
+        }
+    }
+
+    /// Ends a partition's answer, naming its leader if there is a hint.
+    pub fn leader_tag(&mut self, tag: u8, hint: Option<&LeaderHint>) {
+        let Some(hint) = hint else { return self.no_tags() };
+        self.only_tag(tag, |field| {
+            field.i32(hint.node.to_wire());
+            field.i32(hint.epoch.to_wire());
+            field.no_tags();
+        });
+    }
+
+    /// Ends a response, saying where each of the hinted leaders listens.
+    pub fn endpoints_tag<'h>(&mut self, hints: impl Iterator<Item = &'h LeaderHint>) {
+        let mut hints: Vec<_> = hints.collect();
+        hints.sort_by_key(|hint| hint.node);
+        hints.dedup_by_key(|hint| hint.node);
+        if hints.is_empty() {
+            return self.no_tags();
+        }
+        self.only_tag(0, |field| {
+            field.length(Some(hints.len()));
+            for hint in hints {
+                field.i32(hint.node.to_wire());
+                field.string(Some(&hint.address.host));
+                field.i32(hint.address.port.into());
+                field.string(hint.rack.as_deref());
+                field.no_tags();
+            }
+        });
+    }
+
+    fn only_tag(&mut self, tag: u8, write: impl FnOnce(&mut Writer)) {
+        let mut field = BytesMut::new();
+        write(&mut Writer { out: &mut field, flexible: true });
+        self.out.put_slice(&[1, tag]);
+        varint::write(self.out, field.len() as u64);
+        self.out.put_slice(&field);
+    }
+}

@@ -1,0 +1,168 @@
+//! How messages between nodes lie on a connection.
+//!
+//! ```text
+//! connection  magic (4), protocol version (2), a frame with the Hello, a frame for each Message
+//! frame       length of the head (4), length of the bodies (4), CRC-32C of both and the head (4),
+//!             head: the value in postcard without its batches' bodies, then each body's length (4)
+//!             bodies
+//! ```
+//!
+//! # Invariant
+//!
+//! Every byte is covered by exactly one checksum: the frame's, or its batch's own. So records are
+//! summed once on the way in and not at all on the way out, and decoding does not copy them.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use crc_fast::{CrcAlgorithm, Digest};
+use hawser_model::NodeId;
+use hawser_model::metadata::Address;
+use serde::{Deserialize, Serialize};
+
+use super::pull::{Feed, Step};
+use super::{Channel, Message};
+use crate::batch::Batch;
+
+/// Rises with any change that an older node could not read.
+pub const VERSION: u16 = 1;
+const MAGIC: [u8; 4] = *b"HWSR";
+const GREETING_BYTES: usize = 6;
+const LENGTHS_BYTES: usize = 8;
+const HEADER_BYTES: usize = 12;
+const MAX_HELLO_BYTES: usize = 4 << 10;
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
+
+/// Opens every connection between nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub cluster: String,
+    pub node: NodeId,
+    /// Where the sender listens for its peers.
+    pub address: Address,
+    pub channel: Channel,
+}
+
+/// Nothing after it on the connection can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadFrame {
+    #[error("the other end is not a Hawser node; Kafka clients belong on the Kafka port")]
+    Stranger,
+    #[error("the peer speaks protocol version {0}, and this node version {VERSION}")]
+    Version(u16),
+    #[error("a frame claims an impossible length")]
+    Length,
+    #[error("a frame was damaged on its way")]
+    Checksum,
+    #[error("a frame is intact but unreadable; do both nodes run the same release?")]
+    Encoding,
+}
+
+impl Hello {
+    pub fn encode(&self, out: &mut BytesMut) {
+        out.put_slice(&MAGIC);
+        out.put_u16(VERSION);
+        write_frame(self, &[], out);
+    }
+
+    /// Takes it from the front of `buffer`, if all of it has come.
+    pub fn split(buffer: &mut BytesMut) -> Result<Option<Self>, BadFrame> {
+        let Some((greeting, rest)) = buffer.split_at_checked(GREETING_BYTES) else {
+            return Ok(None);
+        };
+        match greeting.strip_prefix(&MAGIC).ok_or(BadFrame::Stranger)?.get_u16() {
+            VERSION => {}
+            other => return Err(BadFrame::Version(other)),
+        }
+        let Some(size) = whole_frame(rest, MAX_HELLO_BYTES)? else { return Ok(None) };
+        buffer.advance(GREETING_BYTES);
+        let (head, _) = open_frame(buffer.split_to(size).freeze())?;
+        postcard::from_bytes(&head).map(Some).map_err(|_| BadFrame::Encoding)
+    }
+}
+
+impl Message {
+    pub fn encode(mut self, out: &mut BytesMut) {
+        let mut bodies = Vec::new();
+        self.for_each_batch(|batch| bodies.push(std::mem::take(&mut batch.body)));
+        write_frame(&self, &bodies, out);
+    }
+
+    /// Takes the next one from `buffer`, if all of it has come. Its batches share that memory.
+    pub fn split(buffer: &mut BytesMut) -> Result<Option<Self>, BadFrame> {
+        let Some(size) = whole_frame(buffer, MAX_MESSAGE_BYTES)? else { return Ok(None) };
+        let (head, mut bodies) = open_frame(buffer.split_to(size).freeze())?;
+        let (mut message, mut lengths): (Self, _) =
+            postcard::take_from_bytes(&head).map_err(|_| BadFrame::Encoding)?;
+
+        let mut intact = true;
+        message.for_each_batch(|batch| {
+            let length = lengths.try_get_u32().unwrap_or(0) as usize;
+            batch.body = bodies.split_to(length.min(bodies.len()));
+            intact &= batch.is_intact();
+        });
+        match (intact, lengths.is_empty() && bodies.is_empty()) {
+            (true, true) => Ok(Some(message)),
+            (true, false) => Err(BadFrame::Encoding),
+            (false, _) => Err(BadFrame::Checksum),
+        }
+    }
+
+    fn for_each_batch(&mut self, mut visit: impl FnMut(&mut Batch)) {
+        match self {
+            Self::Feed(Feed::Items { items, .. }) => {
+                for item in items {
+                    if let Step::Append { batches, .. } = &mut item.step {
+                        batches.iter_mut().for_each(&mut visit);
+                    }
+                }
+            }
+            Self::RangeReply(reply) => {
+                reply.chunk.iter_mut().flat_map(|chunk| &mut chunk.batches).for_each(visit);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn write_frame(value: &impl Serialize, bodies: &[Bytes], out: &mut BytesMut) {
+    let start = out.len();
+    out.put_bytes(0, HEADER_BYTES);
+    postcard::to_io(value, out.writer()).expect("our own types can be serialized");
+    bodies.iter().for_each(|body| out.put_u32(body.len() as u32));
+
+    let bodies_bytes: usize = bodies.iter().map(Bytes::len).sum();
+    let (header, head) = out[start..].split_at_mut(HEADER_BYTES);
+    assert!(head.len() + bodies_bytes <= MAX_MESSAGE_BYTES, "senders bound their messages");
+    let (lengths, crc) = header.split_at_mut(LENGTHS_BYTES);
+    let mut cursor = &mut lengths[..];
+    cursor.put_u32(head.len() as u32);
+    cursor.put_u32(bodies_bytes as u32);
+    crc.copy_from_slice(&checksum(lengths, head));
+
+    out.reserve(bodies_bytes);
+    bodies.iter().for_each(|body| out.put_slice(body));
+}
+
+/// The size of the frame that begins `buffer`, if all of it is there.
+fn whole_frame(buffer: &[u8], limit: usize) -> Result<Option<usize>, BadFrame> {
+    let Some(mut lengths) = buffer.get(..LENGTHS_BYTES) else { return Ok(None) };
+    let payload = lengths.get_u32() as usize + lengths.get_u32() as usize;
+    if payload > limit {
+        return Err(BadFrame::Length);
+    }
+    Ok(Some(HEADER_BYTES + payload).filter(|&size| size <= buffer.len()))
+}
+
+/// Checks a whole frame, and returns its head and its bodies.
+fn open_frame(mut frame: Bytes) -> Result<(Bytes, Bytes), BadFrame> {
+    let header = frame.split_to(HEADER_BYTES);
+    let (lengths, crc) = header.split_at(LENGTHS_BYTES);
+    let head = frame.split_to((&lengths[..]).get_u32() as usize);
+    if crc == checksum(lengths, &head) { Ok((head, frame)) } else { Err(BadFrame::Checksum) }
+}
+
+fn checksum(lengths: &[u8], head: &[u8]) -> [u8; 4] {
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    digest.update(lengths);
+    digest.update(head);
+    (digest.finalize() as u32).to_be_bytes()
+}
