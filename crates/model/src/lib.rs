@@ -13,7 +13,8 @@ pub use id::{CopyId, DiskId, Lineage, NodeId, Nonce, PartitionId, TopicId};
 pub use offset::Offset;
 pub use producer::{ProducerEpoch, ProducerId, Sequence};
 pub use time::{Instant, Now, Timestamp};
-pub use topic_settings::{Cleanup, Retention, TimestampKind, TopicSettings};
+pub use topic_settings::{Cleanup, Compaction, Retention, TimestampKind, TopicSettings};
+pub use topic_settings::{SettingValue, TOPIC_SETTINGS, TopicSetting};
 
 /// A hash map whose order depends only on its history, so that a simulation replays exactly.
 /// Its hash is not keyed: where a client picks the keys freely, use a `BTreeMap`.

@@ -1,9 +1,13 @@
 //! What can be set on a topic.
 
+mod names;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+pub use names::{SettingValue, TOPIC_SETTINGS, TopicSetting};
 
 /// A topic's settings, with the cluster's defaults filled in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +20,7 @@ pub struct TopicSettings {
     pub timestamps: TimestampKind,
     pub cleanup: Cleanup,
     pub retention: Retention,
+    pub compaction: Compaction,
 }
 
 /// Whose clock a record's timestamp comes from.
@@ -42,6 +47,13 @@ pub struct Retention {
     pub segment_bytes: u64,
 }
 
+/// How soon compaction may drop a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compaction {
+    pub min_age: Duration,
+    pub tombstone_age: Duration,
+}
+
 impl Default for TopicSettings {
     fn default() -> Self {
         const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -57,6 +69,7 @@ impl Default for TopicSettings {
                 segment_age: WEEK,
                 segment_bytes: 256 << 20,
             },
+            compaction: Compaction { min_age: Duration::ZERO, tombstone_age: WEEK / 7 },
         }
     }
 }

@@ -39,8 +39,6 @@ pub struct Disk {
     pub incarnation: Incarnation,
     /// The opening that was attached. The broker uses the disk once it finds its own here.
     pub opening: Nonce,
-    /// How far its journal had come when last noted. A disk that opens behind this is an old one.
-    pub position: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

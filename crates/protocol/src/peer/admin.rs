@@ -1,11 +1,17 @@
 //! What a broker asks of the controller on a client's or an operator's behalf.
 
+mod operation;
+mod status;
+
 use std::collections::BTreeMap;
 
 use hawser_model::{NodeId, TopicId, TopicSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::kafka::ErrorCode;
+
+pub use operation::{Operation, Place, Plan, PlannedMove};
+pub use status::{BrokerStatus, DiskStatus, EndangeredPartition, MoveStatus, Status, Totals};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -20,6 +26,16 @@ pub enum Request {
         topics: Vec<Growth>,
         validate_only: bool,
     },
+    AlterTopics {
+        topics: Vec<Alteration>,
+        validate_only: bool,
+    },
+    /// Carries out each operation in turn, or with `dry_run` only says what it would do.
+    Operate {
+        operations: Vec<Operation>,
+        dry_run: bool,
+    },
+    Status,
 }
 
 /// Lists are in the order of the request.
@@ -28,6 +44,8 @@ pub enum Reply {
     Done,
     Created(Vec<Result<CreatedTopic, Rejection>>),
     Each(Vec<Result<(), Rejection>>),
+    Plans(Vec<Result<Plan, Rejection>>),
+    Status(Box<Status>),
 }
 
 /// Why nothing was changed, and what to do about it.
@@ -75,4 +93,24 @@ pub struct Growth {
     pub total: u32,
     /// The brokers of each new partition.
     pub assigned: Option<Vec<Vec<NodeId>>>,
+}
+
+/// A change to a topic's settings, under Kafka's names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alteration {
+    pub topic: TopicId,
+    /// Whatever is not named goes back to the cluster's default.
+    pub replace_all: bool,
+    pub edits: Vec<(String, Edit)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    Set(String),
+    /// Goes back to the cluster's default.
+    Delete,
+    /// Adds items to a comma-separated list.
+    Append(String),
+    /// Takes items out of a comma-separated list.
+    Subtract(String),
 }

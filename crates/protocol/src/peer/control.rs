@@ -4,6 +4,7 @@
 //! that it was heard. So a lost message or a new controller needs no special case.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_model::metadata::{Address, Change, Cluster, DiskState, Position, Witness};
 use hawser_model::{
@@ -38,7 +39,8 @@ pub enum FromController {
     Refused { boot: Nonce, reason: String },
     /// All committed metadata, for a broker that has none or is far behind.
     Snapshot(Arc<Cluster>),
-    /// The committed changes that follow index `after`. Pushed as they commit.
+    /// The committed changes that follow index `after`. Pushed as they commit. Their indexes may
+    /// skip, since some entries of the log concern only the controllers.
     Changes { after: u64, changes: Vec<Arc<Change>> },
     /// Holds as of `position`, which was committed after the question arrived.
     Answer { id: AskId, position: Position, reply: admin::Reply },
@@ -77,6 +79,8 @@ pub struct Heartbeat {
     /// Rises within an incarnation, so that a straggler can be ignored.
     pub serial: u64,
     pub applied: Position,
+    /// How long ago it last got [`FromController::Alive`]. A broker that cannot hear is fenced.
+    pub unanswered_for: Duration,
     pub testimony: Testimony,
     /// Asks for its leaderships to be handed over.
     pub stopping: bool,

@@ -1,0 +1,252 @@
+//! Topic settings under Kafka's names.
+//!
+//! # Invariant
+//!
+//! No setting is accepted and quietly ignored. Each is honoured, or refused with the reason, or
+//! marked here as needless, with the reason.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Cleanup, TimestampKind, TopicSettings};
+
+const NEVER_MS: &str = "9223372036854775807";
+const ALWAYS_SYNCED: &str = "every write is synced before it is acknowledged";
+const OWN_LAYOUT: &str = "Hawser manages its segment files and their indexes itself";
+const PACED: &str = "moves pace themselves, and never hold back live replication";
+const ONE_FORMAT: &str = "only the current record format is stored and served";
+const NO_TIERS: &str = "there is no tiered storage";
+const ANY_TIME: &str = "records are accepted whatever their timestamps";
+
+pub struct TopicSetting {
+    pub name: &'static str,
+    pub value: SettingValue,
+}
+
+pub enum SettingValue {
+    Honoured {
+        get: fn(&TopicSettings) -> String,
+        /// Fails with a description of the values that it takes.
+        set: fn(&mut TopicSettings, &str) -> Result<(), &'static str>,
+    },
+    /// Any value is accepted, since none could make a difference.
+    Needless { default: &'static str, because: &'static str },
+    /// Any other value is refused.
+    Fixed { value: &'static str, because: &'static str },
+}
+
+/// In order of name.
+pub const TOPIC_SETTINGS: &[TopicSetting] = &[
+    honoured("cleanup.policy", |s| show_cleanup(s.cleanup), |s, v| put(&mut s.cleanup, cleanup(v))),
+    fixed("compression.type", "producer", "batches are stored as their producer compressed them"),
+    honoured(
+        "delete.retention.ms",
+        |s| s.compaction.tombstone_age.as_millis().to_string(),
+        |s, v| put(&mut s.compaction.tombstone_age, millis(v)),
+    ),
+    needless("file.delete.delay.ms", "60000", OWN_LAYOUT),
+    needless("flush.messages", "1", ALWAYS_SYNCED),
+    needless("flush.ms", "0", ALWAYS_SYNCED),
+    needless("follower.replication.throttled.replicas", "", PACED),
+    needless("index.interval.bytes", "4096", OWN_LAYOUT),
+    needless("leader.replication.throttled.replicas", "", PACED),
+    fixed("local.retention.bytes", "-2", NO_TIERS),
+    fixed("local.retention.ms", "-2", NO_TIERS),
+    fixed("max.compaction.lag.ms", NEVER_MS, "compaction promises no deadline"),
+    honoured(
+        "max.message.bytes",
+        |s| s.max_batch_bytes.to_string(),
+        |s, v| put(&mut s.max_batch_bytes, positive::<i32>(v).map(i32::unsigned_abs)),
+    ),
+    needless("message.downconversion.enable", "false", ONE_FORMAT),
+    needless("message.format.version", "3.0-IV1", ONE_FORMAT),
+    fixed("message.timestamp.after.max.ms", NEVER_MS, ANY_TIME),
+    fixed("message.timestamp.before.max.ms", NEVER_MS, ANY_TIME),
+    honoured(
+        "message.timestamp.type",
+        |s| format!("{:?}", s.timestamps),
+        |s, v| put(&mut s.timestamps, timestamp_kind(v)),
+    ),
+    needless("min.cleanable.dirty.ratio", "0.5", "Hawser decides when compacting is worth it"),
+    honoured(
+        "min.compaction.lag.ms",
+        |s| s.compaction.min_age.as_millis().to_string(),
+        |s, v| put(&mut s.compaction.min_age, millis(v)),
+    ),
+    honoured(
+        "min.insync.replicas",
+        |s| s.min_in_sync.to_string(),
+        |s, v| put(&mut s.min_in_sync, positive(v).map_err(|_| "a number from 1 to 255")),
+    ),
+    needless("preallocate", "false", OWN_LAYOUT),
+    fixed("remote.storage.enable", "false", NO_TIERS),
+    honoured(
+        "retention.bytes",
+        |s| show_limit(s.retention.bytes),
+        |s, v| put(&mut s.retention.bytes, limit(v)),
+    ),
+    honoured(
+        "retention.ms",
+        |s| show_limit(s.retention.age.map(|age| age.as_millis())),
+        |s, v| put(&mut s.retention.age, limit(v).map(|ms| ms.map(Duration::from_millis))),
+    ),
+    honoured(
+        "segment.bytes",
+        |s| s.retention.segment_bytes.to_string(),
+        |s, v| put(&mut s.retention.segment_bytes, positive::<i32>(v).map(|bytes| bytes as u64)),
+    ),
+    needless("segment.index.bytes", "10485760", OWN_LAYOUT),
+    needless("segment.jitter.ms", "0", OWN_LAYOUT),
+    honoured(
+        "segment.ms",
+        |s| s.retention.segment_age.as_millis().to_string(),
+        |s, v| put(&mut s.retention.segment_age, positive::<i64>(v).and(millis(v))),
+    ),
+    fixed(
+        "unclean.leader.election.enable",
+        "false",
+        "acknowledged records are given up only by an operator's explicit unclean election",
+    ),
+];
+
+impl TopicSetting {
+    pub fn named(name: &str) -> Option<&'static Self> {
+        TOPIC_SETTINGS.iter().find(|setting| setting.name == name)
+    }
+
+    /// Its value on a topic, written as Kafka would.
+    pub fn value_in(&self, settings: &TopicSettings) -> String {
+        match self.value {
+            SettingValue::Honoured { get, .. } => get(settings),
+            SettingValue::Fixed { value, .. } => value.to_owned(),
+            SettingValue::Needless { default, .. } => {
+                settings.overrides.get(self.name).map_or(default, String::as_str).to_owned()
+            }
+        }
+    }
+}
+
+impl TopicSettings {
+    /// These settings as defaults, with `overrides` on top. The error says what to mend.
+    pub fn overridden(&self, overrides: BTreeMap<String, String>) -> Result<Self, String> {
+        let mut settings = self.clone();
+        for (name, value) in &overrides {
+            settings.set(name, value.trim())?;
+        }
+        Ok(Self { overrides, ..settings })
+    }
+
+    fn set(&mut self, name: &str, given: &str) -> Result<(), String> {
+        let setting =
+            TopicSetting::named(name).ok_or_else(|| format!("unknown topic setting {name}"))?;
+        match setting.value {
+            SettingValue::Honoured { set, .. } => {
+                set(self, given).map_err(|wanted| format!("{name} must be {wanted}, not '{given}'"))
+            }
+            SettingValue::Fixed { value, because } if !given.eq_ignore_ascii_case(value) => {
+                Err(format!("{name} can only be {value}: {because}"))
+            }
+            SettingValue::Fixed { .. } | SettingValue::Needless { .. } => Ok(()),
+        }
+    }
+}
+
+type Parsed<T> = Result<T, &'static str>;
+
+const fn honoured(
+    name: &'static str,
+    get: fn(&TopicSettings) -> String,
+    set: fn(&mut TopicSettings, &str) -> Parsed<()>,
+) -> TopicSetting {
+    TopicSetting { name, value: SettingValue::Honoured { get, set } }
+}
+
+const fn needless(
+    name: &'static str,
+    default: &'static str,
+    because: &'static str,
+) -> TopicSetting {
+    TopicSetting { name, value: SettingValue::Needless { default, because } }
+}
+
+const fn fixed(name: &'static str, value: &'static str, because: &'static str) -> TopicSetting {
+    TopicSetting { name, value: SettingValue::Fixed { value, because } }
+}
+
+fn put<T>(field: &mut T, value: Parsed<T>) -> Parsed<()> {
+    value.map(|value| *field = value)
+}
+
+fn positive<T: std::str::FromStr + Default + PartialOrd>(text: &str) -> Parsed<T> {
+    text.parse().ok().filter(|number| *number > T::default()).ok_or("a positive whole number")
+}
+
+fn millis(text: &str) -> Parsed<Duration> {
+    limit(text).ok().flatten().map(Duration::from_millis).ok_or("a whole number of milliseconds")
+}
+
+fn limit(text: &str) -> Parsed<Option<u64>> {
+    match text.parse::<i64>() {
+        Ok(number @ -1..) => Ok(number.try_into().ok()),
+        _ => Err("a whole number, or -1 for no limit"),
+    }
+}
+
+fn show_limit(limit: Option<impl ToString>) -> String {
+    limit.map_or("-1".to_owned(), |limit| limit.to_string())
+}
+
+fn timestamp_kind(text: &str) -> Parsed<TimestampKind> {
+    match text {
+        "CreateTime" => Ok(TimestampKind::CreateTime),
+        "LogAppendTime" => Ok(TimestampKind::LogAppendTime),
+        _ => Err("CreateTime or LogAppendTime"),
+    }
+}
+
+fn cleanup(text: &str) -> Parsed<Cleanup> {
+    let mut cleanup = Cleanup { delete: false, compact: false };
+    for policy in text.split(',').map(str::trim).filter(|policy| !policy.is_empty()) {
+        match policy {
+            "delete" => cleanup.delete = true,
+            "compact" => cleanup.compact = true,
+            _ => return Err("delete, compact or both"),
+        }
+    }
+    Ok(cleanup)
+}
+
+fn show_cleanup(cleanup: Cleanup) -> String {
+    let policies = [cleanup.compact.then_some("compact"), cleanup.delete.then_some("delete")];
+    policies.into_iter().flatten().collect::<Vec<_>>().join(",")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with(name: &str, value: &str) -> Result<TopicSettings, String> {
+        TopicSettings::default().overridden([(name.to_owned(), value.to_owned())].into())
+    }
+
+    #[test]
+    fn every_described_value_can_be_set_again() {
+        for setting in TOPIC_SETTINGS {
+            let value = setting.value_in(&TopicSettings::default());
+            assert_eq!(setting.value_in(&with(setting.name, &value).unwrap()), value);
+        }
+    }
+
+    #[test]
+    fn minus_one_keeps_records_for_ever() {
+        assert_eq!(with("retention.ms", "-1").unwrap().retention.age, None);
+        assert!(with("retention.ms", "-2").is_err());
+    }
+
+    #[test]
+    fn what_cannot_be_honoured_is_refused_with_the_reason() {
+        let refusal = with("compression.type", "gzip").unwrap_err();
+        assert!(refusal.contains("as their producer compressed them"), "{refusal}");
+        assert!(with("retention.hours", "1").unwrap_err().contains("unknown"));
+    }
+}

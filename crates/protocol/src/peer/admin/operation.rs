@@ -1,0 +1,66 @@
+//! What an operator can do to copies, disks and brokers.
+
+use hawser_model::metadata::MoveReason;
+use hawser_model::{DiskId, NodeId, PartitionId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Moves a partition to these brokers, in order of preference, replacing any move under way.
+    Reassign {
+        partition: PartitionId,
+        brokers: Vec<NodeId>,
+        may_change_copies: bool,
+    },
+    /// Goes back to the original copies, as soon as that costs no in-sync copy.
+    Cancel(PartitionId),
+    /// Moves a broker's copy to another of its disks.
+    MoveToDisk {
+        partition: PartitionId,
+        to: Place,
+    },
+    ElectPreferred(PartitionId),
+    /// Gives a leaderless partition to the best copy that can be reached, or starts it empty if
+    /// there is none. Whatever that copy lacks is lost, and the plan says so.
+    ElectUnclean(PartitionId),
+    /// Moves everything off a broker, or one of its disks, and places nothing more there.
+    Drain {
+        broker: NodeId,
+        disk: Option<DiskId>,
+    },
+    Undrain {
+        broker: NodeId,
+        disk: Option<DiskId>,
+    },
+    /// Forgets a broker that has stopped. Any copies that it still holds count as lost.
+    RemoveBroker(NodeId),
+    /// Evens out brokers and disks now, even if the balancer is off.
+    Rebalance,
+}
+
+/// One disk of one broker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Place {
+    pub broker: NodeId,
+    pub disk: DiskId,
+}
+
+/// What an operation does. Draining and rebalancing start a few moves at a time, and choose each
+/// as things stand then, so for them this is a forecast.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub moves: Vec<PlannedMove>,
+    /// Anything else that happens, is lost or cannot be done, in words for the operator.
+    pub remarks: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannedMove {
+    pub topic: String,
+    pub partition: u32,
+    pub reason: MoveReason,
+    pub leaving: Vec<Place>,
+    pub joining: Vec<Place>,
+    /// The size of one copy.
+    pub bytes: u64,
+}

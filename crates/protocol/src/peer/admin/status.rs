@@ -1,0 +1,86 @@
+//! The cluster's health, as the active controller sees it.
+
+use hawser_model::metadata::{BrokerState, DiskState};
+use hawser_model::{DiskId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::PlannedMove;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub active_controller: NodeId,
+    /// The controllers that the active one has not heard from lately.
+    pub missing_controllers: Vec<NodeId>,
+    pub totals: Totals,
+    pub brokers: Vec<BrokerStatus>,
+    /// The most endangered first. A long list is cut short; the totals count them all.
+    pub endangered: Vec<EndangeredPartition>,
+    /// A long list is cut short here too.
+    pub moves: Vec<MoveStatus>,
+    /// A rebalance was asked for, and has not come to rest yet.
+    pub rebalancing: bool,
+}
+
+/// All but the first count partitions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub topics: u32,
+    pub partitions: u32,
+    pub leaderless: u32,
+    /// Led, but refusing writes for want of in-sync copies.
+    pub unwritable: u32,
+    /// With fewer in-sync copies than they should have. Includes the two above.
+    pub endangered: u32,
+    /// Asked to keep only one copy.
+    pub unprotected: u32,
+    pub moving: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BrokerStatus {
+    pub id: NodeId,
+    pub state: BrokerState,
+    pub address: String,
+    pub rack: Option<String>,
+    pub draining: bool,
+    pub copies: u32,
+    pub leaders: u32,
+    pub disks: Vec<DiskStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub id: DiskId,
+    pub path: String,
+    pub state: DiskState,
+    pub draining: bool,
+    /// A drain is done when this is 0.
+    pub copies: u32,
+    pub log_bytes: u64,
+    /// Both are 0 until its broker has reported to this controller.
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndangeredPartition {
+    pub topic: String,
+    pub partition: u32,
+    pub leader: Option<NodeId>,
+    pub in_sync: u32,
+    pub copies: u32,
+    pub writable: bool,
+    /// In words for the operator.
+    pub waiting_for: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveStatus {
+    pub plan: PlannedMove,
+    pub done_bytes: u64,
+    pub remaining_bytes: u64,
+    pub bytes_per_second: u64,
+    pub eta_seconds: Option<u64>,
+    /// Why it is making no progress, if it is not.
+    pub stalled: Option<String>,
+}
