@@ -1,0 +1,80 @@
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Apache Kafka's own client, behind the command line of testing/clients/README.md. */
+public class Client {
+    public static void main(String[] args) {
+        var config = new HashMap<String, Object>(Map.of("bootstrap.servers", args[1]));
+        if (args[0].equals("produce")) {
+            produce(config, args[2], args[3], args.length > 4 ? args[4] : null);
+        } else {
+            consume(config, args[2], args[3], args[4]);
+        }
+    }
+
+    static void produce(Map<String, Object> config, String topic, String codec, String transactionalId) {
+        config.put("compression.type", codec);
+        config.put("transactional.id", transactionalId);
+        try (var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+            if (transactionalId != null) {
+                producer.initTransactions();
+            }
+            input().forEach(line -> {
+                switch (line) {
+                    case "begin" -> producer.beginTransaction();
+                    case "commit" -> producer.commitTransaction();
+                    case "abort" -> {
+                        producer.flush();
+                        producer.abortTransaction();
+                    }
+                    default -> producer.send(new ProducerRecord<>(topic, line, line), (written, error) -> {
+                        if (error != null) {
+                            error.printStackTrace();
+                            Runtime.getRuntime().halt(1);
+                        }
+                        report(written.partition(), written.offset(), line);
+                    });
+                }
+            });
+        }
+    }
+
+    static void consume(Map<String, Object> config, String topic, String group, String protocol) {
+        config.put("group.id", group);
+        config.put("auto.offset.reset", "earliest");
+        config.put("isolation.level", "read_committed");
+        switch (protocol) {
+            case "cooperative" -> config.put("partition.assignment.strategy", List.of(CooperativeStickyAssignor.class));
+            case "consumer" -> config.put("group.protocol", "consumer");
+            default -> {}
+        }
+        var endOfInput = CompletableFuture.runAsync(() -> input().forEach(line -> {}));
+        try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+            consumer.subscribe(List.of(topic));
+            while (!endOfInput.isDone()) {
+                consumer.poll(Duration.ofMillis(100))
+                        .forEach(record -> report(record.partition(), record.offset(), record.value()));
+            }
+        }
+    }
+
+    static Stream<String> input() {
+        return new BufferedReader(new InputStreamReader(System.in)).lines();
+    }
+
+    static void report(int partition, long offset, String value) {
+        System.out.println(partition + " " + offset + " " + value);
+    }
+}

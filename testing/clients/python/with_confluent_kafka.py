@@ -1,0 +1,52 @@
+"""confluent-kafka (librdkafka), behind the command line of testing/clients/README.md."""
+
+import sys
+import threading
+
+from confluent_kafka import Consumer, KafkaException, Producer
+
+
+def report(error, message):
+    if error:
+        raise KafkaException(error)
+    print(message.partition(), message.offset(), message.value().decode(), flush=True)
+
+
+def produce(bootstrap, topic, codec, transactional_id=None):
+    config = {"bootstrap.servers": bootstrap, "compression.type": codec, "enable.idempotence": True}
+    if transactional_id:
+        config["transactional.id"] = transactional_id
+    producer = Producer(config)
+    if transactional_id:
+        producer.init_transactions()
+    for line in map(str.strip, sys.stdin):
+        if line == "begin":
+            producer.begin_transaction()
+        elif line == "commit":
+            producer.commit_transaction()
+        elif line == "abort":
+            producer.flush()
+            producer.abort_transaction()
+        else:
+            producer.produce(topic, key=line, value=line, on_delivery=report)
+            producer.poll(0)
+    producer.flush()
+
+
+def consume(bootstrap, topic, group, protocol):
+    config = {"bootstrap.servers": bootstrap, "group.id": group, "auto.offset.reset": "earliest"}
+    if protocol == "cooperative":
+        config["partition.assignment.strategy"] = "cooperative-sticky"
+    elif protocol == "consumer":
+        config["group.protocol"] = "consumer"
+    consumer = Consumer(config)
+    consumer.subscribe([topic])
+    reading_input = threading.Thread(target=sys.stdin.read, daemon=True)
+    reading_input.start()
+    while reading_input.is_alive():
+        if (message := consumer.poll(0.1)) is not None:
+            report(message.error(), message)
+    consumer.close()
+
+
+{"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])

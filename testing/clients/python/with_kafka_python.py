@@ -1,0 +1,56 @@
+"""kafka-python, behind the command line of testing/clients/README.md."""
+
+import sys
+import threading
+
+from kafka import KafkaConsumer, KafkaProducer
+
+
+def report(value, place):
+    print(place.partition, place.offset, value, flush=True)
+
+
+def produce(bootstrap, topic, codec, transactional_id=None):
+    producer = KafkaProducer(
+        bootstrap_servers=bootstrap,
+        compression_type=None if codec == "none" else codec,
+        enable_idempotence=True,
+        transactional_id=transactional_id,
+    )
+    if transactional_id:
+        producer.init_transactions()
+    sends = []
+    for line in map(str.strip, sys.stdin):
+        if line == "begin":
+            producer.begin_transaction()
+        elif line == "commit":
+            producer.commit_transaction()
+        elif line == "abort":
+            producer.flush()
+            producer.abort_transaction()
+        else:
+            send = producer.send(topic, key=line.encode(), value=line.encode())
+            sends.append(send.add_callback(report, line))
+    for send in sends:
+        send.get()
+    producer.close()
+
+
+def consume(bootstrap, topic, group, _protocol):
+    consumer = KafkaConsumer(
+        topic,
+        bootstrap_servers=bootstrap,
+        group_id=group,
+        auto_offset_reset="earliest",
+        isolation_level="read_committed",
+    )
+    reading_input = threading.Thread(target=sys.stdin.read, daemon=True)
+    reading_input.start()
+    while reading_input.is_alive():
+        for records in consumer.poll(timeout_ms=100).values():
+            for record in records:
+                report(record.value.decode(), record)
+    consumer.close()
+
+
+{"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])

@@ -1,0 +1,119 @@
+//! Installs the software that we did not write: Apache Kafka, its tools, and stock clients.
+//!
+//! Each function installs its part on first use and returns where it is. The versions are pinned
+//! by the manifests in `testing/clients`. All but Debian's packages go under `target/clients`.
+
+mod debian;
+mod once;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+pub use debian::require;
+use once::install_once;
+
+/// The repository's root.
+pub fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("this crate is two deep")
+}
+
+/// The manifests and our small programs for one language.
+pub fn sources(language: &str) -> PathBuf {
+    root().join("testing/clients").join(language)
+}
+
+pub fn kcat() -> Result<Command> {
+    require("kcat", "kcat")?;
+    Ok(Command::new("kcat"))
+}
+
+/// A class path with all of Apache Kafka: broker, clients, tools and Streams.
+pub fn kafka_class_path() -> Result<PathBuf> {
+    require("javac", "default-jdk-headless")?;
+    let pom = sources("java").join("pom.xml");
+    let folder = install_once("java", &[&pom], |folder| {
+        require("mvn", "maven")?;
+        let mut maven = Command::new("mvn");
+        maven.args(["--batch-mode", "--quiet", "dependency:copy-dependencies", "--file"]).arg(&pom);
+        run(maven.arg(format!("-DoutputDirectory={}", folder.display())))
+    })?;
+    Ok(folder.join("*"))
+}
+
+/// A folder with our Java programs, compiled.
+pub fn java_programs() -> Result<PathBuf> {
+    let class_path = kafka_class_path()?;
+    let files = files_under(&sources("java"))?;
+    install_once("java-programs", &files, |folder| {
+        let programs = files.iter().filter(|file| file.extension() == Some("java".as_ref()));
+        let mut javac = Command::new("javac");
+        run(javac.arg("-proc:none").arg("-cp").arg(class_path).arg("-d").arg(folder).args(programs))
+    })
+}
+
+/// A `PYTHONPATH` with confluent-kafka and kafka-python.
+pub fn python_path() -> Result<PathBuf> {
+    require("pip3", "python3-pip")?;
+    let requirements = sources("python").join("requirements.txt");
+    install_once("python", &[&requirements], |folder| {
+        let mut pip = Command::new("python3");
+        pip.args(["-m", "pip", "install", "--quiet", "--target"]).arg(folder);
+        run(pip.arg("--requirement").arg(&requirements))
+    })
+}
+
+/// A `NODE_PATH` with KafkaJS.
+pub fn node_path() -> Result<PathBuf> {
+    require("npm", "npm")?;
+    let manifest = sources("node").join("package.json");
+    let folder = install_once("node", &[&manifest], |folder| {
+        fs::copy(&manifest, folder.join("package.json"))?;
+        run(Command::new("npm").args(["install", "--no-audit", "--no-fund"]).current_dir(folder))
+    })?;
+    Ok(folder.join("node_modules"))
+}
+
+/// A folder with our programs `franz` and `sarama`, and franz-go's own tests as `kgo.test`.
+pub fn go_programs() -> Result<PathBuf> {
+    require("go", "golang-go")?;
+    install_once("go", &files_under(&sources("go"))?, |folder| {
+        let go = |arguments: &[&str]| {
+            let mut go = Command::new("go");
+            run(go.current_dir(sources("go")).args(arguments))
+        };
+        let folder = format!("{}/", folder.display());
+        go(&["build", "-buildvcs=false", "-o", &folder, "./..."])?;
+        go(&["test", "-c", "-o", &folder, "github.com/twmb/franz-go/pkg/kgo"])
+    })
+}
+
+/// Installs everything.
+pub fn install() -> Result<()> {
+    kcat()?;
+    let parts = [java_programs, python_path, node_path, go_programs];
+    std::thread::scope(|scope| {
+        let threads = parts.map(|part| scope.spawn(part));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("no panic").map(drop))
+    })
+}
+
+fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
+    }
+    files.sort();
+    Ok(files)
+}
+
+/// Shows the command's output only if it fails.
+fn run(command: &mut Command) -> Result<()> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let said = [output.stdout, output.stderr].concat();
+    ensure!(output.status.success(), "{command:?} failed:\n{}", String::from_utf8_lossy(&said));
+    Ok(())
+}
