@@ -18,6 +18,8 @@
 mod binary;
 mod builder;
 mod cluster;
+mod jars;
+mod kafka;
 mod metrics;
 mod node;
 mod ports;
@@ -28,6 +30,8 @@ mod wait;
 pub use binary::binary;
 pub use builder::Builder;
 pub use cluster::Cluster;
+pub use jars::{Jars, KAFKA_VERSION};
+pub use kafka::{Kafka, KafkaShape};
 pub use metrics::Metrics;
 pub use node::Node;
 pub use ports::Ports;
