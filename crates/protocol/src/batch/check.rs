@@ -71,6 +71,14 @@ impl Allowance {
     /// Beyond one full batch, a request earns this much for each byte that it sent.
     const RATIO: usize = 16;
 
+    pub fn of(bytes: usize) -> Self {
+        Self { bytes }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.bytes == 0
+    }
+
     pub fn for_request(request_bytes: usize) -> Self {
         Self { bytes: Self::BATCH_BYTES + Self::RATIO * request_bytes }
     }

@@ -84,6 +84,7 @@ impl Compression {
             let mut stream = BufReader::new(Metered { decoder, bytes: 0, limit, failure: None });
             let result = consume(&mut stream);
             let Metered { bytes, failure, .. } = stream.into_inner();
+            let bytes = if failure == Some(Invalid::TooLarge) { limit } else { bytes };
             (failure.map_or(result, Err), bytes.max(SETUP_COST_BYTES))
         };
         match self {

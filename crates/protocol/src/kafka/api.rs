@@ -12,6 +12,7 @@ use kafka_protocol::messages::{self as m, ApiKey};
 
 use super::frame::{Decode, Encode};
 use super::{Malformed, StrBytes, Unencodable, fetch, produce};
+use crate::batch::Allowance;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -48,10 +49,14 @@ macro_rules! served {
         }
 
         impl RequestBody {
-            pub(super) fn decode(header: &Header, body: Bytes) -> Result<Self, Malformed> {
+            pub(super) fn decode(
+                header: &Header,
+                body: Bytes,
+                allowance: &mut Allowance,
+            ) -> Result<Self, Malformed> {
                 let &Header { key, version, .. } = header;
                 match key {
-                    $(ApiKey::$key => Decode::decode_body(body, version).map(Self::$key),)*
+                    $(ApiKey::$key => Decode::decode_body(body, version, allowance).map(Self::$key),)*
                     _ => Err(Malformed::Unsupported { key: key as i16, version }),
                 }
             }

@@ -10,6 +10,7 @@ use kafka_protocol::protocol::{Decodable, Encodable};
 use super::rationed::Rationed;
 use super::wire::Reader;
 use super::{Header, Request, RequestBody, Response, versions};
+use crate::batch::Allowance;
 
 pub const LENGTH_BYTES: usize = 4;
 /// As Kafka's `socket.request.max.bytes`.
@@ -70,6 +71,19 @@ pub(super) fn split(buffer: &mut BytesMut, size: usize) -> Option<Bytes> {
 impl Request {
     /// Reads a frame without its length. A Produce shares the frame's memory.
     pub fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        let mut allowance = Allowance::for_request(frame.len());
+        Self::read(frame, &mut allowance)
+    }
+
+    /// [`Self::decode`] for a thread that must not be held up: `None` as soon as that would mean
+    /// decompressing `plain_bytes` or more.
+    pub fn decode_within(frame: Bytes, plain_bytes: usize) -> Result<Option<Self>, Malformed> {
+        let mut allowance = Allowance::of(plain_bytes);
+        let request = Self::read(frame, &mut allowance)?;
+        Ok((!allowance.is_spent()).then_some(request))
+    }
+
+    fn read(frame: Bytes, allowance: &mut Allowance) -> Result<Self, Malformed> {
         let mut reader = Reader { bytes: frame, flexible: false };
         let (key, version) = reader.i16().zip(reader.i16()).ok_or(Malformed::Header)?;
         let correlation_id = reader.i32().ok_or(Malformed::Header)?;
@@ -90,7 +104,7 @@ impl Request {
         if key != ApiKey::Produce {
             header.client_id = header.client_id.map(|id| id.as_str().to_owned().into());
         }
-        Ok(Self { body: RequestBody::decode(&header, reader.bytes)?, header })
+        Ok(Self { body: RequestBody::decode(&header, reader.bytes, allowance)?, header })
     }
 }
 
@@ -134,7 +148,11 @@ pub(super) fn framed(
 
 /// A request's body, whether the library's or our own.
 pub(super) trait Decode: Sized {
-    fn decode_body(bytes: Bytes, version: i16) -> Result<Self, Malformed>;
+    fn decode_body(
+        bytes: Bytes,
+        version: i16,
+        allowance: &mut Allowance,
+    ) -> Result<Self, Malformed>;
 }
 
 /// A response's body, whether the library's or our own.
@@ -143,7 +161,7 @@ pub(super) trait Encode {
 }
 
 impl<T: Decodable> Decode for T {
-    fn decode_body(bytes: Bytes, version: i16) -> Result<Self, Malformed> {
+    fn decode_body(bytes: Bytes, version: i16, _: &mut Allowance) -> Result<Self, Malformed> {
         T::decode(&mut Rationed::new(bytes), version)
             .map_err(|error| Malformed::Body(error.to_string()))
     }

@@ -82,15 +82,18 @@ const MAX_PARTITIONS: usize = 1 << 16;
 const LEADER_TAG: u8 = 0;
 
 impl Decode for Request {
-    fn decode_body(bytes: Bytes, version: i16) -> Result<Self, Malformed> {
+    fn decode_body(
+        bytes: Bytes,
+        version: i16,
+        allowance: &mut Allowance,
+    ) -> Result<Self, Malformed> {
         let mut reader = Reader { bytes, flexible: version >= since::FLEXIBLE };
-        read_request(&mut reader, version)
+        read_request(&mut reader, version, allowance)
             .ok_or_else(|| Malformed::Body("a length or a count is false".to_owned()))
     }
 }
 
-fn read_request(reader: &mut Reader, version: i16) -> Option<Request> {
-    let mut allowance = Allowance::for_request(reader.bytes.len());
+fn read_request(reader: &mut Reader, version: i16, allowance: &mut Allowance) -> Option<Request> {
     let transactional_id = reader.nullable_string()?;
     let acks = reader.i16()?;
     let timeout = Duration::from_millis(reader.i32()?.try_into().unwrap_or(0));
@@ -104,7 +107,7 @@ fn read_request(reader: &mut Reader, version: i16) -> Option<Request> {
             let index = reader.i32()?;
             let records = reader.nullable_bytes()?.unwrap_or_default();
             reader.skip_tags()?;
-            let batch = check_batch(records, version, &mut allowance).map_err(Refusal::from);
+            let batch = check_batch(records, version, allowance).map_err(Refusal::from);
             partitions.push(PartitionData { topic: topic.clone(), index, batch });
         }
         reader.skip_tags()?;

@@ -1,0 +1,149 @@
+use bytes::{BufMut, Bytes};
+use hawser_model::{LeaderEpoch, Offset, Timestamp};
+use hawser_protocol::batch::*;
+use kafka_protocol::records::RecordBatchDecoder;
+
+use crate::samples::*;
+
+fn edited(at: usize, with: &[u8]) -> Vec<u8> {
+    let mut bytes = on_the_wire(&scans(Compression::None));
+    bytes[at..][..with.len()].copy_from_slice(with);
+    resealed(bytes)
+}
+
+fn keys(batch: &Batch) -> Vec<(u64, u8)> {
+    let records = batch.records().unwrap();
+    records.iter().map(|record| (record.offset.get(), record.key.unwrap()[0])).collect()
+}
+
+#[test]
+fn every_codec_survives_the_trip_from_producer_to_consumer() {
+    for codec in Compression::ALL {
+        let sent = scans(codec);
+        assert_eq!(check(on_the_wire(&sent)), Ok(sent.clone()));
+
+        let stored = placed(sent);
+        let mut fetched = Vec::new();
+        stored.write(&mut fetched);
+        fetched.extend_from_within(..30); // A fetch may end within a batch.
+        assert_eq!(Batch::parse_all(fetched.into()), Ok(vec![stored.clone()]));
+        assert_eq!(keys(&stored), [(100, b'a'), (101, b'b'), (102, b'c')]);
+    }
+}
+
+#[test]
+fn another_implementation_reads_what_we_build() {
+    let mut bytes = Vec::new();
+    placed(scans(Compression::None)).write(&mut bytes);
+    let records = RecordBatchDecoder::decode(&mut Bytes::from(bytes)).unwrap().records;
+    let seen: Vec<_> = records.iter().map(|it| (it.offset, it.timestamp, it.sequence)).collect();
+    assert_eq!(seen, [(100, 1000, 40), (101, 3000, 41), (102, 2000, 42)]);
+    assert_eq!(records[0].value.as_deref(), Some(&b"loaded"[..]));
+    assert_eq!((&records[2].value, records[2].partition_leader_epoch), (&None, 5));
+}
+
+#[test]
+fn snappy_is_read_in_javas_blocks_too() {
+    let plain = on_the_wire(&scans(Compression::None));
+    let mut bytes = plain[..at::RECORDS].to_vec();
+    bytes[at::ATTRIBUTES + 1] = Compression::Snappy as u8;
+    bytes.put_slice(b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01");
+    for part in plain[at::RECORDS..].chunks(100) {
+        let block = snap::raw::Encoder::new().compress_vec(part).unwrap();
+        bytes.put_u32(block.len() as u32);
+        bytes.put_slice(&block);
+    }
+    assert_eq!(keys(&placed(check(resealed(bytes)).unwrap())).len(), 3);
+}
+
+#[test]
+fn each_lie_in_a_header_is_found() {
+    let two = [on_the_wire(&scans(Compression::None)), on_the_wire(&scans(Compression::None))];
+    let mut flipped = two[0].clone();
+    flipped[at::RECORDS + 8] ^= 1;
+    let claiming = |count: u8| {
+        let mut bytes = edited(at::COUNT + 3, &[count]);
+        bytes[at::LAST_OFFSET_DELTA + 3] = count - 1;
+        resealed(bytes)
+    };
+    let cases = [
+        (Vec::new(), Invalid::NotOneBatch),
+        (two.concat(), Invalid::NotOneBatch),
+        (two[0][..80].to_vec(), Invalid::NotOneBatch),
+        (resealed(two[0][..40].to_vec()), Invalid::Length),
+        (flipped, Invalid::Checksum),
+        (edited(at::MAGIC, &[1]), Invalid::Format),
+        (edited(at::ATTRIBUTES, &[0, 0x30]), Invalid::Attributes),
+        (edited(at::ATTRIBUTES, &[0, 5]), Invalid::Codec),
+        (edited(at::ATTRIBUTES, &[0, 1]), Invalid::Compression),
+        (edited(at::COUNT, &[0; 4]), Invalid::Count),
+        (edited(at::LAST_OFFSET_DELTA, &[0, 0, 0, 9]), Invalid::Count),
+        (claiming(2), Invalid::Count),
+        (claiming(4), Invalid::Count),
+        (edited(at::RECORDS, &[2]), Invalid::Record),
+        (edited(at::RECORDS + 3, &[2]), Invalid::Offsets),
+        (edited(at::PRODUCER_EPOCH, &[0xff; 2]), Invalid::Producer),
+        (edited(at::SEQUENCE, &[0xff; 4]), Invalid::Producer),
+    ];
+    for (number, (bytes, expected)) in cases.into_iter().enumerate() {
+        assert_eq!(check(bytes), Err(expected), "case {number}");
+    }
+}
+
+#[test]
+fn a_missing_max_timestamp_is_put_right() {
+    assert_eq!(check(edited(at::MAX_TIMESTAMP, &[0xff; 8])), Ok(scans(Compression::None)));
+}
+
+#[test]
+fn a_bomb_is_refused_in_little_memory() {
+    let zeros = vec![0; Allowance::BATCH_BYTES];
+    for codec in &Compression::ALL[1..] {
+        let builder = Builder::new().compression(*codec);
+        let bomb = builder.record(Timestamp::default(), None, Some(&zeros)).finish();
+        let bytes = Bytes::from(on_the_wire(&bomb));
+        let peak = peak_bytes(|| assert_eq!(check(bytes.clone()), Err(Invalid::TooLarge)));
+        assert!(peak < 1 << 20, "{codec:?} took {peak} bytes");
+    }
+}
+
+#[test]
+fn a_lookup_by_time_finds_the_first_match_in_offset_order() {
+    let batch = placed(scans(Compression::Lz4));
+    let find = |from, time| {
+        let found = batch.find_time(Offset::new(from), Timestamp::new(time));
+        found.map(|(offset, time)| (offset.get(), time.get()))
+    };
+    assert_eq!(find(0, 1500), Some((101, 3000)));
+    assert_eq!(find(102, 1500), Some((102, 2000)));
+    assert_eq!(find(0, 3001), None);
+}
+
+#[test]
+fn the_brokers_clock_overrides_every_records_time() {
+    let batch = placed(scans(Compression::Zstd).with_log_append_time(Timestamp::new(9)));
+    assert_eq!(Contents::of(&batch.body), Ok(batch.header.contents));
+    assert!(batch.records().unwrap().iter().all(|record| record.timestamp.get() == 9));
+}
+
+#[test]
+fn compaction_keeps_offsets_and_sequences_even_with_no_record_left() {
+    let batch = placed(scans(Compression::Gzip));
+    let thinned = batch.retain(|record| record.value.is_none()).unwrap();
+    assert_eq!(keys(&thinned), [(102, b'c')]);
+
+    let emptied = thinned.retain(|_| false).unwrap();
+    assert_eq!(keys(&emptied), []);
+    assert_eq!(Contents::of(&emptied.body), Ok(batch.header.contents));
+}
+
+#[test]
+fn a_marker_reads_back_but_no_client_may_send_one() {
+    for outcome in [Outcome::Commit, Outcome::Abort] {
+        let coordinator_epoch = LeaderEpoch::new(3);
+        let time = Timestamp::new(1);
+        let marker = Submitted::marker(TRUCK.id, TRUCK.epoch, outcome, coordinator_epoch, time);
+        assert_eq!(marker.contents.kind, Kind::Marker { outcome, coordinator_epoch });
+        assert_eq!(check(on_the_wire(&marker)), Err(Invalid::Attributes));
+    }
+}

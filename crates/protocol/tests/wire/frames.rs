@@ -1,0 +1,173 @@
+//! What we read and write by hand is compared, in every version, with the library's codec.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use hawser_model::metadata::Address;
+use hawser_model::{LeaderEpoch, NodeId, Offset, ProducerId, Timestamp};
+use hawser_protocol::batch::{Allowance, Batch, Builder, Compression};
+use hawser_protocol::kafka::client::{self, Call};
+use hawser_protocol::kafka::messages::*;
+use hawser_protocol::kafka::{self, *};
+use uuid::Uuid;
+
+use crate::samples::*;
+
+fn versions(key: ApiKey) -> impl Iterator<Item = i16> {
+    SERVED.iter().filter(move |served| served.0 == key).flat_map(|served| served.1.clone())
+}
+
+fn as_seen_by_a_client<C: Call>(response: impl Into<Response>, version: i16) -> C::Response {
+    let key = C::KEY.try_into().unwrap();
+    let mut out = BytesMut::new();
+    let header = Header { key, version, correlation_id: 42, client_id: None };
+    response.into().encode(&header, &mut out).unwrap();
+    let frame = client::split_response(&mut out).unwrap();
+    let (correlation_id, response) = client::decode_response::<C>(frame, version).unwrap();
+    assert_eq!(correlation_id, 42);
+    response
+}
+
+fn topic(number: u8, version: i16) -> TopicRef {
+    match version {
+        13.. => TopicRef::Id(Uuid::from_u128(number.into())),
+        _ => TopicRef::Name(format!("topic-{number}").into()),
+    }
+}
+
+fn hint() -> Option<Box<LeaderHint>> {
+    let address = Address { host: "two".into(), port: 9093 };
+    let (node, epoch) = (NodeId::new(2), LeaderEpoch::new(8));
+    Some(Box::new(LeaderHint { node, epoch, address, rack: None }))
+}
+
+fn decode_produce(frame: Bytes) -> produce::Request {
+    let RequestBody::Produce(request) = Request::decode(frame).unwrap().body else { panic!() };
+    request
+}
+
+#[test]
+fn the_library_knows_every_version_that_we_serve() {
+    for (key, served) in SERVED {
+        let known = key.valid_versions();
+        assert!(known.min <= *served.start() && *served.end() <= known.max, "{key:?}");
+    }
+}
+
+#[test]
+fn a_produce_is_read_in_every_version_without_copying() {
+    let (plain, zstd) = (scans(Compression::None), scans(Compression::Zstd));
+    for version in versions(ApiKey::Produce) {
+        let mut request = client::produce_request("topic-1", [(4, &plain), (5, &zstd)]);
+        request.topic_data[0].topic_id = Uuid::from_u128(1);
+        request.transactional_id = Some(StrBytes::from("truck").into());
+        let frame = frame(&request, version);
+
+        let read = decode_produce(frame.clone());
+        assert_eq!((read.acks, read.transactional_id.as_deref()), (-1, Some("truck")));
+        let [first, second] = &read.partitions[..] else { panic!() };
+        assert_eq!((&first.topic, first.index), (&topic(1, version), 4));
+        assert_eq!(first.batch, Ok(plain.clone()));
+        assert!(frame.as_ptr_range().contains(&first.batch.as_ref().unwrap().body.as_ptr()));
+        assert_eq!(second.batch.is_ok(), version >= 7, "zstd came with version 7");
+    }
+}
+
+#[test]
+fn a_produce_is_answered_in_every_version() {
+    for version in versions(ApiKey::Produce) {
+        let (base, log_start) = (Offset::new(9), Offset::new(3));
+        let written = produce::Written { base, log_start, log_append_time: None };
+        let code = ErrorCode::NotLeaderOrFollower;
+        let refusal = produce::Refusal { code, message: Some("ask 2"), leader: hint() };
+        let partitions = [(1, Ok(written)), (1, Err(refusal.clone())), (2, Err(refusal))].map(
+            |(number, result)| produce::PartitionResult {
+                topic: topic(number, version),
+                index: 0,
+                result,
+            },
+        );
+
+        let response = produce::Response { partitions: partitions.into() };
+        let seen = as_seen_by_a_client::<ProduceRequest>(response, version);
+        let [written, refused] = &seen.responses[0].partition_responses[..] else { panic!() };
+        assert_eq!((written.error_code, written.base_offset), (0, 9));
+        assert_eq!((refused.error_code, refused.base_offset), (code.code(), -1));
+        assert_eq!(refused.error_message.is_some(), version >= 8);
+        assert_eq!(refused.current_leader.leader_epoch, if version >= 10 { 8 } else { -1 });
+        assert_eq!(seen.node_endpoints.len(), usize::from(version >= 10));
+    }
+}
+
+#[test]
+fn a_fetch_is_answered_in_every_version() {
+    for version in versions(ApiKey::Fetch) {
+        let batches = vec![placed(scans(Compression::Snappy))];
+        let [start, last_stable, high_watermark] = [1, 103, 200].map(Offset::new);
+        let fetched = fetch::Fetched {
+            bounds: fetch::Bounds { start, last_stable, high_watermark },
+            batches: batches.clone(),
+            aborted: Some(vec![(ProducerId::new(7), Offset::new(100))]),
+            read_from: None,
+        };
+        let refusal = fetch::Refusal { code: ErrorCode::FencedLeaderEpoch, leader: hint() };
+        let partitions = [(1, Ok(fetched)), (2, Ok(Default::default())), (1, Err(refusal))].map(
+            |(number, result)| fetch::PartitionResult {
+                topic: topic(number, version),
+                index: 0,
+                result,
+            },
+        );
+
+        let response = fetch::Response { partitions: partitions.into(), ..Default::default() };
+        let seen = as_seen_by_a_client::<FetchRequest>(response, version);
+        let [read, refused] = &seen.responses[0].partitions[..] else { panic!() };
+        assert_eq!((read.last_stable_offset, read.high_watermark), (103, 200));
+        assert_eq!(read.aborted_transactions.as_ref().unwrap()[0].first_offset, 100);
+        assert_eq!(Batch::parse_all(read.records.clone().unwrap()), Ok(batches));
+        assert_eq!((refused.high_watermark, refused.records.clone()), (-1, Some(Bytes::new())));
+        assert_eq!(refused.current_leader.leader_epoch, if version >= 16 { 8 } else { -1 });
+        assert_eq!(seen.node_endpoints.len(), usize::from(version >= 16));
+    }
+}
+
+#[test]
+fn a_client_from_the_future_learns_our_versions_in_the_oldest_format() {
+    let frame = Bytes::from_static(b"\0\x12\0\x63\0\0\0\x2a and a header that we cannot know");
+    let Request { header, .. } = Request::decode(frame).unwrap();
+    let mut out = BytesMut::new();
+    Response::from(kafka::api_versions(header.version)).encode(&header, &mut out).unwrap();
+
+    let frame = client::split_response(&mut out).unwrap();
+    let (_, seen) = client::decode_response::<ApiVersionsRequest>(frame, 0).unwrap();
+    assert_eq!(seen.error_code, ErrorCode::UnsupportedVersion.code());
+    assert_eq!(seen.api_keys.len(), SERVED.len());
+}
+
+#[test]
+fn only_a_produce_may_be_huge() {
+    assert_eq!(request_size(b"\x04\0\0\0\0\0"), Ok(Some(4 + (64 << 20))));
+    for start in [b"\x04\0\0\0\0\x03", b"\xff\xff\xff\xff\0\0", b"\0\0\0\0\0\0", b"GET / "] {
+        assert!(matches!(request_size(start), Err(Malformed::Length(_))));
+    }
+}
+
+#[test]
+fn a_false_count_reserves_nothing_even_in_a_frame_long_enough_for_it() {
+    const CLAIM: usize = 16_000_000;
+    let mut bytes = frame(&CreateTopicsRequest::default(), 2)[..16].to_vec();
+    bytes.put_u32(CLAIM as u32);
+    bytes.put_bytes(0, CLAIM);
+    let bytes = Bytes::from(bytes);
+    assert!(peak_bytes(|| assert!(Request::decode(bytes.clone()).is_err())) < 1 << 20);
+}
+
+#[test]
+fn the_batches_of_a_request_share_one_allowance() {
+    let zeros = vec![0; Allowance::BATCH_BYTES / 3];
+    let builder = Builder::new().compression(Compression::Zstd);
+    let large = builder.record(Timestamp::default(), None, Some(&zeros)).finish();
+    let frame = frame(&client::produce_request("scans", (0..1000).map(|index| (index, &large))), 9);
+
+    assert!(Request::decode_within(frame.clone(), 1 << 20).unwrap().is_none());
+    let partitions = decode_produce(frame).partitions;
+    assert_eq!(partitions.iter().filter(|partition| partition.batch.is_ok()).count(), 3);
+}

@@ -1,0 +1,7 @@
+//! The codecs, from outside: against an independent implementation, and against hostile bytes.
+
+mod batches;
+mod frames;
+mod fuzz;
+mod peers;
+mod samples;
