@@ -1,5 +1,7 @@
 //! What an idempotent producer stamps on its batches.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Incarnation, number, signed_on_the_wire};
 
 number! {
@@ -43,5 +45,35 @@ impl Sequence {
     pub const fn is_after(self, other: Self) -> bool {
         let distance = self.minus(other.0).0;
         distance != 0 && distance <= Self::MASK / 2
+    }
+}
+
+/// A producer as it names itself. Its epoch fences all who held the id before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProducerIdentity {
+    pub id: ProducerId,
+    pub epoch: ProducerEpoch,
+}
+
+impl ProducerIdentity {
+    pub fn from_wire(id: i64, epoch: i16) -> Option<Self> {
+        Some(Self { id: ProducerId::from_wire(id)?, epoch: ProducerEpoch::from_wire(epoch)? })
+    }
+}
+
+number! {
+    /// Counts the transactions of one transactional id, and wraps as a [`Sequence`] does. A marker
+    /// carries it where Kafka puts the coordinator's epoch.
+    TransactionSerial(u32), "{}"
+}
+signed_on_the_wire!(TransactionSerial, i32);
+
+impl TransactionSerial {
+    pub const fn next(self) -> Self {
+        Self(Sequence(self.0).plus(1).0)
+    }
+
+    pub const fn is_after(self, other: Self) -> bool {
+        Sequence(self.0).is_after(Sequence(other.0))
     }
 }

@@ -11,6 +11,7 @@ pub mod backfill;
 pub mod control;
 mod frame;
 pub mod pull;
+pub mod transaction;
 
 pub use frame::{BadFrame, Hello, VERSION};
 

@@ -18,6 +18,7 @@ pub struct Cluster {
     last_incarnation: Incarnation,
     last_topic: TopicId,
     last_copy: CopyId,
+    catalog_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +44,7 @@ impl Cluster {
             Record::RemoveTopic(id) => {
                 let topic = self.topics.remove(id).expect("only a known topic is removed");
                 self.topic_ids.remove(&topic.name);
+                self.catalog_version += 1;
             }
             Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
         }
@@ -62,6 +64,7 @@ impl Cluster {
         let topic = self.topics.get_mut(&id.topic).expect("a topic precedes its partitions");
         if id.index as usize == topic.partitions.len() {
             topic.partitions.push(partition);
+            self.catalog_version += 1;
         } else {
             topic.partitions[id.index as usize] = partition;
         }
@@ -93,6 +96,16 @@ impl Cluster {
 
     pub fn topics(&self) -> impl Iterator<Item = &Topic> {
         self.topics.values()
+    }
+
+    /// Rises when a partition is created or deleted, and at no other change.
+    pub fn catalog_version(&self) -> u64 {
+        self.catalog_version
+    }
+
+    /// Whether a topic is gone for good, as opposed to newer than this view.
+    pub fn was_deleted(&self, id: TopicId) -> bool {
+        id <= self.last_topic && !self.topics.contains_key(&id)
     }
 
     pub fn partition(&self, id: PartitionId) -> Option<&Partition> {

@@ -1,0 +1,50 @@
+//! What a coordinator is told with each request, and what it leaves behind.
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{LeaderEpoch, Now, PartitionId, ProducerId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
+use hawser_protocol::peer::transaction::Marker;
+
+use crate::transactions::Granted;
+use crate::{Entry, Name, Settings};
+
+pub struct Context<'a> {
+    pub now: Now,
+    /// Of the coordinator's own partition.
+    pub epoch: LeaderEpoch,
+    pub settings: &'a Settings,
+    pub cluster: &'a Cluster,
+    pub new_producer_id: &'a mut dyn FnMut() -> ProducerId,
+    pub out: &'a mut Output,
+}
+
+/// Replies and deliveries must wait until these entries, and all before them, are committed.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// Each is appended as one batch, so it survives whole or not at all.
+    pub entries: Vec<Entry>,
+    pub replies: Vec<(Ticket, Reply)>,
+    pub deliveries: Vec<Delivery>,
+}
+
+/// Stands for a request that may have to wait for others. It gets exactly one [`Reply`], unless
+/// the machine is dropped first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+#[derive(Debug)]
+pub enum Reply {
+    Joined(JoinGroupResponse),
+    Synced(SyncGroupResponse),
+    Granted(Granted),
+    Refused(ErrorCode),
+}
+
+/// A marker for the leaders of these partitions. It comes again until each has committed it.
+#[derive(Debug)]
+pub struct Delivery {
+    pub transactional_id: Name,
+    pub marker: Marker,
+    pub partitions: Vec<PartitionId>,
+}

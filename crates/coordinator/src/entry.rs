@@ -1,0 +1,61 @@
+//! How a coordinator's state is written to its log.
+//!
+//! # Invariant
+//!
+//! A record holds the whole of the thing that its key names, never a change to it, and a deleted
+//! thing leaves a tombstone. Keeping only the last record of each key therefore keeps the state.
+//!
+//! Keys and values open with [`FORMAT`], and go on in `postcard`. A type that is stored is never
+//! edited: its successor is a new variant at the end of the enum that holds it.
+
+use bytes::Bytes;
+use hawser_model::ProducerIdentity;
+use hawser_protocol::peer::transaction::Marker;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Stands where Kafka's own records have their type, and is none of those, so that tools which
+/// read Kafka's internal topics skip ours instead of misreading them.
+const FORMAT: [u8; 2] = *b"H1";
+
+/// One batch of a coordinator's log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry {
+    Records(Vec<Record>),
+    /// Counts only once its producer's marker commits it.
+    Transactional(ProducerIdentity, Vec<Record>),
+    Marker(Marker),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub key: Bytes,
+    pub value: Option<Bytes>,
+}
+
+/// The partition stays unserved: answering from part of its state would be worse.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a record is not in a format that this version knows; was it written by a newer one?")]
+pub struct Unreadable;
+
+impl Record {
+    pub(crate) fn new(key: &impl Serialize, value: Option<&impl Serialize>) -> Self {
+        Self { key: encode(key), value: value.map(encode) }
+    }
+
+    pub(crate) fn read<K, V>(&self) -> Result<(K, Option<V>), Unreadable>
+    where
+        K: DeserializeOwned,
+        V: DeserializeOwned,
+    {
+        Ok((decode(&self.key)?, self.value.as_deref().map(decode).transpose()?))
+    }
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, FORMAT.to_vec()).expect("our own types encode").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    postcard::from_bytes(bytes.strip_prefix(&FORMAT).ok_or(Unreadable)?).map_err(|_| Unreadable)
+}

@@ -1,0 +1,214 @@
+//! The groups of one partition of `__consumer_offsets`: who is in each, and how far it has read.
+//!
+//! # Invariant
+//!
+//! Replaying the log gives back every offset, and every member that was ever handed a generation
+//! or an epoch, with its assignment. Only the clocks start afresh. So a new coordinator carries on
+//! where the old one stopped, and forces no rebalance.
+
+mod admin;
+mod classic;
+mod commit;
+mod consumer;
+mod group;
+mod offsets;
+mod record;
+mod scope;
+
+pub use commit::{Commit, Committer, Position};
+pub use consumer::Rejection;
+pub use offsets::Committed;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use hawser_model::{Instant, PartitionId, ProducerId};
+use hawser_protocol::batch::Outcome;
+use hawser_protocol::kafka::messages::{
+    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest,
+    JoinGroupRequest, SyncGroupRequest,
+};
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
+use serde::{Deserialize, Serialize};
+
+use self::classic::Classic;
+use self::group::{Group, Membership};
+use self::record::Key;
+use self::scope::Scope;
+use crate::alarms::Alarms;
+use crate::entry::Record;
+use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
+
+#[derive(Debug, Default)]
+pub struct Groups {
+    groups: BTreeMap<Name, Group>,
+    /// Where each open transaction has offsets pending.
+    pending: BTreeMap<ProducerId, BTreeSet<(Name, PartitionId)>>,
+    alarms: Alarms,
+    member_ids_issued: u32,
+}
+
+/// Who is behind a member, for operators to see.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Client {
+    pub id: Name,
+    pub host: IpAddr,
+}
+
+impl Client {
+    /// As Java prints an address, which is what Kafka's tools expect.
+    fn shown_host(&self) -> StrBytes {
+        format!("/{}", self.host).into()
+    }
+}
+
+impl Groups {
+    pub fn join(
+        &mut self,
+        context: &mut Context,
+        ticket: Ticket,
+        client: Client,
+        version: i16,
+        request: &JoinGroupRequest,
+    ) {
+        let result = self.with_group(context, &request.group_id, |group, scope| {
+            let join = classic::Join::new(ticket, client, version, request, scope.settings)?;
+            group.for_classic_join(scope)?.join(scope, join)
+        });
+        context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
+    }
+
+    pub fn sync(&mut self, context: &mut Context, ticket: Ticket, request: &SyncGroupRequest) {
+        let result = self.with_classic(context, &request.group_id, |group, scope| {
+            group.sync(scope, ticket, request)
+        });
+        context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
+    }
+
+    pub fn heartbeat(
+        &mut self,
+        context: &mut Context,
+        request: &HeartbeatRequest,
+    ) -> Result<(), ErrorCode> {
+        self.with_classic(context, &request.group_id, |group, scope| {
+            group.heartbeat(scope, request)
+        })
+    }
+
+    /// Removes members, each named by its member id, its instance id, or both.
+    pub fn leave(
+        &mut self,
+        context: &mut Context,
+        group: &str,
+        leavers: &[(&str, Option<&str>)],
+    ) -> Result<Vec<Result<(), ErrorCode>>, ErrorCode> {
+        check_group_id(group)?;
+        Ok(self.with_group(context, group, |group, scope| match &mut group.membership {
+            Membership::Classic(group) => group.leave(scope, leavers),
+            Membership::Consumer(group) => {
+                leavers.iter().map(|(id, instance)| group.evict(scope, id, *instance)).collect()
+            }
+        }))
+    }
+
+    pub fn consumer_heartbeat(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        version: i16,
+        request: &ConsumerGroupHeartbeatRequest,
+    ) -> Result<ConsumerGroupHeartbeatResponse, Rejection> {
+        let heartbeat = consumer::Heartbeat::new(client, version, request, context.cluster)?;
+        self.with_group(context, &request.group_id, |group, scope| {
+            group.for_consumer_heartbeat(heartbeat.is_joining())?.heartbeat(scope, heartbeat)
+        })
+    }
+
+    fn with_classic(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        act: impl FnOnce(&mut Classic, &mut Scope) -> Result<(), ErrorCode>,
+    ) -> Result<(), ErrorCode> {
+        check_group_id(id)?;
+        self.with_group(context, id, |group, scope| match &mut group.membership {
+            Membership::Classic(group) => act(group, scope),
+            Membership::Consumer(_) => Err(ErrorCode::UnknownMemberId),
+        })
+    }
+
+    /// Acts on a group. One that does not exist is blank, and is kept only if the act fills it.
+    fn with_group<T>(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        act: impl FnOnce(&mut Group, &mut Scope) -> T,
+    ) -> T {
+        let id = self.groups.get_key_value(id).map_or_else(|| id.into(), |(id, _)| id.clone());
+        let group = self.groups.entry(id.clone()).or_default();
+        let mut scope = Scope::new(context, &id, &mut self.alarms, &mut self.member_ids_issued);
+        let result = act(group, &mut scope);
+        group.plan_sweep(&mut scope);
+        scope.finish();
+        if group.is_blank() {
+            self.groups.remove(&id);
+            self.alarms.cancel(&id);
+        }
+        result
+    }
+
+    fn replay_record(
+        &mut self,
+        record: &Record,
+        producer: Option<ProducerId>,
+    ) -> Result<(), Unreadable> {
+        let (Key { group: id, item }, value) = record.read()?;
+        if let (Some(producer), record::Item::Offset(partition)) = (producer, &item) {
+            self.pending.entry(producer).or_default().insert((id.clone(), *partition));
+        }
+        self.groups.entry(id).or_default().replay(item, value, producer)
+    }
+
+    fn end_transaction(&mut self, producer: ProducerId, outcome: Outcome) {
+        for (id, partition) in self.pending.remove(&producer).unwrap_or_default() {
+            if let Some(group) = self.groups.get_mut(&id) {
+                group.offsets.resolve(partition, producer, outcome);
+            }
+        }
+    }
+}
+
+impl Machine for Groups {
+    /// Markers come this way on the live coordinator too, as soon as they are appended.
+    fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable> {
+        let (records, producer) = match entry {
+            Entry::Records(records) => (records, None),
+            Entry::Transactional(producer, records) => (records, Some(producer.id)),
+            Entry::Marker(marker) => {
+                self.end_transaction(marker.producer.id, marker.outcome);
+                return Ok(());
+            }
+        };
+        records.iter().try_for_each(|record| self.replay_record(record, producer))
+    }
+
+    fn resume(&mut self, context: &mut Context) {
+        for id in self.groups.keys().cloned().collect::<Vec<_>>() {
+            self.with_group(context, &id, Group::resume);
+        }
+    }
+
+    fn wake(&mut self, context: &mut Context) {
+        for id in self.alarms.take_due(context.now.instant) {
+            self.with_group(context, &id, Group::wake);
+        }
+    }
+
+    fn next_wake(&self) -> Option<Instant> {
+        self.alarms.next()
+    }
+}
+
+fn check_group_id(id: &str) -> Result<(), ErrorCode> {
+    if id.is_empty() { Err(ErrorCode::InvalidGroupId) } else { Ok(()) }
+}

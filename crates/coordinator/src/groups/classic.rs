@@ -1,0 +1,244 @@
+//! The classic group protocol: members join, one of them assigns, and all fetch the result.
+//!
+//! The coordinator never reads an assignment, so any protocol type works, and so does cooperative
+//! rebalancing, which is two ordinary rounds.
+//!
+//! # Invariant
+//!
+//! A generation is written to the log, with its members, before any of them hears of it, and so is
+//! its assignment. No number is ever given to two generations, whichever coordinator ends the round.
+
+mod join;
+mod member;
+mod round;
+mod sync;
+
+pub use join::Join;
+pub use member::Profile;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, Timestamp, TopicId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::HeartbeatRequest;
+use hawser_protocol::kafka::messages::describe_groups_response::DescribedGroup;
+use serde::{Deserialize, Serialize};
+
+use self::member::Member;
+use super::Commit;
+use super::record::{Item, Value};
+use super::scope::Scope;
+use crate::{Name, wire};
+
+const CONSUMER_PROTOCOL_TYPE: &str = "consumer";
+
+#[derive(Debug, Default)]
+pub struct Classic {
+    generation: Generation,
+    members: BTreeMap<Name, Member>,
+    /// The current member id of each static member.
+    instances: BTreeMap<Name, Name>,
+    /// Ids that have been handed out but not yet joined with, and when each lapses.
+    invited: BTreeMap<Name, Instant>,
+    /// When members that have not joined the round, or not fetched its result, are given up on.
+    deadline: Option<Instant>,
+    /// In a new group's first round: when it ends, unless someone else arrives.
+    gathered_at: Option<Instant>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Generation {
+    number: i32,
+    phase: Phase,
+    protocol_type: Name,
+    protocol: Name,
+    leader: Name,
+    /// `None` if the group has never had a member.
+    changed_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    #[default]
+    Empty,
+    /// Waiting for every member to join the next generation.
+    Joining,
+    /// Waiting for the leader's assignment.
+    Syncing,
+    Stable,
+}
+
+impl Classic {
+    pub fn vacated_at(time: Timestamp) -> Self {
+        let generation = Generation { changed_at: Some(time), ..Generation::default() };
+        Self { generation, ..Self::default() }
+    }
+
+    pub fn restore(&mut self, generation: Generation) {
+        self.generation = generation;
+    }
+
+    pub fn restore_member(&mut self, id: Name, profile: Option<Profile>) {
+        match profile {
+            Some(profile) => self.members.insert(id, Member::new(profile)),
+            None => self.members.remove(&id),
+        };
+    }
+
+    pub fn resume(&mut self, scope: &mut Scope) {
+        for (id, member) in &mut self.members {
+            self.instances.extend(member.profile.instance.clone().map(|name| (name, id.clone())));
+            member.owes_sync = self.generation.phase == Phase::Syncing;
+            member.renew(scope.now.instant);
+        }
+        if matches!(self.generation.phase, Phase::Joining | Phase::Syncing) {
+            self.deadline = Some(scope.now.instant + self.rebalance_timeout());
+        }
+        self.wake(scope);
+    }
+
+    pub fn heartbeat(
+        &mut self,
+        scope: &mut Scope,
+        request: &HeartbeatRequest,
+    ) -> Result<(), ErrorCode> {
+        let instance = request.group_instance_id.as_deref();
+        self.hear_from(scope, &request.member_id, instance, request.generation_id)?;
+        match self.generation.phase {
+            Phase::Joining => Err(ErrorCode::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    /// Members commit while a round gathers, as they let go of their partitions. Once it has
+    /// ended, they must learn their new ones first.
+    pub fn admit_commit(&mut self, scope: &Scope, commit: &Commit) -> Result<(), ErrorCode> {
+        self.hear_from(scope, commit.member, commit.instance, commit.generation)?;
+        match self.generation.phase {
+            Phase::Syncing if !commit.is_transactional() => Err(ErrorCode::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn leave(
+        &mut self,
+        scope: &mut Scope,
+        leavers: &[(&str, Option<&str>)],
+    ) -> Vec<Result<(), ErrorCode>> {
+        let before = self.members.len();
+        let results = leavers.iter().map(|(id, instance)| self.dismiss(scope, id, *instance));
+        let results = results.collect();
+        if self.members.len() < before {
+            self.rebalance(scope);
+        }
+        results
+    }
+
+    fn dismiss(
+        &mut self,
+        scope: &mut Scope,
+        id: &str,
+        instance: Option<&str>,
+    ) -> Result<(), ErrorCode> {
+        if self.invited.remove(id).is_some() {
+            return Ok(());
+        }
+        // An operator knows a static member by its instance id alone.
+        let holder = instance.and_then(|name| self.instances.get(name)).filter(|_| id.is_empty());
+        let id = holder.cloned().unwrap_or_else(|| id.into());
+        self.identify(&id, instance)?;
+        self.remove(scope, &id, ErrorCode::UnknownMemberId);
+        Ok(())
+    }
+
+    fn identify(&mut self, id: &str, instance: Option<&str>) -> Result<&mut Member, ErrorCode> {
+        if let Some(instance) = instance
+            && **self.instances.get(instance).ok_or(ErrorCode::UnknownMemberId)? != *id
+        {
+            return Err(ErrorCode::FencedInstanceId);
+        }
+        self.members.get_mut(id).ok_or(ErrorCode::UnknownMemberId)
+    }
+
+    /// Renews the session of a member of the current generation.
+    fn hear_from(
+        &mut self,
+        scope: &Scope,
+        id: &str,
+        instance: Option<&str>,
+        generation: i32,
+    ) -> Result<(), ErrorCode> {
+        let current = self.generation.number;
+        let member = self.identify(id, instance)?;
+        if generation != current {
+            return Err(ErrorCode::IllegalGeneration);
+        }
+        member.renew(scope.now.instant);
+        Ok(())
+    }
+
+    fn remove(&mut self, scope: &mut Scope, id: &Name, why: ErrorCode) -> Profile {
+        let mut member = self.members.remove(id).expect("only a member is removed");
+        member.turn_away(scope, why);
+        if let Some(instance) = &member.profile.instance {
+            self.instances.remove(instance);
+        }
+        scope.erase(Item::Member(id.clone()));
+        member.profile
+    }
+
+    fn enter(&mut self, scope: &mut Scope, phase: Phase) {
+        self.generation.phase = phase;
+        self.generation.changed_at = Some(scope.now.wall);
+        scope.write(Item::Group, Value::ClassicGroup(self.generation.clone()));
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.generation.changed_at.is_none() && self.members.is_empty() && self.invited.is_empty()
+    }
+
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty()
+    }
+
+    pub fn changed_at(&self) -> Option<Timestamp> {
+        self.generation.changed_at
+    }
+
+    pub fn protocol_type(&self) -> &str {
+        &self.generation.protocol_type
+    }
+
+    pub fn topics_read(&self, cluster: &Cluster) -> Option<BTreeSet<TopicId>> {
+        if self.has_members() && self.protocol_type() != CONSUMER_PROTOCOL_TYPE {
+            return None;
+        }
+        let mut topics = BTreeSet::new();
+        for member in self.members.values() {
+            let names = member.profile.subscription()?;
+            topics.extend(names.iter().filter_map(|name| Some(cluster.topic_named(name)?.id)));
+        }
+        Some(topics)
+    }
+
+    pub fn state(&self) -> &'static str {
+        match self.generation.phase {
+            Phase::Empty => "Empty",
+            Phase::Joining => "PreparingRebalance",
+            Phase::Syncing => "CompletingRebalance",
+            Phase::Stable => "Stable",
+        }
+    }
+
+    pub fn describe(&self) -> DescribedGroup {
+        let protocol =
+            (self.generation.phase == Phase::Stable).then_some(&*self.generation.protocol);
+        let members = self.members.iter().map(|(id, member)| member.profile.describe(id, protocol));
+        DescribedGroup::default()
+            .with_group_state(self.state().into())
+            .with_protocol_type(wire(self.protocol_type()))
+            .with_protocol_data(wire(protocol.unwrap_or_default()))
+            .with_members(members.collect())
+    }
+}

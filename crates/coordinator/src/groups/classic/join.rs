@@ -1,0 +1,173 @@
+//! JoinGroup: who may join, and whether that takes a rebalance.
+//!
+//! # Invariant
+//!
+//! There is always a protocol that every member speaks, and each instance id belongs to one member.
+
+use bytes::Bytes;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::{JoinGroupRequest, JoinGroupResponse};
+
+use super::member::{Member, Profile};
+use super::{CONSUMER_PROTOCOL_TYPE, Classic, Phase};
+use crate::groups::Client;
+use crate::groups::scope::Scope;
+use crate::{Name, Reply, Settings, Ticket, milliseconds, name, wire};
+
+/// From this version on, a client learns its id before it joins, so that a lost answer does not
+/// leave a member behind that nobody plays.
+const INVITATION_VERSION: i16 = 4;
+
+/// From this version on, a leader can be told that the assignment stands.
+const SKIP_ASSIGNMENT_VERSION: i16 = 9;
+
+/// How much of a client's name goes into its member id, which must fit a Kafka string.
+const MAX_PREFIX_CHARS: usize = 255;
+
+#[derive(Debug)]
+pub struct Join {
+    ticket: Ticket,
+    version: i16,
+    /// Empty the first time.
+    id: Name,
+    protocol_type: Name,
+    profile: Profile,
+}
+
+impl Join {
+    pub fn new(
+        ticket: Ticket,
+        client: Client,
+        version: i16,
+        request: &JoinGroupRequest,
+        settings: &Settings,
+    ) -> Result<Self, ErrorCode> {
+        let allowed = settings.min_session_timeout..=settings.max_session_timeout;
+        let session_timeout = milliseconds(request.session_timeout_ms)
+            .filter(|timeout| allowed.contains(timeout))
+            .ok_or(ErrorCode::InvalidSessionTimeout)?;
+        let protocols = request.protocols.iter();
+        let profile = Profile {
+            instance: request.group_instance_id.as_ref().map(name),
+            client,
+            session_timeout,
+            rebalance_timeout: milliseconds(request.rebalance_timeout_ms)
+                .unwrap_or(session_timeout),
+            protocols: protocols
+                .map(|p| (name(&p.name), Bytes::copy_from_slice(&p.metadata)))
+                .collect(),
+            assignment: Bytes::new(),
+        };
+        let (id, protocol_type) = (name(&request.member_id), name(&request.protocol_type));
+        Ok(Self { ticket, version, id, protocol_type, profile })
+    }
+
+    fn new_id(&self, scope: &mut Scope) -> Name {
+        let prefix = self.profile.instance.as_ref().unwrap_or(&self.profile.client.id);
+        let prefix: String = prefix.chars().take(MAX_PREFIX_CHARS).collect();
+        format!("{prefix}-{}", scope.new_member_id()).into()
+    }
+}
+
+impl Classic {
+    pub fn join(&mut self, scope: &mut Scope, mut join: Join) -> Result<(), ErrorCode> {
+        if !self.can_agree_with(&join) {
+            return Err(ErrorCode::InconsistentGroupProtocol);
+        }
+        if !join.id.is_empty() {
+            if join.profile.instance.is_some() || self.invited.remove(&join.id).is_none() {
+                return self.rejoin(scope, join);
+            }
+            self.add(scope, join);
+            return Ok(());
+        }
+        join.id = join.new_id(scope);
+        match join.profile.instance.as_ref().map(|instance| self.instances.get(instance)) {
+            Some(Some(former)) => self.replace(scope, &former.clone(), join),
+            None if join.version >= INVITATION_VERSION => self.invite(scope, join),
+            _ => self.add(scope, join),
+        }
+        Ok(())
+    }
+
+    fn can_agree_with(&self, join: &Join) -> bool {
+        let same_type = !self.has_members() || join.protocol_type == self.generation.protocol_type;
+        let mut protocols = join.profile.protocols.iter();
+        same_type
+            && !join.protocol_type.is_empty()
+            && protocols.any(|(name, _)| self.all_speak(name))
+    }
+
+    pub(super) fn all_speak(&self, protocol: &str) -> bool {
+        self.members.values().all(|member| member.profile.metadata(protocol).is_some())
+    }
+
+    fn invite(&mut self, scope: &mut Scope, join: Join) {
+        let response = JoinGroupResponse::default()
+            .with_error_code(ErrorCode::MemberIdRequired.code())
+            .with_member_id(wire(&join.id));
+        scope.reply(join.ticket, Reply::Joined(response));
+        let lapses_at = scope.now.instant + join.profile.session_timeout;
+        self.invited.insert(join.id, lapses_at);
+        scope.wake_by(lapses_at);
+    }
+
+    fn add(&mut self, scope: &mut Scope, join: Join) {
+        self.generation.protocol_type = join.protocol_type;
+        self.insert(&join.id, join.profile);
+        self.extend_gathering(scope);
+        self.join_round(scope, &join.id, join.ticket);
+    }
+
+    fn insert(&mut self, id: &Name, profile: Profile) -> &mut Member {
+        self.instances.extend(profile.instance.clone().map(|instance| (instance, id.clone())));
+        self.members.entry(id.clone()).or_insert(Member::new(profile))
+    }
+
+    /// A member that has nothing new to say may only have missed its answer. A leader of a stable
+    /// group, though, rejoins when it sees that the topics have changed.
+    fn rejoin(&mut self, scope: &mut Scope, join: Join) -> Result<(), ErrorCode> {
+        let Join { id, ticket, profile, .. } = join;
+        let (phase, leads) = (self.generation.phase, self.generation.leader == id);
+        let member = self.identify(&id, profile.instance.as_deref())?;
+        let unchanged = member.profile.protocols == profile.protocols;
+        if unchanged && (phase == Phase::Syncing || phase == Phase::Stable && !leads) {
+            member.renew(scope.now.instant);
+            scope.reply(ticket, Reply::Joined(self.joined(&id)));
+            return Ok(());
+        }
+        member.profile = Profile { instance: member.profile.instance.take(), ..profile };
+        self.join_round(scope, &id, ticket);
+        Ok(())
+    }
+
+    /// A static member has restarted. It fences its former self and takes over its assignment,
+    /// without a rebalance if it wants the same as before.
+    fn replace(&mut self, scope: &mut Scope, former_id: &Name, join: Join) {
+        let Join { id, ticket, version, profile, .. } = join;
+        let former = self.remove(scope, former_id, ErrorCode::FencedInstanceId);
+        let same_topics = self.protocol_type() != CONSUMER_PROTOCOL_TYPE
+            || former.subscription() == profile.subscription();
+        let member = self.insert(&id, Profile { assignment: former.assignment, ..profile });
+        member.save(scope, &id);
+        let leads = self.generation.leader == *former_id;
+        if leads {
+            self.generation.leader = id.clone();
+        }
+        let same_protocol = self.vote() == self.generation.protocol;
+        if !(self.generation.phase == Phase::Stable && same_topics && same_protocol) {
+            return self.join_round(scope, &id, ticket);
+        }
+        self.enter(scope, Phase::Stable);
+        let mut response = self.joined(&id);
+        if leads && version >= SKIP_ASSIGNMENT_VERSION {
+            response.skip_assignment = true;
+        } else if leads {
+            // An older client would assign afresh if it knew that it leads.
+            response = response.with_leader(wire(former_id)).with_members(Vec::new());
+        }
+        let member = self.members.get_mut(&id).expect("it was just inserted");
+        member.wait(scope, ticket);
+        member.answer(scope, Reply::Joined(response));
+    }
+}

@@ -1,0 +1,223 @@
+//! The consumer protocol (KIP-848): the broker assigns, and members converge one by one.
+//!
+//! Each change of members, subscriptions or topics starts a new group epoch with a new *target*
+//! for every member. A member reaches that epoch once it has let go of what is no longer its own.
+//!
+//! # Invariant
+//!
+//! No partition is held by two members: one is handed on only after its holder has confirmed that
+//! it let go, or has been removed from the group.
+
+mod assignor;
+mod heartbeat;
+mod member;
+mod subscription;
+
+pub use heartbeat::{Heartbeat, Rejection};
+pub use member::Profile;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, PartitionId, Set, Timestamp, TopicId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::consumer_group_describe_response::DescribedGroup;
+use serde::{Deserialize, Serialize};
+
+use self::assignor::{Assignor, Reader};
+use self::member::Member;
+use self::subscription::Resolver;
+use super::Commit;
+use super::record::{Item, Value};
+use super::scope::Scope;
+use crate::Name;
+
+#[derive(Debug, Default)]
+pub struct Consumer {
+    revision: Revision,
+    members: BTreeMap<Name, Member>,
+    /// The partitions that some member has been given and has not yet given back.
+    held: Set<PartitionId>,
+    resolver: Resolver,
+    /// When the targets last changed under this coordinator.
+    reassigned_at: Option<Instant>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Revision {
+    epoch: i32,
+    changed_at: Timestamp,
+}
+
+impl Consumer {
+    pub fn restore(&mut self, revision: Revision) {
+        self.revision = revision;
+    }
+
+    pub fn restore_member(&mut self, id: Name, profile: Option<Profile>) {
+        match profile {
+            Some(profile) => self.members.insert(id, Member::new(profile)),
+            None => self.members.remove(&id),
+        };
+    }
+
+    pub fn resume(&mut self, scope: &mut Scope) {
+        for member in self.members.values_mut() {
+            self.held.extend(member.profile.holdings());
+            member.renew(scope);
+            member.watch_revocation(scope);
+        }
+    }
+
+    pub fn wake(&mut self, scope: &mut Scope) {
+        let lost = self.members.iter().filter(|(_, member)| member.due_at() <= scope.now.instant);
+        let lost: Vec<_> = lost.map(|(id, _)| id.clone()).collect();
+        lost.iter().for_each(|id| self.remove(scope, id));
+        if !lost.is_empty() {
+            self.advance(scope);
+        }
+        if let Some(next) = self.members.values().map(Member::due_at).min() {
+            scope.wake_by(next);
+        }
+    }
+
+    /// An operator removes a member, named by its member id, its instance id, or both.
+    pub fn evict(
+        &mut self,
+        scope: &mut Scope,
+        id: &str,
+        instance: Option<&str>,
+    ) -> Result<(), ErrorCode> {
+        let holder = instance.and_then(|name| self.holder_of(name)).filter(|_| id.is_empty());
+        let id = holder.unwrap_or_else(|| id.into());
+        self.identify(&id, instance)?;
+        self.remove(scope, &id);
+        self.advance(scope);
+        Ok(())
+    }
+
+    fn holder_of(&self, instance: &str) -> Option<Name> {
+        let mut members = self.members.iter();
+        let (id, _) = members.find(|(_, m)| m.profile.instance.as_deref() == Some(instance))?;
+        Some(id.clone())
+    }
+
+    fn identify(&self, id: &str, instance: Option<&str>) -> Result<&Profile, ErrorCode> {
+        let profile = self.members.get(id).map(|member| &member.profile);
+        match (profile, instance) {
+            (Some(profile), None) => Ok(profile),
+            (Some(profile), _) if profile.instance.as_deref() == instance => Ok(profile),
+            (_, Some(name)) if self.holder_of(name).is_some() => Err(ErrorCode::FencedInstanceId),
+            _ => Err(ErrorCode::UnknownMemberId),
+        }
+    }
+
+    fn remove(&mut self, scope: &mut Scope, id: &Name) {
+        let member = self.members.remove(id).expect("only a member is removed");
+        for partition in member.profile.holdings() {
+            self.held.remove(&partition);
+        }
+        scope.erase(Item::Member(id.clone()));
+    }
+
+    /// Starts a new epoch, because the members or their wishes have changed.
+    fn advance(&mut self, scope: &mut Scope) {
+        self.retarget(scope);
+        self.begin_epoch(scope);
+    }
+
+    /// Starts a new epoch if topics have come, gone or grown in a way that matters to the group.
+    fn follow_topics(&mut self, scope: &mut Scope) {
+        if !self.resolver.is_current(scope.cluster) && self.retarget(scope) {
+            self.begin_epoch(scope);
+        }
+    }
+
+    fn begin_epoch(&mut self, scope: &mut Scope) {
+        self.revision = Revision { epoch: self.revision.epoch + 1, changed_at: scope.now.wall };
+        self.reassigned_at = Some(scope.now.instant);
+        scope.write(Item::Group, Value::ConsumerGroup(self.revision.clone()));
+    }
+
+    /// Whether any member's target changed.
+    fn retarget(&mut self, scope: &mut Scope) -> bool {
+        let profiles = self.members.values().map(|member| &member.profile);
+        self.resolver.refresh(profiles.map(|profile| &profile.subscription), scope.cluster);
+        let readers = self.members.iter().map(|(id, Member { profile, .. })| Reader {
+            name: profile.instance.as_ref().unwrap_or(id),
+            topics: self.resolver.topics(&profile.subscription),
+            previous: &profile.target,
+        });
+        let size = |topic| scope.cluster.topic(topic).map_or(0, |t| t.partitions.len() as u32);
+        let targets = self.assignor().assign(&readers.collect::<Vec<_>>(), &size);
+        let mut changed = false;
+        for ((id, member), target) in self.members.iter_mut().zip(targets) {
+            if member.profile.target != target {
+                member.profile.target = target;
+                member.save(scope, id);
+                changed = true;
+            }
+        }
+        changed
+    }
+
+    fn assignor(&self) -> Assignor {
+        Assignor::most_wanted(self.members.values().filter_map(|member| member.profile.assignor))
+    }
+
+    /// A commit may cross a heartbeat that raised the member's epoch. It still counts for the
+    /// partitions that the member has held without a break since the epoch it names (KIP-1251).
+    pub fn admit_commit(&self, commit: &Commit) -> Result<(), ErrorCode> {
+        let profile = self.identify(commit.member, None)?;
+        if !commit.is_transactional() && !commit.knows_member_epochs() {
+            return Err(ErrorCode::UnsupportedVersion);
+        }
+        let epoch = commit.generation;
+        let mut partitions = commit.offsets.iter().map(|(partition, _)| *partition);
+        let unbroken = epoch < profile.epoch && partitions.all(|p| profile.has_held(p, epoch));
+        match commit.is_transactional() {
+            _ if !profile.away && (epoch == profile.epoch || unbroken) => Ok(()),
+            true => Err(ErrorCode::IllegalGeneration),
+            false => Err(ErrorCode::StaleMemberEpoch),
+        }
+    }
+
+    pub fn admit_reader(&self, member: &str, epoch: i32) -> Result<(), ErrorCode> {
+        let current = self.identify(member, None)?.epoch == epoch;
+        if current { Ok(()) } else { Err(ErrorCode::StaleMemberEpoch) }
+    }
+
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty()
+    }
+
+    pub fn changed_at(&self) -> Timestamp {
+        self.revision.changed_at
+    }
+
+    pub fn topics_read(&mut self, scope: &mut Scope) -> BTreeSet<TopicId> {
+        self.follow_topics(scope);
+        self.resolver.all_topics()
+    }
+
+    pub fn state(&self) -> &'static str {
+        let mut profiles = self.members.values().map(|member| &member.profile);
+        if !self.has_members() {
+            "Empty"
+        } else if profiles.all(|profile| profile.is_settled(self.revision.epoch)) {
+            "Stable"
+        } else {
+            "Reconciling"
+        }
+    }
+
+    pub fn describe(&self, cluster: &Cluster) -> DescribedGroup {
+        let members = self.members.iter().map(|(id, member)| member.profile.describe(id, cluster));
+        DescribedGroup::default()
+            .with_group_state(self.state().into())
+            .with_group_epoch(self.revision.epoch)
+            .with_assignment_epoch(self.revision.epoch)
+            .with_assignor_name(self.assignor().name().into())
+            .with_members(members.collect())
+    }
+}

@@ -1,0 +1,265 @@
+//! Who should read which partition.
+//!
+//! # Invariant
+//!
+//! Each partition of a topic that anyone reads goes to exactly one of that topic's readers. Given
+//! its own result, an assignor returns it unchanged, so a new coordinator moves nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::{Map, PartitionId, TopicId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Assignor {
+    /// As even as the subscriptions allow, moving no partition that need not move.
+    Uniform,
+    /// Each topic in consecutive runs, so that topics of one size line up for joins.
+    Range,
+}
+
+pub struct Reader<'a> {
+    /// Orders the readers. A static member's is its instance id, which outlasts a restart.
+    pub name: &'a str,
+    pub topics: &'a BTreeSet<TopicId>,
+    pub previous: &'a BTreeSet<PartitionId>,
+}
+
+/// Topics that have the same readers, so that their partitions are interchangeable.
+struct Pool {
+    /// Places in the list of readers, in the order of their names.
+    readers: Vec<usize>,
+    topics: Vec<TopicId>,
+}
+
+impl Assignor {
+    pub fn named(name: &str) -> Option<Self> {
+        [Self::Uniform, Self::Range].into_iter().find(|assignor| assignor.name() == name)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Uniform => "uniform",
+            Self::Range => "range",
+        }
+    }
+
+    pub fn most_wanted(wishes: impl Iterator<Item = Self>) -> Self {
+        let lead: i64 = wishes.map(|wish| if wish == Self::Range { 1 } else { -1 }).sum();
+        if lead > 0 { Self::Range } else { Self::Uniform }
+    }
+
+    /// In the order of `readers`. `size` gives a topic's number of partitions.
+    pub fn assign(
+        self,
+        readers: &[Reader],
+        size: &impl Fn(TopicId) -> u32,
+    ) -> Vec<BTreeSet<PartitionId>> {
+        let pools = pools(readers);
+        let hands = match self {
+            Self::Uniform => Deal::new(readers, &pools, size).even_out(&pools),
+            Self::Range => in_ranges(readers.len(), &pools, size),
+        };
+        hands.into_iter().map(BTreeSet::from_iter).collect()
+    }
+}
+
+fn pools(readers: &[Reader]) -> Vec<Pool> {
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    for (place, reader) in readers.iter().enumerate() {
+        alike.entry(reader.topics).or_default().push(place);
+    }
+    let mut audiences = BTreeMap::<_, Vec<_>>::new();
+    for (topics, places) in &alike {
+        topics.iter().for_each(|topic| audiences.entry(*topic).or_default().push(places));
+    }
+    let mut pools = BTreeMap::<_, Vec<_>>::new();
+    for (topic, audience) in audiences {
+        pools.entry(audience).or_default().push(topic);
+    }
+    let pools = pools.into_iter().map(|(audience, topics)| {
+        let mut places: Vec<_> = audience.into_iter().flatten().copied().collect();
+        places.sort_by_key(|place| readers[*place].name);
+        Pool { readers: places, topics }
+    });
+    pools.collect()
+}
+
+fn in_ranges(
+    readers: usize,
+    pools: &[Pool],
+    size: &impl Fn(TopicId) -> u32,
+) -> Vec<Vec<PartitionId>> {
+    let mut hands = vec![Vec::new(); readers];
+    for pool in pools {
+        for &topic in &pool.topics {
+            let (size, takers) = (size(topic), pool.readers.len() as u32);
+            let mut partitions = (0..size).map(|index| PartitionId { topic, index });
+            for (rank, reader) in (0..size).zip(&pool.readers) {
+                let share = size / takers + u32::from(rank < size % takers);
+                hands[*reader].extend(partitions.by_ref().take(share as usize));
+            }
+        }
+    }
+    hands
+}
+
+/// The uniform assignor at work.
+struct Deal {
+    /// How many partitions each reader has in all.
+    loads: Vec<usize>,
+    /// What each reader has of each pool, by pool and reader.
+    hands: Map<(usize, usize), Vec<PartitionId>>,
+}
+
+impl Deal {
+    /// Readers keep what they had, and the rest goes to whoever has least.
+    fn new(readers: &[Reader], pools: &[Pool], size: &impl Fn(TopicId) -> u32) -> Self {
+        let mut deal = Self { loads: vec![0; readers.len()], hands: Map::default() };
+        let mut owners = Map::default();
+        for (place, reader) in readers.iter().enumerate() {
+            let kept = reader.previous.iter().filter(|kept| reader.topics.contains(&kept.topic));
+            owners.extend(kept.map(|partition| (*partition, place)));
+        }
+        let mut orphans = Vec::new();
+        for (number, pool) in pools.iter().enumerate() {
+            for &topic in &pool.topics {
+                for partition in (0..size(topic)).map(|index| PartitionId { topic, index }) {
+                    match owners.get(&partition) {
+                        Some(owner) => deal.give(number, *owner, partition),
+                        None => orphans.push((number, partition)),
+                    }
+                }
+            }
+        }
+        // Those with the least choice go first.
+        orphans.sort_by_key(|(number, _)| pools[*number].readers.len());
+        for (number, partition) in orphans {
+            deal.give(number, deal.lightest(&pools[number]), partition);
+        }
+        // A hand gives from its end, and so gives a part of each topic rather than whole ones.
+        deal.hands.values_mut().for_each(|hand| hand.sort_by_key(|partition| partition.index));
+        deal
+    }
+
+    /// This ends, because each move lowers the sum of the squares of the loads.
+    fn even_out(mut self, pools: &[Pool]) -> Vec<Vec<PartitionId>> {
+        let mut moved = true;
+        while std::mem::take(&mut moved) {
+            for (number, pool) in pools.iter().enumerate() {
+                while self.move_one(number, pool) {
+                    moved = true;
+                }
+            }
+        }
+        let mut hands = vec![Vec::new(); self.loads.len()];
+        self.hands.into_iter().for_each(|((_, reader), hand)| hands[reader].extend(hand));
+        hands
+    }
+
+    fn move_one(&mut self, number: usize, pool: &Pool) -> bool {
+        let taker = self.lightest(pool);
+        let can_give = |reader: &usize| {
+            self.loads[*reader] > self.loads[taker] + 1
+                && self.hands.get(&(number, *reader)).is_some_and(|hand| !hand.is_empty())
+        };
+        let givers = pool.readers.iter().copied().filter(can_give);
+        let Some(giver) = givers.max_by_key(|reader| self.loads[*reader]) else { return false };
+        let partition = self.hands.get_mut(&(number, giver)).and_then(Vec::pop);
+        self.loads[giver] -= 1;
+        self.give(number, taker, partition.expect("a giver has something to give"));
+        true
+    }
+
+    fn lightest(&self, pool: &Pool) -> usize {
+        let readers = pool.readers.iter().copied();
+        readers.min_by_key(|reader| self.loads[*reader]).expect("a pool has a reader")
+    }
+
+    fn give(&mut self, pool: usize, reader: usize, partition: PartitionId) {
+        self.hands.entry((pool, reader)).or_default().push(partition);
+        self.loads[reader] += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    type Hands = Vec<BTreeSet<PartitionId>>;
+
+    fn assign(
+        assignor: Assignor,
+        reads: &[BTreeSet<TopicId>],
+        sizes: &[u32],
+        had: &Hands,
+    ) -> Hands {
+        let (nothing, names) = (BTreeSet::new(), ["a", "b", "c", "d", "e", "f", "g", "h"]);
+        let readers = reads.iter().enumerate().map(|(place, topics)| Reader {
+            name: names[place],
+            topics,
+            previous: had.get(place).unwrap_or(&nothing),
+        });
+        assignor.assign(&readers.collect::<Vec<_>>(), &|topic| sizes[topic.get() as usize])
+    }
+
+    fn subscriptions() -> impl Strategy<Value = Vec<BTreeSet<TopicId>>> {
+        vec(btree_set((0..4u32).prop_map(TopicId::new), 0..4), 1..8)
+    }
+
+    proptest! {
+        #[test]
+        fn every_partition_has_one_reader_and_asking_again_moves_nothing(
+            before in subscriptions(), reads in subscriptions(), sizes in vec(1..20u32, 4), range: bool,
+        ) {
+            let assignor = if range { Assignor::Range } else { Assignor::Uniform };
+            let had = assign(assignor, &before, &sizes, &Vec::new());
+            let hands = assign(assignor, &reads, &sizes, &had);
+
+            let mut dealt: Vec<_> = hands.iter().flatten().copied().collect();
+            dealt.sort();
+            let topics: BTreeSet<_> = reads.iter().flatten().copied().collect();
+            let all = topics.into_iter().flat_map(|topic| {
+                (0..sizes[topic.get() as usize]).map(move |index| PartitionId { topic, index })
+            });
+            prop_assert_eq!(dealt, all.collect::<Vec<_>>());
+            for (hand, topics) in hands.iter().zip(&reads) {
+                prop_assert!(hand.iter().all(|partition| topics.contains(&partition.topic)));
+            }
+            prop_assert_eq!(&assign(assignor, &reads, &sizes, &hands), &hands);
+        }
+
+        #[test]
+        fn uniform_leaves_nobody_two_ahead_of_a_reader_who_could_help(
+            reads in subscriptions(), sizes in vec(1..20u32, 4),
+        ) {
+            let hands = assign(Assignor::Uniform, &reads, &sizes, &Vec::new());
+            for hand in &hands {
+                for (other, topics) in hands.iter().zip(&reads) {
+                    let could_help = hand.iter().any(|partition| topics.contains(&partition.topic));
+                    prop_assert!(!could_help || hand.len() <= other.len() + 1);
+                }
+            }
+        }
+
+        #[test]
+        fn uniform_moves_only_the_newcomers_share(count in 1..7usize, sizes in vec(1..40u32, 4)) {
+            let all: BTreeSet<_> = (0..4).map(TopicId::new).collect();
+            let had = assign(Assignor::Uniform, &vec![all.clone(); count], &sizes, &Vec::new());
+            let hands = assign(Assignor::Uniform, &vec![all; count + 1], &sizes, &had);
+            prop_assert!(had.iter().zip(&hands).all(|(had, hand)| hand.is_subset(had)));
+            prop_assert_eq!(hands[count].len(), sizes.iter().sum::<u32>() as usize / (count + 1));
+        }
+    }
+
+    #[test]
+    fn range_gives_a_reader_the_same_partitions_of_topics_of_one_size() {
+        let both: BTreeSet<_> = (0..2).map(TopicId::new).collect();
+        let hands = assign(Assignor::Range, &[both.clone(), both], &[3, 3], &Vec::new());
+        let indexes = |place: usize| hands[place].iter().map(|p| p.index).collect::<Vec<_>>();
+        assert_eq!((indexes(0), indexes(1)), (vec![0, 1, 0, 1], vec![2, 2]));
+    }
+}

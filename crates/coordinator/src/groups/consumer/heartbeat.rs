@@ -1,0 +1,259 @@
+//! ConsumerGroupHeartbeat: the one request by which a member joins, reports, learns and leaves.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{PartitionId, TopicId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::consumer_group_heartbeat_response::{
+    Assignment, TopicPartitions,
+};
+use hawser_protocol::kafka::messages::{
+    ConsumerGroupHeartbeatRequest as Request, ConsumerGroupHeartbeatResponse as Response,
+};
+
+use super::Consumer;
+use super::assignor::Assignor;
+use super::member::{Member, Profile};
+use crate::groups::Client;
+use crate::groups::record::Item;
+use crate::groups::scope::Scope;
+use crate::{Name, by_topic, milliseconds, name, whole_name_pattern, wire};
+
+/// What a member sends in place of its epoch.
+const JOIN: i32 = 0;
+const LEAVE: i32 = -1;
+pub const LEAVE_FOR_A_WHILE: i32 = -2;
+
+/// How often members call in while partitions are changing hands. Each handover takes a heartbeat
+/// from the giver and one from the taker, and one change of members tends to bring more.
+const BRISK_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Rejection {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+impl Rejection {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+}
+
+impl From<ErrorCode> for Rejection {
+    fn from(code: ErrorCode) -> Self {
+        Self::new(code, "this member is no longer in the group under that name and epoch")
+    }
+}
+
+/// A request that is well formed. What it leaves out has not changed since the last one.
+pub struct Heartbeat<'a> {
+    request: &'a Request,
+    client: Client,
+    assignor: Option<Assignor>,
+    owned: Option<BTreeSet<PartitionId>>,
+}
+
+impl<'a> Heartbeat<'a> {
+    pub fn new(
+        client: Client,
+        version: i16,
+        request: &'a Request,
+        cluster: &Cluster,
+    ) -> Result<Self, Rejection> {
+        if let Some(flaw) = flaw(version, request) {
+            return Err(Rejection::new(ErrorCode::InvalidRequest, flaw));
+        }
+        if let Some(Err(error)) = request.subscribed_topic_regex.as_deref().map(whole_name_pattern)
+        {
+            return Err(Rejection::new(ErrorCode::InvalidRegularExpression, error.to_string()));
+        }
+        let assignor = request.server_assignor.as_deref().map(|name| {
+            let message = || format!("there is no assignor {name:?}: use \"uniform\" or \"range\"");
+            Assignor::named(name)
+                .ok_or_else(|| Rejection::new(ErrorCode::UnsupportedAssignor, message()))
+        });
+        Ok(Self {
+            request,
+            client,
+            assignor: assignor.transpose()?,
+            owned: owned(request, cluster),
+        })
+    }
+
+    pub fn is_joining(&self) -> bool {
+        self.request.member_epoch == JOIN
+    }
+
+    /// A client repeats everything when it doubts that its last heartbeat was answered.
+    fn is_full(&self) -> bool {
+        let request = self.request;
+        request.rebalance_timeout_ms >= 0 && request.topic_partitions.is_some()
+    }
+
+    /// Returns whether the member now wants something else of the assignor.
+    fn update_wishes(&self, profile: &mut Profile) -> bool {
+        let mut subscription = profile.subscription.clone();
+        if let Some(topics) = &self.request.subscribed_topic_names {
+            subscription.topics = Arc::new(topics.iter().map(|topic| name(topic)).collect());
+        }
+        if let Some(pattern) = &self.request.subscribed_topic_regex {
+            subscription.pattern = (!pattern.is_empty()).then(|| name(pattern));
+        }
+        let assignor = self.assignor.or(profile.assignor);
+        let changed = subscription != profile.subscription || assignor != profile.assignor;
+        (profile.subscription, profile.assignor) = (subscription, assignor);
+        changed
+    }
+
+    /// Returns whether anything changed.
+    fn update_details(&self, profile: &mut Profile) -> bool {
+        let before = (profile.rack.clone(), profile.rebalance_timeout, profile.client.clone());
+        let rack = self.request.rack_id.as_ref().map(name).or(profile.rack.take());
+        let timeout = milliseconds(self.request.rebalance_timeout_ms).unwrap_or(before.1);
+        let after = (rack, timeout, self.client.clone());
+        let changed = after != before;
+        (profile.rack, profile.rebalance_timeout, profile.client) = after;
+        changed
+    }
+}
+
+fn flaw(version: i16, request: &Request) -> Option<&'static str> {
+    let joining = request.member_epoch == JOIN;
+    let subscribes =
+        request.subscribed_topic_names.is_some() || request.subscribed_topic_regex.is_some();
+    let owns_nothing = request.topic_partitions.as_ref().is_some_and(Vec::is_empty);
+    let rules = [
+        (request.group_id.is_empty(), "the group id is empty"),
+        (request.member_id.is_empty() && (version > 0 || !joining), "the member id is empty"),
+        (request.instance_id.as_deref() == Some(""), "the instance id is empty"),
+        (request.rack_id.as_deref() == Some(""), "the rack id is empty"),
+        (request.member_epoch < LEAVE_FOR_A_WHILE, "the member epoch is invalid"),
+        (joining && request.rebalance_timeout_ms < 0, "a joining member needs a rebalance timeout"),
+        (joining && !owns_nothing, "a joining member must list no partitions"),
+        (joining && !subscribes, "a joining member needs topic names or a pattern"),
+        (
+            request.member_epoch == LEAVE_FOR_A_WHILE && request.instance_id.is_none(),
+            "only a member with an instance id can leave for a while",
+        ),
+    ];
+    rules.into_iter().find_map(|(broken, message)| broken.then_some(message))
+}
+
+fn owned(request: &Request, cluster: &Cluster) -> Option<BTreeSet<PartitionId>> {
+    let mut owned = BTreeSet::new();
+    for listed in request.topic_partitions.as_ref()? {
+        if let Some(topic) = TopicId::from_uuid(listed.topic_id, cluster.lineage()?) {
+            let indexes = listed.partitions.iter().map(|index| index.cast_unsigned());
+            owned.extend(indexes.map(|index| PartitionId { topic, index }));
+        }
+    }
+    Some(owned)
+}
+
+impl Consumer {
+    pub fn heartbeat(&mut self, scope: &mut Scope, beat: Heartbeat) -> Result<Response, Rejection> {
+        let request = beat.request;
+        let id = match request.member_id.as_str() {
+            "" => scope.new_member_id().to_string().into(),
+            id => Name::from(id),
+        };
+        let is_new = beat.is_joining() && self.enrol(scope, &id, &beat)?;
+        let profile = self.identify(&id, request.instance_id.as_deref())?;
+        if let LEAVE | LEAVE_FOR_A_WHILE = request.member_epoch {
+            self.leave(scope, &id, request.member_epoch);
+            let response = Response::default().with_member_epoch(request.member_epoch);
+            return Ok(response.with_member_id(Some(wire(&id))));
+        }
+        if !beat.is_joining() && !profile.may_claim(request.member_epoch, beat.owned.as_ref()) {
+            return Err(ErrorCode::FencedMemberEpoch.into());
+        }
+        let moved = self.update(scope, &id, &beat, is_new);
+        let profile = &self.members[&id].profile;
+        let tell = moved || beat.is_full() || request.member_epoch != profile.epoch;
+        Ok(Response::default()
+            .with_member_id(Some(wire(&id)))
+            .with_member_epoch(profile.epoch)
+            .with_heartbeat_interval_ms(self.interval(scope, profile).as_millis() as i32)
+            .with_assignment(tell.then(|| assignment(profile, scope.cluster))))
+    }
+
+    /// Returns whether the group has gained a member. A static member that comes back takes the
+    /// place of its former self instead.
+    fn enrol(&mut self, scope: &mut Scope, id: &Name, beat: &Heartbeat) -> Result<bool, Rejection> {
+        let instance = beat.request.instance_id.as_ref().map(name);
+        let former_id = instance.as_ref().and_then(|instance| self.holder_of(instance));
+        if former_id.as_ref() != Some(id) && self.members.contains_key(id) {
+            return Ok(false);
+        }
+        let Some(former_id) = former_id else {
+            self.members
+                .insert(id.clone(), Member::new(Profile::new(instance, beat.client.clone())));
+            return Ok(true);
+        };
+        if former_id != *id && !self.members[&former_id].profile.away {
+            let message = "another running member has this instance id";
+            return Err(Rejection::new(ErrorCode::UnreleasedInstanceId, message));
+        }
+        let mut member = self.members.remove(&former_id).expect("it holds the instance id");
+        scope.erase(Item::Member(former_id));
+        member.profile.away = false;
+        member.save(scope, id);
+        self.members.insert(id.clone(), member);
+        Ok(false)
+    }
+
+    fn leave(&mut self, scope: &mut Scope, id: &Name, how: i32) {
+        if how == LEAVE {
+            self.remove(scope, id);
+            return self.advance(scope);
+        }
+        let member = self.members.get_mut(id).expect("it was just identified");
+        member.profile.away = true;
+        member.profile.release(&mut self.held);
+        member.renew(scope);
+        member.watch_revocation(scope);
+        member.save(scope, id);
+    }
+
+    /// Returns whether the member's epoch or assignment changed.
+    fn update(&mut self, scope: &mut Scope, id: &Name, beat: &Heartbeat, is_new: bool) -> bool {
+        let member = self.members.get_mut(id).expect("it was just identified");
+        member.renew(scope);
+        let new_details = beat.update_details(&mut member.profile);
+        let new_wishes = beat.update_wishes(&mut member.profile) || is_new;
+        if new_wishes {
+            self.advance(scope);
+        } else {
+            self.follow_topics(scope);
+        }
+        let member = self.members.get_mut(id).expect("it was just identified");
+        let moved =
+            member.profile.reconcile(self.revision.epoch, beat.owned.as_ref(), &mut self.held);
+        if moved {
+            member.watch_revocation(scope);
+        }
+        if moved || new_details || new_wishes {
+            member.save(scope, id);
+        }
+        moved
+    }
+
+    fn interval(&self, scope: &Scope, profile: &Profile) -> Duration {
+        let usual = scope.settings.consumer_heartbeat_interval;
+        let recent = self.reassigned_at.is_some_and(|at| scope.now.instant - at < usual);
+        let settled = !recent && profile.is_settled(self.revision.epoch);
+        if settled { usual } else { usual.min(BRISK_INTERVAL) }
+    }
+}
+
+fn assignment(profile: &Profile, cluster: &Cluster) -> Assignment {
+    let topics = by_topic(profile.assigned(), cluster).map(|(topic, indexes)| {
+        let id = topic.id.to_uuid(cluster.lineage().unwrap_or_default());
+        TopicPartitions::default().with_topic_id(id).with_partitions(indexes)
+    });
+    Assignment::default().with_topic_partitions(topics.collect())
+}

@@ -1,0 +1,190 @@
+//! One member of a consumer group, and its way from what it holds to what it should hold.
+//!
+//! # Invariant
+//!
+//! A member gives up first and gains afterwards. Its epoch rises only when it holds nothing that
+//! the group's epoch has meant for someone else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, PartitionId, Set};
+use hawser_protocol::kafka::messages::consumer_group_describe_response as described;
+use serde::{Deserialize, Serialize};
+
+use super::assignor::Assignor;
+use super::heartbeat::LEAVE_FOR_A_WHILE;
+use super::subscription::Subscription;
+use crate::groups::Client;
+use crate::groups::record::{Item, Value};
+use crate::groups::scope::Scope;
+use crate::{Name, by_topic, wire};
+
+/// How ConsumerGroupDescribe says that a member speaks this protocol, not the classic one.
+const CONSUMER_MEMBER_TYPE: i8 = 1;
+
+#[derive(Debug)]
+pub struct Member {
+    pub profile: Profile,
+    expires_at: Instant,
+    /// When it is removed if it still has not let go.
+    revoke_by: Option<Instant>,
+}
+
+/// What the log keeps of a member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Profile {
+    pub instance: Option<Name>,
+    pub rack: Option<Name>,
+    pub client: Client,
+    pub rebalance_timeout: Duration,
+    pub subscription: Subscription,
+    pub assignor: Option<Assignor>,
+    /// A static member that is restarting. Its partitions wait for it until its session ends.
+    pub away: bool,
+    pub epoch: i32,
+    /// What it goes by if it missed the answer that raised its epoch.
+    previous_epoch: i32,
+    pub target: BTreeSet<PartitionId>,
+    /// What it may read, each with the epoch in which it was given.
+    assigned: BTreeMap<PartitionId, i32>,
+    /// What it has been told to give up.
+    revoking: BTreeMap<PartitionId, i32>,
+}
+
+impl Member {
+    pub fn new(profile: Profile) -> Self {
+        Self { profile, expires_at: Instant::default(), revoke_by: None }
+    }
+
+    pub fn due_at(&self) -> Instant {
+        self.revoke_by.map_or(self.expires_at, |time| time.min(self.expires_at))
+    }
+
+    pub fn renew(&mut self, scope: &mut Scope) {
+        self.expires_at = scope.now.instant + scope.settings.consumer_session_timeout;
+        scope.wake_by(self.expires_at);
+    }
+
+    pub fn watch_revocation(&mut self, scope: &mut Scope) {
+        let deadline = scope.now.instant + self.profile.rebalance_timeout;
+        self.revoke_by = (!self.profile.revoking.is_empty()).then_some(deadline);
+        scope.wake_by(self.due_at());
+    }
+
+    pub fn save(&self, scope: &mut Scope, id: &Name) {
+        scope.write(Item::Member(id.clone()), Value::ConsumerMember(self.profile.clone()));
+    }
+}
+
+impl Profile {
+    pub fn new(instance: Option<Name>, client: Client) -> Self {
+        Self {
+            instance,
+            rack: None,
+            client,
+            rebalance_timeout: Duration::ZERO,
+            subscription: Subscription::default(),
+            assignor: None,
+            away: false,
+            epoch: 0,
+            previous_epoch: 0,
+            target: BTreeSet::new(),
+            assigned: BTreeMap::new(),
+            revoking: BTreeMap::new(),
+        }
+    }
+
+    pub fn assigned(&self) -> impl Iterator<Item = PartitionId> {
+        self.assigned.keys().copied()
+    }
+
+    pub fn holdings(&self) -> impl Iterator<Item = PartitionId> {
+        self.assigned.keys().chain(self.revoking.keys()).copied()
+    }
+
+    pub fn has_held(&self, partition: PartitionId, since: i32) -> bool {
+        let given = self.assigned.get(&partition).or(self.revoking.get(&partition));
+        given.is_some_and(|given| *given <= since)
+    }
+
+    /// At the group's epoch, it holds nothing outside its target, so counting is enough.
+    pub fn is_settled(&self, group_epoch: i32) -> bool {
+        self.epoch == group_epoch && self.assigned.len() == self.target.len()
+    }
+
+    pub fn may_claim(&self, epoch: i32, owned: Option<&BTreeSet<PartitionId>>) -> bool {
+        let owns_no_more = owned.is_some_and(|owned| {
+            owned.iter().all(|partition| self.has_held(*partition, self.epoch))
+        });
+        !self.away && (epoch == self.epoch || epoch == self.previous_epoch && owns_no_more)
+    }
+
+    /// Takes one step toward its target, given what it says it owns, if it says.
+    /// Returns whether anything changed.
+    pub fn reconcile(
+        &mut self,
+        group_epoch: i32,
+        owned: Option<&BTreeSet<PartitionId>>,
+        held: &mut Set<PartitionId>,
+    ) -> bool {
+        let still_owns = |revoking: &BTreeMap<_, _>| {
+            revoking.keys().any(|partition| owned.is_none_or(|owned| owned.contains(partition)))
+        };
+        if self.is_settled(group_epoch) || still_owns(&self.revoking) {
+            return false;
+        }
+        self.release(held);
+        let unwanted =
+            self.assigned.extract_if(.., |partition, _| !self.target.contains(partition));
+        self.revoking = unwanted.collect();
+        if still_owns(&self.revoking) {
+            return true;
+        }
+        self.release(held);
+        let before = (self.epoch, self.assigned.len());
+        if self.epoch != group_epoch {
+            self.previous_epoch = std::mem::replace(&mut self.epoch, group_epoch);
+        }
+        let free = self.target.iter().filter(|partition| held.insert(**partition));
+        self.assigned.extend(free.map(|partition| (*partition, group_epoch)));
+        before != (self.epoch, self.assigned.len())
+    }
+
+    /// Frees what it was told to give up.
+    pub fn release(&mut self, held: &mut Set<PartitionId>) {
+        for partition in std::mem::take(&mut self.revoking).into_keys() {
+            held.remove(&partition);
+        }
+    }
+
+    pub fn describe(&self, id: &str, cluster: &Cluster) -> described::Member {
+        let Subscription { topics, pattern } = &self.subscription;
+        described::Member::default()
+            .with_member_id(wire(id))
+            .with_member_type(CONSUMER_MEMBER_TYPE)
+            .with_instance_id(self.instance.as_deref().map(wire))
+            .with_rack_id(self.rack.as_deref().map(wire))
+            .with_member_epoch(if self.away { LEAVE_FOR_A_WHILE } else { self.epoch })
+            .with_client_id(wire(&self.client.id))
+            .with_client_host(self.client.shown_host())
+            .with_subscribed_topic_names(topics.iter().map(|topic| wire(topic).into()).collect())
+            .with_subscribed_topic_regex(pattern.as_deref().map(wire))
+            .with_assignment(describe(self.assigned(), cluster))
+            .with_target_assignment(describe(self.target.iter().copied(), cluster))
+    }
+}
+
+fn describe(
+    partitions: impl Iterator<Item = PartitionId>,
+    cluster: &Cluster,
+) -> described::Assignment {
+    let topics = by_topic(partitions, cluster).map(|(topic, indexes)| {
+        described::TopicPartitions::default()
+            .with_topic_id(topic.id.to_uuid(cluster.lineage().unwrap_or_default()))
+            .with_topic_name(wire(&topic.name).into())
+            .with_partitions(indexes)
+    });
+    described::Assignment::default().with_topic_partitions(topics.collect())
+}

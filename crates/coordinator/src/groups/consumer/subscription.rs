@@ -1,0 +1,63 @@
+//! What members ask to read, and which topics that comes to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hawser_model::TopicId;
+use hawser_model::metadata::Cluster;
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, whole_name_pattern};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Subscription {
+    pub topics: Arc<BTreeSet<Name>>,
+    pub pattern: Option<Name>,
+}
+
+impl Subscription {
+    fn resolve(&self, cluster: &Cluster) -> BTreeSet<TopicId> {
+        let named = self.topics.iter().filter_map(|name| cluster.topic_named(name));
+        let mut topics: BTreeSet<_> = named.map(|topic| topic.id).collect();
+        if let Some(Ok(pattern)) = self.pattern.as_deref().map(whole_name_pattern) {
+            let matching = cluster.topics().filter(|topic| pattern.is_match(&topic.name));
+            topics.extend(matching.map(|topic| topic.id));
+        }
+        topics
+    }
+}
+
+/// Resolves each distinct subscription of a group once for each change to the cluster's topics.
+#[derive(Debug, Default)]
+pub struct Resolver {
+    catalog_version: Option<u64>,
+    resolved: BTreeMap<Subscription, BTreeSet<TopicId>>,
+}
+
+impl Resolver {
+    pub fn is_current(&self, cluster: &Cluster) -> bool {
+        self.catalog_version == Some(cluster.catalog_version())
+    }
+
+    /// From here on it knows these subscriptions and no others.
+    pub fn refresh<'a>(&mut self, all: impl Iterator<Item = &'a Subscription>, cluster: &Cluster) {
+        let mut known = std::mem::take(&mut self.resolved);
+        if !self.is_current(cluster) {
+            known.clear();
+            self.catalog_version = Some(cluster.catalog_version());
+        }
+        for subscription in all {
+            self.resolved.entry(subscription.clone()).or_insert_with(|| {
+                known.remove(subscription).unwrap_or_else(|| subscription.resolve(cluster))
+            });
+        }
+    }
+
+    pub fn topics(&self, subscription: &Subscription) -> &BTreeSet<TopicId> {
+        &self.resolved[subscription]
+    }
+
+    pub fn all_topics(&self) -> BTreeSet<TopicId> {
+        self.resolved.values().flatten().copied().collect()
+    }
+}

@@ -1,0 +1,191 @@
+//! One group: its members, under either protocol, and its offsets, which outlive them.
+//!
+//! # Invariant
+//!
+//! A group changes protocol only while it has no members.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hawser_model::{Instant, ProducerId, Timestamp, TopicId};
+use hawser_protocol::kafka::ErrorCode;
+
+use super::check_group_id;
+use super::classic::Classic;
+use super::consumer::{Consumer, Rejection};
+use super::offsets::Offsets;
+use super::record::{Item, Value};
+use super::scope::Scope;
+use crate::Unreadable;
+
+/// How late an offset may expire, unless the retention itself is shorter.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Default)]
+pub struct Group {
+    pub membership: Membership,
+    pub offsets: Offsets,
+    sweep_at: Option<Instant>,
+}
+
+#[derive(Debug)]
+pub enum Membership {
+    /// Members agree on their assignment in rounds. Also a group that only stores offsets.
+    Classic(Classic),
+    /// The broker assigns, and moves partitions one member at a time (KIP-848).
+    Consumer(Consumer),
+}
+
+impl Default for Membership {
+    fn default() -> Self {
+        Self::Classic(Classic::default())
+    }
+}
+
+impl Group {
+    /// Whether there is nothing to tell it from a group that never was.
+    pub fn is_blank(&self) -> bool {
+        self.offsets.is_empty()
+            && matches!(&self.membership, Membership::Classic(group) if group.is_blank())
+    }
+
+    pub fn has_members(&self) -> bool {
+        match &self.membership {
+            Membership::Classic(group) => group.has_members(),
+            Membership::Consumer(group) => group.has_members(),
+        }
+    }
+
+    pub fn for_classic_join(&mut self, scope: &Scope) -> Result<&mut Classic, ErrorCode> {
+        check_group_id(scope.group)?;
+        if matches!(self.membership, Membership::Consumer(_)) && self.has_members() {
+            return Err(ErrorCode::InconsistentGroupProtocol);
+        }
+        Ok(self.make_classic())
+    }
+
+    pub fn for_consumer_heartbeat(&mut self, joining: bool) -> Result<&mut Consumer, Rejection> {
+        let message = match self.membership {
+            Membership::Classic(_) if self.has_members() => {
+                "the group's members use the classic protocol: stop them all before switching"
+            }
+            Membership::Classic(_) if !joining => {
+                return Err(Rejection::new(ErrorCode::UnknownMemberId, "join the group first"));
+            }
+            _ => return Ok(self.make_consumer()),
+        };
+        Err(Rejection::new(ErrorCode::GroupIdNotFound, message))
+    }
+
+    fn make_classic(&mut self) -> &mut Classic {
+        if let Membership::Consumer(group) = &self.membership {
+            self.membership = Membership::Classic(Classic::vacated_at(group.changed_at()));
+        }
+        let Membership::Classic(group) = &mut self.membership else { unreachable!() };
+        group
+    }
+
+    fn make_consumer(&mut self) -> &mut Consumer {
+        if let Membership::Classic(_) = self.membership {
+            self.membership = Membership::Consumer(Consumer::default());
+        }
+        let Membership::Consumer(group) = &mut self.membership else { unreachable!() };
+        group
+    }
+
+    /// Compaction may have removed any record that a later one replaced, so members can come
+    /// before their group, and either may be the first sign of a change of protocol.
+    pub fn replay(
+        &mut self,
+        item: Item,
+        value: Option<Value>,
+        producer: Option<ProducerId>,
+    ) -> Result<(), Unreadable> {
+        match (item, value) {
+            (Item::Offset(partition), Some(Value::Offset(offset))) => {
+                self.offsets.put(partition, offset, producer);
+            }
+            (Item::Offset(partition), None) => self.offsets.remove(partition),
+            (Item::Group, Some(Value::ClassicGroup(saved))) => self.make_classic().restore(saved),
+            (Item::Group, Some(Value::ConsumerGroup(saved))) => self.make_consumer().restore(saved),
+            (Item::Group, None) => self.membership = Membership::default(),
+            (Item::Member(id), Some(Value::ClassicMember(profile))) => {
+                self.make_classic().restore_member(id, Some(profile));
+            }
+            (Item::Member(id), Some(Value::ConsumerMember(profile))) => {
+                self.make_consumer().restore_member(id, Some(profile));
+            }
+            (Item::Member(id), None) => match &mut self.membership {
+                Membership::Classic(group) => group.restore_member(id, None),
+                Membership::Consumer(group) => group.restore_member(id, None),
+            },
+            _ => return Err(Unreadable),
+        }
+        Ok(())
+    }
+
+    pub fn resume(&mut self, scope: &mut Scope) {
+        match &mut self.membership {
+            Membership::Classic(group) => group.resume(scope),
+            Membership::Consumer(group) => group.resume(scope),
+        }
+    }
+
+    pub fn wake(&mut self, scope: &mut Scope) {
+        match &mut self.membership {
+            Membership::Classic(group) => group.wake(scope),
+            Membership::Consumer(group) => group.wake(scope),
+        }
+        if self.sweep_at.take_if(|at| *at <= scope.now.instant).is_some() {
+            self.sweep(scope);
+        }
+    }
+
+    pub fn plan_sweep(&mut self, scope: &mut Scope) {
+        let next = scope.now.instant + SWEEP_INTERVAL.min(scope.settings.offset_retention);
+        scope.wake_by(*self.sweep_at.get_or_insert(next));
+    }
+
+    /// Expires offsets that nobody reads, and then the group if nothing is left of it.
+    fn sweep(&mut self, scope: &mut Scope) {
+        let read = self.topics_read(scope);
+        let vacated_at = self.vacated_at();
+        let (now, retention) = (scope.now.wall, scope.settings.offset_retention);
+        let stale = self.offsets.settled().filter(|(partition, offset)| {
+            let unread = read.as_ref().is_some_and(|read| !read.contains(&partition.topic));
+            let idle_since = offset.at.max(vacated_at.unwrap_or(offset.at));
+            scope.cluster.was_deleted(partition.topic)
+                || unread && now - idle_since >= offset.retention.unwrap_or(retention)
+        });
+        for partition in stale.map(|(partition, _)| partition).collect::<Vec<_>>() {
+            self.offsets.erase(scope, partition);
+        }
+        if self.offsets.is_empty() && vacated_at.is_some() {
+            self.delete(scope);
+        }
+    }
+
+    /// When its last member left, if it has had members and has none now.
+    fn vacated_at(&self) -> Option<Timestamp> {
+        match &self.membership {
+            _ if self.has_members() => None,
+            Membership::Classic(group) => group.changed_at(),
+            Membership::Consumer(group) => Some(group.changed_at()),
+        }
+    }
+
+    /// `None` if its members are not consumers, so that there is no telling.
+    pub fn topics_read(&mut self, scope: &mut Scope) -> Option<BTreeSet<TopicId>> {
+        match &mut self.membership {
+            Membership::Classic(group) => group.topics_read(scope.cluster),
+            Membership::Consumer(group) => Some(group.topics_read(scope)),
+        }
+    }
+
+    /// The group must have no members.
+    pub fn delete(&mut self, scope: &mut Scope) {
+        self.offsets.erase_all(scope);
+        self.membership = Membership::default();
+        scope.erase(Item::Group);
+    }
+}

@@ -1,0 +1,99 @@
+//! One group's offsets, with those that open transactions have yet to commit.
+//!
+//! # Invariant
+//!
+//! Of the writes to a partition that are not aborted, the latest *in the log* wins, in whatever
+//! order their transactions end. That is the one which compaction keeps.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::{LeaderEpoch, PartitionId, ProducerId, Timestamp};
+use hawser_protocol::batch::Outcome;
+use serde::{Deserialize, Serialize};
+
+use super::record::Item;
+use super::scope::Scope;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// The client's own number: it need not lie in the log, and may be negative.
+    pub offset: i64,
+    pub leader_epoch: Option<LeaderEpoch>,
+    pub metadata: String,
+    pub at: Timestamp,
+    /// Old clients may ask for their own.
+    pub retention: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub struct Offsets {
+    committed: BTreeMap<PartitionId, Committed>,
+    /// In the order of the log, all later than the committed one. Never an empty list.
+    pending: BTreeMap<PartitionId, Vec<(ProducerId, Committed)>>,
+}
+
+impl Offsets {
+    pub fn is_empty(&self) -> bool {
+        self.committed.is_empty() && self.pending.is_empty()
+    }
+
+    pub fn get(&self, partition: PartitionId) -> Option<&Committed> {
+        self.committed.get(&partition)
+    }
+
+    pub fn is_pending(&self, partition: PartitionId) -> bool {
+        self.pending.contains_key(&partition)
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.committed.keys().copied()
+    }
+
+    /// Those that no open transaction may replace.
+    pub fn settled(&self) -> impl Iterator<Item = (PartitionId, &Committed)> {
+        let all = self.committed.iter().map(|(partition, offset)| (*partition, offset));
+        all.filter(|(partition, _)| !self.is_pending(*partition))
+    }
+
+    pub fn put(&mut self, partition: PartitionId, offset: Committed, by: Option<ProducerId>) {
+        if let Some(producer) = by {
+            let pending = self.pending.entry(partition).or_default();
+            pending.retain(|(earlier, _)| *earlier != producer);
+            pending.push((producer, offset));
+        } else {
+            self.pending.remove(&partition);
+            self.committed.insert(partition, offset);
+        }
+    }
+
+    pub fn resolve(&mut self, partition: PartitionId, producer: ProducerId, outcome: Outcome) {
+        let Some(pending) = self.pending.get_mut(&partition) else { return };
+        let Some(place) = pending.iter().position(|(by, _)| *by == producer) else { return };
+        let (_, offset) = pending.remove(place);
+        if outcome == Outcome::Commit {
+            pending.drain(..place);
+            self.committed.insert(partition, offset);
+        }
+        if pending.is_empty() {
+            self.pending.remove(&partition);
+        }
+    }
+
+    pub fn remove(&mut self, partition: PartitionId) {
+        self.committed.remove(&partition);
+        self.pending.remove(&partition);
+    }
+
+    pub fn erase(&mut self, scope: &mut Scope, partition: PartitionId) {
+        if self.committed.contains_key(&partition) || self.is_pending(partition) {
+            self.remove(partition);
+            scope.erase(Item::Offset(partition));
+        }
+    }
+
+    pub fn erase_all(&mut self, scope: &mut Scope) {
+        let all: Vec<_> = self.committed.keys().chain(self.pending.keys()).copied().collect();
+        all.into_iter().for_each(|partition| self.erase(scope, partition));
+    }
+}

@@ -1,0 +1,81 @@
+//! The means by which one group acts on the world while it handles one event.
+//!
+//! # Invariant
+//!
+//! All that one event writes for one group is one entry, so no replay sees half of a change.
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, LeaderEpoch, Now};
+use uuid::Uuid;
+
+use super::record::{Item, Key, Value};
+use crate::alarms::Alarms;
+use crate::entry::Record;
+use crate::{Context, Entry, Name, Output, Reply, Settings, Ticket};
+
+pub struct Scope<'a> {
+    pub now: Now,
+    pub settings: &'a Settings,
+    pub cluster: &'a Cluster,
+    pub group: &'a Name,
+    epoch: LeaderEpoch,
+    out: &'a mut Output,
+    alarms: &'a mut Alarms,
+    member_ids_issued: &'a mut u32,
+    records: Vec<Record>,
+}
+
+impl<'a> Scope<'a> {
+    pub fn new(
+        context: &'a mut Context,
+        group: &'a Name,
+        alarms: &'a mut Alarms,
+        member_ids_issued: &'a mut u32,
+    ) -> Self {
+        Self {
+            now: context.now,
+            settings: context.settings,
+            cluster: context.cluster,
+            group,
+            epoch: context.epoch,
+            out: context.out,
+            alarms,
+            member_ids_issued,
+            records: Vec::new(),
+        }
+    }
+
+    pub fn write(&mut self, item: Item, value: Value) {
+        self.records.push(Record::new(&Key { group: self.group.clone(), item }, Some(&value)));
+    }
+
+    pub fn erase(&mut self, item: Item) {
+        self.records.push(Record::new(&Key { group: self.group.clone(), item }, None::<&Value>));
+    }
+
+    /// Takes what has been written so far, for an entry of another kind.
+    pub fn take_records(&mut self) -> Vec<Record> {
+        std::mem::take(&mut self.records)
+    }
+
+    pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        self.out.replies.push((ticket, reply));
+    }
+
+    pub fn wake_by(&mut self, time: Instant) {
+        self.alarms.ring_by(self.group, time);
+    }
+
+    /// Unlike any that this or an earlier coordinator of the partition has issued.
+    pub fn new_member_id(&mut self) -> Uuid {
+        *self.member_ids_issued = self.member_ids_issued.wrapping_add(1);
+        let serial = u64::from(self.epoch.get()) << 32 | u64::from(*self.member_ids_issued);
+        Uuid::from_u64_pair(self.now.wall.get().unsigned_abs(), serial)
+    }
+
+    pub fn finish(self) {
+        if !self.records.is_empty() {
+            self.out.entries.push(Entry::Records(self.records));
+        }
+    }
+}

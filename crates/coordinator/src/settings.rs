@@ -1,0 +1,42 @@
+//! What an operator may set on groups and transactions.
+
+use std::time::Duration;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How many partitions each of the two internal topics is created with.
+    pub partitions: u32,
+    /// The bounds on the session that a classic member may ask for.
+    pub min_session_timeout: Duration,
+    pub max_session_timeout: Duration,
+    /// An empty classic group forms once nobody new has joined for this long.
+    pub gathering_pause: Duration,
+    /// The session of a member whose partitions the broker assigns.
+    pub consumer_session_timeout: Duration,
+    /// How often such a member calls in while its group is settled.
+    pub consumer_heartbeat_interval: Duration,
+    /// How long an offset is kept once nobody in its group reads its topic.
+    pub offset_retention: Duration,
+    pub max_transaction_timeout: Duration,
+    /// How long an unused transactional id is remembered.
+    pub transactional_id_expiry: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            partitions: 16,
+            min_session_timeout: Duration::from_secs(6),
+            max_session_timeout: 30 * MINUTE,
+            gathering_pause: Duration::from_millis(500),
+            consumer_session_timeout: Duration::from_secs(45),
+            consumer_heartbeat_interval: Duration::from_secs(3),
+            offset_retention: WEEK,
+            max_transaction_timeout: 15 * MINUTE,
+            transactional_id_expiry: WEEK,
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! The transactional ids of one partition of `__transaction_state`.
+//!
+//! # Invariant
+//!
+//! No transaction hangs. A leader lets a transaction into its partition only once the partition is
+//! listed here, and only if it has not yet seen that transaction's marker. An open transaction is
+//! aborted at its timeout, and the marker of one that has ended goes out again and again, from
+//! whichever broker leads this partition, until every listed partition has committed it.
+
+mod admin;
+mod state;
+
+pub use admin::Filter;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::{Instant, PartitionId, ProducerIdentity, TransactionSerial};
+use hawser_protocol::batch::Outcome;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::transaction::Marker;
+use serde::{Deserialize, Serialize};
+
+use self::state::{Phase, State, Verdict};
+use crate::alarms::Alarms;
+use crate::entry::Record;
+use crate::{Context, Delivery, Entry, Machine, Name, Reply, Ticket, Unreadable};
+
+/// How soon markers that were not acknowledged go out again.
+const REDELIVERY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long a call waits for the previous transaction's markers before its client is told to retry.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub struct Transactions {
+    ids: BTreeMap<Name, Transaction>,
+    alarms: Alarms,
+}
+
+#[derive(Clone, Debug)]
+pub enum Call {
+    /// Fences whoever held the id. A producer that says who it was is refused if it was replaced.
+    Init {
+        timeout: Duration,
+        former: Option<ProducerIdentity>,
+    },
+    /// Lists partitions, opening a transaction if none is open.
+    Add {
+        producer: ProducerIdentity,
+        partitions: Vec<PartitionId>,
+    },
+    /// Succeeds only if the open transaction lists them all.
+    Verify {
+        producer: ProducerIdentity,
+        partitions: Vec<PartitionId>,
+    },
+    End {
+        producer: ProducerIdentity,
+        outcome: Outcome,
+        protocol: Protocol,
+    },
+}
+
+/// The two versions of the transaction protocol (KIP-890).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Protocol {
+    /// The client lists its partitions, and keeps its epoch from one transaction to the next.
+    First,
+    /// Leaders list their partitions, and each transaction has an epoch of its own.
+    Second,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Granted {
+    /// Who the caller is from now on.
+    pub producer: ProducerIdentity,
+    /// Of its open or latest transaction.
+    pub serial: TransactionSerial,
+}
+
+#[derive(Debug)]
+struct Transaction {
+    state: State,
+    /// When it times out, its markers go out again, or its id expires.
+    due_at: Instant,
+    /// Calls that came while markers were on their way, each with the end of its patience.
+    waiting: Vec<(Instant, Ticket, Call)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Key {
+    Transaction(Name),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Value {
+    Transaction(State),
+}
+
+impl Transactions {
+    pub fn call(&mut self, context: &mut Context, id: &str, ticket: Ticket, call: Call) {
+        let reply = match self.decide(context, id, &call) {
+            Ok(Some(granted)) => Reply::Granted(granted),
+            Err(code) => Reply::Refused(code),
+            // Waiting here spares the client a back-off between one transaction and the next.
+            Ok(None) => {
+                let transaction = self.ids.get_mut(id).expect("only a known id is busy");
+                return transaction.waiting.push((context.now.instant + PATIENCE, ticket, call));
+            }
+        };
+        context.out.replies.push((ticket, reply));
+    }
+
+    /// `None` if it must be asked again once the markers are in.
+    fn decide(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        call: &Call,
+    ) -> Result<Option<Granted>, ErrorCode> {
+        check(context, id, call)?;
+        let Some(transaction) = self.ids.get_mut(id) else {
+            let Call::Init { timeout, .. } = call else {
+                return Err(ErrorCode::InvalidProducerIdMapping);
+            };
+            let state = State::new(context, *timeout);
+            let granted = state.granted();
+            self.ids.insert(id.into(), Transaction::new(state));
+            self.save(context, id);
+            return Ok(Some(granted));
+        };
+        let verdict = transaction.state.decide(context, call)?;
+        let granted = transaction.state.granted();
+        if matches!(verdict, Verdict::Changed | Verdict::Aborting) {
+            self.save(context, id);
+        }
+        Ok(matches!(verdict, Verdict::Changed | Verdict::Unchanged).then_some(granted))
+    }
+
+    /// The leaders of these partitions have committed a transaction's marker.
+    pub fn delivered(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        marker: Marker,
+        partitions: &[PartitionId],
+    ) {
+        let Some(Transaction { state, .. }) = self.ids.get_mut(id) else { return };
+        if let Phase::Ending { marker: current, unmarked, .. } = &mut state.phase
+            && *current == marker
+        {
+            for partition in partitions {
+                unmarked.remove(partition);
+            }
+            self.finish_if_delivered(context, id);
+        }
+    }
+
+    fn finish_if_delivered(&mut self, context: &mut Context, id: &str) -> bool {
+        let transaction = self.ids.get_mut(id).expect("only a known id has markers");
+        if !transaction.state.finish() {
+            return false;
+        }
+        let waiting = std::mem::take(&mut transaction.waiting);
+        self.save(context, id);
+        for (_, ticket, call) in waiting {
+            self.call(context, id, ticket, call);
+        }
+        true
+    }
+
+    fn save(&mut self, context: &mut Context, id: &str) {
+        let state = &mut self.ids.get_mut(id).expect("only a known id is saved").state;
+        state.updated_at = context.now.wall;
+        let id = Name::from(id);
+        let value = Value::Transaction(state.clone());
+        let record = Record::new(&Key::Transaction(id.clone()), Some(&value));
+        context.out.entries.push(Entry::Records(vec![record]));
+        self.schedule(context, &id);
+    }
+
+    /// Sends what markers are owed, and sets the alarm for whatever comes next.
+    fn schedule(&mut self, context: &mut Context, id: &Name) {
+        let transaction = self.ids.get_mut(id).expect("only a known id is scheduled");
+        let (state, now) = (&transaction.state, context.now);
+        let wait = match &state.phase {
+            Phase::Open { since, .. } => state.timeout.saturating_sub(now.wall - *since),
+            Phase::Ending { marker, unmarked, .. } => {
+                let partitions = unmarked.iter().copied().collect();
+                let delivery =
+                    Delivery { transactional_id: id.clone(), marker: *marker, partitions };
+                context.out.deliveries.push(delivery);
+                REDELIVERY_INTERVAL
+            }
+            Phase::Idle { .. } => {
+                context.settings.transactional_id_expiry.saturating_sub(now.wall - state.updated_at)
+            }
+        };
+        transaction.due_at = now.instant + wait;
+        self.alarms.ring_by(id, transaction.due_at);
+    }
+
+    fn wake_one(&mut self, context: &mut Context, id: &Name) {
+        let now = context.now.instant;
+        let transaction = self.ids.get_mut(id).expect("an alarm is cancelled with its owner");
+        for (_, ticket, _) in transaction.waiting.extract_if(.., |(until, ..)| *until <= now) {
+            context.out.replies.push((ticket, Reply::Refused(ErrorCode::ConcurrentTransactions)));
+        }
+        match &mut transaction.state.phase {
+            _ if transaction.due_at > now => self.alarms.ring_by(id, transaction.due_at),
+            Phase::Open { .. } => {
+                transaction.state.time_out(context);
+                self.save(context, id);
+            }
+            Phase::Ending { unmarked, .. } => {
+                unmarked.retain(|partition| !context.cluster.was_deleted(partition.topic));
+                if !self.finish_if_delivered(context, id) {
+                    self.schedule(context, id);
+                }
+            }
+            Phase::Idle { .. } => {
+                self.ids.remove(id);
+                let tombstone = Record::new(&Key::Transaction(id.clone()), None::<&Value>);
+                context.out.entries.push(Entry::Records(vec![tombstone]));
+            }
+        }
+    }
+}
+
+impl Transaction {
+    fn new(state: State) -> Self {
+        Self { state, due_at: Instant::default(), waiting: Vec::new() }
+    }
+}
+
+fn check(context: &Context, id: &str, call: &Call) -> Result<(), ErrorCode> {
+    match call {
+        _ if id.is_empty() => Err(ErrorCode::InvalidRequest),
+        Call::Init { timeout, .. }
+            if timeout.is_zero() || *timeout > context.settings.max_transaction_timeout =>
+        {
+            Err(ErrorCode::InvalidTransactionTimeout)
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Machine for Transactions {
+    fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable> {
+        let Entry::Records(records) = entry else { return Err(Unreadable) };
+        for record in records {
+            match record.read()? {
+                (Key::Transaction(id), Some(Value::Transaction(state))) => {
+                    self.ids.insert(id, Transaction::new(state))
+                }
+                (Key::Transaction(id), None) => self.ids.remove(&id),
+            };
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, context: &mut Context) {
+        for id in self.ids.keys().cloned().collect::<Vec<_>>() {
+            self.schedule(context, &id);
+        }
+    }
+
+    fn wake(&mut self, context: &mut Context) {
+        for id in self.alarms.take_due(context.now.instant) {
+            self.wake_one(context, &id);
+        }
+    }
+
+    fn next_wake(&self) -> Option<Instant> {
+        self.alarms.next()
+    }
+}

@@ -1,0 +1,123 @@
+//! Listing and describing transactions.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{PartitionId, Timestamp};
+use hawser_protocol::batch::Outcome;
+use hawser_protocol::kafka::messages::describe_transactions_response as described;
+use hawser_protocol::kafka::messages::{
+    ListTransactionsRequest, list_transactions_response as listed,
+};
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
+use regex_lite::Regex;
+
+use super::Transactions;
+use super::state::{Phase, State};
+use crate::{milliseconds, whole_name_pattern, wire};
+
+/// Every state that Kafka has a name for. The last two never show here.
+const STATES: [&str; 8] = [
+    "Empty",
+    "Ongoing",
+    "PrepareCommit",
+    "PrepareAbort",
+    "CompleteCommit",
+    "CompleteAbort",
+    "Dead",
+    "PrepareEpochFence",
+];
+
+/// Which transactions to list.
+pub struct Filter<'a> {
+    request: &'a ListTransactionsRequest,
+    open_longer_than: Option<Duration>,
+    pattern: Option<Regex>,
+}
+
+impl<'a> Filter<'a> {
+    pub fn new(request: &'a ListTransactionsRequest) -> Result<Self, ErrorCode> {
+        let pattern = request.transactional_id_pattern.as_deref().filter(|text| !text.is_empty());
+        let pattern = pattern.map(whole_name_pattern).transpose();
+        Ok(Self {
+            request,
+            open_longer_than: milliseconds(request.duration_filter),
+            pattern: pattern.map_err(|_| ErrorCode::InvalidRegularExpression)?,
+        })
+    }
+
+    pub fn unknown_states(&self) -> Vec<StrBytes> {
+        let asked = self.request.state_filters.iter();
+        asked.filter(|state| !STATES.contains(&state.as_str())).cloned().collect()
+    }
+
+    fn matches(&self, id: &str, state: &State, now: Timestamp) -> bool {
+        let (states, producers) = (&self.request.state_filters, &self.request.producer_id_filters);
+        let age = unfinished(state).map(|(since, _)| now - since);
+        (states.is_empty() || states.iter().any(|name| name == state_name(state)))
+            && (producers.is_empty() || producers.contains(&state.producer.id.to_wire().into()))
+            && self.open_longer_than.is_none_or(|least| age.is_some_and(|age| age > least))
+            && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(id))
+    }
+}
+
+impl Transactions {
+    pub fn list(&self, filter: &Filter, now: Timestamp) -> Vec<listed::TransactionState> {
+        let states = self.ids.iter().map(|(id, transaction)| (id, &transaction.state));
+        let matching = states.filter(|(id, state)| filter.matches(id, state, now));
+        let listed = matching.map(|(id, state)| {
+            listed::TransactionState::default()
+                .with_transactional_id(wire(id).into())
+                .with_producer_id(state.producer.id.to_wire().into())
+                .with_transaction_state(state_name(state).into())
+        });
+        listed.collect()
+    }
+
+    pub fn describe(&self, id: &str, cluster: &Cluster) -> Option<described::TransactionState> {
+        let state = &self.ids.get(id)?.state;
+        let (since, topics) = match unfinished(state) {
+            Some((since, partitions)) => (since.get(), by_topic(partitions, cluster)),
+            None => (-1, Vec::new()),
+        };
+        let described = described::TransactionState::default()
+            .with_transaction_state(state_name(state).into())
+            .with_transaction_timeout_ms(state.timeout.as_millis().try_into().unwrap_or(i32::MAX))
+            .with_transaction_start_time_ms(since)
+            .with_producer_id(state.producer.id.to_wire().into())
+            .with_producer_epoch(state.producer.epoch.to_wire())
+            .with_topics(topics);
+        Some(described)
+    }
+}
+
+/// When its unfinished transaction began, and the partitions that still await its marker.
+fn unfinished(state: &State) -> Option<(Timestamp, &BTreeSet<PartitionId>)> {
+    match &state.phase {
+        Phase::Idle { .. } => None,
+        Phase::Open { since, partitions } => Some((*since, partitions)),
+        Phase::Ending { since, unmarked, .. } => Some((*since, unmarked)),
+    }
+}
+
+fn state_name(state: &State) -> &'static str {
+    match &state.phase {
+        Phase::Idle { last: None } => "Empty",
+        Phase::Open { .. } => "Ongoing",
+        Phase::Ending { marker, .. } if marker.outcome == Outcome::Commit => "PrepareCommit",
+        Phase::Ending { .. } => "PrepareAbort",
+        Phase::Idle { last: Some(Outcome::Commit) } => "CompleteCommit",
+        Phase::Idle { last: Some(Outcome::Abort) } => "CompleteAbort",
+    }
+}
+
+fn by_topic(partitions: &BTreeSet<PartitionId>, cluster: &Cluster) -> Vec<described::TopicData> {
+    let topics = crate::by_topic(partitions.iter().copied(), cluster);
+    let topics = topics.map(|(topic, indexes)| {
+        described::TopicData::default()
+            .with_topic(wire(&topic.name).into())
+            .with_partitions(indexes)
+    });
+    topics.collect()
+}

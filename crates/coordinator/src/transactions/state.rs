@@ -1,0 +1,240 @@
+//! What is known of one transactional id, and what each call does to it.
+//!
+//! # Invariant
+//!
+//! An outcome is decided once, and nothing else happens to the id until its markers are all in.
+//! Whatever ends a transaction behind its producer's back also raises the epoch, so the producer
+//! cannot carry on as if its earlier writes still counted.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity, Timestamp, TransactionSerial};
+use hawser_protocol::batch::Outcome;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::transaction::Marker;
+use serde::{Deserialize, Serialize};
+
+use super::{Call, Granted, Protocol};
+use crate::Context;
+
+/// No producer is given this epoch, so that there is always one left for a marker to fence with.
+const LAST_EPOCH: ProducerEpoch = ProducerEpoch::new(i16::MAX as u16);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct State {
+    pub producer: ProducerIdentity,
+    /// What the same producer was called before, while it may not have heard of the change.
+    /// `None` if the change was made for another producer.
+    former: Option<ProducerIdentity>,
+    pub timeout: Duration,
+    /// Of the open or latest transaction.
+    serial: TransactionSerial,
+    pub phase: Phase,
+    pub updated_at: Timestamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Phase {
+    Idle { last: Option<Outcome> },
+    Open { since: Timestamp, partitions: BTreeSet<PartitionId> },
+    Ending { since: Timestamp, marker: Marker, unmarked: BTreeSet<PartitionId> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Unchanged,
+    Changed,
+    /// Ask again when the markers are in.
+    Busy,
+    /// Changed, but ask again when the markers are in.
+    Aborting,
+}
+
+impl State {
+    pub fn new(context: &mut Context, timeout: Duration) -> Self {
+        Self {
+            producer: new_identity(context),
+            former: None,
+            timeout,
+            serial: TransactionSerial::default(),
+            phase: Phase::Idle { last: None },
+            updated_at: context.now.wall,
+        }
+    }
+
+    pub fn granted(&self) -> Granted {
+        Granted { producer: self.producer, serial: self.serial }
+    }
+
+    /// An error changes nothing.
+    pub fn decide(&mut self, context: &mut Context, call: &Call) -> Result<Verdict, ErrorCode> {
+        match call {
+            Call::Init { timeout, former } => self.init(context, *timeout, *former),
+            Call::Add { producer, partitions } => self.add(context.now.wall, *producer, partitions),
+            Call::Verify { producer, partitions } => self.verify(*producer, partitions),
+            Call::End { producer, outcome, protocol } => {
+                self.end(context, *producer, *outcome, *protocol)
+            }
+        }
+    }
+
+    fn init(
+        &mut self,
+        context: &mut Context,
+        timeout: Duration,
+        former: Option<ProducerIdentity>,
+    ) -> Result<Verdict, ErrorCode> {
+        let already_renamed = former.is_some() && former == self.former;
+        if !already_renamed && former.is_some_and(|former| former != self.producer) {
+            return Err(ErrorCode::ProducerFenced);
+        }
+        match self.phase {
+            Phase::Ending { .. } => Ok(Verdict::Busy),
+            Phase::Open { .. } => {
+                self.close_and_rename(context, Outcome::Abort, former);
+                Ok(Verdict::Aborting)
+            }
+            Phase::Idle { .. } => {
+                if !already_renamed {
+                    self.rename(context, former);
+                }
+                self.timeout = timeout;
+                self.phase = Phase::Idle { last: None };
+                Ok(Verdict::Changed)
+            }
+        }
+    }
+
+    fn add(
+        &mut self,
+        now: Timestamp,
+        producer: ProducerIdentity,
+        more: &[PartitionId],
+    ) -> Result<Verdict, ErrorCode> {
+        self.admit(producer)?;
+        match &mut self.phase {
+            Phase::Ending { .. } => Ok(Verdict::Busy),
+            Phase::Open { partitions, .. } => {
+                let before = partitions.len();
+                partitions.extend(more);
+                Ok(if partitions.len() > before { Verdict::Changed } else { Verdict::Unchanged })
+            }
+            Phase::Idle { .. } => {
+                self.former = None;
+                self.serial = self.serial.next();
+                self.phase = Phase::Open { since: now, partitions: more.iter().copied().collect() };
+                Ok(Verdict::Changed)
+            }
+        }
+    }
+
+    fn verify(
+        &self,
+        producer: ProducerIdentity,
+        all: &[PartitionId],
+    ) -> Result<Verdict, ErrorCode> {
+        self.admit(producer)?;
+        match &self.phase {
+            Phase::Open { partitions, .. } if all.iter().all(|each| partitions.contains(each)) => {
+                Ok(Verdict::Unchanged)
+            }
+            _ => Err(ErrorCode::InvalidTxnState),
+        }
+    }
+
+    fn end(
+        &mut self,
+        context: &mut Context,
+        producer: ProducerIdentity,
+        outcome: Outcome,
+        protocol: Protocol,
+    ) -> Result<Verdict, ErrorCode> {
+        let is_repeat = self.outcome() == Some(outcome);
+        if protocol == Protocol::Second && self.former == Some(producer) && is_repeat {
+            return Ok(Verdict::Unchanged);
+        }
+        self.admit(producer)?;
+        match (protocol, &self.phase) {
+            (Protocol::First, Phase::Open { .. }) => self.close(outcome, producer),
+            (Protocol::First, _) if is_repeat => return Ok(Verdict::Unchanged),
+            (Protocol::Second, Phase::Open { .. }) => {
+                self.close_and_rename(context, outcome, Some(producer));
+            }
+            (Protocol::Second, Phase::Ending { .. }) => return Ok(Verdict::Busy),
+            // The client cannot know whether any of its writes got as far as opening a transaction.
+            // One may still be on its way, and the new epoch keeps it out.
+            (Protocol::Second, Phase::Idle { .. }) if outcome == Outcome::Abort => {
+                self.rename(context, Some(producer));
+                self.phase = Phase::Idle { last: Some(outcome) };
+            }
+            _ => return Err(ErrorCode::InvalidTxnState),
+        }
+        Ok(Verdict::Changed)
+    }
+
+    /// The producer was only slow, not replaced, so it may claim the new epoch and go on.
+    pub fn time_out(&mut self, context: &mut Context) {
+        self.close_and_rename(context, Outcome::Abort, Some(self.producer));
+    }
+
+    /// Whether this completed a transaction, because no partition lacks its marker any more.
+    pub fn finish(&mut self) -> bool {
+        let done = matches!(&self.phase, Phase::Ending { unmarked, .. } if unmarked.is_empty());
+        if done {
+            self.phase = Phase::Idle { last: self.outcome() };
+        }
+        done
+    }
+
+    fn admit(&self, producer: ProducerIdentity) -> Result<(), ErrorCode> {
+        if producer == self.producer {
+            Ok(())
+        } else if producer.id == self.producer.id || Some(producer) == self.former {
+            Err(ErrorCode::ProducerFenced)
+        } else {
+            Err(ErrorCode::InvalidProducerIdMapping)
+        }
+    }
+
+    fn outcome(&self) -> Option<Outcome> {
+        match self.phase {
+            Phase::Idle { last } => last,
+            Phase::Open { .. } => None,
+            Phase::Ending { marker, .. } => Some(marker.outcome),
+        }
+    }
+
+    fn close(&mut self, outcome: Outcome, producer: ProducerIdentity) {
+        let Phase::Open { since, partitions } = &mut self.phase else {
+            unreachable!("only an open transaction is closed")
+        };
+        let marker = Marker { producer, serial: self.serial, outcome };
+        self.phase = Phase::Ending { since: *since, marker, unmarked: std::mem::take(partitions) };
+    }
+
+    /// The markers carry the next epoch, which shuts the old one out of each partition.
+    fn close_and_rename(
+        &mut self,
+        context: &mut Context,
+        outcome: Outcome,
+        former: Option<ProducerIdentity>,
+    ) {
+        self.close(outcome, next_epoch(self.producer));
+        self.rename(context, former);
+    }
+
+    fn rename(&mut self, context: &mut Context, former: Option<ProducerIdentity>) {
+        let next = next_epoch(self.producer);
+        self.producer = if next.epoch < LAST_EPOCH { next } else { new_identity(context) };
+        self.former = former;
+    }
+}
+
+fn next_epoch(producer: ProducerIdentity) -> ProducerIdentity {
+    ProducerIdentity { epoch: ProducerEpoch::new(producer.epoch.get() + 1), ..producer }
+}
+
+fn new_identity(context: &mut Context) -> ProducerIdentity {
+    ProducerIdentity { id: (context.new_producer_id)(), epoch: ProducerEpoch::default() }
+}
