@@ -9,7 +9,8 @@
 //! edited: its successor is a new variant at the end of the enum that holds it.
 
 use bytes::Bytes;
-use hawser_model::ProducerIdentity;
+use hawser_model::{LeaderEpoch, ProducerIdentity, Timestamp, TransactionSerial};
+use hawser_protocol::batch::{Batch, Builder, Kind, Stamp, Submitted};
 use hawser_protocol::peer::transaction::Marker;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -37,6 +38,55 @@ pub struct Record {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a record is not in a format that this version knows; was it written by a newer one?")]
 pub struct Unreadable;
+
+impl Entry {
+    pub fn to_batch(&self, time: Timestamp) -> Submitted {
+        let (mut builder, records) = match self {
+            Self::Records(records) => (Builder::new(), records),
+            Self::Transactional(ProducerIdentity { id, epoch }, records) => {
+                let stamp = Stamp { id: *id, epoch: *epoch, sequence: None };
+                (Builder::new().transactional(stamp), records)
+            }
+            Self::Marker(Marker { producer, serial, outcome }) => {
+                return Submitted::marker(
+                    producer.id,
+                    producer.epoch,
+                    *outcome,
+                    LeaderEpoch::new(serial.get()),
+                    time,
+                );
+            }
+        };
+        for record in records {
+            builder.push(time, Some(&record.key), record.value.as_deref());
+        }
+        builder.finish()
+    }
+
+    /// The batch may have been compacted, even to nothing.
+    pub fn from_batch(batch: &Batch) -> Result<Self, Unreadable> {
+        let contents = batch.header.contents;
+        let producer =
+            contents.producer.map(|Stamp { id, epoch, .. }| ProducerIdentity { id, epoch });
+        let producer = producer.ok_or(Unreadable);
+        let records = || {
+            let copy = |record: hawser_protocol::batch::Record| {
+                let key = Bytes::copy_from_slice(record.key.ok_or(Unreadable)?);
+                Ok(Record { key, value: record.value.map(Bytes::copy_from_slice) })
+            };
+            batch.records().map_err(|_| Unreadable)?.iter().map(copy).collect::<Result<_, _>>()
+        };
+        Ok(match contents.kind {
+            Kind::Plain => Self::Records(records()?),
+            Kind::Transactional => Self::Transactional(producer?, records()?),
+            Kind::Marker { outcome, coordinator_epoch } => Self::Marker(Marker {
+                producer: producer?,
+                serial: TransactionSerial::new(coordinator_epoch.get()),
+                outcome,
+            }),
+        })
+    }
+}
 
 impl Record {
     pub(crate) fn new(key: &impl Serialize, value: Option<&impl Serialize>) -> Self {

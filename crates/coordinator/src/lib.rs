@@ -19,7 +19,7 @@ mod settings;
 pub mod transactions;
 
 pub use context::{Context, Delivery, Output, Reply, Ticket};
-pub use entry::{Entry, Unreadable};
+pub use entry::{Entry, Record, Unreadable};
 pub use groups::Groups;
 pub use settings::Settings;
 pub use transactions::Transactions;

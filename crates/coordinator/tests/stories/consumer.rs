@@ -1,0 +1,229 @@
+//! Groups whose partitions the broker assigns.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hawser_coordinator::Groups;
+use hawser_model::{PartitionId, TopicId};
+use hawser_protocol::kafka::ErrorCode::{self, *};
+use hawser_protocol::kafka::messages::ConsumerGroupHeartbeatRequest as Request;
+use hawser_protocol::kafka::messages::consumer_group_heartbeat_request::TopicPartitions;
+use proptest::prelude::*;
+
+use crate::classic::{self, GROUP};
+use crate::offsets::CLIENT;
+use crate::stage::{LINEAGE, SECOND, Stage, at, client, text};
+
+/// Reads every topic whose name begins with "scans", and may take 30 s to let go of a partition.
+#[derive(Clone, Default)]
+struct Member {
+    id: String,
+    instance: Option<&'static str>,
+    epoch: i32,
+    owned: BTreeSet<PartitionId>,
+    interval: Duration,
+}
+
+impl Member {
+    fn new(id: impl ToString) -> Self {
+        Self { id: id.to_string(), ..Self::default() }
+    }
+
+    fn request(&self) -> Request {
+        let owned = self.owned.iter().map(|partition| {
+            let topic = TopicPartitions::default().with_topic_id(partition.topic.to_uuid(LINEAGE));
+            topic.with_partitions(vec![partition.index as i32])
+        });
+        Request::default()
+            .with_group_id(text(GROUP).into())
+            .with_member_id(text(&self.id))
+            .with_instance_id(self.instance.map(text))
+            .with_member_epoch(self.epoch)
+            .with_rebalance_timeout_ms(30_000)
+            .with_subscribed_topic_regex(Some(text("scans.*")))
+            .with_topic_partitions(Some(owned.collect()))
+    }
+}
+
+impl Stage<Groups> {
+    fn send(&mut self, member: &mut Member, request: &Request) -> Result<(), ErrorCode> {
+        let response =
+            self.act(|groups, context| groups.consumer_heartbeat(context, client(), 1, request));
+        let response = response.map_err(|rejection| rejection.code)?;
+        member.epoch = response.member_epoch;
+        member.interval = Duration::from_millis(response.heartbeat_interval_ms as u64);
+        member.owned.clear();
+        for listed in response.assignment.into_iter().flat_map(|all| all.topic_partitions) {
+            let topic = TopicId::from_uuid(listed.topic_id, LINEAGE).unwrap();
+            member.owned.extend(listed.partitions.iter().map(|index| at(topic, *index as u32)));
+        }
+        Ok(())
+    }
+
+    fn call_in(&mut self, member: &mut Member) -> Result<(), ErrorCode> {
+        self.send(member, &member.request())
+    }
+
+    /// Four heartbeats from each are enough: to join, to be told, to confirm, and to take over.
+    fn settle(&mut self, members: &mut [Member]) -> Vec<usize> {
+        for _ in 0..4 {
+            members.iter_mut().for_each(|member| self.call_in(member).unwrap());
+        }
+        assert_eq!(self.state(), "Stable");
+        members.iter().map(|member| member.owned.len()).collect()
+    }
+}
+
+fn stage_with(partitions: u32) -> Stage<Groups> {
+    let mut stage = Stage::new();
+    stage.topic("scans", partitions);
+    stage
+}
+
+#[test]
+fn a_partition_changes_hands_only_after_its_holder_has_let_go() {
+    let mut stage = stage_with(2);
+    let (mut giver, mut taker) = (Member::new("giver"), Member::new("taker"));
+    stage.call_in(&mut giver).unwrap();
+    stage.call_in(&mut taker).unwrap();
+
+    stage.call_in(&mut giver).unwrap();
+    stage.fail_over();
+    stage.call_in(&mut taker).unwrap();
+    assert_eq!((giver.owned.len(), taker.owned.len()), (1, 0), "told, but not yet confirmed");
+    assert!(taker.interval < SECOND, "a member that waits calls in briskly");
+
+    stage.call_in(&mut giver).unwrap();
+    stage.call_in(&mut taker).unwrap();
+    assert_eq!((taker.owned.len(), taker.interval), (1, 3 * SECOND));
+}
+
+#[test]
+fn a_member_that_will_not_let_go_is_removed() {
+    let mut stage = stage_with(2);
+    let (mut hoarder, mut taker) = (Member::new("hoarder"), Member::new("taker"));
+    stage.call_in(&mut hoarder).unwrap();
+    stage.call_in(&mut taker).unwrap();
+    for _ in 0..3 {
+        stage.call_in(&mut hoarder.clone()).unwrap();
+        stage.pass(10 * SECOND);
+    }
+    assert_eq!(stage.call_in(&mut hoarder), Err(UnknownMemberId));
+    assert_eq!(stage.settle(&mut [taker]), [2]);
+}
+
+#[test]
+fn a_group_follows_its_topics_as_they_appear_and_grow() {
+    let mut stage = stage_with(2);
+    let mut members = [Member::new("a"), Member::new("b")];
+    assert_eq!(stage.settle(&mut members), [1, 1]);
+    stage.topic("scans", 4);
+    stage.topic("scans-abroad", 2);
+    stage.topic("old-scans", 2);
+    assert_eq!(stage.settle(&mut members), [3, 3]);
+}
+
+#[test]
+fn a_failover_changes_no_epoch_and_moves_no_partition() {
+    let mut stage = stage_with(7);
+    let mut members = [Member::new("a"), Member::new("b"), Member::new("c")];
+    stage.settle(&mut members);
+    let before = stage.machine.describe_consumer(GROUP, &stage.cluster);
+    stage.fail_over();
+    stage.settle(&mut members);
+    assert_eq!(stage.machine.describe_consumer(GROUP, &stage.cluster), before);
+}
+
+#[test]
+fn a_static_member_finds_its_partitions_waiting_after_a_restart() {
+    let mut stage = stage_with(4);
+    let fixed = |id| Member { instance: Some("depot-1"), ..Member::new(id) };
+    let mut members = [fixed("old"), Member::new("other")];
+    stage.settle(&mut members);
+    let [old, _] = members;
+    assert_eq!(stage.call_in(&mut fixed("new")), Err(UnreleasedInstanceId));
+
+    stage.call_in(&mut Member { epoch: -2, ..old.clone() }).unwrap();
+    let mut new = fixed("new");
+    stage.call_in(&mut new).unwrap();
+
+    assert_eq!((new.epoch, &new.owned), (old.epoch, &old.owned));
+    assert_eq!(stage.call_in(&mut old.clone()), Err(FencedInstanceId));
+}
+
+#[test]
+fn a_commit_from_an_older_epoch_counts_only_for_partitions_held_ever_since() {
+    let mut stage = stage_with(2);
+    let mut members = [Member::new("a"), Member::new("b")];
+    stage.call_in(&mut members[0]).unwrap();
+    let first_epoch = ("a", members[0].epoch);
+    stage.settle(&mut members);
+    let [kept, lost] = members.map(|member| *member.owned.first().unwrap());
+
+    assert_eq!(stage.commit(CLIENT, first_epoch, kept, 5), Ok(()));
+    assert_eq!(stage.commit(CLIENT, first_epoch, lost, 5), Err(StaleMemberEpoch));
+}
+
+#[test]
+fn a_group_changes_protocol_only_while_it_is_empty_and_keeps_its_offsets() {
+    let mut stage = stage_with(1);
+    let scans = at(stage.topic("scans", 1), 0);
+    let [old] = stage.form([classic::Member::new()]);
+    stage.commit(CLIENT, (&old.id, old.generation), scans, 5).unwrap();
+    assert_eq!(stage.call_in(&mut Member::new("a")), Err(GroupIdNotFound));
+
+    stage.leave(&old);
+    assert_eq!(stage.settle(&mut [Member::new("a")]), [1]);
+    stage.fail_over();
+    let ticket = stage.join(&mut classic::Member::new());
+    assert_eq!(stage.refusal(ticket), Some(InconsistentGroupProtocol));
+    assert_eq!(stage.machine.position(GROUP, scans).committed.unwrap().offset, 5);
+}
+
+#[test]
+fn a_refused_heartbeat_leaves_no_trace() {
+    let mut stage = stage_with(1);
+    let mut member = Member::new("a");
+    let good = member.request();
+    for (request, code) in [
+        (good.clone().with_subscribed_topic_regex(None), InvalidRequest),
+        (good.clone().with_subscribed_topic_regex(Some(text("a)(b"))), InvalidRegularExpression),
+        (good.clone().with_server_assignor(Some(text("lottery"))), UnsupportedAssignor),
+        (good.clone().with_member_epoch(3), UnknownMemberId),
+    ] {
+        assert_eq!(stage.send(&mut member, &request), Err(code));
+    }
+    assert_eq!((stage.state().as_str(), stage.log.len()), ("Dead", 0));
+}
+
+proptest! {
+    #[test]
+    fn no_partition_has_two_owners_whatever_is_lost(
+        steps in proptest::collection::vec((0..5usize, 0..10u8), 0..120),
+    ) {
+        let mut stage = stage_with(11);
+        let mut members: Vec<_> = (0..5).map(Member::new).collect();
+        for (who, what) in steps {
+            let member = &mut members[who];
+            let outcome = match what {
+                0 => { stage.fail_over(); Ok(()) }
+                1 => stage.call_in(&mut Member { epoch: -1, ..member.clone() }).and(Err(UnknownMemberId)),
+                2 | 3 => stage.call_in(&mut member.clone()),
+                _ => stage.call_in(member),
+            };
+            if outcome.is_err() {
+                *member = Member::new(who);
+            }
+            let owned: Vec<_> = members.iter().flat_map(|member| &member.owned).collect();
+            prop_assert_eq!(owned.iter().collect::<BTreeSet<_>>().len(), owned.len());
+        }
+        for (who, member) in members.iter_mut().enumerate() {
+            if stage.call_in(member).is_err() {
+                *member = Member::new(who);
+            }
+        }
+        let mut shares = stage.settle(&mut members);
+        shares.sort();
+        prop_assert_eq!(shares, [2, 2, 2, 2, 3]);
+    }
+}

@@ -1,0 +1,7 @@
+//! Stories of clients and one coordinator, which may be replaced at any moment.
+
+mod classic;
+mod consumer;
+mod offsets;
+mod stage;
+mod transactions;
