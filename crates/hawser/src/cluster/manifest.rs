@@ -1,0 +1,69 @@
+//! `cluster.json`, which tells other programs what runs where.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "cluster.json";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub bootstrap: String,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub id: u32,
+    pub roles: Vec<String>,
+    pub pid: u32,
+    pub kafka: Option<String>,
+    #[serde(default)]
+    pub peer: String,
+    pub http: String,
+    pub disks: Vec<PathBuf>,
+    pub log: PathBuf,
+    /// Its last word is the node's configuration file.
+    pub command: Vec<PathBuf>,
+}
+
+impl Manifest {
+    /// `None` if the folder holds no cluster.
+    pub fn read(dir: &Path) -> Result<Option<Self>> {
+        let path = dir.join(FILE);
+        let manifest = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+        };
+        manifest.with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// A reader sees the old file or the new, never a part.
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        let (draft, path) = (dir.join(".cluster.json.new"), dir.join(FILE));
+        let written = fs::write(&draft, serde_json::to_string_pretty(self)? + "\n");
+        let renamed = written.and_then(|()| fs::rename(&draft, &path));
+        renamed.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn brokers(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.is_broker())
+    }
+
+    pub fn controllers(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| !node.is_broker())
+    }
+}
+
+impl Node {
+    pub fn is_broker(&self) -> bool {
+        self.kafka.is_some()
+    }
+
+    pub fn config_path(&self) -> &Path {
+        self.command.last().map_or(Path::new(""), PathBuf::as_path)
+    }
+}

@@ -1,0 +1,72 @@
+//! `hawser fault`: makes a running node's disks misbehave.
+
+use anyhow::Result;
+use hawser_node::api::{self, Injection};
+use hawser_storage::fs::Fault;
+
+use crate::http::Client;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's HTTP address
+    #[arg(long, value_name = "HOST:PORT")]
+    http: String,
+    /// Which of its disks, counting from 0 [default: all]
+    #[arg(long, global = true)]
+    disk: Option<usize>,
+    #[command(subcommand)]
+    kind: Kind,
+}
+
+/// Each lasts until the next, except where it says otherwise.
+#[derive(clap::Subcommand)]
+enum Kind {
+    /// Behave again
+    Heal,
+    /// Fail every operation
+    Eio,
+    /// Accept writes, but fail syncs
+    FailSync,
+    /// Stop the next write halfway, then fail everything
+    TornWrite,
+    /// Drop what was never synced, and fail syncs
+    LoseUnsynced,
+    /// Make every operation wait
+    Hang,
+    /// Delay every read, write and sync
+    Slow {
+        #[arg(long)]
+        delay_ms: u64,
+    },
+    /// Let no file grow
+    Full,
+    /// Flip bits in stored files, once
+    FlipBits {
+        /// Only in files whose names contain this
+        #[arg(long, default_value = "")]
+        pattern: String,
+        #[arg(long, default_value_t = 1)]
+        count: u32,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+    /// Drop what was never synced on all of the node's disks, and kill the node
+    PowerCut,
+}
+
+pub fn run(Arguments { http, disk, kind }: Arguments) -> Result<()> {
+    let node = Client::new(&http);
+    let fault = match kind {
+        Kind::Heal => Fault::Heal,
+        Kind::Eio => Fault::Eio,
+        Kind::FailSync => Fault::FailSync,
+        Kind::TornWrite => Fault::TornWrite,
+        Kind::LoseUnsynced => Fault::LoseUnsynced,
+        Kind::Hang => Fault::Hang,
+        Kind::Slow { delay_ms } => Fault::Slow { delay_ms },
+        Kind::Full => Fault::Full,
+        Kind::FlipBits { pattern, count, seed } => Fault::FlipBits { pattern, count, seed },
+        Kind::PowerCut => return node.post(api::POWER_CUT, &()),
+    };
+    node.post(api::FAULT, &Injection { disk, fault })
+}

@@ -1,0 +1,27 @@
+//! `hawser node`: runs one node.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use hawser_node::config::{Override, Source};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's TOML file; see docs/configuration.md
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Override one setting of the file
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Override>,
+    /// Check the configuration, and exit
+    #[arg(long)]
+    check: bool,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let path = std::path::absolute(&arguments.config)?;
+    let mut source = Source::read(&path)?;
+    source.apply(&arguments.set);
+    let config = source.understand(path.parent().context("the configuration is not a file")?)?;
+    if arguments.check { Ok(()) } else { hawser_node::run(&config) }
+}

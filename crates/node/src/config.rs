@@ -1,0 +1,155 @@
+//! A node's configuration: a TOML file, and `KEY=VALUE` overrides.
+//!
+//! # Invariant
+//!
+//! Every key is either used or refused, and a refusal names the key and says how to mend it.
+
+mod check;
+mod keys;
+mod source;
+mod value;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use hawser_model::metadata::Address;
+
+pub use source::{Override, Source};
+
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    pub cluster: String,
+    pub id: NodeId,
+    pub roles: BTreeSet<Role>,
+    pub rack: Option<String>,
+    pub disks: Vec<PathBuf>,
+    pub controllers: Vec<Voter>,
+    pub listen: Listen,
+    pub advertise: Advertise,
+    pub clients: ClientLimits,
+    pub process: ProcessSettings,
+    pub testing: Testing,
+    pub broker: hawser_broker::Settings,
+    pub controller: hawser_controller::Settings,
+    pub storage: hawser_storage::Options,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Broker,
+    Controller,
+}
+
+/// A controller, and where other nodes reach it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Voter {
+    pub id: NodeId,
+    pub address: Address,
+}
+
+#[derive(Clone, Debug)]
+pub struct Listen {
+    pub kafka: Address,
+    pub peer: Address,
+    pub http: Address,
+}
+
+/// Where others are told to connect, if that is not where the node listens.
+#[derive(Clone, Debug, Default)]
+pub struct Advertise {
+    pub kafka: Option<Address>,
+    pub peer: Option<Address>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClientLimits {
+    pub max_request_bytes: u32,
+    /// On one connection, from when a request is read until its answer is written.
+    pub max_requests_in_flight: u32,
+    /// For requests that the broker has not answered, and as much again for those still arriving.
+    pub request_memory_bytes: u32,
+    pub max_connections: u32,
+    pub max_connections_per_address: Option<u32>,
+    pub idle_timeout: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct ProcessSettings {
+    pub log_level: tracing::Level,
+    pub network_threads: u32,
+    /// How long a hand-over may take before the node exits regardless.
+    pub stop_timeout: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Testing {
+    pub fault_injection: bool,
+    /// Disks are kept in memory, and each sync takes this long.
+    pub memory_disks: Option<Duration>,
+}
+
+/// What is wrong with a configuration.
+#[derive(Debug, thiserror::Error)]
+#[error("setting `{key}`: {mend}")]
+pub struct BadSetting {
+    pub key: String,
+    pub mend: String,
+}
+
+impl BadSetting {
+    fn new(key: &str, mend: impl Into<String>) -> Self {
+        Self { key: key.to_owned(), mend: mend.into() }
+    }
+}
+
+impl Config {
+    pub fn has_role(&self, role: Role) -> bool {
+        self.roles.contains(&role)
+    }
+
+    pub fn advertised_kafka(&self) -> &Address {
+        self.advertise.kafka.as_ref().unwrap_or(&self.listen.kafka)
+    }
+
+    pub fn advertised_peer(&self) -> &Address {
+        let as_voter = self.controllers.iter().find(|voter| voter.id == self.id);
+        let named = self.advertise.peer.as_ref().or(as_voter.map(|voter| &voter.address));
+        named.unwrap_or(&self.listen.peer)
+    }
+
+    pub fn voters(&self) -> Vec<NodeId> {
+        self.controllers.iter().map(|voter| voter.id).collect()
+    }
+}
+
+impl Default for Listen {
+    fn default() -> Self {
+        let loopback = |port| Address { host: "127.0.0.1".to_owned(), port };
+        Self { kafka: loopback(9092), peer: loopback(9093), http: loopback(9094) }
+    }
+}
+
+impl Default for ClientLimits {
+    fn default() -> Self {
+        Self {
+            max_request_bytes: 32 << 20,
+            max_requests_in_flight: 32,
+            request_memory_bytes: 128 << 20,
+            max_connections: 100_000,
+            max_connections_per_address: None,
+            idle_timeout: Duration::from_secs(600),
+        }
+    }
+}
+
+impl Default for ProcessSettings {
+    fn default() -> Self {
+        let stop_timeout = Duration::from_secs(15);
+        Self { log_level: tracing::Level::INFO, network_threads: 0, stop_timeout }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,98 @@
+//! Settings that are each well formed, but make no sense, alone or together.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use hawser_model::metadata::Address;
+
+use super::{BadSetting, Config, Role};
+
+const MAX_CLUSTER_NAME_BYTES: usize = 100;
+const MIN_REQUEST_BYTES: u32 = 1 << 10;
+const MAX_BACKFILL_CHUNK_BYTES: u32 = 64 << 20;
+const MAX_NETWORK_THREADS: u32 = 64;
+
+type Checked = Result<(), BadSetting>;
+
+pub fn whole(config: &Config) -> Checked {
+    identity(config)?;
+    addresses(config)?;
+    limits(config)?;
+    times(config)?;
+    config.controller.check().map_err(|mend| BadSetting::new("controller", mend))
+}
+
+fn require(holds: bool, key: &str, mend: &str) -> Checked {
+    if holds { Ok(()) } else { Err(BadSetting::new(key, mend)) }
+}
+
+fn are_distinct<T: Ord>(items: impl IntoIterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.into_iter().all(|item| seen.insert(item))
+}
+
+fn identity(config: &Config) -> Checked {
+    let Config { cluster, id, roles, disks, .. } = config;
+    let voters = config.voters();
+    require(cluster.len() <= MAX_CLUSTER_NAME_BYTES, "cluster", "give at most 100 bytes")?;
+    require(!roles.is_empty(), "roles", "give \"broker\", \"controller\" or both")?;
+    require(!disks.is_empty(), "disks", "give at least one folder")?;
+    require(are_distinct(disks), "disks", "a folder is listed twice; list each once")?;
+    require(!voters.is_empty(), "controllers", "list every controller of the cluster")?;
+    require(are_distinct(&voters), "controllers", "an id is listed twice; list each once")?;
+    let mend = "a node that is only a controller uses one disk; list only one";
+    require(config.has_role(Role::Broker) || disks.len() == 1, "disks", mend)?;
+    if config.has_role(Role::Controller) {
+        let mend = format!("this node is a controller, so add \"{id}@HOST:PORT\", on every node");
+        require(voters.contains(id), "controllers", &mend)
+    } else {
+        let mend = format!("{id} is a controller's id; choose another, or add that role");
+        require(!voters.contains(id), "id", &mend)
+    }
+}
+
+fn addresses(config: &Config) -> Checked {
+    let is_reachable = |address: &Address| !address.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
+    let mend = "others cannot connect to a wildcard address; set this to one that they can reach";
+    require(is_reachable(config.advertised_peer()), "advertise.peer", mend)?;
+    let is_broker = config.has_role(Role::Broker);
+    require(!is_broker || is_reachable(config.advertised_kafka()), "advertise.kafka", mend)
+}
+
+fn limits(config: &Config) -> Checked {
+    let clients = &config.clients;
+    let positive = [
+        ("clients.max_requests_in_flight", clients.max_requests_in_flight),
+        ("clients.max_connections", clients.max_connections),
+        ("clients.max_connections_per_address", clients.max_connections_per_address.unwrap_or(1)),
+        ("broker.backfill_chunk_bytes", config.broker.backfill_chunk_bytes),
+    ];
+    positive.into_iter().try_for_each(|(key, count)| require(count > 0, key, "give at least 1"))?;
+    let fits = clients.max_request_bytes >= MIN_REQUEST_BYTES;
+    require(fits, "clients.max_request_bytes", "give at least \"1 KiB\"")?;
+    let fits = clients.request_memory_bytes / 2 >= clients.max_request_bytes;
+    require(fits, "clients.request_memory_bytes", "give at least twice clients.max_request_bytes")?;
+    let fits = config.broker.backfill_chunk_bytes <= MAX_BACKFILL_CHUNK_BYTES;
+    require(fits, "broker.backfill_chunk_bytes", "give at most \"64 MiB\"")?;
+    let fits = config.process.network_threads <= MAX_NETWORK_THREADS;
+    require(fits, "process.network_threads", "give at most 64")
+}
+
+fn times(config: &Config) -> Checked {
+    const SANE: std::ops::RangeInclusive<Duration> =
+        Duration::from_millis(1)..=Duration::from_secs(365 * 24 * 3600);
+    let Config { clients, process, broker, controller, .. } = config;
+    let times = [
+        ("clients.idle_timeout", clients.idle_timeout),
+        ("process.stop_timeout", process.stop_timeout),
+        ("broker.heartbeat_interval", broker.heartbeat_interval),
+        ("broker.follower_timeout", broker.follower_timeout),
+        ("broker.disk_timeout", broker.disk_timeout),
+        ("broker.producer_expiry", broker.producer_expiry),
+        ("controller.broker_timeout", controller.broker_timeout),
+        ("controller.election_timeout", controller.election_timeout),
+    ];
+    let mend = "give a time from a millisecond to a year";
+    times.into_iter().try_for_each(|(key, time)| require(SANE.contains(&time), key, mend))
+}

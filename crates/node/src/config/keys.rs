@@ -1,0 +1,95 @@
+//! The table of settings. A field becomes a setting by being named here.
+
+use super::value::Value;
+use super::{BadSetting, Config};
+
+/// The keys below this are topic settings, under Kafka's names.
+pub const TOPIC_PREFIX: &str = "topic.";
+
+pub struct Key {
+    pub name: &'static str,
+    pub field: fn(&mut Config) -> &mut dyn Value,
+}
+
+macro_rules! keys {
+    ($($first:ident $(. $rest:ident)*,)*) => {
+        pub const KEYS: &[Key] = &[$(Key {
+            name: concat!(stringify!($first) $(, ".", stringify!($rest))*),
+            field: |config| &mut config.$first $(.$rest)*,
+        }),*];
+    };
+}
+
+keys! {
+    cluster,
+    id,
+    roles,
+    rack,
+    disks,
+    controllers,
+    listen.kafka,
+    listen.peer,
+    listen.http,
+    advertise.kafka,
+    advertise.peer,
+    clients.max_request_bytes,
+    clients.max_requests_in_flight,
+    clients.request_memory_bytes,
+    clients.max_connections,
+    clients.max_connections_per_address,
+    clients.idle_timeout,
+    process.log_level,
+    process.network_threads,
+    process.stop_timeout,
+    testing.fault_injection,
+    testing.memory_disks,
+    broker.auto_create_topics,
+    broker.heartbeat_interval,
+    broker.follower_timeout,
+    broker.disk_timeout,
+    broker.tail_bytes,
+    broker.producer_expiry,
+    broker.replay_bytes,
+    broker.backfill_chunk_bytes,
+    controller.default_partitions,
+    controller.default_copies,
+    controller.broker_timeout,
+    controller.election_timeout,
+    controller.comparison_wait,
+    controller.self_heal,
+    controller.repair_grace,
+    controller.auto_balance,
+    controller.balance_delay,
+    controller.return_leadership,
+    controller.leadership_return_delay,
+    controller.moves_per_disk,
+    controller.moves_per_broker,
+    controller.copyset_peers,
+    controller.snapshot_bytes,
+}
+
+pub fn assign(config: &mut Config, name: &str, value: &toml::Value) -> Result<(), BadSetting> {
+    if let Some(topic_setting) = name.strip_prefix(TOPIC_PREFIX) {
+        let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        config.controller.topic_defaults.insert(topic_setting.to_owned(), text);
+        return Ok(());
+    }
+    let key = KEYS.iter().find(|key| key.name == name).ok_or_else(|| unknown(name))?;
+    (key.field)(config)
+        .assign(value)
+        .map_err(|wanted| BadSetting::new(name, format!("{value} will not do; give {wanted}")))
+}
+
+fn unknown(name: &str) -> BadSetting {
+    let likeness = |key: &&Key| {
+        let last = key.name.rsplit('.').next().unwrap_or(key.name);
+        let score = |known| strsim::normalized_levenshtein(name, known);
+        score(key.name).max(score(last))
+    };
+    let nearest = KEYS.iter().max_by(|a, b| likeness(a).total_cmp(&likeness(b)));
+    let mend = match nearest.filter(|key| likeness(key) > 0.6) {
+        Some(key) => format!("there is no such setting; did you mean `{}`?", key.name),
+        None => "there is no such setting; docs/configuration.md lists them all".to_owned(),
+    };
+    BadSetting::new(name, mend)
+}

@@ -1,0 +1,99 @@
+//! Settings as they were written, before they are understood.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::Context;
+
+use super::{BadSetting, Config, check, keys};
+
+const REQUIRED: [(&str, &str); 5] = [
+    ("cluster", "cluster = \"billing\", the same on every node"),
+    ("id", "id = 1, different on every node"),
+    ("roles", "roles = [\"broker\"]"),
+    ("disks", "disks = [\"/mnt/disk-0\", \"/mnt/disk-1\"]"),
+    ("controllers", "controllers = [\"1001@10.0.0.7:9093\"]"),
+];
+
+/// Values by their full dotted keys.
+#[derive(Clone, Debug, Default)]
+pub struct Source(BTreeMap<String, toml::Value>);
+
+/// `KEY=VALUE` from a command line. The value needs no quotes.
+#[derive(Clone, Debug)]
+pub struct Override {
+    pub key: String,
+    pub value: toml::Value,
+}
+
+impl Source {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path);
+        let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+        text.parse().with_context(|| format!("{} is not valid TOML", path.display()))
+    }
+
+    pub fn set(&mut self, key: &str, value: impl Into<toml::Value>) {
+        match value.into() {
+            toml::Value::Table(table) => {
+                table.into_iter().for_each(|(name, value)| self.set(&format!("{key}.{name}"), value));
+            }
+            value => drop(self.0.insert(key.to_owned(), value)),
+        }
+    }
+
+    pub fn apply(&mut self, overrides: &[Override]) {
+        overrides.iter().for_each(|Override { key, value }| self.set(key, value.clone()));
+    }
+
+    /// Relative paths are taken to start from `folder`.
+    pub fn understand(&self, folder: &Path) -> Result<Config, BadSetting> {
+        let mut config = Config::default();
+        for (key, value) in &self.0 {
+            keys::assign(&mut config, key, value)?;
+        }
+        if let Some((key, example)) = REQUIRED.iter().find(|(key, _)| !self.0.contains_key(*key)) {
+            return Err(BadSetting::new(key, format!("it is missing; add, say, {example}")));
+        }
+        for disk in &mut config.disks {
+            *disk = folder.join(&disk).components().collect();
+        }
+        check::whole(&config).map(|()| config)
+    }
+}
+
+impl FromStr for Source {
+    type Err = toml::de::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut source = Self::default();
+        text.parse::<toml::Table>()?.into_iter().for_each(|(key, value)| source.set(&key, value));
+        Ok(source)
+    }
+}
+
+/// As TOML, a line a setting.
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (key, value) in &self.0 {
+            match key.strip_prefix(keys::TOPIC_PREFIX) {
+                Some(name) => writeln!(f, "{}{name:?} = {value}", keys::TOPIC_PREFIX)?,
+                None => writeln!(f, "{key} = {value}")?,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl FromStr for Override {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (key, value) = text.split_once('=').ok_or("write it as KEY=VALUE")?;
+        let value = value.trim();
+        let value = value.parse().unwrap_or_else(|_| value.into());
+        Ok(Self { key: key.trim().to_owned(), value })
+    }
+}

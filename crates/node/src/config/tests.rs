@@ -1,0 +1,69 @@
+use std::path::Path;
+
+use super::*;
+
+const BROKER: &str = r#"
+cluster = "billing"
+id = 7
+roles = ["broker"]
+disks = ["/mnt/a", "b/"]
+controllers = ["1001@[::1]:9093"]
+
+[broker]
+tail_bytes = "3 MiB"
+
+[topic]
+min.insync.replicas = 1
+"#;
+
+fn with(overrides: &[&str]) -> Result<Config, BadSetting> {
+    let mut source: Source = BROKER.parse().unwrap();
+    source.apply(&overrides.iter().map(|text| text.parse().unwrap()).collect::<Vec<_>>());
+    source.understand(Path::new("/etc/hawser"))
+}
+
+#[track_caller]
+fn check_refusal(overrides: &[&str], key: &str, mend: &str) {
+    let refusal = with(overrides).unwrap_err();
+    assert_eq!(refusal.key, key);
+    assert!(refusal.mend.contains(mend), "{refusal}");
+}
+
+#[test]
+fn a_file_is_read_with_its_units_and_overridden_without_quotes() {
+    let config = with(&["broker.disk_timeout=1s 500ms", "rack=12", "topic.retention.ms=5"]).unwrap();
+    assert_eq!(config.broker.tail_bytes, 3 << 20);
+    assert_eq!(config.broker.disk_timeout, Duration::from_millis(1500));
+    assert_eq!(config.rack.as_deref(), Some("12"));
+    assert_eq!(config.disks, [Path::new("/mnt/a"), Path::new("/etc/hawser/b")]);
+    assert_eq!(config.controllers[0].address.host, "::1");
+    assert_eq!(config.controller.topic_defaults["min.insync.replicas"], "1");
+    assert_eq!(config.controller.topic_defaults["retention.ms"], "5");
+}
+
+#[test]
+fn a_source_reads_back_what_it_prints() {
+    let printed = BROKER.parse::<Source>().unwrap().to_string();
+    assert_eq!(printed.parse::<Source>().unwrap().to_string(), printed);
+}
+
+#[test]
+fn a_bad_setting_names_its_key_and_the_mend() {
+    check_refusal(&["broker.tail_byte=1"], "broker.tail_byte", "mean `broker.tail_bytes`");
+    check_refusal(&["self_heal=false"], "self_heal", "mean `controller.self_heal`");
+    check_refusal(&["zookeeper.connect=x"], "zookeeper.connect", "docs/configuration.md");
+    check_refusal(&["broker.disk_timeout=5"], "broker.disk_timeout", "with its unit");
+    check_refusal(&["broker.disk_timeout=0s"], "broker.disk_timeout", "from a millisecond");
+    check_refusal(&["broker.tail_bytes=-1"], "broker.tail_bytes", "4 MiB");
+    check_refusal(&["roles=broker,witness"], "roles", "\"controller\"");
+    check_refusal(&["listen.kafka=0.0.0.0:9092"], "advertise.kafka", "wildcard");
+    check_refusal(&["disks=/mnt/a,/mnt/a/"], "disks", "twice");
+    check_refusal(&["id=1001"], "id", "a controller's id");
+    check_refusal(&["roles=broker,controller"], "controllers", "7@HOST:PORT");
+}
+
+#[test]
+fn a_missing_setting_comes_with_an_example() {
+    let refusal = Source::default().understand(Path::new("/")).unwrap_err();
+    assert!(refusal.to_string().contains("cluster = \"billing\""), "{refusal}");
+}

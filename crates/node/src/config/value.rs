@@ -1,0 +1,146 @@
+//! How each kind of setting is written.
+
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use hawser_model::metadata::Address;
+
+use super::{Role, Voter};
+
+const SIZE_UNITS: [(&str, u64); 9] = [
+    ("", 1),
+    ("B", 1),
+    ("kB", 1_000),
+    ("MB", 1_000_000),
+    ("GB", 1_000_000_000),
+    ("KiB", 1 << 10),
+    ("MiB", 1 << 20),
+    ("GiB", 1 << 30),
+    ("TiB", 1 << 40),
+];
+
+/// A field of the configuration.
+pub trait Value: Debug {
+    /// The error completes "give ...".
+    fn assign(&mut self, value: &toml::Value) -> Result<(), String>;
+}
+
+/// What can be written as one word, which is also how an override arrives.
+trait Word: Sized + Debug {
+    fn wanted() -> String;
+    fn parse(word: &str) -> Option<Self>;
+}
+
+fn word<T: Word>(value: &toml::Value) -> Result<T, String> {
+    let parsed = match value {
+        toml::Value::String(text) => T::parse(text.trim()),
+        toml::Value::Array(_) | toml::Value::Table(_) => None,
+        other => T::parse(&other.to_string()),
+    };
+    parsed.ok_or_else(T::wanted)
+}
+
+/// An array, or one string with commas.
+fn words<T: Word, C: FromIterator<T>>(value: &toml::Value) -> Result<C, String> {
+    let words = match value {
+        toml::Value::Array(values) => values.iter().map(word).collect(),
+        toml::Value::String(text) => text.split(',').map(|part| word(&part.into())).collect(),
+        _ => Err(T::wanted()),
+    };
+    words.map_err(|wanted| format!("a list, each item {wanted}"))
+}
+
+impl<T: Word> Value for T {
+    fn assign(&mut self, value: &toml::Value) -> Result<(), String> {
+        word(value).map(|parsed| *self = parsed)
+    }
+}
+
+impl<T: Word> Value for Vec<T> {
+    fn assign(&mut self, value: &toml::Value) -> Result<(), String> {
+        words::<T, _>(value).map(|parsed| *self = parsed)
+    }
+}
+
+impl<T: Word + Ord> Value for BTreeSet<T> {
+    fn assign(&mut self, value: &toml::Value) -> Result<(), String> {
+        words::<T, _>(value).map(|parsed| *self = parsed)
+    }
+}
+
+impl<T: Word> Word for Option<T> {
+    fn wanted() -> String {
+        format!("{}, or \"none\"", T::wanted())
+    }
+
+    fn parse(word: &str) -> Option<Self> {
+        if word == "none" { Some(None) } else { T::parse(word).map(Some) }
+    }
+}
+
+macro_rules! words {
+    ($($kind:ty: $wanted:literal, $parse:expr;)*) => {$(
+        impl Word for $kind {
+            fn wanted() -> String {
+                format!($wanted)
+            }
+
+            fn parse(word: &str) -> Option<Self> {
+                let parse: fn(&str) -> Option<Self> = $parse;
+                parse(word)
+            }
+        }
+    )*};
+}
+
+words! {
+    bool: "true or false", |word| word.parse().ok();
+    u16: "a whole number below 65536", |word| word.parse().ok();
+    u32: "a whole number, or a size such as \"4 MiB\", below 4 GiB", quantity;
+    u64: "a whole number, or a size such as \"4 MiB\"", quantity;
+    usize: "a whole number, or a size such as \"4 MiB\"", quantity;
+    String: "some text", |word| (!word.is_empty()).then(|| word.to_owned());
+    PathBuf: "a folder's path", |word| (!word.is_empty()).then(|| word.into());
+    Duration: "a time with its unit, such as \"200ms\" or \"5s\"", |word| {
+        humantime::parse_duration(word).ok()
+    };
+    tracing::Level: "error, warn, info, debug or trace", |word| word.parse().ok();
+    NodeId: "a whole number from 0 to 2147483647", |word| NodeId::from_wire(word.parse().ok()?);
+    Role: "\"broker\" or \"controller\"", role;
+    Address: "a host and a port, such as \"10.0.0.7:9092\" or \"[::1]:9092\"", address;
+    Voter: "a controller's id and peer address, such as \"1001@10.0.0.7:9093\"", voter;
+}
+
+fn quantity<T: TryFrom<u64>>(word: &str) -> Option<T> {
+    let digits = word.find(|c: char| !c.is_ascii_digit()).unwrap_or(word.len());
+    let (number, unit) = word.split_at(digits);
+    let (_, scale) = SIZE_UNITS.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit.trim()))?;
+    number.parse::<u64>().ok()?.checked_mul(*scale)?.try_into().ok()
+}
+
+fn role(word: &str) -> Option<Role> {
+    match word {
+        "broker" => Some(Role::Broker),
+        "controller" => Some(Role::Controller),
+        _ => None,
+    }
+}
+
+fn address(word: &str) -> Option<Address> {
+    let (host, port) = word.rsplit_once(':')?;
+    let host = match host.strip_prefix('[') {
+        Some(bracketed) => bracketed.strip_suffix(']')?,
+        None if host.contains([':', '/', '@', ' ']) => return None,
+        None => host,
+    };
+    let port = port.parse().ok().filter(|port| *port != 0 && !host.is_empty())?;
+    Some(Address { host: host.to_owned(), port })
+}
+
+fn voter(word: &str) -> Option<Voter> {
+    let (id, place) = word.split_once('@')?;
+    Some(Voter { id: NodeId::parse(id)?, address: address(place)? })
+}
