@@ -1,1 +1,33 @@
-//! The shell around the state machines.
+//! The shell around the state machines: sockets, threads, clocks and HTTP.
+//!
+//! Nothing here decides anything about data. It turns what happens into events, hands them to the
+//! broker or the controller in batches, and carries out the effects that come back.
+//!
+//! | thread | runs |
+//! |---|---|
+//! | main | signals, HTTP, and the control links, which so never wait behind data |
+//! | `broker` | the broker's state machine, its clients' connections and the live links |
+//! | `network-N` | the connections and live links instead, if the configuration asks |
+//! | `bulk` | the backfill links |
+//! | `decode` | requests that are too costly to check among other clients' |
+//! | `journal-N`, `upkeep-N`, `reads-N` | the lanes of disk N |
+//! | `controller`, `store` | the controller's state machine, and its disk |
+
+pub mod api;
+mod broker_loop;
+mod clients;
+mod clock;
+pub mod config;
+mod controller_loop;
+mod disks;
+mod http;
+mod lifecycle;
+mod mailbox;
+mod metrics;
+mod node;
+mod peers;
+mod process;
+mod socket;
+mod threads;
+
+pub use node::run;

@@ -28,8 +28,9 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { dir, kill }: &Arguments) -> Result<()> {
-    let manifest = Manifest::read(dir)?
-        .with_context(|| format!("{} holds no cluster; name its folder with --dir", dir.display()))?;
+    let manifest = Manifest::read(dir)?.with_context(|| {
+        format!("{} holds no cluster; name its folder with --dir", dir.display())
+    })?;
     let stopped = if *kill { kill_all(&manifest)? } else { stop_all(&manifest)? };
     println!("Stopped {stopped} nodes. Their data stays in {}.", dir.display());
     Ok(())
@@ -58,8 +59,12 @@ fn stop(processes: &[Process]) -> Result<()> {
 }
 
 fn kill(processes: &[Process]) -> Result<()> {
-    if let Some(Process { node, pid, .. }) = signal_and_wait(processes, Signal::KILL, KILL_TIMEOUT) {
-        bail!("node {} (pid {pid}) will not die; is a disk frozen, or is it another user's?", node.id);
+    if let Some(Process { node, pid, .. }) = signal_and_wait(processes, Signal::KILL, KILL_TIMEOUT)
+    {
+        bail!(
+            "node {} (pid {pid}) will not die; is a disk frozen, or is it another user's?",
+            node.id
+        );
     }
     Ok(())
 }

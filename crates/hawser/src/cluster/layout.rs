@@ -121,7 +121,9 @@ impl Shape {
         };
         if let Some(Self { brokers, disks, controllers, .. }) = old {
             ensure!(
-                shape.brokers >= brokers && shape.disks >= disks && shape.controllers == controllers,
+                shape.brokers >= brokers
+                    && shape.disks >= disks
+                    && shape.controllers == controllers,
                 "this folder holds {brokers} brokers with {disks} disks each, and {controllers} \
                  controllers; it can gain brokers and disks, but for any other shape use a new --dir"
             );

@@ -104,7 +104,11 @@ impl Launch {
             let Some(slow) = waiting.first() else { return Ok(()) };
             ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
             if start.elapsed() > START_TIMEOUT {
-                bail!("broker {} is not ready after {START_TIMEOUT:?}. {}", slow.id, log_tail(slow));
+                bail!(
+                    "broker {} is not ready after {START_TIMEOUT:?}. {}",
+                    slow.id,
+                    log_tail(slow)
+                );
             }
             if start.elapsed() > next_report {
                 eprintln!("Waiting for {} brokers, among them {}.", waiting.len(), slow.id);

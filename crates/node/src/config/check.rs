@@ -53,7 +53,8 @@ fn identity(config: &Config) -> Checked {
 }
 
 fn addresses(config: &Config) -> Checked {
-    let is_reachable = |address: &Address| !address.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
+    let is_reachable =
+        |address: &Address| !address.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
     let mend = "others cannot connect to a wildcard address; set this to one that they can reach";
     require(is_reachable(config.advertised_peer()), "advertise.peer", mend)?;
     let is_broker = config.has_role(Role::Broker);

@@ -38,7 +38,9 @@ impl Source {
     pub fn set(&mut self, key: &str, value: impl Into<toml::Value>) {
         match value.into() {
             toml::Value::Table(table) => {
-                table.into_iter().for_each(|(name, value)| self.set(&format!("{key}.{name}"), value));
+                table
+                    .into_iter()
+                    .for_each(|(name, value)| self.set(&format!("{key}.{name}"), value));
             }
             value => drop(self.0.insert(key.to_owned(), value)),
         }

@@ -31,7 +31,8 @@ fn check_refusal(overrides: &[&str], key: &str, mend: &str) {
 
 #[test]
 fn a_file_is_read_with_its_units_and_overridden_without_quotes() {
-    let config = with(&["broker.disk_timeout=1s 500ms", "rack=12", "topic.retention.ms=5"]).unwrap();
+    let config =
+        with(&["broker.disk_timeout=1s 500ms", "rack=12", "topic.retention.ms=5"]).unwrap();
     assert_eq!(config.broker.tail_bytes, 3 << 20);
     assert_eq!(config.broker.disk_timeout, Duration::from_millis(1500));
     assert_eq!(config.rack.as_deref(), Some("12"));

@@ -36,6 +36,8 @@ const MAX_MESSAGE_BYTES: usize = 1 << 30;
 pub struct Hello {
     pub cluster: String,
     pub node: NodeId,
+    /// Whom the sender believes that it has reached.
+    pub to: NodeId,
     /// Where the sender listens for its peers.
     pub address: Address,
     pub channel: Channel,
@@ -106,7 +108,7 @@ impl Message {
         }
     }
 
-    fn for_each_batch(&mut self, mut visit: impl FnMut(&mut Batch)) {
+    pub fn for_each_batch(&mut self, mut visit: impl FnMut(&mut Batch)) {
         match self {
             Self::Feed(Feed::Items { items, .. }) => {
                 for item in items {

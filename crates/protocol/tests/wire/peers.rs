@@ -8,7 +8,13 @@ use crate::samples::*;
 
 fn hello() -> Hello {
     let address = Address { host: "one".into(), port: 9095 };
-    Hello { cluster: "depot".into(), node: NodeId::new(1), address, channel: Channel::Bulk }
+    Hello {
+        cluster: "depot".into(),
+        node: NodeId::new(1),
+        to: NodeId::new(2),
+        address,
+        channel: Channel::Bulk,
+    }
 }
 
 #[test]

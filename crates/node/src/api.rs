@@ -1,0 +1,75 @@
+//! The HTTP interface's paths and bodies, for both of its ends.
+
+use std::path::PathBuf;
+
+use hawser_model::NodeId;
+use hawser_storage::fs::Fault;
+use serde::{Deserialize, Serialize};
+
+/// GET: Prometheus text.
+pub const METRICS: &str = "/metrics";
+/// GET: [`Health`], with status 200 for as long as the process lives.
+pub const HEALTH: &str = "/health";
+/// GET: [`Health`], with status 200 if it is ready and 503 if not.
+pub const READY: &str = "/ready";
+/// POST an `admin::Request` to any broker, for the active controller's `admin::Reply`.
+pub const ADMIN: &str = "/admin";
+/// POST a [`DiskToOpen`] to a broker.
+pub const DISKS: &str = "/disks";
+/// POST an [`Injection`].
+pub const FAULT: &str = "/fault";
+/// POST: drops what was not synced, and the process dies.
+pub const POWER_CUT: &str = "/fault/power-cut";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Health {
+    pub cluster: String,
+    pub node: NodeId,
+    pub pid: u32,
+    pub ready: bool,
+    /// `None` if the node does not have that role.
+    pub broker: Option<Phase>,
+    pub controller: Option<Phase>,
+    pub disks: Vec<DiskHealth>,
+}
+
+/// How far one of a node's roles has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    Starting,
+    Running,
+    Stopping,
+    Stopped,
+    /// A controller whose disk has failed.
+    Failed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskHealth {
+    pub path: PathBuf,
+    #[serde(flatten)]
+    pub state: DiskPhase,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", tag = "state", content = "reason")]
+pub enum DiskPhase {
+    Recovering,
+    Open,
+    Failed(String),
+}
+
+/// A new disk, or the folder of a failed one that has been mended or replaced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskToOpen {
+    pub path: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Injection {
+    /// Its place in the node's list of disks. `None` means all.
+    pub disk: Option<usize>,
+    #[serde(flatten)]
+    pub fault: Fault,
+}

@@ -1,0 +1,104 @@
+//! Steps the broker with whatever has arrived, and carries out its effects.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use hawser_broker::{Broker, Effect, Event};
+use hawser_model::Map;
+use hawser_protocol::peer::admin;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::api::Phase;
+use crate::clients::Responses;
+use crate::clock::{self, Alarm};
+use crate::config::Role;
+use crate::disks::Disks;
+use crate::lifecycle::Lifecycle;
+use crate::mailbox::Mailbox;
+use crate::metrics::Metrics;
+use crate::peers::Peers;
+
+pub struct BrokerLoop {
+    pub events: Mailbox<Event>,
+    pub responses: Responses,
+    pub questions: Arc<Questions>,
+    pub disks: Arc<Disks>,
+    pub peers: Arc<Peers>,
+    /// Told when clients may be let in.
+    pub ready: Arc<Notify>,
+    pub lifecycle: Lifecycle,
+    pub metrics: Arc<Metrics>,
+}
+
+/// Questions for the controller, asked through the broker.
+pub struct Questions {
+    events: Mailbox<Event>,
+    next_id: AtomicU64,
+    waiting: Mutex<Map<u64, oneshot::Sender<admin::Reply>>>,
+}
+
+impl BrokerLoop {
+    pub async fn run(mut self, config: hawser_broker::Config) {
+        let mut broker = Broker::new(config, clock::now());
+        let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
+        self.events.receive_now(&mut events);
+        loop {
+            let now = clock::now();
+            self.metrics.broker_steps.inc();
+            self.metrics.broker_events.inc_by(events.len() as u64);
+            let next = broker.step(now, events.drain(..), &mut effects);
+            let took = clock::now().instant - now.instant;
+            self.metrics.broker_step_microseconds.inc_by(took.as_micros() as u64);
+
+            let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
+            effects.drain(..).for_each(|effect| self.carry_out(effect));
+            self.responses.flush();
+            if has_exited {
+                return;
+            }
+            // The sockets on this thread get their turn, however busy the disks keep us.
+            tokio::task::yield_now().await;
+            tokio::select! {
+                biased;
+                () = self.events.receive(&mut events) => {}
+                () = alarm.ring_by(next, now) => {}
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Respond { id, response } => self.responses.push(id, response),
+            Effect::Answer { id, reply } => self.questions.answer(id, reply),
+            Effect::Send { to, message } => self.peers.send(to, message),
+            Effect::Locate { node, address } => self.peers.locate(node, &address),
+            Effect::Disk { slot, command } => self.disks.submit(slot, command),
+            Effect::Ready => self.ready.notify_one(),
+            Effect::Exit(Ok(())) => self.lifecycle.advance(Role::Broker, Phase::Stopped),
+            Effect::Exit(Err(reason)) => self.lifecycle.fail(reason),
+        }
+    }
+}
+
+impl Questions {
+    pub fn new(events: Mailbox<Event>) -> Arc<Self> {
+        Arc::new(Self { events, next_id: AtomicU64::new(0), waiting: Mutex::default() })
+    }
+
+    /// `None` if no controller answered in time.
+    pub async fn ask(&self, request: admin::Request) -> Option<admin::Reply> {
+        let (id, (sender, reply)) =
+            (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        self.waiting.lock().insert(id, sender);
+        self.events.send(Event::Ask { id, request });
+        reply.await.ok()
+    }
+
+    fn answer(&self, id: u64, reply: Option<admin::Reply>) {
+        if let (Some(sender), Some(reply)) = (self.waiting.lock().remove(&id), reply) {
+            // Whoever asked may have gone.
+            let _ = sender.send(reply);
+        }
+    }
+}

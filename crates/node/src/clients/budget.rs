@@ -1,0 +1,89 @@
+//! The memory that requests may take, shared out in order of asking.
+//!
+//! # Invariant
+//!
+//! Whole requests and large ones still arriving draw on separate pools. The first always drains,
+//! because the broker answers everything. The second is charged for what was sent and not for what
+//! was claimed, and when it is empty one frame at a time may finish on an overdraft, so frames
+//! that each hold a part of it cannot wait for one another for ever.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+
+use crate::config::ClientLimits;
+
+/// What even the smallest request costs, once decoded and waiting.
+const REQUEST_OVERHEAD_BYTES: u32 = 512;
+
+pub struct Budget {
+    whole: Arc<Semaphore>,
+    arriving: Arc<Semaphore>,
+    overdraft: Arc<Semaphore>,
+    /// How many frames are waiting for memory to arrive into.
+    waiting: watch::Sender<usize>,
+}
+
+/// A whole request's memory, returned when this is dropped.
+pub type Charge = OwnedSemaphorePermit;
+
+/// The memory of a frame that is arriving, returned when this is dropped.
+#[derive(Default)]
+pub struct Advance {
+    granted: Vec<OwnedSemaphorePermit>,
+    overdraft: Option<OwnedSemaphorePermit>,
+}
+
+struct Waiting<'a>(&'a watch::Sender<usize>);
+
+impl Budget {
+    pub fn new(limits: &ClientLimits) -> Self {
+        let pool = || Arc::new(Semaphore::new(limits.request_memory_bytes as usize));
+        let overdraft = Arc::new(Semaphore::new(1));
+        Self { whole: pool(), arriving: pool(), overdraft, waiting: watch::Sender::new(0) }
+    }
+
+    pub fn try_charge(&self, bytes: u32) -> Option<Charge> {
+        Arc::clone(&self.whole).try_acquire_many_owned(bytes + REQUEST_OVERHEAD_BYTES).ok()
+    }
+
+    pub async fn charge(&self, bytes: u32) -> Charge {
+        acquire(&self.whole, bytes + REQUEST_OVERHEAD_BYTES).await
+    }
+
+    pub async fn extend(&self, advance: &mut Advance, bytes: u32) {
+        if advance.overdraft.is_some() {
+            return;
+        }
+        if let Ok(permit) = Arc::clone(&self.arriving).try_acquire_many_owned(bytes) {
+            return advance.granted.push(permit);
+        }
+        let _waiting = Waiting::new(&self.waiting);
+        tokio::select! {
+            permit = acquire(&self.arriving, bytes) => advance.granted.push(permit),
+            permit = acquire(&self.overdraft, 1) => advance.overdraft = Some(permit),
+        }
+    }
+
+    /// Returns once some frame is waiting for the memory that others hold.
+    pub async fn contended(&self) {
+        self.waiting.subscribe().wait_for(|count| *count > 0).await.expect("we hold the sender");
+    }
+}
+
+async fn acquire(pool: &Arc<Semaphore>, count: u32) -> OwnedSemaphorePermit {
+    Arc::clone(pool).acquire_many_owned(count).await.expect("pools are never closed")
+}
+
+impl<'a> Waiting<'a> {
+    fn new(count: &'a watch::Sender<usize>) -> Self {
+        count.send_modify(|count| *count += 1);
+        Self(count)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}

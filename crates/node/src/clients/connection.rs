@@ -1,0 +1,120 @@
+//! One client's connection: a reading half and a writing half, in one task.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use hawser_broker::{ConnectionId, Event, RequestId};
+use hawser_protocol::kafka::{Header, Response};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+use super::Commons;
+use super::frames::{End, Frames};
+use super::pipeline::Pipeline;
+use crate::mailbox::Mailbox;
+
+/// Answers that are ready together are written together, up to this much.
+const WRITE_BYTES: usize = 64 << 10;
+/// Enough for most answers to a Produce.
+const USUAL_ANSWER_BYTES: usize = 256;
+/// How long a client that has stopped sending may wait for the answers that it is owed.
+const LINGER: Duration = Duration::from_millis(500);
+/// A connection is closed once it has been found idle this many times in a row.
+const IDLE_CHECKS: u32 = 4;
+
+pub struct Connection<'a> {
+    pub id: ConnectionId,
+    pub client: IpAddr,
+    pub pipeline: &'a Pipeline,
+    pub events: &'a Mailbox<Event>,
+    pub commons: &'a Commons,
+}
+
+impl Connection<'_> {
+    /// Returns when the connection is to be closed.
+    pub async fn serve(&self, input: impl AsyncRead + Unpin, output: impl AsyncWrite + Unpin) {
+        // In this order, an answer that is ready is written before the reader gives up on it.
+        tokio::select! {
+            biased;
+            _ = self.write(output) => {}
+            () = self.read_to_end(input) => {}
+            () = self.idle() => {}
+        }
+    }
+
+    async fn read_to_end(&self, input: impl AsyncRead + Unpin) {
+        let Err(end) = self.read(Frames::new(input, self.commons)).await;
+        if !matches!(end, End::Closed(_)) {
+            self.commons.metrics.client_connections_evicted.inc();
+            tracing::info!(client = %self.client, "closing a connection: {end}");
+        }
+        let _ = Box::pin(timeout(LINGER, self.pipeline.emptied())).await;
+    }
+
+    async fn read(
+        &self,
+        mut frames: Frames<'_, impl AsyncRead + Unpin>,
+    ) -> Result<Infallible, End> {
+        let Commons { limits, decoder, metrics, .. } = self.commons;
+        loop {
+            let frame = frames.next().await?;
+            metrics.client_requests.inc();
+            metrics.client_received_bytes.inc_by(frame.bytes.len() as u64);
+            let room =
+                self.pipeline.room_for(frame.is_fetch(), limits.max_requests_in_flight as usize);
+            tokio::select! {
+                biased;
+                () = room => {}
+                error = frames.closed_for(LINGER) => return Err(error.into()),
+            }
+            let (bytes, charge) = frames.charge(frame).await;
+            let request = decoder.decode(bytes, metrics).await?;
+            let serial = self.pipeline.ask(&request.header, charge);
+            let id = RequestId { connection: self.id, serial };
+            self.events.send(Event::Request { id, request });
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    async fn write(&self, mut output: impl AsyncWrite + Unpin) -> io::Result<()> {
+        loop {
+            let (bytes, hangs_up) = self.gather(self.pipeline.next_answer().await);
+            self.commons.metrics.client_sent_bytes.inc_by(bytes.len() as u64);
+            output.write_all(&bytes).await?;
+            if hangs_up {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Encodes this answer and those that are ready after it. True if the last one hangs up.
+    fn gather(&self, first: (Header, Response)) -> (BytesMut, bool) {
+        let mut bytes = BytesMut::with_capacity(USUAL_ANSWER_BYTES);
+        let mut next = Some(first);
+        while let Some((header, response)) = next {
+            if let Err(error) = response.encode(&header, &mut bytes) {
+                tracing::error!(request = ?header.key, %error, "cannot answer, which is a bug");
+                return (bytes, true);
+            }
+            if matches!(response, Response::HangUp) {
+                return (bytes, true);
+            }
+            next = (bytes.len() < WRITE_BYTES).then(|| self.pipeline.next_answer_now()).flatten();
+        }
+        (bytes, false)
+    }
+
+    /// Returns once nothing has happened for the idle timeout, and the broker owes no answer.
+    async fn idle(&self) {
+        let (mut progress, mut checks) = (0, 0);
+        while checks < IDLE_CHECKS {
+            sleep(self.commons.limits.idle_timeout / IDLE_CHECKS).await;
+            let before = std::mem::replace(&mut progress, self.pipeline.progress());
+            let is_idle = before == progress && !self.pipeline.awaits_broker();
+            checks = if is_idle { checks + 1 } else { 0 };
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Turns frames into requests, with every batch checked.
+//!
+//! # Invariant
+//!
+//! A thread that serves connections spends only a small, bounded time on any one request. The rest
+//! go to a few threads apart, where each connection has at most one waiting.
+
+use bytes::Bytes;
+use hawser_protocol::kafka::{Malformed, Request, RequestBody};
+use tokio::runtime::{Builder, Handle};
+
+use crate::metrics::Metrics;
+
+/// Larger frames are never decoded in place.
+const CHEAP_FRAME_BYTES: usize = 256 << 10;
+/// Nor are those that decompress to more than this.
+const CHEAP_PLAIN_BYTES: usize = 128 << 10;
+const MAX_THREADS: usize = 4;
+
+pub struct Decoder(Handle);
+
+impl Decoder {
+    pub fn new() -> anyhow::Result<Self> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut pool = Builder::new_current_thread();
+        pool.thread_name("decode").max_blocking_threads(cores.div_ceil(2).min(MAX_THREADS));
+        // Its threads come and go with the work. The pool itself lasts as long as the process.
+        Ok(Self(Box::leak(Box::new(pool.build()?)).handle().clone()))
+    }
+
+    pub async fn decode(&self, frame: Bytes, metrics: &Metrics) -> Result<Request, Malformed> {
+        let size = frame.len();
+        if size <= CHEAP_FRAME_BYTES
+            && let Some(request) = Request::decode_within(frame.clone(), CHEAP_PLAIN_BYTES)?
+        {
+            return Ok(unshare(request, size));
+        }
+        metrics.client_requests_costly.inc();
+        let decode = move || Request::decode(frame).map(|request| unshare(request, size));
+        self.0.spawn_blocking(decode).await.expect("a panic aborts the process")
+    }
+}
+
+/// Copies out the batches that would keep alive a frame much larger than themselves.
+fn unshare(mut request: Request, frame_bytes: usize) -> Request {
+    if let RequestBody::Produce(produce) = &mut request.body {
+        let batches = produce.partitions.iter_mut().flat_map(|partition| &mut partition.batch);
+        for batch in batches.filter(|batch| batch.body.len() * 2 < frame_bytes) {
+            batch.body = Bytes::copy_from_slice(&batch.body);
+        }
+    }
+    request
+}

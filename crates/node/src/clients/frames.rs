@@ -1,0 +1,139 @@
+//! Cuts a client's bytes into frames.
+//!
+//! # Invariant
+//!
+//! Memory follows the bytes that have arrived, never the length that was claimed, and a connection
+//! with nothing unread holds none. Each frame gets an allocation of its own, so a batch that is
+//! kept for long does not keep a read buffer alive.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use hawser_protocol::kafka::messages::ApiKey;
+use hawser_protocol::kafka::{self, Malformed};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::{Instant, sleep_until};
+
+use super::Commons;
+use super::budget::{Advance, Charge};
+use crate::socket;
+
+const LENGTH_BYTES: usize = 4;
+/// Frames up to this size arrive without being charged: the kernel buffers more than this anyway.
+const CHUNK_BYTES: usize = 32 << 10;
+const GROWTH_FACTOR: usize = 4;
+/// While others wait for memory, a large frame must keep up this pace, or nearly.
+const SLOWEST_BYTE: Duration = Duration::from_micros(1);
+const PACE_SLACK: Duration = Duration::from_secs(2);
+
+/// Why a connection's requests ended.
+#[derive(Debug, thiserror::Error)]
+pub enum End {
+    #[error(transparent)]
+    Closed(#[from] io::Error),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error("a request of {0} bytes is over clients.max_request_bytes")]
+    TooLarge(usize),
+    #[error("its request was arriving too slowly, in memory that others needed")]
+    TooSlow,
+}
+
+pub struct Frames<'a, R> {
+    socket: R,
+    unread: BytesMut,
+    commons: &'a Commons,
+}
+
+/// A frame without its length.
+pub struct Frame {
+    pub bytes: Bytes,
+    _advance: Advance,
+}
+
+impl Frame {
+    pub fn is_fetch(&self) -> bool {
+        self.bytes.starts_with(&(ApiKey::Fetch as i16).to_be_bytes())
+    }
+}
+
+impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
+    pub fn new(socket: R, commons: &'a Commons) -> Self {
+        Self { socket, unread: BytesMut::new(), commons }
+    }
+
+    pub async fn next(&mut self) -> Result<Frame, End> {
+        loop {
+            match kafka::request_size(&self.unread)?.map(|size| size - LENGTH_BYTES) {
+                Some(size) if size > self.commons.limits.max_request_bytes as usize => {
+                    return Err(End::TooLarge(size));
+                }
+                Some(size) if LENGTH_BYTES + size <= self.unread.len() => {
+                    let bytes = Bytes::copy_from_slice(&self.unread[LENGTH_BYTES..][..size]);
+                    self.unread.advance(LENGTH_BYTES + size);
+                    return Ok(Frame { bytes, _advance: Advance::default() });
+                }
+                // Boxed, like every rare wait, so that idle connections stay small.
+                Some(size) if self.unread.len() >= CHUNK_BYTES => {
+                    return Box::pin(self.finish_large(size)).await;
+                }
+                _ => socket::read_more(&mut self.socket, &mut self.unread, CHUNK_BYTES).await?,
+            }
+        }
+    }
+
+    /// Waits for the memory to keep a frame until it is answered. Meanwhile nothing is read.
+    pub async fn charge(&mut self, frame: Frame) -> (Bytes, Charge) {
+        let Commons { budget, metrics, .. } = self.commons;
+        let size = frame.bytes.len() as u32;
+        if let Some(charge) = budget.try_charge(size) {
+            return (frame.bytes, charge);
+        }
+        metrics.client_requests_delayed.inc();
+        socket::shrink(&mut self.unread);
+        let charge = Box::pin(budget.charge(size)).await;
+        (frame.bytes, charge)
+    }
+
+    /// Reads a little ahead, and returns only if the client has gone, and then after `linger`.
+    pub async fn closed_for(&mut self, linger: Duration) -> io::Error {
+        while self.unread.len() < CHUNK_BYTES {
+            let read = socket::read_more(&mut self.socket, &mut self.unread, CHUNK_BYTES).await;
+            if let Err(error) = read {
+                Box::pin(tokio::time::sleep(linger)).await;
+                return error;
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn finish_large(&mut self, size: usize) -> Result<Frame, End> {
+        let budget = &self.commons.budget;
+        let mut bytes = std::mem::take(&mut self.unread)[LENGTH_BYTES..].to_vec();
+        let mut advance = Advance::default();
+        let mut deadline = Instant::now() + PACE_SLACK;
+        while bytes.len() < size {
+            if bytes.len() == bytes.capacity() {
+                let more = size.min(bytes.len() * GROWTH_FACTOR) - bytes.len();
+                let asked_at = Instant::now();
+                budget.extend(&mut advance, more as u32).await;
+                deadline += asked_at.elapsed();
+                bytes.reserve_exact(more);
+            }
+            let mut rest = (&mut self.socket).take((size - bytes.len()) as u64);
+            let read = tokio::select! {
+                biased;
+                read = rest.read_buf(&mut bytes) => read?,
+                () = async { sleep_until(deadline).await; budget.contended().await } => {
+                    return Err(End::TooSlow);
+                }
+            };
+            if read == 0 {
+                return Err(End::Closed(io::ErrorKind::UnexpectedEof.into()));
+            }
+            deadline = (deadline + SLOWEST_BYTE * read as u32).min(Instant::now() + PACE_SLACK);
+        }
+        Ok(Frame { bytes: bytes.into(), _advance: advance })
+    }
+}

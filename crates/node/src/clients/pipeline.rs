@@ -1,0 +1,129 @@
+//! One connection's requests, from when they are read until their answers are taken for writing.
+//!
+//! # Invariant
+//!
+//! Answers leave in the order of their requests. A request's memory is charged for exactly as long
+//! as the broker has it, whether or not its connection is still open.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::{Poll, Waker};
+
+use hawser_protocol::kafka::messages::ApiKey;
+use hawser_protocol::kafka::{Header, Response};
+use parking_lot::Mutex;
+
+use super::budget::Charge;
+
+#[derive(Default)]
+pub struct Pipeline(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// The serial of the first slot.
+    first: u64,
+    slots: VecDeque<Slot>,
+    /// The connection's task, which both reads and writes.
+    task: Option<Waker>,
+    wants_room: bool,
+}
+
+struct Slot {
+    header: Header,
+    stage: Stage,
+}
+
+enum Stage {
+    Asked { _charge: Charge },
+    Answered(Response),
+}
+
+impl Pipeline {
+    /// A Fetch also waits for any earlier one, so that a client that does not read its answers
+    /// keeps few records in memory.
+    pub async fn room_for(&self, is_fetch: bool, max_in_flight: usize) {
+        self.when(|state| {
+            state.wants_room = state.slots.len() >= max_in_flight
+                || (is_fetch && state.slots.iter().any(|slot| slot.header.key == ApiKey::Fetch));
+            (!state.wants_room).then_some(())
+        })
+        .await;
+    }
+
+    /// Returns the request's serial.
+    pub fn ask(&self, header: &Header, charge: Charge) -> u64 {
+        let header = Header { client_id: None, ..*header };
+        let mut state = self.0.lock();
+        state.slots.push_back(Slot { header, stage: Stage::Asked { _charge: charge } });
+        state.first + state.slots.len() as u64 - 1
+    }
+
+    pub fn answer(&self, serial: u64, response: Response) {
+        let mut state = self.0.lock();
+        let index = (serial - state.first) as usize;
+        let stage = &mut state.slots[index].stage;
+        assert!(matches!(stage, Stage::Asked { .. }), "a request is answered once");
+        *stage = Stage::Answered(response);
+        if index == 0 {
+            state.wake();
+        }
+    }
+
+    pub async fn next_answer(&self) -> (Header, Response) {
+        self.when(State::pop).await
+    }
+
+    pub fn next_answer_now(&self) -> Option<(Header, Response)> {
+        self.0.lock().pop()
+    }
+
+    /// Returns once every answer has been taken.
+    pub async fn emptied(&self) {
+        self.when(|state| {
+            state.wants_room = !state.slots.is_empty();
+            state.slots.is_empty().then_some(())
+        })
+        .await;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().slots.is_empty()
+    }
+
+    pub fn awaits_broker(&self) -> bool {
+        self.0.lock().slots.front().is_some_and(|slot| matches!(slot.stage, Stage::Asked { .. }))
+    }
+
+    /// How many requests were ever asked, plus how many answers were taken.
+    pub fn progress(&self) -> u64 {
+        let state = self.0.lock();
+        2 * state.first + state.slots.len() as u64
+    }
+
+    fn when<T>(&self, mut ready: impl FnMut(&mut State) -> Option<T>) -> impl Future<Output = T> {
+        poll_fn(move |context| {
+            let mut state = self.0.lock();
+            let found = ready(&mut state);
+            if found.is_none() && state.task.is_none() {
+                state.task = Some(context.waker().clone());
+            }
+            found.map_or(Poll::Pending, Poll::Ready)
+        })
+    }
+}
+
+impl State {
+    fn pop(&mut self) -> Option<(Header, Response)> {
+        let slot = self.slots.pop_front_if(|slot| matches!(slot.stage, Stage::Answered(_)))?;
+        let Stage::Answered(response) = slot.stage else { unreachable!("it was just checked") };
+        self.first += 1;
+        if self.wants_room {
+            self.wake();
+        }
+        Some((slot.header, response))
+    }
+
+    fn wake(&self) {
+        self.task.iter().for_each(Waker::wake_by_ref);
+    }
+}

@@ -1,0 +1,135 @@
+//! Steps the controller with whatever has arrived, and carries out its effects.
+//!
+//! # Invariant
+//!
+//! Writes reach the store in order, on a thread of their own. Once one has failed, the controller
+//! says nothing more; the node stays up to say why, and to serve as a broker if it is one.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use hawser_controller::{Controller, Effect, Event, Settings, Store, Stored, Write};
+use hawser_model::NodeId;
+use hawser_storage::fs::FileSystem;
+use hawser_storage::{OpenError, Owner};
+use tokio::sync::oneshot;
+
+use crate::api::Phase;
+use crate::clock::{self, Alarm};
+use crate::config::Role;
+use crate::lifecycle::Lifecycle;
+use crate::mailbox::Mailbox;
+use crate::metrics::Metrics;
+use crate::peers::Peers;
+use crate::threads;
+
+/// How long a stopping controller tries to hand over.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct ControllerLoop {
+    pub owner: Owner,
+    pub voters: Vec<NodeId>,
+    pub settings: Settings,
+    pub events: Mailbox<Event>,
+    pub peers: Arc<Peers>,
+    pub lifecycle: Lifecycle,
+    pub metrics: Arc<Metrics>,
+}
+
+impl ControllerLoop {
+    pub async fn run(self, folder: Arc<dyn FileSystem>) {
+        let (opened, stored) = oneshot::channel();
+        let (writes, to_persist) = mpsc::channel();
+        let (failed, failure) = oneshot::channel();
+        let (owner, events) = (self.owner.clone(), self.events.clone());
+        let keep_store = move || {
+            let outcome = Store::open(folder, &owner).and_then(|(store, stored)| {
+                let _ = opened.send(stored);
+                persist(store, &to_persist, &events)
+            });
+            outcome.err().map(|error| failed.send(error));
+        };
+        threads::spawn_small("store".to_owned(), keep_store).expect("a node needs its threads");
+
+        tokio::select! {
+            biased;
+            Ok(error) = failure => self.retire(error),
+            Some(()) = self.decide(stored, &writes) => {
+                self.lifecycle.advance(Role::Controller, Phase::Stopped);
+            }
+        }
+        self.metrics.active_controller.set(0);
+        let mut ignored = Vec::new();
+        loop {
+            self.events.receive(&mut ignored).await;
+            ignored.clear();
+        }
+    }
+
+    /// Returns when it has stopped as asked, or with `None` if the store never opened.
+    async fn decide(
+        &self,
+        stored: oneshot::Receiver<Stored>,
+        writes: &mpsc::Sender<Write>,
+    ) -> Option<()> {
+        let (stored, settings) = (stored.await.ok()?, self.settings.clone());
+        let (id, seed) = (self.owner.node, rand::random());
+        let mut controller =
+            Controller::new(id, &self.voters, settings, stored, seed, clock::now());
+        self.lifecycle.advance(Role::Controller, Phase::Running);
+        let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
+        let mut stop_by = None;
+        loop {
+            let now = clock::now();
+            if events.iter().any(|event| matches!(event, Event::Stop)) {
+                stop_by = Some(now.instant + HAND_OVER_TIMEOUT);
+            }
+            let next = controller.step(now, events.drain(..), &mut effects);
+            effects.drain(..).for_each(|effect| self.carry_out(effect, writes));
+            self.metrics.active_controller.set(controller.is_active().into());
+            if stop_by.is_some_and(|time| now.instant >= time || !controller.is_active()) {
+                return Some(());
+            }
+            tokio::task::consume_budget().await;
+            tokio::select! {
+                biased;
+                () = self.events.receive(&mut events) => {}
+                () = alarm.ring_by(stop_by.map_or(next, |time| time.min(next)), now) => {}
+            }
+        }
+    }
+
+    fn carry_out(&self, effect: Effect, writes: &mpsc::Sender<Write>) {
+        match effect {
+            Effect::Send { to, message } => self.peers.send(to, message),
+            Effect::Locate { node, address } => self.peers.locate(node, &address),
+            // If the store has gone, its failure is on the way.
+            Effect::Persist(write) => drop(writes.send(write)),
+        }
+    }
+
+    fn retire(&self, error: OpenError) {
+        match error {
+            OpenError::Refused(reason) => {
+                self.lifecycle.fail(format!("refusing the controller's disk: {reason}"));
+            }
+            OpenError::Failed(reason) => {
+                tracing::error!("the controller's disk has failed; mend it and restart: {reason}");
+                self.metrics.disk_failures.inc();
+                self.lifecycle.advance(Role::Controller, Phase::Failed);
+            }
+        }
+    }
+}
+
+fn persist(
+    mut store: Store,
+    writes: &mpsc::Receiver<Write>,
+    events: &Mailbox<Event>,
+) -> Result<(), OpenError> {
+    for write in writes {
+        store.persist(write).map_err(|error| OpenError::Failed(error.to_string()))?;
+        events.send(Event::Persisted);
+    }
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! A broker's disks, each on threads of its own.
+//!
+//! # Invariant
+//!
+//! Only a disk's own threads ever wait for it. A disk's `Opening` reaches the broker before its
+//! `Opened` or `Unreadable`, and those before any of its completions.
+
+pub mod folders;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use anyhow::{Result, ensure};
+use hawser_broker::{DiskEvent, DiskSlot, Event};
+use hawser_model::{DiskId, Nonce};
+use hawser_storage::{Command, Completion, Disk, Lane, OpenError, Options, Owner};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use self::folders::Folders;
+use crate::api::{DiskHealth, DiskPhase};
+use crate::mailbox::Mailbox;
+use crate::metrics::Metrics;
+use crate::{clock, threads};
+
+pub struct Disks {
+    owner: Owner,
+    options: Options,
+    folders: Arc<Folders>,
+    events: Mailbox<Event>,
+    metrics: Arc<Metrics>,
+    /// By slot.
+    openings: Mutex<Vec<Opening>>,
+}
+
+struct Opening {
+    path: PathBuf,
+    phase: DiskPhase,
+    /// Its lanes own it, so that a failed disk lets go of its folder when they have ended.
+    disk: Weak<Disk>,
+}
+
+/// Tells how an opening ended.
+pub type Outcome = oneshot::Receiver<Result<(), OpenError>>;
+
+impl Disks {
+    pub fn new(
+        owner: Owner,
+        options: Options,
+        folders: Arc<Folders>,
+        events: Mailbox<Event>,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        Arc::new(Self { owner, options, folders, events, metrics, openings: Mutex::default() })
+    }
+
+    /// Begins to open a disk.
+    pub fn open(self: &Arc<Self>, path: &Path) -> Result<Outcome> {
+        let mut openings = self.openings.lock();
+        let latest = openings.iter().rfind(|opening| opening.path == path);
+        let is_free = latest.is_none_or(|opening| matches!(opening.phase, DiskPhase::Failed(_)));
+        ensure!(is_free, "{} is open already, and has not failed", path.display());
+        let slot = DiskSlot(openings.len().try_into()?);
+        openings.push(Opening {
+            path: path.into(),
+            phase: DiskPhase::Recovering,
+            disk: Weak::new(),
+        });
+        drop(openings);
+
+        let opening = Nonce::new(rand::random());
+        self.report(slot, DiskEvent::Opening { path: path.display().to_string(), opening });
+        let (disks, path, (sender, outcome)) =
+            (Arc::clone(self), path.to_owned(), oneshot::channel());
+        let started = threads::spawn_small(format!("open-{}", slot.0), move || {
+            let opened = disks.recover(slot, &path);
+            opened.as_ref().err().inspect(|error| disks.give_up(slot, error.to_string()));
+            // Nobody need be listening.
+            let _ = sender.send(opened);
+        });
+        started.inspect_err(|error| self.give_up(slot, error.to_string())).map(|()| outcome)
+    }
+
+    /// A disk that has failed hears nothing.
+    pub fn submit(&self, slot: DiskSlot, command: Command) {
+        let disk = self.openings.lock()[slot.0 as usize].disk.upgrade();
+        if let Some(disk) = disk {
+            disk.submit(command);
+        }
+    }
+
+    /// The latest opening of each path.
+    pub fn health(&self) -> Vec<DiskHealth> {
+        let mut disks: Vec<DiskHealth> = Vec::new();
+        for Opening { path, phase, .. } in self.openings.lock().iter() {
+            match disks.iter_mut().find(|disk| disk.path == *path) {
+                Some(disk) => disk.state = phase.clone(),
+                None => disks.push(DiskHealth { path: path.clone(), state: phase.clone() }),
+            }
+        }
+        disks
+    }
+
+    fn recover(self: &Arc<Self>, slot: DiskSlot, path: &Path) -> Result<(), OpenError> {
+        let (start, fresh_id) = (clock::now(), DiskId::new(rand::random()));
+        let folder = self.folders.disk(path);
+        let (disk, recovered) =
+            Disk::open(folder, &self.owner, fresh_id, self.options.clone(), start)?;
+        let (id, copies) = (recovered.disk, recovered.copies.len());
+        let took = clock::now().instant - start.instant;
+        tracing::info!(path = %path.display(), %id, copies, ?took, "opened a disk");
+
+        let disk = Arc::new(disk);
+        let opening =
+            Opening { path: path.into(), phase: DiskPhase::Open, disk: Arc::downgrade(&disk) };
+        self.openings.lock()[slot.0 as usize] = opening;
+        self.report(slot, DiskEvent::Opened(Box::new(recovered)));
+        for lane in Lane::ALL {
+            let (disks, disk) = (Arc::clone(self), Arc::clone(&disk));
+            let name = format!("{lane:?}-{}", slot.0).to_lowercase();
+            threads::spawn_small(name, move || disks.run_lane(slot, &disk, lane))
+                .expect("a node cannot run without its threads");
+        }
+        Ok(())
+    }
+
+    fn run_lane(&self, slot: DiskSlot, disk: &Disk, lane: Lane) {
+        let mut completions = Vec::new();
+        loop {
+            let worked = disk.work(lane, clock::now(), &mut completions);
+            for completion in &completions {
+                if let Completion::Failed { reason } = completion {
+                    self.note_failure(slot, reason);
+                }
+            }
+            let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
+            self.events.send_all(completions.drain(..).map(event));
+            if !worked && !disk.wait(lane, clock::now()) {
+                return;
+            }
+        }
+    }
+
+    fn give_up(&self, slot: DiskSlot, reason: String) {
+        self.note_failure(slot, &reason);
+        self.report(slot, DiskEvent::Unreadable { reason });
+    }
+
+    fn note_failure(&self, slot: DiskSlot, reason: &str) {
+        let opening = &mut self.openings.lock()[slot.0 as usize];
+        opening.phase = DiskPhase::Failed(reason.to_owned());
+        self.metrics.disk_failures.inc();
+        tracing::error!(path = %opening.path.display(), "a disk is out of service: {reason}");
+    }
+
+    fn report(&self, slot: DiskSlot, event: DiskEvent) {
+        self.events.send(Event::Disk { slot, event });
+    }
+}

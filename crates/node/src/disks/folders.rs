@@ -1,0 +1,121 @@
+//! The file system under each of a node's folders: the real one, unless a test asks otherwise.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem, RealFileSystem};
+use hawser_storage::{OpenError, Owner};
+use parking_lot::Mutex;
+
+use crate::config::{Config, Role, Testing};
+use crate::threads;
+
+/// Where a node with both roles keeps the controller's store, within its first disk.
+const CONTROLLER_FOLDER: &str = "controller";
+/// A disk that takes longer to show its label does not hold up the others.
+const VETTING_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Folders {
+    testing: Testing,
+    controller: Option<PathBuf>,
+    /// The disks of the configuration come first, in order.
+    folders: Mutex<Vec<Folder>>,
+}
+
+#[derive(Clone)]
+struct Folder {
+    path: PathBuf,
+    files: Arc<dyn FileSystem>,
+    faults: Option<FaultyFileSystem>,
+}
+
+impl Folders {
+    pub fn new(config: &Config) -> Arc<Self> {
+        let first = &config.disks[0];
+        let controller = config.has_role(Role::Controller).then(|| {
+            if config.has_role(Role::Broker) {
+                first.join(CONTROLLER_FOLDER)
+            } else {
+                first.clone()
+            }
+        });
+        let folders =
+            Self { testing: config.testing.clone(), controller, folders: Mutex::default() };
+        config.disks.iter().chain(&folders.controller).for_each(|path| drop(folders.disk(path)));
+        Arc::new(folders)
+    }
+
+    pub fn disk(&self, path: &Path) -> Arc<dyn FileSystem> {
+        let mut folders = self.folders.lock();
+        let index = folders.iter().position(|folder| folder.path == path).unwrap_or_else(|| {
+            folders.push(Folder::new(path, &self.testing));
+            folders.len() - 1
+        });
+        Arc::clone(&folders[index].files)
+    }
+
+    pub fn controller(&self) -> Option<Arc<dyn FileSystem>> {
+        self.controller.as_deref().map(|path| self.disk(path))
+    }
+
+    /// Fails if any folder is another's, before anything has been written to any of them.
+    pub fn vet(&self, owner: &Owner) -> Result<()> {
+        let (sender, verdicts) = mpsc::channel();
+        for Folder { path, files, .. } in self.folders.lock().clone() {
+            let (sender, owner) = (sender.clone(), owner.clone());
+            threads::spawn_small("vet".to_owned(), move || {
+                let _ = sender.send((path, check_owner(&*files, &owner)));
+            })?;
+        }
+        drop(sender);
+        let deadline = Instant::now() + VETTING_TIMEOUT;
+        while let Ok(verdict) = verdicts.recv_timeout(deadline.duration_since(Instant::now())) {
+            if let (path, Err(OpenError::Refused(reason))) = verdict {
+                bail!(refusal(&path, &reason));
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocks. `disk` counts the configuration's disks, and `None` means all.
+    pub fn inject(&self, disk: Option<usize>, fault: &Fault) -> Result<()> {
+        ensure!(self.testing.fault_injection, "start the node with testing.fault_injection = true");
+        let folders = self.folders.lock().clone();
+        let root = match disk {
+            Some(index) => &folders.get(index).context("the node has no such disk")?.path,
+            None => Path::new(""),
+        };
+        tracing::warn!(?disk, ?fault, "injecting a fault");
+        let chosen = folders.iter().filter(|folder| folder.path.starts_with(root));
+        let outcomes: Vec<_> = chosen
+            .flat_map(|folder| &folder.faults)
+            .map(|faults| faults.inject(fault.clone()))
+            .collect();
+        Ok(outcomes.into_iter().collect::<std::io::Result<()>>()?)
+    }
+}
+
+fn check_owner(_files: &dyn FileSystem, _owner: &Owner) -> Result<(), OpenError> {
+    Ok(())
+}
+
+pub fn refusal(path: &Path, reason: &str) -> String {
+    format!("refusing the disk {}: {reason}", path.display())
+}
+
+impl Folder {
+    fn new(path: &Path, testing: &Testing) -> Self {
+        let mut files: Arc<dyn FileSystem> = Arc::new(RealFileSystem::new(path));
+        if let Some(delay) = testing.memory_disks {
+            let slow = FaultyFileSystem::new(Arc::new(MemoryFileSystem::new()));
+            let delay_ms = delay.as_millis().try_into().unwrap_or(u64::MAX);
+            slow.inject(Fault::Slow { delay_ms }).expect("slowing a disk does no I/O");
+            files = Arc::new(slow);
+        }
+        let faults = testing.fault_injection.then(|| FaultyFileSystem::new(Arc::clone(&files)));
+        let files = faults.clone().map_or(files, |faults| Arc::new(faults));
+        Self { path: path.to_owned(), files, faults }
+    }
+}

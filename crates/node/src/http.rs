@@ -1,0 +1,115 @@
+//! The HTTP interface. It answers from the moment that the process starts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use hawser_protocol::peer::admin;
+use hawser_storage::Owner;
+use hawser_storage::fs::Fault;
+use tokio::net::TcpListener;
+
+use crate::api::{self, DiskToOpen, Health, Injection};
+use crate::broker_loop::Questions;
+use crate::disks::Disks;
+use crate::disks::folders::Folders;
+use crate::lifecycle::Lifecycle;
+use crate::metrics::Metrics;
+use crate::process;
+
+const METRICS_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
+/// Time for the answer to leave before a power cut takes the process.
+const LAST_WORDS: Duration = Duration::from_millis(5);
+
+pub struct Http {
+    pub owner: Owner,
+    pub lifecycle: Lifecycle,
+    pub metrics: Arc<Metrics>,
+    pub folders: Arc<Folders>,
+    pub broker: Option<(Arc<Questions>, Arc<Disks>)>,
+}
+
+type Node = State<Arc<Http>>;
+type Refusal = (StatusCode, String);
+
+impl Http {
+    /// Every POST must be of JSON, which a web page cannot send here without our consent.
+    pub async fn serve(self, listener: TcpListener) {
+        let routes = Router::new()
+            .route(api::METRICS, get(metrics))
+            .route(api::HEALTH, get(health))
+            .route(api::READY, get(ready))
+            .route(api::ADMIN, post(ask))
+            .route(api::DISKS, post(open_disk))
+            .route(api::FAULT, post(inject))
+            .route(api::POWER_CUT, post(cut_power));
+        axum::serve(listener, routes.with_state(Arc::new(self))).await.expect("it never ends");
+    }
+
+    fn broker(&self) -> Result<&(Arc<Questions>, Arc<Disks>), Refusal> {
+        self.broker.as_ref().ok_or_else(|| refuse("this node is only a controller; ask a broker"))
+    }
+}
+
+fn refuse(reason: impl std::fmt::Display) -> Refusal {
+    (StatusCode::BAD_REQUEST, reason.to_string())
+}
+
+async fn metrics(State(node): Node) -> impl IntoResponse {
+    node.metrics.ready.set(node.lifecycle.state().is_ready().into());
+    ([(header::CONTENT_TYPE, METRICS_FORMAT)], node.metrics.text())
+}
+
+async fn health(State(node): Node) -> Json<Health> {
+    let state = node.lifecycle.state();
+    Json(Health {
+        cluster: node.owner.cluster.clone(),
+        node: node.owner.node,
+        pid: std::process::id(),
+        ready: state.is_ready(),
+        broker: state.broker,
+        controller: state.controller,
+        disks: node.broker.iter().flat_map(|(_, disks)| disks.health()).collect(),
+    })
+}
+
+async fn ready(node: Node) -> (StatusCode, Json<Health>) {
+    let health = health(node).await;
+    (if health.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, health)
+}
+
+async fn ask(
+    State(node): Node,
+    Json(request): Json<admin::Request>,
+) -> Result<Json<admin::Reply>, Refusal> {
+    let silence = "no controller answered in time; the request may or may not have taken effect";
+    let reply = node.broker()?.0.ask(request).await;
+    reply.map(Json).ok_or_else(|| (StatusCode::SERVICE_UNAVAILABLE, silence.to_owned()))
+}
+
+async fn open_disk(State(node): Node, Json(disk): Json<DiskToOpen>) -> Result<Json<()>, Refusal> {
+    if !disk.path.is_absolute() {
+        return Err(refuse("give the folder's absolute path on the broker's machine"));
+    }
+    let path: std::path::PathBuf = disk.path.components().collect();
+    let outcome = node.broker()?.1.open(&path).map_err(refuse)?;
+    outcome.await.map_err(refuse)?.map(Json).map_err(refuse)
+}
+
+async fn inject(State(node): Node, Json(injection): Json<Injection>) -> Result<Json<()>, Refusal> {
+    let inject = move || node.folders.inject(injection.disk, &injection.fault);
+    tokio::task::spawn_blocking(inject).await.map_err(refuse)?.map(Json).map_err(refuse)
+}
+
+async fn cut_power(node: Node, Json(()): Json<()>) -> Result<Json<()>, Refusal> {
+    let done = inject(node, Json(Injection { disk: None, fault: Fault::LoseUnsynced })).await?;
+    tokio::spawn(async {
+        tokio::time::sleep(LAST_WORDS).await;
+        process::die();
+    });
+    Ok(done)
+}

@@ -1,0 +1,63 @@
+//! How far each role has come, for whoever needs to know or to wait.
+
+use tokio::sync::watch;
+
+use crate::api::Phase;
+use crate::config::{Config, Role};
+
+#[derive(Clone)]
+pub struct Lifecycle(watch::Sender<State>);
+
+#[derive(Clone, Debug)]
+pub struct State {
+    pub broker: Option<Phase>,
+    pub controller: Option<Phase>,
+    /// Why the node cannot go on.
+    pub fatal: Option<String>,
+}
+
+impl Lifecycle {
+    pub fn new(config: &Config) -> Self {
+        let start = |role| config.has_role(role).then_some(Phase::Starting);
+        let (broker, controller) = (start(Role::Broker), start(Role::Controller));
+        Self(watch::Sender::new(State { broker, controller, fatal: None }))
+    }
+
+    pub fn state(&self) -> State {
+        self.0.borrow().clone()
+    }
+
+    /// A role only ever moves on to later phases.
+    pub fn advance(&self, role: Role, phase: Phase) {
+        self.0.send_modify(|state| {
+            let current = match role {
+                Role::Broker => &mut state.broker,
+                Role::Controller => &mut state.controller,
+            };
+            *current = current.map(|current| current.max(phase));
+        });
+    }
+
+    /// Ends the process, with no hand-over.
+    pub fn fail(&self, reason: String) {
+        self.0.send_modify(|state| state.fatal = state.fatal.take().or(Some(reason)));
+    }
+
+    pub async fn until(&self, holds: impl FnMut(&State) -> bool) -> State {
+        self.0.subscribe().wait_for(holds).await.expect("we hold the sender").clone()
+    }
+}
+
+impl State {
+    pub fn phase(&self, role: Role) -> Option<Phase> {
+        match role {
+            Role::Broker => self.broker,
+            Role::Controller => self.controller,
+        }
+    }
+
+    /// A node with both roles is ready when it serves clients.
+    pub fn is_ready(&self) -> bool {
+        self.broker.or(self.controller) == Some(Phase::Running)
+    }
+}

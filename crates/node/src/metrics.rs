@@ -1,0 +1,72 @@
+//! What a node counts. Each figure is an atomic, so counting takes no lock.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+macro_rules! metrics {
+    ($(#[doc = $help:literal] $name:ident: $kind:ty,)*) => {
+        #[derive(Default)]
+        pub struct Metrics {
+            $(#[doc = $help] pub $name: $kind,)*
+        }
+
+        impl Metrics {
+            fn registry(&self) -> Registry {
+                let mut registry = Registry::with_prefix("hawser");
+                $(
+                    let help = $help.trim().trim_end_matches('.');
+                    registry.register(stringify!($name), help, self.$name.clone());
+                )*
+                registry
+            }
+        }
+    };
+}
+
+metrics! {
+    /// 1 if the node is ready.
+    ready: Gauge,
+    /// 1 on the controller that decides.
+    active_controller: Gauge,
+    /// Steps of the broker's state machine.
+    broker_steps: Counter,
+    /// Events given to the broker's state machine.
+    broker_events: Counter,
+    /// Time spent in the broker's state machine.
+    broker_step_microseconds: Counter,
+    /// Open client connections.
+    client_connections: Gauge,
+    /// Client connections closed at once, for being over a limit.
+    client_connections_refused: Counter,
+    /// Client connections closed for a malformed, oversized or stalled request.
+    client_connections_evicted: Counter,
+    /// Requests read from clients.
+    client_requests: Counter,
+    /// Requests that were decoded on a thread apart.
+    client_requests_costly: Counter,
+    /// Requests that had to wait for memory.
+    client_requests_delayed: Counter,
+    /// Bytes of requests.
+    client_received_bytes: Counter,
+    /// Bytes of responses.
+    client_sent_bytes: Counter,
+    /// Bytes sent to other nodes.
+    peer_sent_bytes: Counter,
+    /// Bytes received from other nodes.
+    peer_received_bytes: Counter,
+    /// Links to other nodes that broke.
+    peer_links_broken: Counter,
+    /// Disks that have failed or could not be opened.
+    disk_failures: Counter,
+}
+
+impl Metrics {
+    /// In Prometheus's format.
+    pub fn text(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry())
+            .expect("writing to a string cannot fail");
+        text
+    }
+}

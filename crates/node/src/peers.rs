@@ -1,0 +1,142 @@
+//! Links to other nodes.
+//!
+//! # Invariant
+//!
+//! Sending never waits. Each link carries one channel one way, is made when it is first needed,
+//! and drops what it cannot deliver. Each channel has its own thread, so that control messages
+//! wait behind no data, either in a socket or for a processor.
+
+mod inbound;
+mod outbound;
+
+use std::sync::Arc;
+
+use hawser_model::metadata::Address;
+use hawser_model::{Map, NodeId};
+use hawser_protocol::peer::{Channel, Hello, Message};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use self::outbound::Link;
+use crate::config::Config;
+use crate::mailbox::Mailbox;
+use crate::metrics::Metrics;
+
+/// The mailboxes of the roles that this node has.
+#[derive(Clone)]
+pub struct Roles {
+    pub broker: Option<Mailbox<hawser_broker::Event>>,
+    pub controller: Option<Mailbox<hawser_controller::Event>>,
+}
+
+/// Where each channel's links run.
+pub struct Threads {
+    pub control: Handle,
+    pub live: Handle,
+    pub bulk: Handle,
+}
+
+pub struct Peers {
+    cluster: String,
+    id: NodeId,
+    address: Address,
+    /// Their addresses come from the configuration alone.
+    voters: Vec<NodeId>,
+    roles: Roles,
+    threads: Threads,
+    metrics: Arc<Metrics>,
+    known: Mutex<Map<NodeId, Peer>>,
+}
+
+struct Peer {
+    address: watch::Sender<Address>,
+    links: Map<Channel, Mailbox<Message>>,
+}
+
+impl Peers {
+    pub fn new(
+        config: &Config,
+        roles: Roles,
+        threads: Threads,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        let known = config.controllers.iter().map(|voter| (voter.id, Peer::at(&voter.address)));
+        Arc::new(Self {
+            cluster: config.cluster.clone(),
+            id: config.id,
+            address: config.advertised_peer().clone(),
+            voters: config.voters(),
+            roles,
+            threads,
+            metrics,
+            known: Mutex::new(known.collect()),
+        })
+    }
+
+    pub fn locate(&self, node: NodeId, address: &Address) {
+        let mut known = self.known.lock();
+        let peer = known.entry(node).or_insert_with(|| Peer::at(address));
+        if *peer.address.borrow() != *address && !self.voters.contains(&node) {
+            tracing::info!(%node, %address, "a peer has a new address");
+            peer.address.send_replace(address.clone());
+        }
+    }
+
+    /// A message for a node that was never located is lost, like any other might be.
+    pub fn send(self: &Arc<Self>, to: NodeId, message: Message) {
+        if to == self.id {
+            return self.roles.deliver(to, message);
+        }
+        let channel = message.channel();
+        if let Some(Peer { address, links }) = self.known.lock().get_mut(&to) {
+            let start = || Link::start(self, to, channel, address.subscribe());
+            links.entry(channel).or_insert_with(start).send(message);
+        }
+    }
+
+    fn hello(&self, to: NodeId, channel: Channel) -> Hello {
+        let (cluster, address) = (self.cluster.clone(), self.address.clone());
+        Hello { cluster, node: self.id, to, address, channel }
+    }
+
+    fn thread(&self, channel: Channel) -> &Handle {
+        match channel {
+            Channel::Control => &self.threads.control,
+            Channel::Live => &self.threads.live,
+            Channel::Bulk => &self.threads.bulk,
+        }
+    }
+}
+
+impl Peer {
+    fn at(address: &Address) -> Self {
+        Self { address: watch::Sender::new(address.clone()), links: Map::default() }
+    }
+}
+
+impl Roles {
+    fn deliver(&self, from: NodeId, message: Message) {
+        match (message.is_for_controller(), &self.controller, &self.broker) {
+            (true, Some(controller), _) => {
+                controller.send(hawser_controller::Event::Message { from, message });
+            }
+            (false, _, Some(broker)) => {
+                broker.send(hawser_broker::Event::Message { from, message })
+            }
+            _ => tracing::debug!(%from, "a message came for a role that this node lacks"),
+        }
+    }
+
+    fn report_down(&self, node: NodeId) {
+        if let Some(controller) = &self.controller {
+            controller.send(hawser_controller::Event::PeerDown(node));
+        }
+        if let Some(broker) = &self.broker {
+            broker.send(hawser_broker::Event::PeerDown(node));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,156 @@
+//! The sending end of a link.
+//!
+//! # Invariant
+//!
+//! A peer is reported down only on evidence: a connection to it broke, and a new one was refused.
+//! Silence is for the state machines to judge. A link never sits out TCP's own long back-offs, so
+//! it is back soon after a cut heals.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use hawser_model::NodeId;
+use hawser_model::metadata::Address;
+use hawser_protocol::peer::{Channel, Message};
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Peers;
+use crate::mailbox::Mailbox;
+
+/// A connection is given up when what it sent has gone unacknowledged for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Taken in turn. Most are short, to find a healed cut soon; one is long, for a distant peer.
+const CONNECT_TIMEOUTS_MS: [u64; 4] = [1000, 300, 300, 300];
+/// The pause after each failure in a row.
+const BACKOFFS_MS: [u64; 6] = [0, 2, 10, 25, 50, 100];
+/// A connection that lasted this long ends a row of failures.
+const SETTLED: Duration = Duration::from_secs(1);
+/// A peer that has this much waiting for it is stuck.
+const MAX_UNSENT_BYTES: usize = 256 << 20;
+
+pub struct Link {
+    peers: Arc<Peers>,
+    to: NodeId,
+    channel: Channel,
+    address: watch::Receiver<Address>,
+    outbox: Mailbox<Message>,
+    /// Taken from the outbox, and not encoded yet.
+    batch: Vec<Message>,
+    failures: usize,
+    /// It has been connected to since it was last reported down.
+    was_up: bool,
+}
+
+impl Link {
+    /// Returns where to put its messages.
+    pub fn start(
+        peers: &Arc<Peers>,
+        to: NodeId,
+        channel: Channel,
+        address: watch::Receiver<Address>,
+    ) -> Mailbox<Message> {
+        let link = Self {
+            peers: Arc::clone(peers),
+            to,
+            channel,
+            address,
+            outbox: Mailbox::new(),
+            batch: Vec::new(),
+            failures: 0,
+            was_up: false,
+        };
+        let outbox = link.outbox.clone();
+        peers.thread(channel).spawn(link.run());
+        outbox
+    }
+
+    async fn run(mut self) {
+        loop {
+            // After a break we look at once whether the peer is dead, even with nothing to say.
+            if !self.was_up || self.failures >= BACKOFFS_MS.len() {
+                self.outbox.receive(&mut self.batch).await;
+            }
+            match self.connect().await {
+                Ok(stream) => self.use_up(stream).await,
+                Err(error) => self.note_unreachable(&error),
+            }
+            self.batch.clear();
+            self.outbox.receive_now(&mut self.batch);
+            self.batch = Vec::new();
+            let backoff_ms = BACKOFFS_MS[self.failures.min(BACKOFFS_MS.len() - 1)];
+            self.failures += 1;
+            sleep(Duration::from_millis(backoff_ms)).await;
+        }
+    }
+
+    async fn connect(&mut self) -> io::Result<TcpStream> {
+        let Address { host, port } = self.address.borrow_and_update().clone();
+        let limit_ms = CONNECT_TIMEOUTS_MS[self.failures % CONNECT_TIMEOUTS_MS.len()];
+        let connecting = TcpStream::connect((host.as_str(), port));
+        let stream = timeout(Duration::from_millis(limit_ms), connecting).await??;
+        if stream.local_addr()? == stream.peer_addr()? {
+            // The kernel picked the dead peer's own port for our end.
+            SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
+        Ok(stream)
+    }
+
+    fn note_unreachable(&mut self, error: &io::Error) {
+        let (node, address) = (self.to, self.address.borrow().clone());
+        if self.was_up && error.kind() == io::ErrorKind::ConnectionRefused {
+            self.was_up = false;
+            self.peers.roles.report_down(node);
+            tracing::info!(%node, channel = ?self.channel, "a peer's process has ended");
+        } else if self.failures == BACKOFFS_MS.len() {
+            tracing::info!(%node, %address, channel = ?self.channel, %error, "cannot reach a peer");
+        }
+    }
+
+    async fn use_up(&mut self, stream: TcpStream) {
+        self.was_up = true;
+        let connected_at = Instant::now();
+        let Err(error) = self.carry(stream).await;
+        self.peers.metrics.peer_links_broken.inc();
+        tracing::debug!(node = %self.to, channel = ?self.channel, %error, "a link broke");
+        if connected_at.elapsed() >= SETTLED {
+            self.failures = 0;
+        }
+    }
+
+    async fn carry(&mut self, mut stream: TcpStream) -> io::Result<Infallible> {
+        let (mut input, mut output) = stream.split();
+        let mut unsent = BytesMut::new();
+        self.peers.hello(self.to, self.channel).encode(&mut unsent);
+        loop {
+            for message in self.batch.drain(..) {
+                if unsent.len() > MAX_UNSENT_BYTES {
+                    return Err(io::Error::other("the peer is not reading"));
+                }
+                message.encode(&mut unsent);
+            }
+            if unsent.is_empty() {
+                unsent = BytesMut::new();
+            }
+            tokio::select! {
+                biased;
+                written = output.write_buf(&mut unsent), if !unsent.is_empty() => {
+                    self.peers.metrics.peer_sent_bytes.inc_by(written? as u64);
+                }
+                () = self.outbox.receive(&mut self.batch) => {}
+                // Nothing ever comes this way, so this ends only when the connection does.
+                read = input.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
+                _ = self.address.changed() => return Err(io::Error::other("the peer has moved")),
+            }
+        }
+    }
+}

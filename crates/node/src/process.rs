@@ -1,0 +1,58 @@
+//! What concerns the whole process: its log, its limits, and how it dies.
+
+use std::backtrace::Backtrace;
+
+use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
+use tokio::signal::unix::{self, SignalKind};
+
+/// Returns how many files the process may have open.
+pub fn prepare(log_level: tracing::Level) -> u64 {
+    let log = tracing_subscriber::fmt().with_max_level(log_level).with_target(false);
+    // A full disk under the log must not become a panic.
+    log.with_writer(std::io::stderr).log_internal_errors(false).init();
+    abort_on_panic();
+    raise_open_file_limit()
+}
+
+/// A panic is a bug of ours, and the other threads must not carry on with what it left behind.
+fn abort_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        let thread = std::thread::current();
+        let (name, trace) = (thread.name().unwrap_or("?"), Backtrace::force_capture());
+        tracing::error!("thread {name} {}\n{trace}", panic.to_string().replace('\n', " "));
+        std::process::abort();
+    }));
+}
+
+fn raise_open_file_limit() -> u64 {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Ends as abruptly as in a power cut.
+pub fn die() {
+    kill_process(getpid(), Signal::KILL).expect("a process may kill itself");
+}
+
+/// SIGTERM and Ctrl-C.
+pub struct StopSignals {
+    terminate: unix::Signal,
+    interrupt: unix::Signal,
+}
+
+impl StopSignals {
+    pub fn new() -> std::io::Result<Self> {
+        let terminate = unix::signal(SignalKind::terminate())?;
+        Ok(Self { terminate, interrupt: unix::signal(SignalKind::interrupt())? })
+    }
+
+    pub async fn next(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Listening, and reading without keeping a buffer for every quiet connection.
+
+use std::future::poll_fn;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::BytesMut;
+use hawser_model::metadata::Address;
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::net::{TcpListener, TcpStream};
+
+/// The kernel lowers this to its own limit.
+const BACKLOG: i32 = 65_535;
+const ACCEPT_RETRY: Duration = Duration::from_millis(200);
+/// Finds connections whose other end vanished without a word.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
+
+/// A port that is ours, but refuses connections until it is opened.
+pub struct Port {
+    socket: Socket,
+    complaint: String,
+}
+
+impl Port {
+    pub fn bind(address: &Address, setting: &str) -> Result<Self> {
+        let complaint = format!("cannot listen on {address}; free it, or change `{setting}`");
+        let bind = || {
+            let mut places = (address.host.as_str(), address.port).to_socket_addrs()?;
+            let place = places.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let socket = Socket::new(Domain::for_address(place), Type::STREAM, None)?;
+            socket.set_reuse_address(true)?;
+            socket.set_nonblocking(true)?;
+            socket.bind(&place.into())?;
+            io::Result::Ok(socket)
+        };
+        Ok(Self { socket: bind().context(complaint.clone())?, complaint })
+    }
+
+    pub fn open(self) -> Result<TcpListener> {
+        let listening = self.socket.listen(BACKLOG);
+        listening.and_then(|()| TcpListener::from_std(self.socket.into())).context(self.complaint)
+    }
+}
+
+/// The next connection. Running out of files only delays it.
+pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, from)) if tune(&stream).is_ok() => return (stream, from),
+            Ok(_) => {}
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    SockRef::from(stream).set_tcp_keepalive(&KEEPALIVE)
+}
+
+/// Reads at least one byte onto the end of `buffer`, with room for `chunk_bytes`. The end of the
+/// stream is an error. While it waits, the buffer is not much larger than its contents.
+pub async fn read_more(
+    socket: &mut (impl AsyncRead + Unpin),
+    buffer: &mut BytesMut,
+    chunk_bytes: usize,
+) -> io::Result<()> {
+    let read = poll_fn(|context| {
+        buffer.reserve(chunk_bytes);
+        let read = pin!(socket.read_buf(buffer)).poll(context);
+        if read.is_pending() && buffer.len() < chunk_bytes {
+            shrink(buffer);
+        }
+        read
+    });
+    if read.await? == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+}
+
+pub fn shrink(buffer: &mut BytesMut) {
+    *buffer = BytesMut::from(&buffer[..]);
+}
