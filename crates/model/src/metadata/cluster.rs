@@ -141,6 +141,20 @@ impl Cluster {
 }
 
 impl Topic {
+    /// Holds consumer groups and their offsets.
+    pub const GROUPS: &str = "__consumer_offsets";
+    /// Holds the state of transactions.
+    pub const TRANSACTIONS: &str = "__transaction_state";
+
+    /// Whether only coordinators may create it, write to it or change its size.
+    pub fn is_internal_name(name: &str) -> bool {
+        name == Self::GROUPS || name == Self::TRANSACTIONS
+    }
+
+    pub fn is_internal(&self) -> bool {
+        Self::is_internal_name(&self.name)
+    }
+
     pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
         (0..).map(|index| PartitionId { topic: self.id, index }).zip(&self.partitions)
     }
