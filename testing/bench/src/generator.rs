@@ -1,0 +1,268 @@
+//! Offers a load to any cluster that speaks Kafka's protocol, and reads it all back.
+//!
+//! # Invariant
+//!
+//! A run returns figures only if every acknowledged event was read back once, intact, in order
+//! and at its acknowledged offset. Producers and their connections last from one run to the next.
+
+mod event;
+mod lane;
+mod ledger;
+mod producer;
+mod reader;
+mod records;
+mod replay;
+mod routes;
+mod socket;
+mod tally;
+mod worker;
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use hawser_harness::wait_until;
+use kafka_protocol::messages::TopicName;
+use parking_lot::Mutex;
+
+use self::lane::Batching;
+use self::ledger::{Acknowledged, Reading};
+use self::producer::Identity;
+use self::reader::Reader;
+pub use self::replay::replay;
+use self::routes::Routes;
+pub use self::tally::{Second, Tally};
+use self::worker::Worker;
+use crate::admin::{Admin, persist};
+use crate::load::Load;
+
+/// Microseconds, counted from the generator's start where they name a moment.
+pub type Micros = u64;
+
+const SECOND: Micros = 1_000_000;
+/// The default of librdkafka, for a batch and for a request.
+const MAX_REQUEST_BYTES: usize = 1_000_000;
+const READERS_PER_BROKER: u32 = 4;
+const CORES_PER_WORKER: usize = 4;
+const METADATA_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct Generator {
+    shared: Shared,
+    workers: Vec<Worker>,
+    readers: Vec<Reader>,
+    producers_so_far: u32,
+}
+
+/// What all of a generator's threads see.
+pub struct Shared {
+    pub admin: Admin,
+    pub topic: TopicName,
+    pub load: Load,
+    total_weight: f64,
+    batching: Batching,
+    request_timeout: Micros,
+    clock: Clock,
+    routes: Routes,
+    acknowledged: Vec<Mutex<Acknowledged>>,
+    readings: Vec<Mutex<Reading>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    PerSecond(f64),
+    /// As many as are taken. Waits then tell only how much the producers keep in hand.
+    Flood,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    pub pace: Pace,
+    /// Offered but not measured.
+    pub lead_in: Duration,
+    pub seconds: u64,
+    /// How long after the end an event may still be sent. Later it counts as never answered.
+    pub grace: Duration,
+}
+
+/// A plan that has been given its times.
+struct Run {
+    pace: Pace,
+    start: Micros,
+    window: Range<Micros>,
+    grace: Micros,
+}
+
+struct Clock {
+    start: Instant,
+    start_unix_millis: i64,
+}
+
+impl Generator {
+    /// The topic must be new, and have the load's partitions.
+    pub fn new(
+        admin: Admin,
+        topic: TopicName,
+        load: Load,
+        request_timeout: Duration,
+    ) -> Result<Self> {
+        let layout = persist(|| admin.layout(&topic))?;
+        let shared = Shared {
+            total_weight: (0..load.producers).map(|seat| load.weight(seat)).sum(),
+            batching: Batching {
+                linger: micros(load.linger),
+                max_events: MAX_REQUEST_BYTES / (load.event_bytes + records::RECORD_OVERHEAD_BYTES),
+            },
+            request_timeout: micros(request_timeout),
+            clock: Clock::start()?,
+            routes: Routes::new(&layout),
+            acknowledged: (0..load.partitions).map(|_| Mutex::default()).collect(),
+            readings: (0..load.partitions).map(|_| Mutex::default()).collect(),
+            admin,
+            topic,
+            load,
+        };
+        let readers = shared.readers();
+        let mut generator = Self { shared, workers: Vec::new(), readers, producers_so_far: 0 };
+        let cores = thread::available_parallelism()?.get();
+        let producers = generator.shared.load.producers as usize;
+        for seated in
+            generator.enlist(producers, cores.div_ceil(CORES_PER_WORKER).min(producers))?
+        {
+            generator.workers.push(Worker::new(&seated, &generator.shared)?);
+        }
+        Ok(generator)
+    }
+
+    pub fn shared(&self) -> &Shared {
+        &self.shared
+    }
+
+    /// Carries out a plan, calling `meanwhile` as the measured part begins.
+    pub fn run<T>(
+        &mut self,
+        plan: Plan,
+        meanwhile: impl FnOnce(&Shared) -> Result<T>,
+    ) -> Result<(Tally, T)> {
+        let Load { producers, churn_per_second, .. } = self.shared.load;
+        let seconds = plan.lead_in.as_secs_f64() + plan.seconds as f64;
+        let churn = f64::from(producers) * churn_per_second * seconds;
+        let newcomers = self.enlist(churn as usize, self.workers.len())?;
+        let Self { shared, workers, readers, .. } = self;
+        let (shared, stop) = (&*shared, &AtomicBool::new(false));
+        let run = &Run::new(plan, shared.clock.now());
+        let blank = || Tally::new(run.window.clone());
+        let (tally, result) = thread::scope(|scope| {
+            scope.spawn(|| shared.keep_routes_fresh(stop));
+            let reading =
+                readers.iter_mut().map(|it| scope.spawn(|| it.run(shared, blank(), stop)));
+            let reading = Vec::from_iter(reading);
+            let writing = workers.iter_mut().zip(&newcomers);
+            let writing = writing.map(|(it, new)| scope.spawn(|| Ok(it.run(shared, run, new)?)));
+            let writing = Vec::from_iter(writing);
+            thread::sleep(plan.lead_in);
+            let result = meanwhile(shared);
+            let written = gather(blank(), writing);
+            let has_failed = || reading.iter().any(ScopedJoinHandle::is_finished);
+            // If they never do catch up, the audit says where.
+            let _ = wait_until("readers to catch up", || shared.is_all_read() || has_failed());
+            stop.store(true, Relaxed);
+            (written.and_then(|tally| gather(tally, reading)), result)
+        });
+        let (tally, result) = (tally?, result?);
+        let retries = &tally.retries;
+        ensure!(workers.iter().all(Worker::is_idle), "some batches never got through: {retries:?}");
+        shared.audit()?;
+        Ok((tally, result))
+    }
+
+    /// Gets ids for new producers, and deals them into hands.
+    fn enlist(&mut self, count: usize, hands: usize) -> Result<Vec<Vec<Identity>>> {
+        let mut dealt = vec![Vec::new(); hands];
+        for (id, epoch) in self.shared.admin.producer_ids(count)? {
+            let number = self.producers_so_far;
+            dealt[number as usize % hands].push(Identity { number, id, epoch });
+            self.producers_so_far += 1;
+        }
+        Ok(dealt)
+    }
+}
+
+impl Shared {
+    fn readers(&self) -> Vec<Reader> {
+        let share = |first| (first..self.load.partitions).step_by(READERS_PER_BROKER as usize);
+        let of = |broker| {
+            (0..READERS_PER_BROKER).map(move |it| Reader::new(broker, share(it).collect()))
+        };
+        self.routes.brokers.keys().copied().flat_map(of).collect()
+    }
+
+    fn keep_routes_fresh(&self, stop: &AtomicBool) {
+        while !stop.load(Relaxed) {
+            if self.routes.take_doubt() {
+                match self.admin.layout(&self.topic) {
+                    Ok(layout) => self.routes.update(&layout),
+                    Err(_) => self.routes.doubt(),
+                }
+            }
+            thread::sleep(METADATA_INTERVAL);
+        }
+    }
+
+    fn is_all_read(&self) -> bool {
+        let mut partitions = self.acknowledged.iter().zip(&self.readings);
+        partitions.all(|(written, read)| written.lock().digest.events <= read.lock().digest.events)
+    }
+
+    fn audit(&self) -> Result<()> {
+        for (partition, (written, read)) in self.acknowledged.iter().zip(&self.readings).enumerate()
+        {
+            let (written, read) = (written.lock().digest, read.lock().digest);
+            ensure!(
+                written == read,
+                "partition {partition}: the {} events read are not the {} acknowledged, at their offsets",
+                read.events,
+                written.events
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Run {
+    fn new(plan: Plan, start: Micros) -> Self {
+        let from = start + micros(plan.lead_in);
+        let window = from..from + plan.seconds * SECOND;
+        Self { pace: plan.pace, start, window, grace: micros(plan.grace) }
+    }
+
+    fn end(&self) -> Micros {
+        self.window.end
+    }
+}
+
+impl Clock {
+    fn start() -> Result<Self> {
+        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().context("the clock is before 1970")?;
+        Ok(Self { start: Instant::now(), start_unix_millis: since_epoch.as_millis() as i64 })
+    }
+
+    fn now(&self) -> Micros {
+        micros(self.start.elapsed())
+    }
+
+    fn unix_millis(&self, moment: Micros) -> i64 {
+        self.start_unix_millis + (moment / 1000) as i64
+    }
+}
+
+fn gather(sum: Tally, threads: Vec<ScopedJoinHandle<Result<Tally>>>) -> Result<Tally> {
+    threads.into_iter().try_fold(sum, |sum, thread| {
+        Ok(sum.merge(thread.join().expect("a generator thread panicked")?))
+    })
+}
+
+fn micros(duration: Duration) -> Micros {
+    duration.as_micros() as Micros
+}

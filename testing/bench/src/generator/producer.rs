@@ -1,0 +1,258 @@
+//! One idempotent producer: its own id, a connection to each broker that it writes to, and five
+//! requests in flight on each.
+//!
+//! # Invariant
+//!
+//! Every lane that may send is in the queue of exactly one link, and every link that has a queue
+//! and room in flight has an alarm set.
+
+use std::collections::VecDeque;
+
+use anyhow::{Context as _, Result, ensure};
+use kafka_protocol::error::ParseResponseErrorCode;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::produce_response::PartitionProduceResponse;
+use kafka_protocol::messages::{BrokerId, ProduceRequest, ProducerId};
+use rustc_hash::FxHashMap;
+
+use super::Micros;
+use super::lane::Lane;
+use super::records::{self, Sender};
+use super::socket::Socket;
+use super::worker::{Context, LinkId};
+use crate::wire;
+
+pub const MAX_IN_FLIGHT: usize = 5;
+const RETRY_BACKOFF: Micros = 100_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Identity {
+    pub number: u32,
+    pub id: ProducerId,
+    pub epoch: i16,
+}
+
+pub struct Producer {
+    identity: Identity,
+    /// Its place among its worker's producers.
+    slot: usize,
+    lanes: FxHashMap<u32, Lane>,
+    links: FxHashMap<BrokerId, Link>,
+}
+
+#[derive(Default)]
+struct Link {
+    socket: Option<Socket>,
+    queue: Vec<u32>,
+    in_flight: VecDeque<Sent>,
+    alarm: Option<Micros>,
+}
+
+struct Sent {
+    at: Micros,
+    partitions: Vec<u32>,
+}
+
+impl Producer {
+    pub fn new(identity: Identity, slot: usize) -> Self {
+        Self { identity, slot, lanes: FxHashMap::default(), links: FxHashMap::default() }
+    }
+
+    pub fn offer(&mut self, partition: u32, due: Micros, context: &mut Context) {
+        self.lanes.entry(partition).or_default().push(due);
+        self.schedule(partition, context);
+    }
+
+    pub fn backlog(&self, partition: u32) -> usize {
+        self.lanes.get(&partition).map_or(0, Lane::backlog)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.links.values().all(|link| link.queue.is_empty() && link.in_flight.is_empty())
+    }
+
+    pub fn drop_unsent(&mut self) {
+        self.lanes.values_mut().for_each(Lane::drop_unsent);
+    }
+
+    pub fn on_alarm(&mut self, broker: BrokerId, at: Micros, context: &mut Context) {
+        let Some(link) = self.links.get_mut(&broker).filter(|link| link.alarm == Some(at)) else {
+            return;
+        };
+        link.alarm = None;
+        if link.in_flight.len() < MAX_IN_FLIGHT && self.send(broker, context).is_err() {
+            self.disconnect(broker, context);
+        }
+    }
+
+    pub fn on_socket(
+        &mut self,
+        broker: BrokerId,
+        event: &mio::event::Event,
+        context: &mut Context,
+    ) {
+        if self.exchange(broker, event, context).is_err() {
+            self.disconnect(broker, context);
+        }
+        self.schedule_queue(broker, context);
+    }
+
+    pub fn drop_silent_links(&mut self, context: &mut Context) {
+        let deadline = context.now.saturating_sub(context.shared.request_timeout);
+        let is_silent = |link: &Link| link.in_flight.front().is_some_and(|sent| sent.at < deadline);
+        while let Some((&broker, _)) = self.links.iter().find(|(_, link)| is_silent(link)) {
+            self.disconnect(broker, context);
+        }
+    }
+
+    /// Queues a lane that has something to send, and has its link woken in time.
+    fn schedule(&mut self, partition: u32, context: &mut Context) {
+        let lane = self.lane(partition);
+        let Some(ready_at) = lane.ready_at(context.shared.batching) else { return };
+        let broker = lane.bound_to().unwrap_or_else(|| context.shared.routes.leader(partition));
+        let was_queued = std::mem::replace(&mut lane.is_queued, true);
+        let link = self.links.entry(broker).or_default();
+        if !was_queued {
+            link.queue.push(partition);
+        }
+        if link.in_flight.len() < MAX_IN_FLIGHT && link.alarm.is_none_or(|alarm| ready_at < alarm) {
+            link.alarm = Some(ready_at);
+            context.set_alarm(ready_at, LinkId { slot: self.slot, broker });
+        }
+    }
+
+    /// Schedules all of a link's queue afresh, which sends lanes on to any new leader.
+    fn schedule_queue(&mut self, broker: BrokerId, context: &mut Context) {
+        for partition in std::mem::take(&mut self.link(broker).queue) {
+            self.lane(partition).is_queued = false;
+            self.schedule(partition, context);
+        }
+    }
+
+    fn send(&mut self, broker: BrokerId, context: &mut Context) -> Result<()> {
+        let batches = self.take_batches(broker, context);
+        let partitions: Vec<u32> = batches.iter().map(|batch| batch.index as u32).collect();
+        if !partitions.is_empty() {
+            self.link(broker).in_flight.push_back(Sent { at: context.now, partitions });
+        }
+        self.schedule_queue(broker, context);
+        if batches.is_empty() {
+            return Ok(());
+        }
+        let topic = TopicProduceData::default()
+            .with_name(context.topic.clone())
+            .with_partition_data(batches);
+        let request = ProduceRequest::default()
+            .with_acks(-1)
+            .with_timeout_ms((context.shared.request_timeout / 1000) as i32)
+            .with_topic_data(vec![topic]);
+        context.frame.clear();
+        wire::encode(&request, &mut context.frame);
+        context.tally.note_request(context.now);
+        let id = LinkId { slot: self.slot, broker };
+        let socket = match &mut self.link(broker).socket {
+            Some(socket) => socket,
+            none => none.insert(context.connect(id)?),
+        };
+        Ok(socket.send(&context.frame)?)
+    }
+
+    /// Once one lane is ready all that share its broker go along, as far as a request has room.
+    fn take_batches(
+        &mut self,
+        broker: BrokerId,
+        context: &mut Context,
+    ) -> Vec<PartitionProduceData> {
+        let (shared, Identity { number, id, epoch }) = (context.shared, self.identity);
+        let sender = Sender { id, epoch, unix_millis: shared.clock.unix_millis(context.now) };
+        let queue = &mut self.links.get_mut(&broker).expect("it had an alarm").queue;
+        let (mut batches, mut room, mut turns) = (Vec::new(), shared.batching.max_events, 0);
+        for &partition in queue.iter() {
+            let lane = self.lanes.get_mut(&partition).expect("a queued lane exists");
+            let size = lane.next_batch(shared.batching);
+            if size > room {
+                break;
+            }
+            turns += 1;
+            let destination = lane.bound_to().unwrap_or_else(|| shared.routes.leader(partition));
+            let may_send =
+                lane.ready_at(shared.batching).is_some() && !lane.is_backing_off(context.now);
+            if may_send && destination == broker {
+                room -= size;
+                let events = lane.send(number, broker, shared.batching);
+                let bytes =
+                    records::encode(&sender, events, shared.load.event_bytes, &mut context.batches);
+                let batch = PartitionProduceData::default().with_index(partition as i32);
+                batches.push(batch.with_records(Some(bytes)));
+            }
+        }
+        queue.rotate_left(turns);
+        batches
+    }
+
+    fn exchange(
+        &mut self,
+        broker: BrokerId,
+        event: &mio::event::Event,
+        context: &mut Context,
+    ) -> Result<()> {
+        let Some(socket) = &mut self.link(broker).socket else { return Ok(()) };
+        socket.flush()?;
+        if event.is_readable() {
+            socket.receive(&mut context.scratch)?;
+        }
+        while let Some(frame) = self.link(broker).socket.as_mut().and_then(Socket::next_frame) {
+            let answer = wire::decode::<ProduceRequest>(frame)?;
+            let answers = &answer.responses.first().context("an empty answer")?.partition_responses;
+            let sent = self.link(broker).in_flight.pop_front().context("an unasked answer")?;
+            for partition in sent.partitions {
+                let answer = answers.iter().find(|answer| answer.index == partition as i32);
+                self.settle(broker, partition, answer, context);
+            }
+        }
+        ensure!(!event.is_read_closed() && !event.is_error(), "the connection has ended");
+        Ok(())
+    }
+
+    fn disconnect(&mut self, broker: BrokerId, context: &mut Context) {
+        let link = self.link(broker);
+        link.socket = None;
+        for sent in std::mem::take(&mut link.in_flight) {
+            sent.partitions.into_iter().for_each(|it| self.settle(broker, it, None, context));
+        }
+        self.schedule_queue(broker, context);
+    }
+
+    /// Deals with the answer to a lane's oldest batch in flight, or with the lack of one.
+    fn settle(
+        &mut self,
+        broker: BrokerId,
+        partition: u32,
+        answer: Option<&PartitionProduceResponse>,
+        context: &mut Context,
+    ) {
+        let (number, routes) = (self.identity.number, &context.shared.routes);
+        if let Some(answer) = answer.filter(|answer| answer.error_code == 0) {
+            self.lane(partition).succeed(number, |events| {
+                context.acknowledge(partition, answer.base_offset, events);
+            });
+        } else {
+            if let Some(hint) = answer.map(|answer| &answer.current_leader) {
+                routes.learn(partition, hint.leader_id, hint.leader_epoch);
+            }
+            routes.doubt();
+            let backoff = if routes.leader(partition) == broker { RETRY_BACKOFF } else { 0 };
+            self.lane(partition).fail(context.now + backoff);
+            context.tally.note_retry(answer.and_then(|answer| answer.error_code.err()));
+        }
+        self.schedule(partition, context);
+    }
+
+    fn lane(&mut self, partition: u32) -> &mut Lane {
+        self.lanes.get_mut(&partition).expect("a lane exists from its first event on")
+    }
+
+    fn link(&mut self, broker: BrokerId) -> &mut Link {
+        self.links.entry(broker).or_default()
+    }
+}

@@ -1,0 +1,130 @@
+//! Reads a share of the partitions from whichever of them one broker leads, and checks each event.
+//!
+//! It fetches as a stock consumer does, with a session and long polls, but joins no group.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use kafka_protocol::error::{ParseResponseErrorCode, ResponseError};
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::fetch_response::PartitionData;
+use kafka_protocol::messages::{BrokerId, FetchRequest};
+
+use super::Shared;
+use super::tally::Tally;
+use crate::wire::{Connection, ensure_success};
+
+/// Stands for an application that does something between polls.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RETRY_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_WAIT: Duration = Duration::from_millis(500);
+const MAX_BYTES: i32 = 50 << 20;
+const PARTITION_MAX_BYTES: i32 = 4 << 20;
+
+pub struct Reader {
+    broker: BrokerId,
+    share: Vec<u32>,
+    connection: Option<Connection>,
+    session: Session,
+}
+
+#[derive(Default)]
+struct Session {
+    id: i32,
+    /// Zero opens a new session, and closes the one with this id.
+    epoch: i32,
+    /// Where the broker believes that we are.
+    offsets: BTreeMap<u32, i64>,
+}
+
+impl Reader {
+    pub fn new(broker: BrokerId, share: Vec<u32>) -> Self {
+        Self { broker, share, connection: None, session: Session::default() }
+    }
+
+    /// Fails only if what was read is wrong.
+    pub fn run(&mut self, shared: &Shared, mut tally: Tally, stop: &AtomicBool) -> Result<Tally> {
+        while !stop.load(Relaxed) {
+            let (start, mut interval) = (Instant::now(), POLL_INTERVAL);
+            let answers = self.fetch(shared);
+            if answers.as_ref().map_or(true, |all| all.iter().any(|it| it.error_code != 0)) {
+                shared.routes.doubt();
+                interval = RETRY_BACKOFF;
+            }
+            for answer in answers.unwrap_or_default() {
+                check(shared, &answer, &mut tally)
+                    .with_context(|| format!("partition {}", answer.partition_index))?;
+            }
+            sleep(interval.saturating_sub(start.elapsed()));
+        }
+        Ok(tally)
+    }
+
+    fn fetch(&mut self, shared: &Shared) -> Result<Vec<PartitionData>> {
+        let led = self.share.iter().filter(|&&it| shared.routes.leader(it) == self.broker);
+        let offsets = led.map(|&it| (it, shared.readings[it as usize].lock().offset));
+        let offsets = BTreeMap::from_iter(offsets);
+        if offsets.is_empty() {
+            return Ok(Vec::new());
+        }
+        let request = self.session.request(shared, offsets);
+        // Until it is answered, whether the broker has taken this request in is unknown.
+        let epoch = std::mem::take(&mut self.session.epoch);
+        let timeout = MAX_WAIT + Duration::from_micros(shared.request_timeout);
+        let open = || Connection::open(shared.routes.brokers[&self.broker], timeout);
+        let mut connection = self.connection.take().map_or_else(open, Ok)?;
+        let answer = connection.call(&request)?;
+        self.connection = Some(connection);
+        ensure_success(answer.error_code)?;
+        self.session.id = answer.session_id;
+        if answer.session_id != 0 {
+            self.session.epoch = if request.session_epoch == 0 { 1 } else { epoch + 1 };
+        }
+        Ok(answer.responses.into_iter().flat_map(|topic| topic.partitions).collect())
+    }
+}
+
+impl Session {
+    fn request(&mut self, shared: &Shared, offsets: BTreeMap<u32, i64>) -> FetchRequest {
+        if !offsets.keys().eq(self.offsets.keys()) {
+            self.epoch = 0;
+        }
+        let changed = offsets
+            .iter()
+            .filter(|(partition, offset)| self.epoch == 0 || self.offsets[partition] != **offset)
+            .map(|(&partition, &offset)| fetch_from(partition, offset));
+        let topic = FetchTopic::default()
+            .with_topic(shared.topic.clone())
+            .with_partitions(changed.collect());
+        self.offsets = offsets;
+        FetchRequest::default()
+            .with_max_wait_ms(MAX_WAIT.as_millis() as i32)
+            .with_min_bytes(1)
+            .with_max_bytes(MAX_BYTES)
+            .with_session_id(self.id)
+            .with_session_epoch(self.epoch)
+            .with_topics(Vec::from_iter(Some(topic).filter(|it| !it.partitions.is_empty())))
+    }
+}
+
+pub fn fetch_from(partition: u32, offset: i64) -> FetchPartition {
+    FetchPartition::default()
+        .with_partition(partition as i32)
+        .with_fetch_offset(offset)
+        .with_partition_max_bytes(PARTITION_MAX_BYTES)
+}
+
+fn check(shared: &Shared, answer: &PartitionData, tally: &mut Tally) -> Result<()> {
+    let partition = answer.partition_index as u32;
+    let mut reading = shared.readings[partition as usize].lock();
+    if answer.error_code.err() == Some(ResponseError::OffsetOutOfRange) {
+        bail!("offset {} is gone: lost, or expired before it was read", reading.offset);
+    }
+    let hint = &answer.current_leader;
+    shared.routes.learn(partition, hint.leader_id, hint.leader_epoch);
+    let (batches, now) = (answer.records.as_deref().unwrap_or_default(), shared.clock.now());
+    reading.advance(batches, |event| tally.note_read(event.due, now))
+}

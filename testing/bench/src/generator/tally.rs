@@ -1,0 +1,174 @@
+//! What one thread saw of a run.
+//!
+//! # Invariant
+//!
+//! An event belongs to the second in which it was due, and its waits count from then. One that was
+//! offered and never got through waited for ever.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hdrhistogram::Histogram;
+use kafka_protocol::error::ResponseError;
+
+use super::{Micros, SECOND};
+
+const SIGNIFICANT_DIGITS: u8 = 2;
+
+#[derive(Clone, Debug)]
+pub struct Tally {
+    window: Range<Micros>,
+    /// Each second of the window.
+    pub seconds: Vec<Second>,
+    /// From when an event was due until the generator noticed.
+    pub lag: Waits,
+    /// Sent within the window.
+    pub requests: u64,
+    /// Acknowledged within the window, whenever they were due.
+    pub acknowledged: u64,
+    pub worst_stall: Micros,
+    /// Batches that had to be sent again, by reason.
+    pub retries: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Second {
+    pub offered: u64,
+    pub ack: Waits,
+    pub read: Waits,
+}
+
+#[derive(Clone, Debug)]
+pub struct Waits(Histogram<u64>);
+
+impl Tally {
+    pub fn new(window: Range<Micros>) -> Self {
+        Self {
+            seconds: vec![Second::default(); (window.end - window.start).div_ceil(SECOND) as usize],
+            window,
+            lag: Waits::default(),
+            requests: 0,
+            acknowledged: 0,
+            worst_stall: 0,
+            retries: BTreeMap::new(),
+        }
+    }
+
+    pub fn note_offer(&mut self, due: Micros, now: Micros) {
+        if let Some(second) = self.second(due) {
+            second.offered += 1;
+            self.lag.record(now - due);
+        }
+    }
+
+    pub fn note_request(&mut self, now: Micros) {
+        self.requests += u64::from(self.window.contains(&now));
+    }
+
+    pub fn note_ack(&mut self, due: Micros, now: Micros) {
+        self.acknowledged += u64::from(self.window.contains(&now));
+        if let Some(second) = self.second(due) {
+            second.ack.record(now - due);
+        }
+    }
+
+    pub fn note_read(&mut self, due: Micros, now: Micros) {
+        if let Some(second) = self.second(due) {
+            second.read.record(now - due);
+        }
+    }
+
+    pub fn note_stall(&mut self, stall: Micros, now: Micros) {
+        if now >= self.window.start {
+            self.worst_stall = self.worst_stall.max(stall);
+        }
+    }
+
+    pub fn note_retry(&mut self, error: Option<ResponseError>) {
+        let reason = error.map_or("no answer".into(), |error| format!("{error:?}"));
+        *self.retries.entry(reason).or_default() += 1;
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        self.seconds.iter_mut().zip(&other.seconds).for_each(|(ours, theirs)| ours.add(theirs));
+        self.lag.add(&other.lag);
+        self.requests += other.requests;
+        self.acknowledged += other.acknowledged;
+        self.worst_stall = self.worst_stall.max(other.worst_stall);
+        for (reason, count) in other.retries {
+            *self.retries.entry(reason).or_default() += count;
+        }
+        self
+    }
+
+    fn second(&mut self, due: Micros) -> Option<&mut Second> {
+        self.seconds.get_mut((due.checked_sub(self.window.start)? / SECOND) as usize)
+    }
+}
+
+impl Second {
+    pub fn sum(seconds: &[Self]) -> Self {
+        let mut sum = Self::default();
+        seconds.iter().for_each(|second| sum.add(second));
+        sum
+    }
+
+    pub fn ack_ms(&self, quantile: f64) -> f64 {
+        self.ack.milliseconds(quantile, self.offered)
+    }
+
+    pub fn read_ms(&self, quantile: f64) -> f64 {
+        self.read.milliseconds(quantile, self.offered)
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.offered += other.offered;
+        self.ack.add(&other.ack);
+        self.read.add(&other.read);
+    }
+}
+
+impl Default for Waits {
+    fn default() -> Self {
+        Self(Histogram::new(SIGNIFICANT_DIGITS).expect("the precision is within range"))
+    }
+}
+
+impl Waits {
+    /// The quantile among `population` events, of which those not recorded are infinitely late.
+    pub fn milliseconds(&self, quantile: f64, population: u64) -> f64 {
+        let (rank, recorded) = (quantile * population as f64, self.0.len() as f64);
+        if rank > recorded {
+            return f64::INFINITY;
+        }
+        self.0.value_at_quantile(rank / recorded.max(1.0)) as f64 / 1e3
+    }
+
+    fn record(&mut self, wait: Micros) {
+        self.0.record(wait).expect("the histogram grows as needed");
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram grows as needed");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unanswered_events_are_infinitely_late_and_the_lead_in_does_not_count() {
+        let mut tally = Tally::new(SECOND..2 * SECOND);
+        for due in SECOND - 50..SECOND + 100 {
+            tally.note_offer(due, due);
+            if due < SECOND + 98 {
+                tally.note_ack(due, due + 200);
+            }
+        }
+        let whole = Second::sum(&tally.seconds);
+        assert_eq!(whole.offered, 100);
+        assert_eq!(whole.ack_ms(0.98), 0.2);
+        assert_eq!(whole.ack_ms(0.99), f64::INFINITY);
+    }
+}

@@ -1,0 +1,253 @@
+//! One thread's share of the producers, and the loop that drives them.
+//!
+//! # Invariant
+//!
+//! Events fall due by a Poisson process that no answer, and no delay of our own, can slow down.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::BytesMut;
+use kafka_protocol::messages::{BrokerId, TopicName};
+use kafka_protocol::protocol::StrBytes;
+use mio::{Events, Poll, Registry, Token};
+use rand::distr::{Distribution, weighted::WeightedIndex};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use slab::Slab;
+
+use super::event::Event;
+use super::producer::{Identity, MAX_IN_FLIGHT, Producer};
+use super::socket::Socket;
+use super::tally::Tally;
+use super::{Micros, Pace, Run, SECOND, Shared};
+
+const TICK: Duration = Duration::from_millis(1);
+const CHORE_INTERVAL: Micros = SECOND / 10;
+/// How long batches that were sent may take to be answered once a run has given up on the rest.
+const DRAIN_LIMIT: Micros = 60 * SECOND;
+const SCRATCH_BYTES: usize = 16 * 1024;
+const EVENTS_PER_POLL: usize = 256;
+
+pub struct Worker {
+    poll: Poll,
+    /// The seated producers, and those that were replaced but still have events to deliver.
+    producers: Slab<Producer>,
+    seats: Vec<Seat>,
+    leaving: Vec<usize>,
+    busyness: WeightedIndex<f64>,
+    alarms: Alarms,
+    random: SmallRng,
+}
+
+/// A place in the load, which outlives the producers that take it in turn.
+struct Seat {
+    number: u32,
+    slot: usize,
+}
+
+type Alarms = BinaryHeap<Reverse<(Micros, LinkId)>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkId {
+    pub slot: usize,
+    pub broker: BrokerId,
+}
+
+/// What a producer borrows from its worker.
+pub struct Context<'a> {
+    pub shared: &'a Shared,
+    pub now: Micros,
+    pub tally: Tally,
+    /// This thread's own copy, so that threads do not contend for its reference count.
+    pub topic: TopicName,
+    pub batches: BytesMut,
+    pub frame: BytesMut,
+    pub scratch: Vec<u8>,
+    registry: Registry,
+    alarms: Alarms,
+}
+
+impl Worker {
+    pub fn new(seated: &[Identity], shared: &Shared) -> Result<Self> {
+        let producers =
+            seated.iter().enumerate().map(|(slot, &it)| (slot, Producer::new(it, slot)));
+        let seats = seated.iter().enumerate().map(|(slot, it)| Seat { number: it.number, slot });
+        Ok(Self {
+            poll: Poll::new()?,
+            producers: producers.collect(),
+            seats: seats.collect(),
+            leaving: Vec::new(),
+            busyness: WeightedIndex::new(seated.iter().map(|it| shared.load.weight(it.number)))?,
+            alarms: Alarms::new(),
+            random: SmallRng::from_os_rng(),
+        })
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.producers.iter().all(|(_, producer)| producer.is_idle())
+    }
+
+    /// Offers its share of a run, seating the newcomers at even intervals, and awaits the answers.
+    pub fn run(
+        &mut self,
+        shared: &Shared,
+        run: &Run,
+        mut newcomers: &[Identity],
+    ) -> io::Result<Tally> {
+        let mut context = Context::new(shared, run, self)?;
+        let mut events = Events::with_capacity(EVENTS_PER_POLL);
+        let seating_interval = (run.end() - run.start) / (newcomers.len() as Micros + 1);
+        let (mut next_due, mut next_seating) = (run.start as f64, run.start + seating_interval);
+        let mut next_chores = run.start;
+        loop {
+            self.serve_sockets(&mut events, &mut context)?;
+            match run.pace {
+                Pace::PerSecond(rate) => self.offer_due(rate, &mut next_due, run, &mut context),
+                Pace::Flood if context.now < run.end() => self.top_up(&mut context),
+                Pace::Flood => {}
+            }
+            self.ring_alarms(&mut context);
+            while next_seating <= context.now
+                && let Some(&identity) = newcomers.split_off_first()
+            {
+                self.seat(identity);
+                next_seating += seating_interval;
+            }
+            if next_chores <= context.now {
+                next_chores = context.now + CHORE_INTERVAL;
+                self.do_chores(run, &mut context);
+                if context.now > run.end()
+                    && (self.is_idle() || context.now > run.end() + run.grace + DRAIN_LIMIT)
+                {
+                    self.alarms = context.alarms;
+                    return Ok(context.tally);
+                }
+            }
+        }
+    }
+
+    fn serve_sockets(&mut self, events: &mut Events, context: &mut Context) -> io::Result<()> {
+        match self.poll.poll(events, Some(TICK)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        for event in events.iter() {
+            let LinkId { slot, broker } = event.token().into();
+            context.read_clock();
+            self.producers[slot].on_socket(broker, event, context);
+        }
+        context.read_clock();
+        Ok(())
+    }
+
+    fn offer_due(&mut self, rate: f64, next_due: &mut f64, run: &Run, context: &mut Context) {
+        let load = &context.shared.load;
+        let share = self.busyness.total_weight() / context.shared.total_weight;
+        let mean_gap = SECOND as f64 / (rate * share);
+        while (*next_due as Micros) < context.now.min(run.end()) {
+            let seat = &self.seats[self.busyness.sample(&mut self.random)];
+            let nth = self.random.random_range(0..load.partitions_per_producer);
+            let due = *next_due as Micros;
+            context.tally.note_offer(due, context.now);
+            self.producers[seat.slot].offer(load.partition(seat.number, nth), due, context);
+            *next_due -= mean_gap * (1.0 - self.random.random::<f64>()).ln();
+        }
+    }
+
+    /// Keeps enough events waiting in every lane for all its requests in flight to be full.
+    fn top_up(&mut self, context: &mut Context) {
+        let Shared { load, batching, .. } = context.shared;
+        for seat in &self.seats {
+            let producer = &mut self.producers[seat.slot];
+            for nth in 0..load.partitions_per_producer {
+                let partition = load.partition(seat.number, nth);
+                for _ in producer.backlog(partition)..MAX_IN_FLIGHT * batching.max_events {
+                    context.tally.note_offer(context.now, context.now);
+                    producer.offer(partition, context.now, context);
+                }
+            }
+        }
+    }
+
+    fn ring_alarms(&mut self, context: &mut Context) {
+        while let Some(&Reverse((at, link))) = context.alarms.peek()
+            && at <= context.now
+        {
+            context.alarms.pop();
+            if let Some(producer) = self.producers.get_mut(link.slot) {
+                producer.on_alarm(link.broker, at, context);
+            }
+        }
+    }
+
+    fn seat(&mut self, identity: Identity) {
+        let slot = self.producers.vacant_key();
+        self.producers.insert(Producer::new(identity, slot));
+        let seat = self.random.random_range(0..self.seats.len());
+        self.leaving.push(std::mem::replace(&mut self.seats[seat].slot, slot));
+    }
+
+    fn do_chores(&mut self, run: &Run, context: &mut Context) {
+        for (_, producer) in &mut self.producers {
+            producer.drop_silent_links(context);
+            if context.now > run.end() + run.grace {
+                producer.drop_unsent();
+            }
+        }
+        let is_done = |slot: &mut usize| self.producers[*slot].is_idle();
+        for slot in Vec::from_iter(self.leaving.extract_if(.., is_done)) {
+            self.producers.remove(slot);
+        }
+    }
+}
+
+impl<'a> Context<'a> {
+    fn new(shared: &'a Shared, run: &Run, worker: &mut Worker) -> io::Result<Self> {
+        Ok(Self {
+            shared,
+            now: run.start,
+            tally: Tally::new(run.window.clone()),
+            topic: TopicName(StrBytes::from_string(shared.topic.to_string())),
+            batches: BytesMut::new(),
+            frame: BytesMut::new(),
+            scratch: vec![0; SCRATCH_BYTES],
+            registry: worker.poll.registry().try_clone()?,
+            alarms: std::mem::take(&mut worker.alarms),
+        })
+    }
+
+    pub fn set_alarm(&mut self, at: Micros, link: LinkId) {
+        self.alarms.push(Reverse((at, link)));
+    }
+
+    pub fn connect(&self, link: LinkId) -> io::Result<Socket> {
+        Socket::connect(self.shared.routes.brokers[&link.broker], &self.registry, link.into())
+    }
+
+    pub fn acknowledge(&mut self, partition: u32, base: i64, events: impl Iterator<Item = Event>) {
+        let events = events.inspect(|event| self.tally.note_ack(event.due, self.now));
+        let stall =
+            self.shared.acknowledged[partition as usize].lock().note(events, base, self.now);
+        self.tally.note_stall(stall, self.now);
+    }
+
+    fn read_clock(&mut self) {
+        self.now = self.shared.clock.now();
+    }
+}
+
+impl From<LinkId> for Token {
+    fn from(link: LinkId) -> Self {
+        Self(link.slot << 32 | link.broker.0 as usize)
+    }
+}
+
+impl From<Token> for LinkId {
+    fn from(token: Token) -> Self {
+        Self { slot: token.0 >> 32, broker: BrokerId(token.0 as i32) }
+    }
+}

@@ -1,0 +1,100 @@
+//! The loads: how many producers write what to how many partitions, on how large a cluster.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use serde::Serialize;
+
+const KIB: usize = 1024;
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LoadName {
+    /// 2,400 producers, each keyed to one of 800 partitions, at uneven rates.
+    Fleet,
+    /// Fleet, while a dead broker's copies are rebuilt, a busy copy moves and history is replayed.
+    BadDay,
+    /// 1,000 short-lived producers, each writing small events to every partition.
+    Depot,
+    /// 16 producers writing full batches as fast as they are taken.
+    Firehose,
+    /// The fleet's big brother: 12 disks, 400 copies and 400 producers for each broker.
+    Tidewater,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Load {
+    pub brokers: u16,
+    pub disks: u16,
+    pub partitions: u32,
+    pub producers: u32,
+    /// Each producer writes evenly to this many neighbouring partitions.
+    pub partitions_per_producer: u32,
+    /// The n-th producer's rate goes as n to the minus this.
+    pub zipf_exponent: f64,
+    /// The share of producers that are replaced by new ones each second.
+    pub churn_per_second: f64,
+    pub event_bytes: usize,
+    pub linger: Duration,
+    /// Small enough for retention to keep a run within a laptop's disk.
+    pub segment_bytes: u64,
+}
+
+impl LoadName {
+    /// `tidewater_brokers` scales that load alone. At full size it has 150.
+    pub fn load(self, tidewater_brokers: u16) -> Load {
+        let fleet = Load::fleet(6);
+        match self {
+            Self::Fleet | Self::BadDay => fleet,
+            Self::Tidewater => Load { disks: 12, ..Load::fleet(tidewater_brokers) },
+            Self::Depot => Load {
+                producers: 1000,
+                partitions_per_producer: fleet.partitions,
+                zipf_exponent: 0.0,
+                churn_per_second: 0.01,
+                event_bytes: 250,
+                ..fleet
+            },
+            Self::Firehose => Load {
+                brokers: 3,
+                disks: 2,
+                partitions: 48,
+                producers: 16,
+                partitions_per_producer: 3,
+                zipf_exponent: 0.0,
+                linger: Duration::from_millis(50),
+                segment_bytes: 64 * MIB,
+                ..fleet
+            },
+        }
+    }
+}
+
+impl Load {
+    pub fn fleet(brokers: u16) -> Self {
+        let producers = 400 * u32::from(brokers);
+        Self {
+            brokers,
+            disks: 4,
+            partitions: producers / 3,
+            producers,
+            partitions_per_producer: 1,
+            zipf_exponent: 0.8,
+            churn_per_second: 0.0,
+            event_bytes: KIB,
+            linger: Duration::from_millis(5),
+            segment_bytes: 8 * MIB,
+        }
+    }
+
+    /// How busy the producer in this seat is, relative to the one in seat 0.
+    pub fn weight(&self, seat: u32) -> f64 {
+        f64::from(seat + 1).powf(-self.zipf_exponent)
+    }
+
+    /// The `nth` partition that the producer in this seat writes to.
+    pub fn partition(&self, seat: u32, nth: u32) -> u32 {
+        (seat * self.partitions_per_producer + nth) % self.partitions
+    }
+}

@@ -1,0 +1,67 @@
+//! Measures Hawser and Apache Kafka side by side. `docs/performance.md` has the results.
+
+mod admin;
+mod bad_day;
+mod generator;
+mod load;
+mod measurement;
+mod plot;
+mod rig;
+mod search;
+mod speed;
+mod table;
+mod traffic;
+mod usage;
+mod wire;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand, ValueEnum};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::Serialize;
+
+use crate::table::Table;
+
+/// Measures Hawser and Apache Kafka side by side, checking every event.
+///
+/// Kafka needs a JDK and Maven, and is fetched on first use. HAWSER_BIN names a Hawser binary to
+/// measure instead of the one built from this tree.
+#[derive(Debug, Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+    /// The folder for tables, JSON and plots.
+    #[arg(long, global = true, default_value = "target/bench")]
+    out: PathBuf,
+}
+
+#[derive(Debug, Subcommand)]
+enum Benchmark {
+    /// How many events a second are acknowledged, how soon, and at what cost.
+    Speed(speed::Speed),
+}
+
+fn main() -> Result<()> {
+    let Arguments { benchmark, out } = Arguments::parse();
+    fs::create_dir_all(&out)?;
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    match benchmark {
+        Benchmark::Speed(speed) => speed.run(&out),
+    }
+}
+
+/// Prints a table, and saves it beside the figures that it was drawn from.
+fn publish(out: &Path, name: &str, table: &Table, figures: &impl Serialize) -> Result<()> {
+    fs::write(out.join(format!("{name}.json")), serde_json::to_vec_pretty(figures)?)?;
+    fs::write(out.join(format!("{name}.md")), table.to_string())?;
+    println!("\n{table}");
+    Ok(())
+}
+
+/// What the command line calls it.
+fn name_of(value: impl ValueEnum) -> String {
+    value.to_possible_value().expect("no value is hidden").get_name().into()
+}

@@ -1,0 +1,161 @@
+//! The cluster that is being measured, whichever system it is.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, ValueEnum};
+use hawser_harness::{Cluster, Kafka, KafkaShape};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+use tempfile::TempDir;
+
+use crate::load::Load;
+
+const CONTROLLERS: u16 = 3;
+
+/// Room for thousands of producers to connect at once, and retention that acts within a short run.
+const KAFKA_SETTINGS: &[&str] = &[
+    "socket.listen.backlog.size=4096",
+    "log.retention.check.interval.ms=5000",
+    "log.segment.delete.delay.ms=1000",
+];
+const SYNCED_KAFKA_SETTINGS: &[&str] =
+    &["log.flush.interval.messages=1", "num.replica.fetchers=4", "log.index.interval.bytes=65536"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum System {
+    Hawser,
+    /// Apache Kafka as it comes: it acknowledges from the page cache.
+    Kafka,
+    /// Apache Kafka syncing every write, which is what Hawser promises.
+    KafkaSynced,
+    /// Whatever runs at --bootstrap.
+    Outside,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct RigOptions {
+    /// The systems to measure, in turn.
+    #[arg(long, value_delimiter = ',', default_value = "hawser,kafka,kafka-synced")]
+    #[arg(default_value_if("bootstrap", clap::builder::ArgPredicate::IsPresent, "outside"))]
+    pub systems: Vec<System>,
+    /// Measures a cluster that is already running. The topics that this makes are left behind.
+    #[arg(long, value_name = "HOST:PORT,...")]
+    bootstrap: Option<String>,
+    /// A folder on the disk to measure. It is cleared of our data afterwards.
+    #[arg(long, default_value = "target")]
+    data: PathBuf,
+    /// A setting for every node that is started, so best used with one system.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
+}
+
+pub struct Rig {
+    pub system: System,
+    nodes: Nodes,
+}
+
+enum Nodes {
+    Hawser(Box<Cluster>),
+    Kafka(Box<Kafka>),
+    Outside(String),
+}
+
+impl RigOptions {
+    /// Must outlive the rig that is started in it.
+    pub fn scratch(&self) -> Result<TempDir> {
+        std::fs::create_dir_all(&self.data)?;
+        Ok(TempDir::with_prefix_in("bench-", std::path::absolute(&self.data)?)?)
+    }
+}
+
+impl Rig {
+    pub fn start(system: System, load: &Load, options: &RigOptions, dir: &Path) -> Result<Self> {
+        eprintln!("{system}: starting {} brokers with {} disks each", load.brokers, load.disks);
+        let kafka = |extra: &[&str]| {
+            let settings = KAFKA_SETTINGS.iter().chain(extra).map(|&it| it.to_owned());
+            let settings = settings.chain(options.settings.clone()).collect();
+            let Load { brokers, disks, .. } = *load;
+            Kafka::start(KafkaShape { brokers, disks, controllers: CONTROLLERS, settings }, dir)
+        };
+        let nodes = match system {
+            System::Hawser => Nodes::Hawser(start_hawser(load, &options.settings, dir)?.into()),
+            System::Kafka => Nodes::Kafka(kafka(&[])?.into()),
+            System::KafkaSynced => Nodes::Kafka(kafka(SYNCED_KAFKA_SETTINGS)?.into()),
+            System::Outside => {
+                Nodes::Outside(options.bootstrap.clone().context("give --bootstrap")?)
+            }
+        };
+        Ok(Self { system, nodes })
+    }
+
+    pub fn bootstrap(&self) -> String {
+        match &self.nodes {
+            Nodes::Hawser(cluster) => cluster.bootstrap().into(),
+            Nodes::Kafka(kafka) => kafka.bootstrap(),
+            Nodes::Outside(bootstrap) => bootstrap.clone(),
+        }
+    }
+
+    /// Each node's id and pid, controllers included.
+    pub fn pids(&self) -> Vec<(u32, u32)> {
+        match &self.nodes {
+            Nodes::Hawser(cluster) => cluster.nodes().iter().map(|it| (it.id, it.pid)).collect(),
+            Nodes::Kafka(kafka) => kafka.pids().collect(),
+            Nodes::Outside(_) => Vec::new(),
+        }
+    }
+
+    pub fn signal(&self, node: u32, signal: Signal) -> Result<()> {
+        let pid = self.pids().into_iter().find(|&(id, _)| id == node);
+        let pid = pid.and_then(|(_, pid)| Pid::from_raw(pid.cast_signed()));
+        Ok(kill_process(pid.context("only a cluster that we started can be broken")?, signal)?)
+    }
+
+    /// Kills a node if it still runs, and returns once it serves again.
+    pub fn restart(&mut self, node: u32, adjust: impl FnOnce(&mut Command)) -> Result<()> {
+        match &mut self.nodes {
+            Nodes::Hawser(cluster) => {
+                if cluster.is_running(node) {
+                    cluster.kill(node)?;
+                }
+                cluster.spawn_with(node, adjust)?;
+                cluster.wait_until_ready(node)
+            }
+            Nodes::Kafka(kafka) => {
+                kafka.spawn_with(node, adjust)?;
+                kafka.wait_until_ready(node)
+            }
+            Nodes::Outside(_) => bail!("only a cluster that we started can be restarted"),
+        }
+    }
+
+    pub fn finish(self) -> Result<()> {
+        match self.nodes {
+            Nodes::Hawser(cluster) => cluster.finish(),
+            Nodes::Kafka(_) | Nodes::Outside(_) => Ok(()),
+        }
+    }
+}
+
+fn start_hawser(load: &Load, settings: &[String], dir: &Path) -> Result<Cluster> {
+    let mut builder = Cluster::builder()
+        .brokers(load.brokers)
+        .disks(load.disks)
+        .controllers(CONTROLLERS)
+        .dir(dir);
+    for setting in settings {
+        let (key, value) = setting.split_once('=').context("a setting reads KEY=VALUE")?;
+        builder = builder.set(key, value);
+    }
+    builder.start()
+}
+
+impl fmt::Display for System {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&crate::name_of(*self))
+    }
+}

@@ -1,0 +1,147 @@
+//! The speed benchmark: one load on each system in turn, at set rates or at the highest it can take.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use serde::Serialize;
+
+use crate::bad_day::BadDay;
+use crate::generator::{Generator, Pace};
+use crate::load::{Load, LoadName};
+use crate::measurement::Measurement;
+use crate::rig::{Rig, RigOptions, System};
+use crate::search::Search;
+use crate::table::Table;
+use crate::{plot, traffic};
+
+#[derive(Debug, Args)]
+pub struct Speed {
+    load: LoadName,
+    /// Events a second to offer, one rate after another. Without this it searches for the highest
+    /// at which ack p99 is within 100 ms and read p99 within 1 s.
+    #[arg(long = "rate", value_delimiter = ',')]
+    rates: Vec<f64>,
+    /// Where the search starts. It is also the rate of the warm-up.
+    #[arg(long, conflicts_with = "rates")]
+    from: Option<f64>,
+    /// How long each rate is measured. Confirm a result with 300.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
+    seconds: u64,
+    /// How often to do it all, each time on a new cluster.
+    #[arg(long, default_value_t = 1)]
+    runs: u32,
+    /// How many seconds of events the topic keeps.
+    #[arg(long, default_value_t = traffic::SHORT_RETENTION.as_secs())]
+    retention: u64,
+    /// Scales the tidewater load, which has 150 brokers at full size.
+    #[arg(long, default_value_t = 15)]
+    tidewater_brokers: u16,
+    #[command(flatten)]
+    rig: RigOptions,
+}
+
+/// All that was measured on one cluster.
+#[derive(Debug, Serialize)]
+pub struct Series {
+    pub system: System,
+    pub measurements: Vec<Measurement>,
+}
+
+impl Speed {
+    pub fn run(&self, out: &Path) -> Result<()> {
+        let load = self.load.load(self.tidewater_brokers);
+        let mut all = Vec::new();
+        for &system in (0..self.runs).flat_map(|_| &self.rig.systems) {
+            let dir = self.rig.scratch()?;
+            let rig = Rig::start(system, &load, &self.rig, dir.path())?;
+            all.push(Series { system, measurements: self.measure(&rig, &load)? });
+            rig.finish()?;
+        }
+        self.report(&load, &all, out)
+    }
+
+    fn is_search(&self) -> bool {
+        self.rates.is_empty() && self.load != LoadName::Firehose
+    }
+
+    fn measure(&self, rig: &Rig, load: &Load) -> Result<Vec<Measurement>> {
+        let retention = Duration::from_secs(self.retention);
+        let mut generator =
+            traffic::generator(rig, load, retention, traffic::STOCK_REQUEST_TIMEOUT)?;
+        let first = self.rates.first().copied().or(self.from).unwrap_or(modest_rate(rig.system));
+        traffic::warm_up(rig, &mut generator, Pace::PerSecond(first))?;
+        let is_bad = self.load == LoadName::BadDay;
+        let bad_day = is_bad.then(|| BadDay::begin(rig, generator.shared())).transpose()?;
+        let mut offer = |pace| self.offer(rig, &mut generator, bad_day.as_ref(), pace);
+        if !self.rates.is_empty() {
+            return self.rates.iter().map(|&rate| offer(Pace::PerSecond(rate))).collect();
+        }
+        if !self.is_search() {
+            return Ok(vec![offer(Pace::Flood)?]);
+        }
+        let (mut search, mut measurements) = (Search::starting_at(first), Vec::new());
+        while let Some(rate) = search.next_rate() {
+            let measurement = offer(Pace::PerSecond(rate))?;
+            search.note(rate, measurement.meets_limits());
+            measurements.push(measurement);
+        }
+        Ok(measurements)
+    }
+
+    fn offer(
+        &self,
+        rig: &Rig,
+        generator: &mut Generator,
+        bad_day: Option<&BadDay>,
+        pace: Pace,
+    ) -> Result<Measurement> {
+        bad_day.map_or(Ok(()), |day| day.prepare(generator.shared()))?;
+        let duration = Duration::from_secs(self.seconds);
+        let (measurement, _) =
+            traffic::measure(rig, generator, traffic::plan(pace, self.seconds), |shared| {
+                bad_day.map_or(Ok(()), |day| day.unfold(shared, duration))
+            })?;
+        Ok(measurement)
+    }
+
+    fn report(&self, load: &Load, all: &[Series], out: &Path) -> Result<()> {
+        let mut table = Table::new(["system"].into_iter().chain(Measurement::COLUMNS));
+        let mut headlines = String::new();
+        for series in all {
+            let shown = match self.is_search() {
+                true => Vec::from_iter(series.best()),
+                false => Vec::from_iter(&series.measurements),
+            };
+            for measurement in &shown {
+                table.push([series.system.to_string()].into_iter().chain(measurement.cells()));
+            }
+            let rate = shown.last().map_or(0.0, |it| it.acknowledged_per_second);
+            headlines += &format!("{}: {rate:.0} events/s\n", series.system);
+        }
+        let name = crate::name_of(self.load);
+        plot::waits_by_rate(all, &out.join(format!("{name}-by-rate.svg")))?;
+        plot::waits_by_second(all, &out.join(format!("{name}-by-second.svg")))?;
+        crate::publish(out, &name, &table, &serde_json::json!({ "load": load, "series": all }))?;
+        print!("{headlines}");
+        Ok(())
+    }
+}
+
+impl Series {
+    /// The highest rate that met the limits.
+    pub fn best(&self) -> Option<&Measurement> {
+        let passed = self.measurements.iter().filter(|it| it.meets_limits());
+        passed.max_by(|a, b| a.offered_per_second.total_cmp(&b.offered_per_second))
+    }
+}
+
+/// A rate near enough to what the system can take for a search to be short.
+fn modest_rate(system: System) -> f64 {
+    match system {
+        System::Hawser => 100_000.0,
+        System::Kafka | System::Outside => 40_000.0,
+        System::KafkaSynced => 2_000.0,
+    }
+}

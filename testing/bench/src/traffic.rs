@@ -1,0 +1,73 @@
+//! Sets a load going on a rig: a fresh topic, a generator for it, and a warm-up.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use crate::admin::Admin;
+use crate::generator::{Generator, Pace, Plan, Shared, Tally};
+use crate::load::Load;
+use crate::measurement::Measurement;
+use crate::rig::{Rig, System};
+use crate::usage::Meter;
+
+/// What stock clients wait for an answer.
+pub const STOCK_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// Long enough for readers that are only late, short enough for a run to fit on a disk.
+pub const SHORT_RETENTION: Duration = Duration::from_secs(15);
+
+const LEAD_IN: Duration = Duration::from_secs(2);
+/// What is unsent by then has missed every limit anyway.
+const GRACE: Duration = Duration::from_secs(1);
+
+pub fn generator(
+    rig: &Rig,
+    load: &Load,
+    retention: Duration,
+    timeout: Duration,
+) -> Result<Generator> {
+    let admin = Admin::new(&rig.bootstrap())?;
+    let name = format!("bench-{:08x}", rand::random::<u32>());
+    let settings = [
+        ("min.insync.replicas", 2),
+        ("retention.ms", retention.as_millis() as u64),
+        ("segment.bytes", load.segment_bytes),
+    ];
+    let topic = admin.create_topic(&name, load.partitions, &settings)?;
+    Generator::new(admin, topic, load.clone(), timeout)
+}
+
+pub fn plan(pace: Pace, seconds: u64) -> Plan {
+    Plan { pace, lead_in: LEAD_IN, seconds, grace: GRACE }
+}
+
+/// Gives a JVM time to compile, and any system time to open its connections and files.
+pub fn warm_up(rig: &Rig, generator: &mut Generator, pace: Pace) -> Result<()> {
+    /// Short, so that a cold JVM does not pile up a backlog.
+    const SPELL_SECONDS: u64 = 3;
+    let duration = Duration::from_secs(if rig.system == System::Hawser { 3 } else { 40 });
+    let start = Instant::now();
+    while start.elapsed() < duration {
+        generator.run(plan(pace, SPELL_SECONDS), |_| Ok(()))?;
+    }
+    Ok(())
+}
+
+/// `meanwhile` is called as the measured part begins, and may take as long as that lasts.
+pub fn measure(
+    rig: &Rig,
+    generator: &mut Generator,
+    plan: Plan,
+    meanwhile: impl FnOnce(&Shared) -> Result<()>,
+) -> Result<(Measurement, Tally)> {
+    let (tally, usage) = generator.run(plan, |shared| {
+        let end = Instant::now() + Duration::from_secs(plan.seconds);
+        let meter = Meter::start(rig.pids().into_iter().map(|(_, pid)| pid));
+        meanwhile(shared)?;
+        std::thread::sleep(end.saturating_duration_since(Instant::now()));
+        Ok(meter.read())
+    })?;
+    let measurement = Measurement::new(&tally, generator.shared().load.event_bytes, usage);
+    eprintln!("{}: {measurement}", rig.system);
+    Ok((measurement, tally))
+}
