@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{Jars, Ports, wait_until};
+use crate::{Ports, wait_until};
 
 const CLUSTER_ID: &str = "aGF3c2VyLXMtcml2YWwtMQ";
 const FIRST_CONTROLLER: u32 = 1001;
@@ -33,7 +33,7 @@ pub struct KafkaShape {
 pub struct Kafka {
     shape: KafkaShape,
     dir: PathBuf,
-    jars: Jars,
+    class_path: PathBuf,
     children: BTreeMap<u32, Child>,
     ports: Ports,
 }
@@ -41,9 +41,10 @@ pub struct Kafka {
 impl Kafka {
     /// Formats and starts every node, and returns once all serve.
     pub fn start(shape: KafkaShape, dir: &Path) -> Result<Self> {
-        let (jars, ports) = (Jars::fetch()?, Ports::reserve(shape.brokers + shape.controllers)?);
+        let class_path = hawser_stock::kafka_class_path()?;
+        let ports = Ports::reserve(shape.brokers + shape.controllers)?;
         let dir = std::path::absolute(dir)?;
-        let mut kafka = Self { shape, dir, jars, children: BTreeMap::new(), ports };
+        let mut kafka = Self { shape, dir, class_path, children: BTreeMap::new(), ports };
         let ids: Vec<u32> = kafka.controllers().chain(kafka.brokers()).collect();
         let formatting: Vec<Child> =
             ids.iter().map(|&id| kafka.format(id)).collect::<Result<_>>()?;
@@ -124,9 +125,9 @@ impl Kafka {
     /// `java`, writing to a fresh log and dying with this thread.
     fn java(&self, id: u32) -> Result<Command> {
         let log = File::create(self.node_dir(id).join("node.log"))?;
-        let plain = self.jars.java();
         let mut java = Command::new("setpriv");
-        java.arg("--pdeathsig=KILL").arg(plain.get_program()).args(plain.get_args());
+        java.args(["--pdeathsig=KILL", "java", "-cp"]).arg(&self.class_path);
+        java.arg("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
         java.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(java)
     }

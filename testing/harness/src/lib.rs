@@ -18,7 +18,6 @@
 mod binary;
 mod builder;
 mod cluster;
-mod jars;
 mod kafka;
 mod metrics;
 mod node;
@@ -30,7 +29,6 @@ mod wait;
 pub use binary::binary;
 pub use builder::Builder;
 pub use cluster::Cluster;
-pub use jars::{Jars, KAFKA_VERSION};
 pub use kafka::{Kafka, KafkaShape};
 pub use metrics::Metrics;
 pub use node::Node;
