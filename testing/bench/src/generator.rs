@@ -190,6 +190,12 @@ impl Generator {
 }
 
 impl Shared {
+    /// Over all runs so far.
+    pub fn gigabytes_acknowledged(&self) -> f64 {
+        let events: u64 = self.acknowledged.iter().map(|it| it.lock().digest.events).sum();
+        events as f64 * self.load.event_bytes as f64 / 1e9
+    }
+
     fn readers(&self) -> Vec<Reader> {
         let share = |first| (first..self.load.partitions).step_by(READERS_PER_BROKER as usize);
         let of = |broker| {

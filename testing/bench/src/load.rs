@@ -88,6 +88,11 @@ impl Load {
         }
     }
 
+    /// For a topic that is kept whole.
+    pub fn with_stock_segments(self) -> Self {
+        Self { segment_bytes: 256 * MIB, ..self }
+    }
+
     /// How busy the producer in this seat is, relative to the one in seat 0.
     pub fn weight(&self, seat: u32) -> f64 {
         f64::from(seat + 1).powf(-self.zipf_exponent)

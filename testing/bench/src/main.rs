@@ -5,12 +5,17 @@ mod bad_day;
 mod generator;
 mod load;
 mod measurement;
+mod moves;
+mod page_cache;
 mod plot;
+mod restart;
 mod rig;
 mod search;
 mod speed;
+mod stalls;
 mod table;
 mod traffic;
+mod unrest;
 mod usage;
 mod wire;
 
@@ -41,6 +46,12 @@ struct Arguments {
 enum Benchmark {
     /// How many events a second are acknowledged, how soon, and at what cost.
     Speed(speed::Speed),
+    /// How long writes wait when a broker or a disk fails under load.
+    Stalls(stalls::Stalls),
+    /// How soon a killed broker serves again.
+    Restart(restart::Restart),
+    /// How fast a busy copy moves, and how much the other partitions feel it.
+    Move(moves::Move),
 }
 
 fn main() -> Result<()> {
@@ -50,6 +61,9 @@ fn main() -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     match benchmark {
         Benchmark::Speed(speed) => speed.run(&out),
+        Benchmark::Stalls(stalls) => stalls.run(&out),
+        Benchmark::Restart(restart) => restart.run(&out),
+        Benchmark::Move(moving) => moving.run(&out),
     }
 }
 

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::generator::{Second, Tally};
+use crate::unrest::Unrest;
 use crate::usage::Usage;
 
 pub const ACK_P99_LIMIT_MS: f64 = 100.0;
@@ -26,6 +27,8 @@ pub struct Measurement {
     pub generator_lag_p99_ms: f64,
     #[serde(flatten)]
     pub usage: Usage,
+    #[serde(flatten)]
+    pub unrest: Unrest,
     pub retries: BTreeMap<String, u64>,
     pub ack_p99_ms_by_second: Vec<f64>,
 }
@@ -47,7 +50,7 @@ impl Measurement {
         "gen lag",
     ];
 
-    pub fn new(tally: &Tally, event_bytes: usize, usage: Usage) -> Self {
+    pub fn new(tally: &Tally, event_bytes: usize, usage: Usage, unrest: Unrest) -> Self {
         let whole = Second::sum(&tally.seconds);
         let per_second = |count: u64| count as f64 / tally.seconds.len() as f64;
         Self {
@@ -62,6 +65,7 @@ impl Measurement {
             worst_stall_ms: tally.worst_stall as f64 / 1e3,
             generator_lag_p99_ms: tally.lag.milliseconds(0.99, whole.offered),
             usage,
+            unrest,
             retries: tally.retries.clone(),
             ack_p99_ms_by_second: tally.seconds.iter().map(|it| it.ack_ms(0.99)).collect(),
         }
@@ -99,6 +103,11 @@ impl fmt::Display for Measurement {
             out,
             "{acked} of {offered}/s, p50 {p50}, p99 {p99}, read {read} ms, {cores}+{own} cores"
         )?;
+        if let Unrest { new_epochs, shrunk } = self.unrest
+            && new_epochs + shrunk > 0
+        {
+            write!(out, ", {new_epochs} new epochs, {shrunk} in-sync sets shrunk")?;
+        }
         self.retries.iter().try_for_each(|(reason, count)| write!(out, ", {count} x {reason}"))
     }
 }

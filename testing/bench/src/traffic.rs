@@ -1,5 +1,6 @@
 //! Sets a load going on a rig: a fresh topic, a generator for it, and a warm-up.
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -9,12 +10,14 @@ use crate::generator::{Generator, Pace, Plan, Shared, Tally};
 use crate::load::Load;
 use crate::measurement::Measurement;
 use crate::rig::{Rig, System};
+use crate::unrest;
 use crate::usage::Meter;
 
 /// What stock clients wait for an answer.
 pub const STOCK_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for readers that are only late, short enough for a run to fit on a disk.
 pub const SHORT_RETENTION: Duration = Duration::from_secs(15);
+pub const LONG_RETENTION: Duration = Duration::from_secs(24 * 3600);
 
 const LEAD_IN: Duration = Duration::from_secs(2);
 /// What is unsent by then has missed every limit anyway.
@@ -53,6 +56,20 @@ pub fn warm_up(rig: &Rig, generator: &mut Generator, pace: Pace) -> Result<()> {
     Ok(())
 }
 
+/// Writes quickly until the topic holds at least this much.
+pub fn fill(generator: &mut Generator, gigabytes: f64) -> Result<()> {
+    const SPELL: Plan = Plan {
+        pace: Pace::PerSecond(300_000.0),
+        lead_in: Duration::ZERO,
+        seconds: 1,
+        grace: Duration::ZERO,
+    };
+    while generator.shared().gigabytes_acknowledged() < gigabytes {
+        generator.run(SPELL, |_| Ok(()))?;
+    }
+    Ok(())
+}
+
 /// `meanwhile` is called as the measured part begins, and may take as long as that lasts.
 pub fn measure(
     rig: &Rig,
@@ -60,14 +77,16 @@ pub fn measure(
     plan: Plan,
     meanwhile: impl FnOnce(&Shared) -> Result<()>,
 ) -> Result<(Measurement, Tally)> {
-    let (tally, usage) = generator.run(plan, |shared| {
+    let (tally, (usage, unrest)) = generator.run(plan, |shared| {
         let end = Instant::now() + Duration::from_secs(plan.seconds);
         let meter = Meter::start(rig.pids().into_iter().map(|(_, pid)| pid));
-        meanwhile(shared)?;
-        std::thread::sleep(end.saturating_duration_since(Instant::now()));
-        Ok(meter.read())
+        thread::scope(|scope| {
+            let watcher = scope.spawn(|| unrest::watch(shared, end).map(|it| (meter.read(), it)));
+            meanwhile(shared)?;
+            watcher.join().expect("the watcher panicked")
+        })
     })?;
-    let measurement = Measurement::new(&tally, generator.shared().load.event_bytes, usage);
+    let measurement = Measurement::new(&tally, generator.shared().load.event_bytes, usage, unrest);
     eprintln!("{}: {measurement}", rig.system);
     Ok((measurement, tally))
 }

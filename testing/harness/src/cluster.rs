@@ -17,7 +17,7 @@ use serde::Deserialize;
 
 use crate::process::Process;
 use crate::sweeper::Sweeper;
-use crate::{Builder, Node, Ports, wait_until};
+use crate::{Builder, Node, Ports, run, wait_until};
 
 const LOG_TAIL_LINES: usize = 25;
 
@@ -227,11 +227,4 @@ impl Drop for Cluster {
             eprintln!("--- {} ends:\n{}", node.log.display(), node.log_tail(LOG_TAIL_LINES));
         }
     }
-}
-
-fn run(command: &mut Command) -> Result<String> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{command:?} failed:\n{complaint}");
-    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }

@@ -18,19 +18,25 @@
 mod binary;
 mod builder;
 mod cluster;
+mod command;
 mod kafka;
 mod metrics;
 mod node;
 mod ports;
 mod process;
+mod sandbox;
 mod sweeper;
+mod volumes;
 mod wait;
 
 pub use binary::binary;
 pub use builder::Builder;
 pub use cluster::Cluster;
+pub use command::run;
 pub use kafka::{Kafka, KafkaShape};
 pub use metrics::Metrics;
 pub use node::Node;
 pub use ports::Ports;
+pub use sandbox::Sandbox;
+pub use volumes::{Mishap, Volumes};
 pub use wait::{PATIENCE, wait_for, wait_until};
