@@ -1,1 +1,163 @@
+//! Links over real sockets, with the test in the place of each node's controller.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use hawser_controller::Event;
+use hawser_protocol::peer::control::FromController;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+use super::*;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Long enough for something that should not happen to show itself.
+const A_WHILE: Duration = Duration::from_millis(200);
+const A: NodeId = NodeId::new(1);
+const B: NodeId = NodeId::new(2);
+
+struct Node {
+    peers: Arc<Peers>,
+    events: Mailbox<Event>,
+    unseen: VecDeque<Event>,
+}
+
+impl Node {
+    async fn start(cluster: &str, id: NodeId) -> Self {
+        let (listener, address) = listen().await;
+        let mut config = Config { cluster: cluster.to_owned(), id, ..Config::default() };
+        config.listen.peer = address;
+        let (events, here) = (Mailbox::new(), Handle::current());
+        let roles = Roles { broker: Some(Mailbox::new()), controller: Some(events.clone()) };
+        let threads = Threads { control: here.clone(), live: here.clone(), bulk: here };
+        let peers = Peers::new(&config, roles, threads, Arc::default());
+        tokio::spawn(Arc::clone(&peers).accept(listener));
+        Self { peers, events, unseen: VecDeque::new() }
+    }
+
+    fn say(&self, to: NodeId, words: impl Into<Bytes>) {
+        self.peers.send(to, Message::Quorum(words.into()));
+    }
+
+    async fn next(&mut self) -> Event {
+        if self.unseen.is_empty() {
+            let mut batch = Vec::new();
+            timeout(PATIENCE, self.events.receive(&mut batch)).await.expect("nothing came");
+            self.unseen.extend(batch);
+        }
+        self.unseen.pop_front().unwrap()
+    }
+
+    async fn hear(&mut self) -> (NodeId, Bytes) {
+        match self.next().await {
+            Event::Message { from, message: Message::Quorum(words) } => (from, words),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn expect_nothing(&mut self) {
+        let event = timeout(A_WHILE, self.next()).await;
+        assert!(event.is_err(), "{event:?}");
+    }
+}
+
+async fn listen() -> (TcpListener, Address) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    (listener, Address { host: "127.0.0.1".to_owned(), port })
+}
+
+/// Node A, linked to a bare socket that stands for B.
+async fn linked_to_a_socket() -> (Node, TcpListener, TcpStream) {
+    let (a, (listener, address)) = (Node::start("depot", A).await, listen().await);
+    a.peers.locate(B, &address);
+    a.say(B, "hello");
+    let (stream, _) = listener.accept().await.unwrap();
+    stream.readable().await.unwrap();
+    (a, listener, stream)
+}
+
+#[tokio::test]
+async fn messages_arrive_in_order_and_the_hello_tells_where_to_answer() {
+    let (mut a, mut b) = (Node::start("depot", A).await, Node::start("depot", B).await);
+    a.peers.locate(B, &b.peers.address);
+    let words = |number: u8| vec![number; usize::from(number) * 1000];
+    (0..200).for_each(|number| a.say(B, words(number)));
+    for number in 0..200 {
+        assert_eq!(b.hear().await, (A, words(number).into()));
+    }
+    b.say(A, "thanks");
+    assert_eq!(a.hear().await, (B, "thanks".into()));
+}
+
+#[tokio::test]
+async fn a_node_delivers_to_its_own_roles_without_a_socket() {
+    let mut a = Node::start("depot", A).await;
+    a.peers.send(A, Message::ToBroker(FromController::Redirect { active: None }));
+    a.say(A, "note to self");
+    assert_eq!(a.hear().await, (A, "note to self".into()));
+    let mut for_broker = Vec::new();
+    a.peers.roles.broker.as_ref().unwrap().receive_now(&mut for_broker);
+    assert_eq!(for_broker.len(), 1);
+}
+
+#[tokio::test]
+async fn a_peer_that_dies_is_reported_once_though_the_link_was_idle() {
+    let (mut a, listener, stream) = linked_to_a_socket().await;
+    drop((listener, stream));
+    assert!(matches!(a.next().await, Event::PeerDown(B)));
+    a.say(B, "anyone there?");
+    a.expect_nothing().await;
+}
+
+#[tokio::test]
+async fn a_broken_connection_alone_is_no_evidence() {
+    let (mut a, listener, stream) = linked_to_a_socket().await;
+    drop(stream);
+    let _again = listener.accept().await.unwrap();
+    a.expect_nothing().await;
+}
+
+#[tokio::test]
+async fn a_peer_that_stops_reading_loses_its_connection_and_its_backlog() {
+    let (a, listener, _unread) = linked_to_a_socket().await;
+    (0..32).for_each(|_| a.say(B, vec![0; 1 << 20]));
+    timeout(PATIENCE, listener.accept()).await.expect("the link is stuck").unwrap();
+}
+
+#[tokio::test]
+async fn a_link_follows_its_peer_to_a_new_address() {
+    let (a, _listener, _stream) = linked_to_a_socket().await;
+    let mut b = Node::start("depot", B).await;
+    a.peers.locate(B, &b.peers.address);
+    while timeout(A_WHILE, b.hear()).await.is_err() {
+        a.say(B, "found you");
+    }
+}
+
+#[tokio::test]
+async fn nothing_reaches_the_wrong_node_or_the_wrong_cluster() {
+    for (cluster, id) in [("depot", NodeId::new(3)), ("another", B)] {
+        let (a, mut stranger) = (Node::start("depot", A).await, Node::start(cluster, id).await);
+        a.peers.locate(B, &stranger.peers.address);
+        a.say(B, "secret");
+        stranger.expect_nothing().await;
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_message_ends_its_connection() {
+    let (a, mut b) = (Node::start("depot", A).await, Node::start("depot", B).await);
+    let mut bytes = BytesMut::new();
+    a.peers.hello(B, Channel::Control).encode(&mut bytes);
+    Message::Quorum("intact".into()).encode(&mut bytes);
+    Message::Quorum("damaged".into()).encode(&mut bytes);
+    *bytes.last_mut().unwrap() ^= 1;
+    Message::Quorum("too late".into()).encode(&mut bytes);
+    let mut stream = TcpStream::connect(b.peers.address.to_string()).await.unwrap();
+    stream.write_all(&bytes).await.unwrap();
+    assert_eq!(b.hear().await, (A, "intact".into()));
+    b.expect_nothing().await;
+}
