@@ -68,3 +68,30 @@ fn a_missing_setting_comes_with_an_example() {
     let refusal = Source::default().understand(Path::new("/")).unwrap_err();
     assert!(refusal.to_string().contains("cluster = \"billing\""), "{refusal}");
 }
+
+const DOCUMENT: &str = include_str!("../../../../docs/configuration.md");
+
+#[test]
+fn the_document_gives_every_setting_and_its_true_default() {
+    let rows = DOCUMENT.lines().filter_map(|line| {
+        let (key, rest) = line.strip_prefix("| `")?.split_once("` | ")?;
+        Some((key, rest.split_once(" | ")?.0.trim_matches('`')))
+    });
+    let documented: std::collections::BTreeMap<_, _> = rows.collect();
+    let known: BTreeSet<_> = keys::KEYS.iter().map(|key| key.name).collect();
+    assert_eq!(known, documented.keys().copied().collect(), "see docs/configuration.md");
+
+    for key in keys::KEYS.iter().filter(|key| documented[key.name] != "required") {
+        let mut config = Config::default();
+        let field = (key.field)(&mut config);
+        let default = format!("{field:?}");
+        field.assign(&documented[key.name].parse().unwrap()).unwrap();
+        assert_eq!(format!("{field:?}"), default, "the default of {}", key.name);
+    }
+}
+
+#[test]
+fn the_documents_example_is_good() {
+    let example = DOCUMENT.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+    example.parse::<Source>().unwrap().understand(Path::new("/")).unwrap();
+}

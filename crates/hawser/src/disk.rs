@@ -1,0 +1,27 @@
+//! `hawser disk`: a running broker's disks.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use hawser_node::api::{self, DiskToOpen};
+
+use crate::http::Client;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a disk to a running broker, or bring back one that failed and was mended or replaced
+    Open {
+        /// That broker's HTTP address
+        #[arg(long, value_name = "HOST:PORT")]
+        http: String,
+        /// The disk's folder on the broker's machine
+        path: PathBuf,
+    },
+}
+
+pub fn run(Command::Open { http, path }: Command) -> Result<()> {
+    Client::new(&http).post::<()>(api::DISKS, &DiskToOpen { path: path.clone() })?;
+    println!("Opened {}.", path.display());
+    println!("If it is not in the broker's `disks` setting, add it before the next start.");
+    Ok(())
+}

@@ -1,0 +1,105 @@
+//! Just enough of a Kafka client to see whether a cluster keeps what it is given.
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+
+use anyhow::Result;
+use bytes::{Bytes, BytesMut};
+use hawser_harness::{PATIENCE, wait_for};
+use hawser_model::Timestamp;
+use hawser_protocol::batch::{Batch, Builder};
+use hawser_protocol::kafka::client::{self, Call};
+use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
+use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
+use hawser_protocol::kafka::messages::{
+    FetchRequest, MetadataRequest, MetadataResponse, TopicName,
+};
+
+const TOPIC: &str = "scans";
+
+pub struct Connection(pub TcpStream);
+
+impl Connection {
+    pub fn to(address: &str) -> io::Result<Self> {
+        let stream = TcpStream::connect(address)?;
+        stream.set_read_timeout(Some(PATIENCE))?;
+        Ok(Self(stream))
+    }
+
+    pub fn call<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
+        let mut bytes = BytesMut::new();
+        client::encode_request(request, version, 0, &mut bytes)?;
+        self.0.write_all(&bytes)?;
+        let mut length = [0; 4];
+        self.0.read_exact(&mut length)?;
+        let mut frame = vec![0; u32::from_be_bytes(length) as usize];
+        self.0.read_exact(&mut frame)?;
+        Ok(client::decode_response::<C>(frame.into(), version)?.1)
+    }
+}
+
+fn topic() -> TopicName {
+    TopicName(TOPIC.into())
+}
+
+/// Of the one topic, which is made if need be.
+fn metadata(bootstrap: &str) -> Option<MetadataResponse> {
+    let wanted = vec![MetadataRequestTopic::default().with_name(Some(topic()))];
+    let request = MetadataRequest::default().with_topics(Some(wanted));
+    bootstrap.split(',').find_map(|address| Connection::to(address).ok()?.call(&request, 4).ok())
+}
+
+pub fn in_sync(bootstrap: &str) -> Option<usize> {
+    Some(metadata(bootstrap)?.topics.first()?.partitions.first()?.isr_nodes.len())
+}
+
+fn try_leader(bootstrap: &str) -> Option<(u32, String)> {
+    let metadata = metadata(bootstrap)?;
+    let id = metadata.topics.first()?.partitions.first()?.leader_id;
+    let broker = metadata.brokers.iter().find(|broker| broker.node_id == id)?;
+    Some((id.0 as u32, format!("{}:{}", broker.host.as_str(), broker.port)))
+}
+
+pub fn leader(bootstrap: &str) -> Result<u32> {
+    wait_for("a leader", PATIENCE, || Some(try_leader(bootstrap)?.0))
+}
+
+/// Retries until it is acknowledged, so it may be written more than once.
+pub fn write(bootstrap: &str, value: &str) -> Result<()> {
+    let batch = Builder::new().record(Timestamp::new(1), None, Some(value.as_bytes())).finish();
+    let request = client::produce_request(TOPIC, [(0, &batch)]);
+    wait_for("an acknowledgement", PATIENCE, || {
+        let response = Connection::to(&try_leader(bootstrap)?.1).ok()?.call(&request, 9).ok()?;
+        (response.responses[0].partition_responses[0].error_code == 0).then_some(())
+    })
+}
+
+/// Waits until the partition holds just these values, in this order, repeats aside.
+pub fn expect(bootstrap: &str, values: &[&str]) -> Result<()> {
+    wait_for(&format!("{values:?} to be read"), PATIENCE, || {
+        let mut found = try_read(bootstrap)?;
+        found.dedup();
+        (found == values).then_some(())
+    })
+}
+
+fn try_read(bootstrap: &str) -> Option<Vec<Bytes>> {
+    let mut connection = Connection::to(&try_leader(bootstrap)?.1).ok()?;
+    let mut values = Vec::new();
+    loop {
+        let partition = FetchPartition::default().with_fetch_offset(values.len() as i64);
+        let partitions = vec![partition.with_partition_max_bytes(1 << 20)];
+        let wanted = FetchTopic::default().with_topic(topic()).with_partitions(partitions);
+        let response =
+            connection.call(&FetchRequest::default().with_topics(vec![wanted]), 4).ok()?;
+        let fetched = response.responses.first()?.partitions.first()?;
+        for batch in Batch::parse_all(fetched.records.clone()?).unwrap() {
+            let records = batch.records().unwrap();
+            values
+                .extend(records.iter().map(|record| Bytes::copy_from_slice(record.value.unwrap())));
+        }
+        if fetched.error_code != 0 || values.len() as i64 >= fetched.high_watermark {
+            return (fetched.error_code == 0).then_some(values);
+        }
+    }
+}

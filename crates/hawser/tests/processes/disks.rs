@@ -1,0 +1,111 @@
+//! Disks that are refused, broken, hung and mended.
+
+use std::fs;
+
+use anyhow::Result;
+use hawser_harness::{Cluster, Node, Ports, wait_until};
+
+use crate::{client, complaint_of, contents, hawser, one_broker};
+
+fn disk_states(node: &Node) -> Vec<String> {
+    let health: serde_json::Value = serde_json::from_str(&node.get("/health").unwrap()).unwrap();
+    let disks = health["disks"].as_array().unwrap();
+    disks.iter().map(|disk| disk["state"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn a_disk_of_another_node_or_cluster_or_in_use_stops_the_node_with_nothing_touched() -> Result<()> {
+    let (cluster, ports) = (one_broker().start()?, Ports::reserve(3)?);
+    let (node, empty) = (cluster.node(1), tempfile::tempdir()?);
+    let intrude = |setting: &str| {
+        let mut intruder = hawser();
+        intruder.args(&node.command[1..]).args(["--set", setting]);
+        intruder.arg(format!("--set=disks={},{}", empty.path().display(), node.disks[0].display()));
+        for (name, port) in ["kafka", "peer", "http"].into_iter().zip(ports.range()) {
+            intruder.arg(format!("--set=listen.{name}=127.0.0.1:{port}"));
+        }
+        let complaint = complaint_of(&mut intruder);
+        assert!(complaint.contains(&format!("refusing the disk {}", node.disks[0].display())));
+        assert!(contents(empty.path()).is_empty(), "the empty disk was labelled");
+    };
+    intrude("id=1");
+
+    cluster.down()?;
+    let before = contents(&node.disks[0]);
+    intrude("id=2");
+    intrude("cluster=another");
+    assert!(contents(&node.disks[0]) == before, "the refused disk was changed");
+    cluster.finish()
+}
+
+#[test]
+fn a_broker_starts_without_an_unreadable_disk_and_takes_it_on_once_mended() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let broken = dir.path().join("node-1/disk-0");
+    fs::create_dir_all(dir.path().join("node-1/disk-1/lost+found"))?;
+    fs::write(&broken, "a file where a folder should be")?;
+    let cluster = one_broker().dir(dir.path()).start()?;
+    assert_eq!(disk_states(cluster.node(1)), ["failed", "open"]);
+    client::write(cluster.bootstrap(), "parcel-17")?;
+
+    let open = ["disk", "open", "--http", &cluster.node(1).http, broken.to_str().unwrap()];
+    assert!(cluster.hawser(&open).is_err());
+    fs::remove_file(&broken)?;
+    cluster.hawser(&open)?;
+    assert_eq!(disk_states(cluster.node(1)), ["open", "open"]);
+    assert!(cluster.hawser(&open).unwrap_err().to_string().contains("open already"));
+    cluster.finish()
+}
+
+#[test]
+fn a_disk_that_failed_comes_back_with_its_data_and_no_restart() -> Result<()> {
+    let cluster = one_broker().disks(1).set("testing.fault_injection", true).start()?;
+    let node = cluster.node(1);
+    client::write(cluster.bootstrap(), "before")?;
+    cluster.hawser(&["fault", "--http", &node.http, "--disk", "0", "eio"])?;
+    wait_until("the disk to fail", || disk_states(node) == ["failed"])?;
+
+    cluster.hawser(&["fault", "--http", &node.http, "heal"])?;
+    let open = ["disk", "open", "--http", &node.http, node.disks[0].to_str().unwrap()];
+    wait_until("the disk to open", || cluster.hawser(&open).is_ok())?;
+    client::write(cluster.bootstrap(), "after")?;
+    client::expect(cluster.bootstrap(), &["before", "after"])?;
+    cluster.finish()
+}
+
+#[test]
+fn writes_go_on_when_the_leaders_disks_hang() -> Result<()> {
+    let cluster = Cluster::builder().controllers(1).set("testing.fault_injection", true).start()?;
+    client::write(cluster.bootstrap(), "before")?;
+    let leader = cluster.node(client::leader(cluster.bootstrap())?);
+    cluster.hawser(&["fault", "--http", &leader.http, "hang"])?;
+    client::write(cluster.bootstrap(), "after")?;
+    client::expect(cluster.bootstrap(), &["before", "after"])?;
+    cluster.terminate(leader.id)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_power_cut_kills_the_node_and_keeps_what_was_acknowledged() -> Result<()> {
+    let mut cluster = one_broker().set("testing.fault_injection", true).start()?;
+    client::write(cluster.bootstrap(), "parcel-17")?;
+    for id in [1, 1001] {
+        cluster.hawser(&["fault", "--http", &cluster.node(id).http, "power-cut"])?;
+        cluster.wait_for_exit(id)?;
+    }
+    cluster.up()?;
+    client::expect(cluster.bootstrap(), &["parcel-17"])?;
+    cluster.finish()
+}
+
+#[test]
+fn faults_are_refused_unless_the_configuration_allows_them() -> Result<()> {
+    let cluster = one_broker().start()?;
+    for fault in ["eio", "power-cut"] {
+        let complaint =
+            complaint_of(hawser().args(["fault", "--http", &cluster.node(1).http, fault]));
+        assert!(complaint.contains("testing.fault_injection"), "{complaint}");
+    }
+    client::write(cluster.bootstrap(), "parcel-17")?;
+    cluster.finish()
+}

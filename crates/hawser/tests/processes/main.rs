@@ -1,0 +1,38 @@
+//! The binary as its users meet it: real processes, sockets, signals and folders.
+
+mod client;
+mod connections;
+mod disks;
+mod local_cluster;
+mod node;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use hawser_harness::{Builder, Cluster};
+
+/// The least that serves a client.
+fn one_broker() -> Builder {
+    Cluster::builder().brokers(1).controllers(1)
+}
+
+fn hawser() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_hawser"))
+}
+
+/// Runs a command that must fail, and returns what it said.
+#[track_caller]
+fn complaint_of(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert_eq!(output.status.code(), Some(1), "{complaint}");
+    complaint
+}
+
+/// Every file in a folder, with its bytes.
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}

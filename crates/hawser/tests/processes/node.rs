@@ -1,0 +1,79 @@
+//! One node's start and end.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::TcpStream;
+
+use anyhow::Result;
+use hawser_harness::{Cluster, wait_until};
+use serde_json::json;
+
+use crate::{client, one_broker};
+
+#[test]
+fn a_broker_that_is_not_ready_refuses_clients_but_answers_http() -> Result<()> {
+    let mut cluster = one_broker().start()?;
+    cluster.down()?;
+    cluster.spawn(1)?;
+    wait_until("its health", || cluster.node(1).get("/health").is_ok())?;
+    assert!(!cluster.node(1).is_ready());
+    assert_eq!(cluster.node(1).metrics()?.sum("hawser_ready"), Some(0.0));
+    let refusal = TcpStream::connect(cluster.bootstrap()).unwrap_err();
+    assert_eq!(refusal.kind(), ErrorKind::ConnectionRefused);
+
+    cluster.spawn(1001)?;
+    cluster.wait_until_ready(1)?;
+    assert_eq!(cluster.node(1).post("/admin", &json!("Barrier"))?, json!("Done"));
+    cluster.finish()
+}
+
+#[test]
+fn one_node_can_hold_both_roles() -> Result<()> {
+    let mut cluster = one_broker().start()?;
+    cluster.down()?;
+    cluster.wipe(1)?;
+    let both = format!("--set=controllers=1@{}", cluster.node(1).peer);
+    for expected in [&["before"][..], &["before", "after"]] {
+        cluster.spawn_with(1, |command| {
+            command.args(["--set=roles=broker,controller", &both]);
+        })?;
+        cluster.wait_until_ready(1)?;
+        client::write(cluster.bootstrap(), expected.last().unwrap())?;
+        client::expect(cluster.bootstrap(), expected)?;
+        cluster.terminate(1)?;
+        assert!(cluster.exit_status(1).unwrap().success());
+    }
+    assert!(fs::read_dir(cluster.node(1).disks[0].join("controller"))?.count() > 0);
+    cluster.finish()
+}
+
+/// With the timeouts out of reach, only a hand-over or a refused connection can move a leader.
+#[test]
+fn a_leader_that_stops_or_dies_is_replaced_without_waiting_for_silence() -> Result<()> {
+    let shape = Cluster::builder().controllers(1).set("controller.broker_timeout", "1h");
+    let mut cluster = shape.set("broker.follower_timeout", "1h").start()?;
+    let bootstrap = cluster.bootstrap().to_owned();
+    client::write(&bootstrap, "first")?;
+
+    let stopped = client::leader(&bootstrap)?;
+    cluster.terminate(stopped)?;
+    client::write(&bootstrap, "second")?;
+    cluster.restart(stopped)?;
+    wait_until("three in sync", || client::in_sync(&bootstrap) == Some(3))?;
+
+    cluster.kill(client::leader(&bootstrap)?)?;
+    client::write(&bootstrap, "third")?;
+    client::expect(&bootstrap, &["first", "second", "third"])?;
+    cluster.finish()
+}
+
+#[test]
+fn sigterm_ends_a_node_whose_disks_hang_and_whose_controller_is_gone() -> Result<()> {
+    let shape = one_broker().set("testing.fault_injection", true);
+    let cluster = shape.set("process.stop_timeout", "1s").start()?;
+    client::write(cluster.bootstrap(), "parcel-17")?;
+    cluster.hawser(&["fault", "--http", &cluster.node(1).http, "hang"])?;
+    cluster.kill(1001)?;
+    cluster.terminate(1)?;
+    cluster.finish()
+}
