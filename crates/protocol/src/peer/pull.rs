@@ -6,8 +6,7 @@
 //! unacknowledged is silent.
 
 use bytes::Bytes;
-use hawser_model::metadata::Position;
-use hawser_model::{CopyId, Incarnation, LeaderEpoch, Offset, PartitionId};
+use hawser_model::{CopyId, Incarnation, LeaderEpoch, Nonce, Offset, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
@@ -29,8 +28,6 @@ pub struct Envelope {
     pub received: u64,
     /// Asks for an answer now, even an empty one.
     pub urgent: bool,
-    /// How far the sender's metadata has come.
-    pub metadata: Position,
 }
 
 /// From follower to leader.
@@ -45,7 +42,7 @@ pub struct Pull {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Update {
-    Follow(Box<Follow>),
+    Follow(Attempt, Box<Follow>),
     Progress(Progress),
     /// The follower has learnt of this epoch. A leader of an earlier one is deposed.
     Unfollow {
@@ -53,11 +50,17 @@ pub enum Update {
     },
 }
 
+/// Counts a session's follows, so that what answers an earlier one is never applied to a later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt(pub u64);
+
 /// Asks to be fed, and describes the follower's log well enough to find where it differs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Follow {
     pub partition: PartitionId,
     pub epoch: LeaderEpoch,
+    /// The opening of the disk that the follower's copy lies on.
+    pub opening: Nonce,
     pub committed: Offset,
     pub end: Offset,
     /// Where each epoch begins, from that of the last committed batch on.
@@ -68,7 +71,6 @@ pub struct Follow {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    pub epoch: LeaderEpoch,
     /// The follower's disk holds the leader's log up to here.
     pub durable: Offset,
     /// The log start that the follower has on disk.
@@ -94,7 +96,7 @@ pub enum Feed {
 pub struct Item {
     /// The follower's copy.
     pub copy: CopyId,
-    pub epoch: LeaderEpoch,
+    pub attempt: Attempt,
     pub step: Step,
 }
 

@@ -1,0 +1,92 @@
+//! Which part of its missing history a copy asks for next, and of whom.
+//!
+//! # Invariant
+//!
+//! It asks only for records that it knows to be committed, which are the same on every copy.
+//! The newest window comes first, so that retention shortens the job. Within a window it goes
+//! forwards, so that the window becomes one segment.
+
+use std::ops::Range;
+
+use hawser_model::metadata::{BrokerState, Cluster, DiskState, Member, Partition, Standing};
+use hawser_model::{CopyId, Offset};
+use hawser_protocol::peer::backfill::Chunk;
+
+use crate::Log;
+
+/// The size of a record, until some have been seen.
+const GUESSED_RECORD_BYTES: u64 = 1024;
+
+#[derive(Debug, Default)]
+pub struct Backfill {
+    /// Where the last chunk ended.
+    cursor: Option<Offset>,
+    /// The copy that served the last chunk.
+    source: Option<CopyId>,
+    /// The copies that have failed us since.
+    failed: Vec<CopyId>,
+    done_bytes: u64,
+    done_offsets: u64,
+}
+
+impl Backfill {
+    pub fn next_range(&self, log: &Log, window_bytes: u64) -> Option<Range<Offset>> {
+        let gaps = log.gaps().iter().map(|gap| gap.start..gap.end.min(log.stored_end()));
+        let gaps = gaps.filter(|gap| !gap.is_empty());
+        if let Some(begun) = gaps.clone().find(|gap| Some(gap.start) == self.cursor) {
+            return Some(begun);
+        }
+        let newest = gaps.last()?;
+        let window = (window_bytes / self.bytes_per_offset()).max(1);
+        Some(newest.start + (newest.end - newest.start).saturating_sub(window)..newest.end)
+    }
+
+    /// The source that last served us, or else an in-sync follower, which spares the leader.
+    /// `None` when all have failed us; the next call tries them again.
+    pub fn next_source(
+        &mut self,
+        own: CopyId,
+        partition: &Partition,
+        cluster: &Cluster,
+    ) -> Option<Member> {
+        let can_serve = |member: &&Member| {
+            cluster.broker(member.node).is_some_and(|broker| broker.state != BrokerState::Fenced)
+                && matches!(cluster.disk_state(member), Some(DiskState::Online | DiskState::Full))
+        };
+        let untried = |member: &&Member| member.copy != own && !self.failed.contains(&member.copy);
+        let best = partition.members.iter().filter(untried).filter(can_serve).min_by_key(|member| {
+            let copy = Some(member.copy);
+            (copy != self.source, member.standing != Standing::InSync, copy == partition.leader)
+        });
+        if best.is_none() {
+            self.failed.clear();
+        }
+        best.copied()
+    }
+
+    pub fn received(&mut self, source: CopyId, chunk: &Chunk) {
+        self.cursor = Some(chunk.range.end);
+        self.source = Some(source);
+        self.failed.clear();
+        self.done_bytes += chunk.size() as u64;
+        self.done_offsets += chunk.range.end - chunk.range.start;
+    }
+
+    pub fn failed_by(&mut self, source: CopyId) {
+        self.failed.push(source);
+    }
+
+    pub fn done_bytes(&self) -> u64 {
+        self.done_bytes
+    }
+
+    /// An estimate, from the records seen so far.
+    pub fn remaining_bytes(&self, log: &Log) -> u64 {
+        let offsets: u64 = log.gaps().iter().map(|gap| gap.end - gap.start).sum();
+        offsets.saturating_mul(self.bytes_per_offset())
+    }
+
+    fn bytes_per_offset(&self) -> u64 {
+        self.done_bytes.checked_div(self.done_offsets).unwrap_or(GUESSED_RECORD_BYTES).max(1)
+    }
+}

@@ -1,0 +1,52 @@
+//! What of a log has reached its disk.
+//!
+//! # Invariant
+//!
+//! [`Durability::on_disk`] describes the log as it is now, never a part that has been cut: a sync
+//! that was begun before a truncation vouches only for what survived it.
+
+use std::collections::VecDeque;
+
+use hawser_model::{LeaderEpoch, Offset};
+use hawser_storage::Ticket;
+
+/// A log's extent at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub start: Offset,
+    pub end: Offset,
+    pub adopted: Option<LeaderEpoch>,
+}
+
+#[derive(Debug)]
+pub struct Durability {
+    on_disk: Extent,
+    writing: VecDeque<(Ticket, Extent)>,
+}
+
+impl Durability {
+    pub fn new(on_disk: Extent) -> Self {
+        Self { on_disk, writing: VecDeque::new() }
+    }
+
+    pub fn on_disk(&self) -> Extent {
+        self.on_disk
+    }
+
+    pub fn writing(&mut self, ticket: Ticket, extent: Extent) {
+        self.writing.push_back((ticket, extent));
+    }
+
+    pub fn synced(&mut self, through: Ticket) {
+        while let Some((_, extent)) = self.writing.pop_front_if(|(ticket, _)| *ticket <= through) {
+            self.on_disk = extent;
+        }
+    }
+
+    pub fn truncate(&mut self, end: Offset) {
+        let writing = self.writing.iter_mut().map(|(_, extent)| extent);
+        for extent in writing.chain([&mut self.on_disk]) {
+            extent.end = extent.end.min(end);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! One end of a session of the live stream: numbers messages, and notices when one is lost.
+//!
+//! # Invariant
+//!
+//! The messages accepted are a prefix of those that the other end sent. Whatever carries news is
+//! acknowledged in the end, or probed for, so a loss is always found; and an acknowledgement needs
+//! none itself, so an idle session falls silent.
+
+use std::time::Duration;
+
+use hawser_model::Instant;
+use hawser_protocol::peer::pull::{Envelope, Session};
+
+/// How long news may go unacknowledged before the other end is asked about it.
+const PROBE_AFTER: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub struct Exchange {
+    session: Session,
+    sent: u64,
+    received: u64,
+    acknowledged: u64,
+    /// The last message of ours that needs acknowledging.
+    last_news: u64,
+    /// When we began to wait for that, or last heard or probed.
+    waiting_since: Instant,
+    owes_acknowledgement: bool,
+    must_send: bool,
+    must_probe: bool,
+}
+
+impl Exchange {
+    pub fn new(session: Session) -> Self {
+        Self {
+            session,
+            sent: 0,
+            received: 0,
+            acknowledged: 0,
+            last_news: 0,
+            waiting_since: Instant::default(),
+            owes_acknowledgement: false,
+            must_send: false,
+            must_probe: false,
+        }
+    }
+
+    pub fn session(&self) -> Session {
+        self.session
+    }
+
+    /// The last of our messages that the other end is known to have taken in.
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    /// Whether a message is due even if there is nothing to put in it.
+    pub fn must_send(&self) -> bool {
+        self.must_send
+    }
+
+    pub fn acknowledge_now(&mut self) {
+        self.must_send = true;
+    }
+
+    /// Has the next message sent, and answered, at once. Returns its number.
+    pub fn probe(&mut self) -> u64 {
+        (self.must_send, self.must_probe) = (true, true);
+        self.sent + 1
+    }
+
+    pub fn seal(&mut self, has_news: bool, now: Instant) -> Envelope {
+        let urgent = std::mem::take(&mut self.must_probe);
+        if urgent || self.acknowledged >= self.last_news {
+            self.waiting_since = now;
+        }
+        self.sent += 1;
+        if has_news || urgent {
+            self.last_news = self.sent;
+        }
+        (self.owes_acknowledgement, self.must_send) = (false, false);
+        Envelope { session: self.session, number: self.sent, received: self.received, urgent }
+    }
+
+    /// False if an earlier message was lost, and with it the session.
+    #[must_use]
+    pub fn open(&mut self, envelope: &Envelope, has_news: bool, now: Instant) -> bool {
+        if envelope.number != self.received + 1 {
+            return false;
+        }
+        self.received = envelope.number;
+        if envelope.received > self.acknowledged {
+            (self.acknowledged, self.waiting_since) = (envelope.received, now);
+        }
+        self.owes_acknowledgement |= has_news;
+        self.must_send |= envelope.urgent;
+        true
+    }
+
+    /// A peer that is known to be down is not probed until it is back.
+    pub fn tick(&mut self, peer_is_up: bool, now: Instant) {
+        self.must_send |= self.owes_acknowledgement;
+        let overdue = self.acknowledged < self.last_news && now - self.waiting_since > PROBE_AFTER;
+        if overdue && peer_is_up {
+            self.probe();
+        }
+    }
+}

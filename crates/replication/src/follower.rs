@@ -1,0 +1,95 @@
+//! A copy that follows its partition's leader.
+//!
+//! # Invariant
+//!
+//! Once accepted, the log is a prefix of the leader's, gaps aside. Until then it reports nothing
+//! and believes nothing of what is committed, for its own end may be records that the leader
+//! never had.
+
+use hawser_model::{LeaderEpoch, NodeId, Nonce, Offset, PartitionId};
+use hawser_protocol::peer::pull::{Follow, Progress, Step};
+
+use crate::Log;
+
+#[derive(Debug)]
+pub struct Follower {
+    pub epoch: LeaderEpoch,
+    pub leader: NodeId,
+    state: State,
+}
+
+#[derive(Debug)]
+enum State {
+    Asking,
+    Accepted { epoch_start: Offset, reported: Option<Progress> },
+    /// It cannot take what this leader has. It keeps its bytes and waits for an operator.
+    InConflict,
+}
+
+impl Follower {
+    pub fn new(epoch: LeaderEpoch, leader: NodeId) -> Self {
+        Self { epoch, leader, state: State::Asking }
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        matches!(self.state, State::Accepted { .. })
+    }
+
+    pub fn is_in_conflict(&self) -> bool {
+        matches!(self.state, State::InConflict)
+    }
+
+    /// Starts over. Only what answers this very request may be given to [`Self::take`].
+    pub fn ask(&mut self, log: &Log, partition: PartitionId, opening: Nonce) -> Follow {
+        self.state = State::Asking;
+        let runs = &log.epochs().0;
+        let committed_runs = runs.partition_point(|&(_, first)| first < log.committed());
+        Follow {
+            partition,
+            epoch: self.epoch,
+            opening,
+            committed: log.committed(),
+            end: log.end(),
+            epochs: runs[committed_runs.saturating_sub(1)..].to_vec(),
+            needs_snapshot: log.ledger_is_lost(),
+        }
+    }
+
+    pub fn take(&mut self, log: &mut Log, step: Step) {
+        match (step, &self.state) {
+            (Step::Accept { keep, epoch_start }, State::Asking) if keep >= log.committed() => {
+                log.truncate(keep);
+                self.state = State::Accepted { epoch_start, reported: None };
+            }
+            (Step::Jump { at, start, state }, State::Accepted { .. }) => {
+                if !log.jump(at, start, state) {
+                    self.state = State::InConflict;
+                }
+            }
+            (Step::Append { batches, committed, start }, State::Accepted { .. }) => {
+                batches.into_iter().for_each(|batch| log.append(batch));
+                log.commit(committed);
+                log.trim(start);
+            }
+            _ => self.state = State::InConflict,
+        }
+        if let State::Accepted { epoch_start, .. } = self.state
+            && log.end() >= epoch_start
+        {
+            log.adopt(self.epoch);
+        }
+    }
+
+    /// What the leader has not been told yet.
+    pub fn news(&mut self, log: &Log) -> Option<Progress> {
+        let State::Accepted { epoch_start, reported } = &mut self.state else { return None };
+        let on_disk = log.on_disk();
+        let progress = Progress {
+            durable: on_disk.end,
+            start: on_disk.start,
+            adopted: on_disk.adopted == Some(self.epoch) && on_disk.end >= *epoch_start,
+            complete: log.is_complete(),
+        };
+        (reported.replace(progress) != Some(progress)).then_some(progress)
+    }
+}

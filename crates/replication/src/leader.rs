@@ -1,0 +1,225 @@
+//! A copy that leads its partition, for one epoch.
+//!
+//! # Invariant
+//!
+//! A leader only appends, and commits by [`commit::limit`] alone. It needs no lease: one that has
+//! been deposed without knowing it cannot commit, because its successor is among the copies that
+//! it waits for.
+
+mod in_sync;
+mod lag;
+mod subscription;
+
+use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::{CopyId, Incarnation, Instant, LeaderEpoch, Offset, Timestamp};
+use hawser_protocol::batch::Submitted;
+use hawser_protocol::peer::control::{Joiner, Proposal};
+use hawser_protocol::peer::pull::{Follow, Progress, Step};
+
+use crate::{Log, commit};
+use lag::Lag;
+pub use subscription::News;
+use subscription::Subscription;
+
+#[derive(Debug)]
+pub struct Leader {
+    copy: CopyId,
+    /// The partition as the controller last confirmed it.
+    confirmed: Partition,
+    /// The log's end at election. Earlier leaders may have committed anything up to here.
+    epoch_start: Offset,
+    peers: Vec<Peer>,
+    /// How far our own disk trails the followers'.
+    own_lag: Lag,
+    proposal: Option<Proposal>,
+    /// A follower has told us of a later epoch.
+    deposed: bool,
+    /// A copy that commit waits for is long overdue, and the controller has not relieved us of it.
+    stuck: bool,
+}
+
+/// Another member of the partition, as its leader sees it.
+#[derive(Debug)]
+pub struct Peer {
+    pub member: Member,
+    subscription: Option<Subscription>,
+    lag: Lag,
+    /// Commit waits for it so that it can draw level, and on until its proposal is settled.
+    joining: bool,
+    /// It was too slow, and is not let back before this.
+    barred_until: Option<Instant>,
+}
+
+impl Peer {
+    pub fn is_electable(&self) -> bool {
+        self.member.standing.is_holder() || self.joining
+    }
+
+    pub fn is_following(&self) -> bool {
+        self.subscription.is_some()
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        self.subscription.as_ref()?.progress
+    }
+
+    /// The end of what it has on disk, once that counts toward commit.
+    fn durable(&self) -> Option<Offset> {
+        self.progress().filter(|progress| progress.adopted).map(|progress| progress.durable)
+    }
+
+    fn is_in_sync(&self) -> bool {
+        self.member.standing == Standing::InSync
+    }
+}
+
+impl Leader {
+    pub fn new(copy: CopyId, partition: &Partition, log: &mut Log) -> Self {
+        log.accept_lost_ledger();
+        log.adopt(partition.epoch);
+        let mut leader = Self {
+            copy,
+            confirmed: partition.clone(),
+            epoch_start: log.end(),
+            peers: Vec::new(),
+            own_lag: Lag::default(),
+            proposal: None,
+            deposed: false,
+            stuck: false,
+        };
+        leader.confirm(partition);
+        leader
+    }
+
+    /// Takes in the partition's latest metadata, which is of this same epoch.
+    pub fn confirm(&mut self, partition: &Partition) {
+        if let Some(settled) = self.proposal.take_if(|open| open.version < partition.version) {
+            for peer in &mut self.peers {
+                peer.joining &= settled.join.iter().all(|joiner| joiner.copy != peer.member.copy);
+            }
+        }
+        self.peers.retain(|peer| partition.member(peer.member.copy).is_some());
+        for &member in partition.members.iter().filter(|member| member.copy != self.copy) {
+            match self.peers.iter_mut().find(|peer| peer.member.copy == member.copy) {
+                Some(peer) => peer.member = member,
+                None => self.peers.push(Peer {
+                    member,
+                    subscription: None,
+                    lag: Lag::default(),
+                    joining: false,
+                    barred_until: None,
+                }),
+            }
+        }
+        self.confirmed.clone_from(partition);
+    }
+
+    pub fn epoch(&self) -> LeaderEpoch {
+        self.confirmed.epoch
+    }
+
+    pub fn peers(&self) -> &[Peer] {
+        &self.peers
+    }
+
+    /// What the controller has yet to settle.
+    pub fn proposal(&self) -> Option<&Proposal> {
+        self.proposal.as_ref()
+    }
+
+    pub fn has_enough_in_sync(&self) -> bool {
+        self.confirmed.has_enough_in_sync()
+    }
+
+    pub fn is_deposed(&self) -> bool {
+        self.deposed
+    }
+
+    /// Whether there is reason to think that the cluster has gone on without this leader.
+    pub fn is_cut_off(&self) -> bool {
+        self.deposed || self.stuck
+    }
+
+    /// Until this holds, the high watermark may be lower than one that a client has seen.
+    pub fn knows_high_watermark(&self, log: &Log) -> bool {
+        log.committed() >= self.epoch_start
+    }
+
+    /// The latest epoch that is not after `epoch`, and where it ends.
+    pub fn end_of_epoch(&self, log: &Log, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
+        if epoch >= self.epoch() {
+            return (epoch == self.epoch()).then(|| (epoch, log.end()));
+        }
+        let (found, end) = log.epochs().end_of(epoch, log.end());
+        Some((found.unwrap_or(epoch), end))
+    }
+
+    /// Gives a batch, already judged, its place. Returns its first offset.
+    pub fn append(&self, log: &mut Log, batch: Submitted, now: Timestamp) -> Offset {
+        let base = log.end();
+        log.append(batch.place(base, self.epoch(), now));
+        base
+    }
+
+    pub fn advance_commit(&self, log: &mut Log) {
+        let electable = self.peers.iter().filter(|peer| peer.is_electable()).map(Peer::durable);
+        let durable = electable.chain([self.own_durable(log)]);
+        if let Some(limit) = commit::limit(self.has_enough_in_sync(), durable) {
+            log.commit(limit);
+        }
+    }
+
+    fn own_durable(&self, log: &Log) -> Option<Offset> {
+        let on_disk = log.on_disk();
+        (on_disk.adopted == Some(self.epoch())).then_some(on_disk.end)
+    }
+}
+
+/// What followers say, and what they are sent.
+impl Leader {
+    /// False if `copy` is not a member, as far as this leader knows yet.
+    pub fn subscribe(&mut self, log: &Log, copy: CopyId, by: Incarnation, follow: &Follow) -> bool {
+        assert_eq!(follow.epoch, self.epoch());
+        let epoch_start = self.epoch_start;
+        let Some(peer) = self.peer_mut(copy) else { return false };
+        let identity = Joiner { copy, incarnation: by, opening: follow.opening };
+        peer.subscription = Some(Subscription::new(log, epoch_start, identity, follow));
+        true
+    }
+
+    pub fn unsubscribe(&mut self, copy: CopyId) {
+        if let Some(peer) = self.peer_mut(copy) {
+            peer.subscription = None;
+        }
+    }
+
+    pub fn hear_of(&mut self, epoch: LeaderEpoch) {
+        self.deposed |= epoch > self.epoch();
+    }
+
+    pub fn record_progress(&mut self, log: &mut Log, copy: CopyId, progress: Progress) {
+        if let Some(subscription) = self.peer_mut(copy).and_then(|peer| peer.subscription.as_mut()) {
+            subscription.record(progress);
+            // An earlier leader may have trimmed further than it ever told us.
+            log.trim(progress.start);
+        }
+    }
+
+    /// The followers that have something coming.
+    pub fn news<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = (&'a Peer, News)> {
+        self.peers.iter().filter_map(|peer| {
+            Some((peer, peer.subscription.as_ref()?.news(log, peer.is_electable())?))
+        })
+    }
+
+    /// The next step for a follower, with about `max_bytes` of batches at most, and its size.
+    pub fn feed(&mut self, log: &Log, copy: CopyId, max_bytes: usize) -> Option<(Step, usize)> {
+        let peer = self.peer_mut(copy)?;
+        let electable = peer.is_electable();
+        peer.subscription.as_mut()?.step(log, electable, max_bytes)
+    }
+
+    fn peer_mut(&mut self, copy: CopyId) -> Option<&mut Peer> {
+        self.peers.iter_mut().find(|peer| peer.member.copy == copy)
+    }
+}

@@ -1,0 +1,143 @@
+//! Whom a leader asks the controller to let into the in-sync set, and whom to put out.
+//!
+//! # Invariant
+//!
+//! A joiner is proposed only when it has every committed record on disk and commit already waits
+//! for it. One proposal is open at a time. Nothing here loosens the commit rule: only the
+//! controller's confirmation does.
+
+use std::time::Duration;
+
+use hawser_model::metadata::{Cluster, Standing};
+use hawser_model::{Instant, PartitionId};
+use hawser_protocol::peer::control::{Joiner, Proposal};
+
+use super::{Leader, Peer};
+use crate::Log;
+
+/// Commit begins to wait for a joiner that trails by less than this share of the timeout.
+const NEAR_SHARE: u32 = 4;
+
+/// A copy that was put out for being slow stays out for this many timeouts.
+const BARRED_TIMEOUTS: u32 = 4;
+
+impl Leader {
+    /// Weighs the followers. Returns a proposal when it makes a new one.
+    pub fn review(
+        &mut self,
+        id: PartitionId,
+        log: &Log,
+        cluster: &Cluster,
+        timeout: Duration,
+        now: Instant,
+    ) -> Option<&Proposal> {
+        self.measure(log, timeout, now);
+        if self.proposal.is_some() || self.deposed {
+            return None;
+        }
+        let needed = !self.has_enough_in_sync();
+        for peer in &mut self.peers {
+            peer.barred_until.take_if(|until| needed || *until <= now);
+            let near = timeout / NEAR_SHARE;
+            peer.joining = peer.may_join(cluster)
+                && peer.lag.current(now) < near
+                && (peer.is_level(log) || peer.lag.last().is_some_and(|last| last < near));
+        }
+        let (keep, join) = if self.is_the_slow_one(timeout, now) {
+            let followers = self.peers.iter().filter(|peer| peer.is_in_sync());
+            (followers.map(|peer| peer.member.copy).collect(), Vec::new())
+        } else if self.wants_a_change(log, timeout, now) {
+            self.bar_the_late(timeout, now);
+            let staying = self.peers.iter().filter(|peer| peer.stays(timeout, now));
+            let keep = staying.map(|peer| peer.member.copy).chain([self.copy]).collect();
+            (keep, self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect())
+        } else {
+            return None;
+        };
+        let version = self.confirmed.version;
+        Some(self.proposal.insert(Proposal { partition: id, version, join, keep }))
+    }
+
+    /// Whether time alone could change the next review.
+    pub fn needs_watching(&self, log: &Log) -> bool {
+        log.committed() < log.end() || self.peers.iter().any(|peer| peer.barred_until.is_some())
+    }
+
+    fn measure(&mut self, log: &Log, timeout: Duration, now: Instant) {
+        let own = self.own_durable(log);
+        // While nothing waits to commit, nobody is holding it up.
+        let pace = own.filter(|&own| own > log.committed());
+        for peer in &mut self.peers {
+            peer.lag.observe(peer.durable(), if peer.is_electable() { pace } else { own }, now);
+        }
+        let in_sync = self.peers.iter().filter(|peer| peer.is_in_sync());
+        self.own_lag.observe(own, in_sync.map(Peer::durable).max().flatten(), now);
+        let mut awaited = self.peers.iter().filter(|peer| peer.is_electable());
+        self.stuck = self.proposal.is_some() && awaited.any(|p| p.lag.is_late(2 * timeout, now));
+    }
+
+    /// Our own disk trails, or several followers have all gone quiet at once. A leader that put
+    /// them out would be left alone, and is more likely to be the one at fault.
+    fn is_the_slow_one(&self, timeout: Duration, now: Instant) -> bool {
+        let followers = || self.peers.iter().filter(|peer| peer.is_in_sync());
+        let all_quiet = followers().any(|peer| peer.lag.is_late(timeout, now))
+            && followers().all(|peer| peer.lag.current(now) > timeout / 2);
+        (self.own_lag.is_late(timeout, now) || all_quiet && followers().count() > 1)
+            && followers().count() > 0
+    }
+
+    fn wants_a_change(&self, log: &Log, timeout: Duration, now: Instant) -> bool {
+        let mut peers = self.peers.iter();
+        peers.any(|peer| peer.is_in_sync() && !peer.stays(timeout, now))
+            || self.peers.iter().any(|peer| peer.as_joiner(log).is_some())
+            || self.may_release()
+    }
+
+    /// A holder that the controller suspects is let go once the rest are seen to follow. Until
+    /// then they may be just as dead, and it may be the only one that comes back.
+    fn may_release(&self) -> bool {
+        let is_suspect = |peer: &Peer| {
+            matches!(peer.member.standing, Standing::Eligible | Standing::Doubtful) && !peer.joining
+        };
+        self.peers.iter().any(is_suspect)
+            && self.has_enough_in_sync()
+            && self.peers.iter().filter(|peer| peer.is_in_sync()).all(Peer::is_following)
+    }
+
+    fn bar_the_late(&mut self, timeout: Duration, now: Instant) {
+        for peer in &mut self.peers {
+            if peer.is_in_sync() && !peer.stays(timeout, now) {
+                peer.barred_until = Some(now + timeout * BARRED_TIMEOUTS);
+            }
+        }
+    }
+}
+
+impl Peer {
+    fn stays(&self, timeout: Duration, now: Instant) -> bool {
+        self.is_in_sync() && !self.lag.is_late(timeout, now)
+    }
+
+    /// Whether the controller would admit it, once it is level.
+    fn may_join(&self, cluster: &Cluster) -> bool {
+        let Some(subscription) = &self.subscription else { return false };
+        let Joiner { incarnation, opening, .. } = subscription.identity;
+        !self.is_in_sync()
+            && self.barred_until.is_none()
+            && subscription.progress.is_some_and(|progress| progress.adopted && progress.complete)
+            && cluster.is_healthy(&self.member)
+            && cluster.broker(self.member.node).is_some_and(|broker| {
+                broker.incarnation == incarnation
+                    && broker.disks[&self.member.disk].opening == opening
+            })
+    }
+
+    fn is_level(&self, log: &Log) -> bool {
+        self.durable() >= Some(log.committed())
+    }
+
+    fn as_joiner(&self, log: &Log) -> Option<Joiner> {
+        let subscription = self.subscription.as_ref()?;
+        (self.joining && self.is_level(log)).then_some(subscription.identity)
+    }
+}

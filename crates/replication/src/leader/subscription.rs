@@ -1,0 +1,139 @@
+//! What a leader has sent to one follower, and what comes next.
+//!
+//! # Invariant
+//!
+//! The steps, taken in order, keep the follower's log a prefix of the leader's. They come from
+//! memory alone: a follower that needs something older jumps ahead and backfills, so it can never
+//! chase a log that grows faster than it copies, and never makes the leader's disk seek.
+
+use std::collections::VecDeque;
+
+use hawser_model::Offset;
+use hawser_protocol::batch::{Batch, up_to_bytes};
+use hawser_protocol::peer::control::Joiner;
+use hawser_protocol::peer::pull::{Follow, Progress, Step};
+
+use crate::Log;
+use crate::ledger::Epochs;
+
+/// How far a follower that commit does not wait for may be fed beyond what its disk has taken.
+/// The others need no such limit: the leader's own backlog is theirs.
+const LEARNER_WINDOW_BYTES: usize = 8 << 20;
+
+#[derive(Debug)]
+pub struct Subscription {
+    pub identity: Joiner,
+    pub progress: Option<Progress>,
+    stage: Stage,
+    next: Offset,
+    /// The commit point and log start that the follower has been told.
+    told: (Offset, Offset),
+    /// The ends and sizes of what a learner has been sent and has not synced.
+    unsynced: VecDeque<(Offset, usize)>,
+    unsynced_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    Accepting { epoch_start: Offset, needs_snapshot: bool },
+    NeedsSnapshot,
+    Streaming,
+    Refusing,
+    Refused,
+}
+
+/// What a follower has coming.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum News {
+    /// To be sent at once.
+    Records,
+    /// Only the commit point or the log start has moved, which can wait a moment.
+    Bounds,
+}
+
+impl Subscription {
+    pub fn new(log: &Log, epoch_start: Offset, identity: Joiner, follow: &Follow) -> Self {
+        let keep = common_end(log, follow);
+        let accepting = Stage::Accepting { epoch_start, needs_snapshot: follow.needs_snapshot };
+        Self {
+            identity,
+            progress: None,
+            stage: if keep.is_some() { accepting } else { Stage::Refusing },
+            next: keep.unwrap_or_default(),
+            told: (follow.committed, Offset::ZERO),
+            unsynced: VecDeque::new(),
+            unsynced_bytes: 0,
+        }
+    }
+
+    pub fn record(&mut self, progress: Progress) {
+        assert!(progress.durable <= self.next, "a follower has only what it was sent");
+        self.progress = Some(progress);
+        while let Some((_, size)) = self.unsynced.pop_front_if(|(end, _)| *end <= progress.durable)
+        {
+            self.unsynced_bytes -= size;
+        }
+    }
+
+    pub fn news(&self, log: &Log, electable: bool) -> Option<News> {
+        match self.stage {
+            Stage::Accepting { .. } | Stage::Refusing => Some(News::Records),
+            Stage::NeedsSnapshot => (log.committed() >= self.next).then_some(News::Records),
+            Stage::Refused => None,
+            Stage::Streaming if self.next < log.end() => {
+                (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(News::Records)
+            }
+            Stage::Streaming => {
+                (self.told.0 < log.committed() || self.told.1 < log.start()).then_some(News::Bounds)
+            }
+        }
+    }
+
+    pub fn step(&mut self, log: &Log, electable: bool, max_bytes: usize) -> Option<(Step, usize)> {
+        self.news(log, electable)?;
+        let (step, size) = match (self.stage, log.in_memory(self.next..log.end())) {
+            (Stage::Accepting { epoch_start, needs_snapshot }, _) => {
+                self.stage = if needs_snapshot { Stage::NeedsSnapshot } else { Stage::Streaming };
+                (Step::Accept { keep: self.next, epoch_start }, 0)
+            }
+            (Stage::Refusing | Stage::Refused, _) => {
+                self.stage = Stage::Refused;
+                (Step::Conflict, 0)
+            }
+            (Stage::Streaming, Some(unsent)) => self.append(log, up_to_bytes(unsent, max_bytes)),
+            (Stage::Streaming, None) | (Stage::NeedsSnapshot, _) => self.jump(log),
+        };
+        if !electable && size > 0 {
+            self.unsynced.push_back((self.next, size));
+            self.unsynced_bytes += size;
+        }
+        Some((step, size))
+    }
+
+    fn append(&mut self, log: &Log, batches: Vec<Batch>) -> (Step, usize) {
+        self.next = batches.last().map_or(self.next, |last| last.header.end());
+        self.told = (log.committed().min(self.next), log.start());
+        let size = batches.iter().map(Batch::size).sum();
+        (Step::Append { batches, committed: self.told.0, start: log.start() }, size)
+    }
+
+    fn jump(&mut self, log: &Log) -> (Step, usize) {
+        self.stage = Stage::Streaming;
+        self.next = log.committed();
+        self.told = (log.committed(), log.start());
+        let state = log.ledger().snapshot();
+        let size = state.len();
+        (Step::Jump { at: log.committed(), start: log.start(), state }, size)
+    }
+}
+
+/// How much of its log a follower may keep. `None` if that would cost it committed records.
+fn common_end(log: &Log, follow: &Follow) -> Option<Offset> {
+    if follow.needs_snapshot {
+        return (follow.committed <= log.end()).then_some(follow.committed);
+    }
+    let agreed = log.epochs().agreement(log.end(), &Epochs(follow.epochs.clone()), follow.end);
+    // What lies before our start can no longer be compared, and no longer matters.
+    (agreed >= follow.committed || follow.committed <= log.start())
+        .then_some(agreed.max(follow.committed))
+}

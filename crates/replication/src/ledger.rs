@@ -1,0 +1,138 @@
+//! What a log's batches add up to: its epochs, producers and transactions.
+//!
+//! # Invariant
+//!
+//! A ledger is a fold over the *committed* batches, from the first that was ever written. Those
+//! are never truncated, so neither is a ledger, nor any saved form of it. It outlives the batches
+//! themselves, through retention, compaction, restarts and moves.
+
+mod epochs;
+mod producer;
+mod producer_table;
+mod transactions;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_model::{Offset, ProducerId, Timestamp};
+use hawser_protocol::batch::BatchHeader;
+use hawser_storage::SavedState;
+use serde::{Deserialize, Serialize};
+
+pub use epochs::Epochs;
+pub use producer::{Producer, Verdict};
+use producer_table::ProducerTable;
+use transactions::{Aborted, Transactions};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// How often, in one expiry period, the producers are searched for silent ones.
+const SWEEPS_PER_EXPIRY: u32 = 8;
+
+#[derive(Debug, Default)]
+pub struct Ledger {
+    pub epochs: Epochs,
+    pub producers: ProducerTable,
+    pub transactions: Transactions,
+    /// The greatest producer id that has expired here. Any up to it may have a past.
+    forgotten: Option<ProducerId>,
+    swept_at: Timestamp,
+    /// How many more bytes of deltas may be saved before a full state is the shorter.
+    delta_allowance: usize,
+}
+
+/// A full state, or a delta: in a delta, `producers` and `aborted` add to what came before.
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    version: u8,
+    epochs: Epochs,
+    producers: Vec<Producer>,
+    open: Vec<(ProducerId, Offset)>,
+    aborted: Vec<Aborted>,
+    forgotten: Option<ProducerId>,
+    swept_at: Timestamp,
+}
+
+impl Ledger {
+    /// For a log whose ledger is lost for good: any producer may have a past.
+    pub fn amnesiac() -> Self {
+        Self { forgotten: Some(ProducerId::new(u64::MAX)), ..Self::default() }
+    }
+
+    pub fn apply(&mut self, batch: &BatchHeader) {
+        self.epochs.apply(batch);
+        self.producers.apply(batch);
+        self.transactions.apply(batch);
+    }
+
+    pub fn may_have_forgotten(&self, id: ProducerId) -> bool {
+        Some(id) <= self.forgotten
+    }
+
+    /// Forgets the producers that have been silent for `expiry`, going by the leaders' clocks.
+    pub fn expire(&mut self, log_time: Timestamp, expiry: Duration) {
+        if log_time - self.swept_at < expiry / SWEEPS_PER_EXPIRY {
+            return;
+        }
+        self.swept_at = log_time;
+        let forgotten = self.producers.remove_where(|producer| {
+            log_time - producer.last_seen > expiry
+                && self.transactions.open_since(producer.id).is_none()
+        });
+        if forgotten.is_some() {
+            self.forgotten = self.forgotten.max(forgotten);
+            self.delta_allowance = 0;
+        }
+    }
+
+    pub fn trim(&mut self, start: Offset) {
+        self.epochs.trim(start);
+        self.transactions.trim(start);
+    }
+
+    /// What has changed since the last save, which was at `since`; or everything, once the deltas
+    /// have outgrown it. So saving costs in proportion to the changes.
+    pub fn save(&mut self, since: Offset) -> SavedState {
+        let changed = self.producers.take_changed();
+        let delta = self.encode(changed, self.transactions.aborted_from(since));
+        if let Some(left) = self.delta_allowance.checked_sub(delta.len()) {
+            self.delta_allowance = left;
+            return SavedState::Delta(delta);
+        }
+        let full = self.snapshot();
+        self.delta_allowance = 2 * full.len();
+        SavedState::Full(full)
+    }
+
+    pub fn snapshot(&self) -> Bytes {
+        self.encode(self.producers.all().to_vec(), self.transactions.aborted_from(Offset::ZERO))
+    }
+
+    fn encode(&self, producers: Vec<Producer>, aborted: &[Aborted]) -> Bytes {
+        let saved = Saved {
+            version: FORMAT_VERSION,
+            epochs: self.epochs.clone(),
+            producers,
+            open: self.transactions.open().collect(),
+            aborted: aborted.to_vec(),
+            forgotten: self.forgotten,
+            swept_at: self.swept_at,
+        };
+        postcard::to_stdvec(&saved).expect("plain data encodes").into()
+    }
+
+    /// From a full state and the deltas after it. `None` if one is not in a format that we know.
+    pub fn restore(parts: &[Bytes]) -> Option<Self> {
+        let mut ledger = Self::default();
+        for part in parts {
+            let saved = postcard::from_bytes::<Saved>(part).ok();
+            let saved = saved.filter(|saved| saved.version == FORMAT_VERSION)?;
+            ledger.epochs = saved.epochs;
+            ledger.producers.restore(saved.producers);
+            ledger.transactions.restore(saved.open, saved.aborted);
+            ledger.forgotten = saved.forgotten;
+            ledger.swept_at = saved.swept_at;
+        }
+        Some(ledger)
+    }
+}

@@ -1,0 +1,97 @@
+//! One producer's last few batches in one partition, so that a retry lands once.
+//!
+//! # Invariant
+//!
+//! The remembered batches are the producer's latest, of one epoch, with no hole in their
+//! sequences and no transaction marker after any of them. So only the next sequence is stored,
+//! and each batch's own is found by counting back.
+
+use std::cmp::Ordering;
+
+use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_protocol::batch::{BatchHeader, Kind, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// As many as a client may have in flight.
+const REMEMBERED: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Producer {
+    pub id: ProducerId,
+    pub epoch: ProducerEpoch,
+    pub next_sequence: Sequence,
+    /// By the leader's clock: a scan may be a day old when it is sent.
+    pub last_seen: Timestamp,
+    /// Newest first. A span of 0 marks an unused place.
+    bases: [Offset; REMEMBERED],
+    spans: [u32; REMEMBERED],
+}
+
+const _: () = assert!(size_of::<Producer>() <= 88, "a broker holds tens of millions of these");
+
+/// What a leader makes of a batch's stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It is the one that was due.
+    Next,
+    /// It is not the producer's first, but what came before may have expired here.
+    Unverifiable,
+    /// It is already in the log at this offset, though perhaps not yet committed.
+    Duplicate(Offset),
+    /// It is neither due nor remembered.
+    OutOfOrder,
+    /// The producer has moved on to a later epoch.
+    Fenced,
+}
+
+impl Producer {
+    /// One that has written nothing yet.
+    pub fn new(stamp: Stamp) -> Self {
+        Self {
+            id: stamp.id,
+            epoch: stamp.epoch,
+            next_sequence: Sequence::ZERO,
+            last_seen: Timestamp::default(),
+            bases: [Offset::ZERO; REMEMBERED],
+            spans: [0; REMEMBERED],
+        }
+    }
+
+    pub fn judge(&self, stamp: Stamp, span: u32) -> Verdict {
+        match (stamp.epoch.cmp(&self.epoch), stamp.sequence) {
+            (Ordering::Less, _) => Verdict::Fenced,
+            (_, None) | (Ordering::Greater, Some(Sequence::ZERO)) => Verdict::Next,
+            (Ordering::Greater, Some(_)) => Verdict::OutOfOrder,
+            (Ordering::Equal, Some(sequence)) if sequence == self.next_sequence => Verdict::Next,
+            (Ordering::Equal, Some(sequence)) => {
+                self.find(sequence, span).map_or(Verdict::OutOfOrder, Verdict::Duplicate)
+            }
+        }
+    }
+
+    fn find(&self, sequence: Sequence, span: u32) -> Option<Offset> {
+        let mut first = self.next_sequence;
+        self.bases.iter().zip(self.spans).find_map(|(&base, its_span)| {
+            first = first.minus(its_span);
+            (first == sequence && its_span == span).then_some(base)
+        })
+    }
+
+    /// Takes in a batch of the log. It judges nothing: the leader did.
+    pub fn apply(&mut self, stamp: Stamp, batch: &BatchHeader) {
+        if stamp.epoch > self.epoch {
+            *self = Self::new(stamp);
+        }
+        self.last_seen = batch.appended_at;
+        let is_marker = matches!(batch.contents.kind, Kind::Marker { .. });
+        if is_marker || stamp.sequence.is_some_and(|sequence| sequence != self.next_sequence) {
+            self.spans = [0; REMEMBERED];
+        }
+        if let Some(sequence) = stamp.sequence {
+            self.bases.rotate_right(1);
+            self.spans.rotate_right(1);
+            (self.bases[0], self.spans[0]) = (batch.base, batch.contents.span);
+            self.next_sequence = sequence.plus(batch.contents.span);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A partition's open and aborted transactions, for readers of committed records.
+//!
+//! # Invariant
+//!
+//! Every transactional batch before the first open transaction has been decided, and is covered
+//! by an entry of `aborted` exactly if it was aborted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use hawser_model::{Offset, ProducerId};
+use hawser_protocol::batch::{BatchHeader, Kind, Outcome};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Default)]
+pub struct Transactions {
+    open: BTreeMap<ProducerId, Offset>,
+    first_offsets: BTreeSet<Offset>,
+    /// In the order of their markers.
+    aborted: Vec<Aborted>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Aborted {
+    producer: ProducerId,
+    first: Offset,
+    marker: Offset,
+    /// No transaction that was aborted later began before this.
+    stable: Offset,
+}
+
+impl Transactions {
+    pub fn apply(&mut self, batch: &BatchHeader) {
+        let Some(producer) = batch.contents.producer.map(|stamp| stamp.id) else { return };
+        match batch.contents.kind {
+            Kind::Plain => {}
+            Kind::Transactional => {
+                self.first_offsets.insert(*self.open.entry(producer).or_insert(batch.base));
+            }
+            Kind::Marker { outcome, .. } => {
+                let Some(first) = self.open.remove(&producer) else { return };
+                self.first_offsets.remove(&first);
+                if outcome == Outcome::Abort {
+                    let stable = self.first_open().unwrap_or(batch.end());
+                    self.aborted.push(Aborted { producer, first, marker: batch.base, stable });
+                }
+            }
+        }
+    }
+
+    pub fn first_open(&self) -> Option<Offset> {
+        self.first_offsets.first().copied()
+    }
+
+    pub fn open_since(&self, producer: ProducerId) -> Option<Offset> {
+        self.open.get(&producer).copied()
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = (ProducerId, Offset)> {
+        self.open.iter().map(|(&producer, &first)| (producer, first))
+    }
+
+    /// The aborted transactions whose marker is at or after `offset`.
+    pub fn aborted_from(&self, offset: Offset) -> &[Aborted] {
+        &self.aborted[self.aborted.partition_point(|aborted| aborted.marker < offset)..]
+    }
+
+    /// The aborted transactions that reach into `range`, ascending by first offset.
+    pub fn aborted_within(&self, range: Range<Offset>) -> Vec<(ProducerId, Offset)> {
+        let mut found = Vec::new();
+        for aborted in self.aborted_from(range.start) {
+            if aborted.first < range.end {
+                found.push((aborted.producer, aborted.first));
+            }
+            if aborted.stable >= range.end {
+                break;
+            }
+        }
+        found.sort_by_key(|&(_, first)| first);
+        found
+    }
+
+    pub fn trim(&mut self, start: Offset) {
+        let kept = self.aborted_from(start).len();
+        self.aborted.drain(..self.aborted.len() - kept);
+    }
+
+    pub fn restore(&mut self, open: Vec<(ProducerId, Offset)>, aborted: Vec<Aborted>) {
+        self.first_offsets = open.iter().map(|&(_, first)| first).collect();
+        self.open = open.into_iter().collect();
+        self.aborted.extend(aborted);
+    }
+}

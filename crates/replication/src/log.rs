@@ -1,0 +1,358 @@
+//! A copy's log as its broker knows it, ahead of its disk.
+//!
+//! # Invariant
+//!
+//! `start <= committed <= end`, and `committed` never falls. Every batch from `committed` on is in
+//! memory, so the disk is only ever read for records that no truncation can touch.
+//!
+//! Each edit takes effect here at once and is queued for the disk in the same order.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_model::{CopyId, LeaderEpoch, LogPosition, Offset, PartitionId, ProducerId};
+use hawser_protocol::batch::{Batch, Contents};
+use hawser_protocol::kafka::fetch::Bounds;
+use hawser_storage::{Change, RecoveredCopy, RecoveredState, Ticket};
+
+use crate::durability::{Durability, Extent};
+use crate::gaps::Gaps;
+use crate::ledger::{Epochs, Ledger, Producer, Verdict};
+use crate::tail::Tail;
+use crate::uncommitted::Uncommitted;
+
+/// What a batch costs to keep in memory or to replay, beyond its own bytes.
+const BATCH_OVERHEAD_BYTES: u64 = 192;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// How much may be committed before the ledger is saved again.
+    pub replay_bytes: u64,
+    pub producer_expiry: Duration,
+}
+
+#[derive(Debug)]
+pub struct Log {
+    copy: CopyId,
+    limits: Limits,
+    start: Offset,
+    committed: Offset,
+    adopted: Option<LeaderEpoch>,
+    tail: Tail,
+    gaps: Gaps,
+    ledger: Ledger,
+    /// The saved ledger was damaged, so `ledger` is incomplete and must be neither used nor saved.
+    ledger_is_lost: bool,
+    uncommitted: Uncommitted,
+    /// The weight of all that was committed since this log was opened.
+    committed_weight: u64,
+    last_save: (Offset, u64),
+    /// The commit point that the disk has been given.
+    noted: Offset,
+    changes: Vec<Change>,
+    durability: Durability,
+}
+
+impl Log {
+    pub fn create(copy: CopyId, partition: PartitionId, limits: Limits) -> Self {
+        let empty = RecoveredCopy {
+            copy,
+            partition,
+            start: Offset::ZERO,
+            committed: Offset::ZERO,
+            adopted: None,
+            bytes: 0,
+            missing: Vec::new(),
+            state: Some(RecoveredState::default()),
+            uncommitted: Vec::new(),
+            lost_tail: false,
+        };
+        Self { changes: vec![Change::Create { copy, partition }], ..Self::recover(empty, limits) }
+    }
+
+    pub fn recover(found: RecoveredCopy, limits: Limits) -> Self {
+        let RecoveredCopy { copy, start, committed, adopted, .. } = found;
+        let restored = found.state.as_ref().and_then(|state| Ledger::restore(&state.saved));
+        let ledger_is_lost = restored.is_none();
+        let mut ledger = restored.unwrap_or_else(Ledger::amnesiac);
+        let replay = found.state.map(|state| state.replay).unwrap_or_default();
+        replay.iter().for_each(|batch| ledger.apply(batch));
+        ledger.trim(start);
+
+        let mut gaps = Gaps::default();
+        found.missing.into_iter().for_each(|gap| gaps.add(gap));
+        let mut tail = Tail::empty_at(committed);
+        found.uncommitted.into_iter().for_each(|batch| tail.push(batch));
+        let mut log = Self {
+            copy,
+            limits,
+            start,
+            committed,
+            adopted,
+            durability: Durability::new(Extent { start, end: tail.end(), adopted }),
+            tail,
+            gaps,
+            uncommitted: Uncommitted::over(&ledger),
+            ledger,
+            ledger_is_lost,
+            // Whatever was replayed counts as a full share, or restarts could pile replays up.
+            committed_weight: if replay.is_empty() { 0 } else { limits.replay_bytes },
+            last_save: (replay.first().map_or(committed, |first| first.base), 0),
+            noted: committed,
+            changes: Vec::new(),
+        };
+        log.refold_uncommitted();
+        log
+    }
+
+    fn refold_uncommitted(&mut self) {
+        self.uncommitted = Uncommitted::over(&self.ledger);
+        for batch in self.tail.within(self.committed..self.tail.end()) {
+            self.uncommitted.apply(&self.ledger, &batch.header);
+        }
+    }
+}
+
+/// Where the log stands.
+impl Log {
+    pub fn start(&self) -> Offset {
+        self.start
+    }
+
+    /// The high watermark, as far as this copy knows.
+    pub fn committed(&self) -> Offset {
+        self.committed
+    }
+
+    pub fn end(&self) -> Offset {
+        self.tail.end()
+    }
+
+    pub fn on_disk(&self) -> Extent {
+        self.durability.on_disk()
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        let first_open = self.ledger.transactions.first_open();
+        let last_stable = first_open.map_or(self.committed, |first| first.max(self.start));
+        Bounds { start: self.start, last_stable, high_watermark: self.committed }
+    }
+
+    /// The end of what may be read from the disk.
+    pub fn stored_end(&self) -> Offset {
+        self.committed.min(self.on_disk().end)
+    }
+
+    pub fn position(&self) -> LogPosition {
+        let epoch = self.adopted.max(self.epochs().last()).unwrap_or_default();
+        LogPosition { epoch, end: self.end() }
+    }
+
+    pub fn epochs(&self) -> &Epochs {
+        &self.uncommitted.epochs
+    }
+
+    pub fn gaps(&self) -> &[Range<Offset>] {
+        self.gaps.ranges()
+    }
+
+    pub fn ledger_is_lost(&self) -> bool {
+        self.ledger_is_lost
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.gaps().is_empty() && !self.ledger_is_lost
+    }
+
+    /// Rises by the memory that each batch takes, as it commits.
+    pub fn committed_weight(&self) -> u64 {
+        self.committed_weight
+    }
+
+    /// The batches that have an offset in `range`, unless the first has left memory.
+    pub fn in_memory(&self, range: Range<Offset>) -> Option<impl Iterator<Item = &Batch>> {
+        (range.start >= self.tail.start()).then(|| self.tail.within(range))
+    }
+}
+
+/// What it knows of producers and transactions.
+impl Log {
+    /// Whether a batch may be appended, going by the whole log, committed or not.
+    pub fn judge(&self, batch: &Contents) -> Verdict {
+        let Some(stamp) = batch.producer else { return Verdict::Next };
+        if let Some(producer) = self.producer(stamp.id) {
+            return producer.judge(stamp, batch.span);
+        }
+        match Producer::new(stamp).judge(stamp, batch.span) {
+            Verdict::OutOfOrder if self.ledger.may_have_forgotten(stamp.id) => {
+                Verdict::Unverifiable
+            }
+            verdict => verdict,
+        }
+    }
+
+    /// Going by the whole log, committed or not.
+    pub fn producer(&self, id: ProducerId) -> Option<&Producer> {
+        self.uncommitted.producer(&self.ledger, id)
+    }
+
+    /// Going by the whole log, committed or not.
+    pub fn in_transaction(&self, id: ProducerId) -> bool {
+        self.uncommitted.in_transaction(&self.ledger, id)
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+}
+
+/// Edits.
+impl Log {
+    pub(crate) fn append(&mut self, batch: Batch) {
+        self.uncommitted.apply(&self.ledger, &batch.header);
+        self.tail.push(batch.clone());
+        match self.changes.last_mut() {
+            Some(Change::Append { batches, .. }) => batches.push(batch),
+            _ => self.queue_append(vec![batch]),
+        }
+    }
+
+    fn queue_append(&mut self, batches: Vec<Batch>) {
+        self.noted = self.committed;
+        self.changes.push(Change::Append { copy: self.copy, batches, committed: self.committed });
+    }
+
+    pub(crate) fn commit(&mut self, up_to: Offset) {
+        let mut log_time = None;
+        for batch in self.tail.within(self.committed..up_to) {
+            assert!(batch.header.end() <= up_to, "a batch commits whole");
+            self.ledger.apply(&batch.header);
+            self.uncommitted.committed(&batch.header);
+            self.committed = batch.header.end();
+            self.committed_weight += batch.size() as u64 + BATCH_OVERHEAD_BYTES;
+            log_time = Some(batch.header.appended_at);
+        }
+        let Some(log_time) = log_time else { return };
+        self.ledger.expire(log_time, self.limits.producer_expiry);
+
+        // With very many producers, wait until the delta is small beside the log that it spares.
+        let delta_bytes = self.ledger.producers.changed_count() * size_of::<Producer>();
+        let unsaved = self.committed_weight - self.last_save.1;
+        if unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64) {
+            self.save();
+        }
+    }
+
+    /// Saves the ledger, so that recovery replays nothing that is committed now.
+    pub fn save(&mut self) {
+        if self.ledger_is_lost {
+            return;
+        }
+        let state = self.ledger.save(self.last_save.0);
+        self.changes.push(Change::Save { copy: self.copy, at: self.committed, state });
+        self.last_save = (self.committed, self.committed_weight);
+        self.noted = self.committed;
+    }
+
+    /// Carries on without the ledger that was lost. Only an operator's unclean election does this.
+    pub(crate) fn accept_lost_ledger(&mut self) {
+        if std::mem::take(&mut self.ledger_is_lost) {
+            self.save();
+        }
+    }
+
+    pub(crate) fn truncate(&mut self, end: Offset) {
+        assert!(end >= self.committed, "committed records are never truncated");
+        if end >= self.end() {
+            return;
+        }
+        self.gaps.remove(end..self.end());
+        self.tail.truncate(end);
+        self.durability.truncate(end);
+        self.refold_uncommitted();
+        self.changes.push(Change::Truncate { copy: self.copy, end });
+    }
+
+    pub(crate) fn adopt(&mut self, epoch: LeaderEpoch) {
+        if self.adopted < Some(epoch) {
+            self.adopted = Some(epoch);
+            self.changes.push(Change::Adopt { copy: self.copy, epoch });
+        }
+    }
+
+    /// Resumes at the leader's committed offset `at`, with its ledger as of there. All that this
+    /// log has must agree with the leader's. False if `state` cannot be read.
+    pub(crate) fn jump(&mut self, at: Offset, start: Offset, state: Bytes) -> bool {
+        let Some(ledger) = Ledger::restore(std::slice::from_ref(&state)) else { return false };
+        self.truncate(at);
+        self.start = self.start.max(start);
+        self.gaps.add(self.end()..at);
+        self.gaps.remove(Offset::ZERO..self.start);
+        self.tail = Tail::empty_at(at);
+        (self.ledger, self.ledger_is_lost) = (ledger, false);
+        (self.committed, self.noted, self.last_save) = (at, at, (at, self.committed_weight));
+        self.refold_uncommitted();
+        self.changes.push(Change::Jump { copy: self.copy, at, start, state });
+        true
+    }
+
+    /// Lets go of the committed records before `start`.
+    pub fn trim(&mut self, start: Offset) {
+        let start = start.min(self.committed);
+        if start <= self.start {
+            return;
+        }
+        self.start = start;
+        self.gaps.remove(Offset::ZERO..start);
+        self.ledger.trim(start);
+        self.uncommitted.epochs.0.retain(|run| self.ledger.epochs.0.first() <= Some(run));
+        if self.last_save.0 < start {
+            self.save();
+        }
+        self.note_commit();
+        self.changes.push(Change::Trim { copy: self.copy, start });
+    }
+
+    /// Frees the memory of the committed batches before `offset`.
+    pub fn forget_before(&mut self, offset: Offset) {
+        self.tail.forget_before(offset.min(self.committed));
+    }
+}
+
+/// Dealings with the disk.
+impl Log {
+    /// Each append tells the disk what is committed. This is true after the last of a burst.
+    pub fn has_unnoted_commit(&self) -> bool {
+        self.noted < self.committed
+    }
+
+    pub fn note_commit(&mut self) {
+        if self.has_unnoted_commit() {
+            self.queue_append(Vec::new());
+        }
+    }
+
+    /// Moves the queued changes into the write that will have `ticket`. False if there were none.
+    pub fn take_changes(&mut self, ticket: Ticket, write: &mut Vec<Change>) -> bool {
+        if self.changes.is_empty() {
+            return false;
+        }
+        write.append(&mut self.changes);
+        let extent = Extent { start: self.start, end: self.end(), adopted: self.adopted };
+        self.durability.writing(ticket, extent);
+        true
+    }
+
+    pub fn synced(&mut self, through: Ticket) {
+        self.durability.synced(through);
+    }
+
+    pub fn damaged(&mut self, range: Range<Offset>) {
+        self.gaps.add(range.start.max(self.start)..range.end.min(self.end()));
+    }
+
+    pub fn filled(&mut self, range: Range<Offset>) {
+        self.gaps.remove(range);
+    }
+}

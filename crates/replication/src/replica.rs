@@ -1,0 +1,81 @@
+//! A log, and the part that the metadata gives it.
+//!
+//! # Invariant
+//!
+//! A role lasts for one epoch, and nothing learnt in it is carried into the next. Only the log is.
+
+use hawser_model::metadata::Partition;
+use hawser_model::{CopyId, LeaderEpoch, NodeId, PartitionId};
+
+use crate::{Follower, Leader, Log};
+
+#[derive(Debug)]
+pub struct Replica {
+    pub copy: CopyId,
+    pub partition: PartitionId,
+    pub log: Log,
+    pub role: Role,
+}
+
+#[derive(Debug)]
+pub enum Role {
+    /// The partition has no leader, or this copy's disk can take no more.
+    Idle,
+    Leader(Box<Leader>),
+    Follower(Follower),
+}
+
+impl Replica {
+    pub fn new(copy: CopyId, partition: PartitionId, log: Log) -> Self {
+        Self { copy, partition, log, role: Role::Idle }
+    }
+
+    /// Takes the role that the partition's latest metadata calls for.
+    pub fn assign(&mut self, partition: &Partition, may_follow: bool) {
+        let epoch = partition.epoch;
+        self.role = match (partition.leading_member(), &mut self.role) {
+            (_, Role::Leader(leader)) if leader.epoch() == epoch => {
+                return leader.confirm(partition);
+            }
+            (_, Role::Follower(follower)) if follower.epoch == epoch && may_follow => return,
+            (Some(leader), _) if leader.copy == self.copy => {
+                Role::Leader(Box::new(Leader::new(self.copy, partition, &mut self.log)))
+            }
+            (Some(leader), _) if may_follow => Role::Follower(Follower::new(epoch, leader.node)),
+            _ => Role::Idle,
+        };
+    }
+
+    pub fn leader(&self) -> Option<&Leader> {
+        match &self.role {
+            Role::Leader(leader) => Some(leader),
+            _ => None,
+        }
+    }
+
+    pub fn as_leader(&mut self) -> Option<(&mut Leader, &mut Log)> {
+        match &mut self.role {
+            Role::Leader(leader) => Some((leader, &mut self.log)),
+            _ => None,
+        }
+    }
+
+    pub fn follower(&self) -> Option<&Follower> {
+        match &self.role {
+            Role::Follower(follower) => Some(follower),
+            _ => None,
+        }
+    }
+
+    pub fn as_follower(&mut self) -> Option<(&mut Follower, &mut Log)> {
+        match &mut self.role {
+            Role::Follower(follower) => Some((follower, &mut self.log)),
+            _ => None,
+        }
+    }
+
+    /// Whom it follows, and in which epoch.
+    pub fn following(&self) -> Option<(NodeId, LeaderEpoch)> {
+        self.follower().map(|follower| (follower.leader, follower.epoch))
+    }
+}

@@ -1,0 +1,57 @@
+//! The newest batches of a log, in memory.
+//!
+//! # Invariant
+//!
+//! The batches are contiguous and reach the log's end.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use hawser_model::Offset;
+use hawser_protocol::batch::Batch;
+
+#[derive(Debug)]
+pub struct Tail {
+    batches: VecDeque<Batch>,
+    end: Offset,
+}
+
+impl Tail {
+    pub fn empty_at(end: Offset) -> Self {
+        Self { batches: VecDeque::new(), end }
+    }
+
+    pub fn start(&self) -> Offset {
+        self.batches.front().map_or(self.end, |first| first.header.base)
+    }
+
+    pub fn end(&self) -> Offset {
+        self.end
+    }
+
+    pub fn push(&mut self, batch: Batch) {
+        assert_eq!(batch.header.base, self.end, "a batch continues its log");
+        self.end = batch.header.end();
+        self.batches.push_back(batch);
+    }
+
+    /// The batches that have an offset in `range`.
+    pub fn within(&self, range: Range<Offset>) -> impl Iterator<Item = &Batch> {
+        let first = self.batches.partition_point(|batch| batch.header.end() <= range.start);
+        self.batches.range(first..).take_while(move |batch| batch.header.base < range.end)
+    }
+
+    pub fn truncate(&mut self, end: Offset) {
+        while let Some(last) = self.batches.pop_back_if(|last| last.header.base >= end) {
+            self.end = last.header.base;
+        }
+        assert_eq!(self.end, end, "a log is cut between batches");
+    }
+
+    pub fn forget_before(&mut self, offset: Offset) {
+        while self.batches.pop_front_if(|first| first.header.end() <= offset).is_some() {}
+        if self.batches.len() < self.batches.capacity() / 4 {
+            self.batches.shrink_to(self.batches.len() * 2);
+        }
+    }
+}

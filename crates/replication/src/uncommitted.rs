@@ -1,0 +1,68 @@
+//! What the batches beyond the high watermark would add to the ledger.
+//!
+//! # Invariant
+//!
+//! Laid over the ledger, this equals a fold over the whole log. A new leader therefore recognises
+//! the retry of any batch that it holds, with nothing to rebuild. A truncation throws it away and
+//! folds the few batches that remain.
+
+use hawser_model::{Map, Offset, ProducerId};
+use hawser_protocol::batch::{BatchHeader, Kind};
+
+use crate::ledger::{Epochs, Ledger, Producer};
+
+#[derive(Debug)]
+pub struct Uncommitted {
+    /// Those of the ledger too.
+    pub epochs: Epochs,
+    writers: Map<ProducerId, Writer>,
+}
+
+/// A producer that has an uncommitted batch.
+#[derive(Debug)]
+struct Writer {
+    producer: Producer,
+    in_transaction: bool,
+    last_batch: Offset,
+}
+
+impl Uncommitted {
+    pub fn over(ledger: &Ledger) -> Self {
+        Self { epochs: ledger.epochs.clone(), writers: Map::default() }
+    }
+
+    pub fn apply(&mut self, ledger: &Ledger, batch: &BatchHeader) {
+        self.epochs.apply(batch);
+        let Some(stamp) = batch.contents.producer else { return };
+        let writer = self.writers.entry(stamp.id).or_insert_with(|| Writer {
+            producer: ledger.producers.get(stamp.id).copied().unwrap_or(Producer::new(stamp)),
+            in_transaction: ledger.transactions.open_since(stamp.id).is_some(),
+            last_batch: batch.base,
+        });
+        writer.producer.apply(stamp, batch);
+        writer.last_batch = batch.base;
+        if batch.contents.kind != Kind::Plain {
+            writer.in_transaction = batch.contents.kind == Kind::Transactional;
+        }
+    }
+
+    /// The ledger has taken this batch in.
+    pub fn committed(&mut self, batch: &BatchHeader) {
+        if let Some(stamp) = batch.contents.producer
+            && self.writers.get(&stamp.id).is_some_and(|writer| writer.last_batch == batch.base)
+        {
+            self.writers.remove(&stamp.id);
+        }
+    }
+
+    pub fn producer<'a>(&'a self, ledger: &'a Ledger, id: ProducerId) -> Option<&'a Producer> {
+        self.writers.get(&id).map(|writer| &writer.producer).or_else(|| ledger.producers.get(id))
+    }
+
+    pub fn in_transaction(&self, ledger: &Ledger, id: ProducerId) -> bool {
+        match self.writers.get(&id) {
+            Some(writer) => writer.in_transaction,
+            None => ledger.transactions.open_since(id).is_some(),
+        }
+    }
+}
