@@ -1,27 +1,29 @@
 //! A broker: serves Kafka clients from the copies that it holds, and keeps those copies in step.
+//!
+//! It is one state machine, [`Broker::step`], and does no I/O. Each module here keeps one piece
+//! of its state, and adds the methods that work on that piece. A request that has to wait leaves
+//! a closure behind: for a commit, a confirmation, a read, a timer or the controller.
 
+mod backfills;
+mod broker;
+mod clock;
+mod commit_waits;
 mod config;
+mod confirmation;
+mod connections;
+mod controller_link;
+mod copies;
+mod disks;
 mod event;
+mod gather;
+mod lifecycle;
+mod lookup;
+mod metadata;
+mod requests;
+mod stream;
+mod tail_budget;
+mod timers;
 
+pub use broker::Broker;
 pub use config::{Config, Settings};
 pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, RequestId};
-
-use hawser_model::{Instant, Now};
-
-pub struct Broker {}
-
-impl Broker {
-    pub fn new(_config: Config, _now: Now) -> Self {
-        todo!()
-    }
-
-    /// Takes all the events that have arrived, perhaps none. Returns when to call again at latest.
-    pub fn step(
-        &mut self,
-        _now: Now,
-        _events: impl IntoIterator<Item = Event>,
-        _out: &mut Vec<Effect>,
-    ) -> Instant {
-        todo!()
-    }
-}

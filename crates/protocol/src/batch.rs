@@ -205,3 +205,14 @@ impl Contents {
         fields.contents(records)
     }
 }
+
+/// The first batch whatever its size, then as many more as keep the total within `max_bytes`.
+pub fn up_to_bytes<'a>(batches: impl Iterator<Item = &'a Batch>, max_bytes: usize) -> Vec<Batch> {
+    let mut total = 0;
+    let fits = |batch: &&Batch| {
+        let is_first = total == 0;
+        total += batch.size();
+        is_first || total <= max_bytes
+    };
+    batches.take_while(fits).cloned().collect()
+}

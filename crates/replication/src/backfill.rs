@@ -32,11 +32,11 @@ pub struct Backfill {
 impl Backfill {
     pub fn next_range(&self, log: &Log, window_bytes: u64) -> Option<Range<Offset>> {
         let gaps = log.gaps().iter().map(|gap| gap.start..gap.end.min(log.stored_end()));
-        let gaps = gaps.filter(|gap| !gap.is_empty());
+        let mut gaps = gaps.filter(|gap| !gap.is_empty());
         if let Some(begun) = gaps.clone().find(|gap| Some(gap.start) == self.cursor) {
             return Some(begun);
         }
-        let newest = gaps.last()?;
+        let newest = gaps.next_back()?;
         let window = (window_bytes / self.bytes_per_offset()).max(1);
         Some(newest.start + (newest.end - newest.start).saturating_sub(window)..newest.end)
     }
@@ -54,10 +54,11 @@ impl Backfill {
                 && matches!(cluster.disk_state(member), Some(DiskState::Online | DiskState::Full))
         };
         let untried = |member: &&Member| member.copy != own && !self.failed.contains(&member.copy);
-        let best = partition.members.iter().filter(untried).filter(can_serve).min_by_key(|member| {
-            let copy = Some(member.copy);
-            (copy != self.source, member.standing != Standing::InSync, copy == partition.leader)
-        });
+        let best =
+            partition.members.iter().filter(untried).filter(can_serve).min_by_key(|member| {
+                let copy = Some(member.copy);
+                (copy != self.source, member.standing != Standing::InSync, copy == partition.leader)
+            });
         if best.is_none() {
             self.failed.clear();
         }

@@ -21,7 +21,10 @@ pub struct Follower {
 #[derive(Debug)]
 enum State {
     Asking,
-    Accepted { epoch_start: Offset, reported: Option<Progress> },
+    Accepted {
+        epoch_start: Offset,
+        reported: Option<Progress>,
+    },
     /// It cannot take what this leader has. It keeps its bytes and waits for an operator.
     InConflict,
 }

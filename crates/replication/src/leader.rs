@@ -198,7 +198,8 @@ impl Leader {
     }
 
     pub fn record_progress(&mut self, log: &mut Log, copy: CopyId, progress: Progress) {
-        if let Some(subscription) = self.peer_mut(copy).and_then(|peer| peer.subscription.as_mut()) {
+        if let Some(subscription) = self.peer_mut(copy).and_then(|peer| peer.subscription.as_mut())
+        {
             subscription.record(progress);
             // An earlier leader may have trimmed further than it ever told us.
             log.trim(progress.start);

@@ -81,7 +81,7 @@ impl Ledger {
         });
         if forgotten.is_some() {
             self.forgotten = self.forgotten.max(forgotten);
-            self.delta_allowance = 0;
+            self.forget_saves();
         }
     }
 
@@ -102,6 +102,11 @@ impl Ledger {
         let full = self.snapshot();
         self.delta_allowance = 2 * full.len();
         SavedState::Full(full)
+    }
+
+    /// Makes the next save a full one.
+    pub fn forget_saves(&mut self) {
+        self.delta_allowance = 0;
     }
 
     pub fn snapshot(&self) -> Bytes {

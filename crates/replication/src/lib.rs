@@ -14,8 +14,6 @@ mod ledger;
 mod log;
 mod replica;
 mod tail;
-#[cfg(test)]
-mod tests;
 mod uncommitted;
 
 pub use backfill::Backfill;

@@ -255,6 +255,12 @@ impl Log {
         self.noted = self.committed;
     }
 
+    /// Replaces all that was saved, some of which has rotted.
+    pub fn save_in_full(&mut self) {
+        self.ledger.forget_saves();
+        self.save();
+    }
+
     /// Carries on without the ledger that was lost. Only an operator's unclean election does this.
     pub(crate) fn accept_lost_ledger(&mut self) {
         if std::mem::take(&mut self.ledger_is_lost) {

@@ -92,6 +92,15 @@ pub enum Feed {
     Reset(Session),
 }
 
+impl Feed {
+    pub fn session(&self) -> Session {
+        match self {
+            Self::Items { envelope, .. } => envelope.session,
+            Self::Reset(session) => *session,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Item {
     /// The follower's copy.

@@ -1,0 +1,182 @@
+//! The broker's state, and the step that moves it on.
+//!
+//! # Invariant
+//!
+//! A step has two halves. First the events are taken in; each only edits state and *touches* the
+//! copies that it concerns. Then everything touched is *settled*, and what that produced leaves as
+//! one write for each disk and one message for each peer. So a step costs in proportion to what
+//! changed, and batches grow by themselves as the load does.
+
+use std::collections::VecDeque;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, NodeId, Now};
+use hawser_protocol::kafka::Response;
+use hawser_protocol::peer::Message;
+
+use crate::backfills::Backfills;
+use crate::clock::Clock;
+use crate::confirmation::Confirmations;
+use crate::connections::Connections;
+use crate::controller_link::ControllerLink;
+use crate::copies::Copies;
+use crate::disks::Disks;
+use crate::lifecycle::Phase;
+use crate::requests::{Fetches, MetadataCache, ProducerIds};
+use crate::stream::{Feeds, Pulls};
+use crate::tail_budget::TailBudget;
+use crate::timers::Timers;
+use crate::{Config, Effect, Event, RequestId};
+
+/// What to do when a wait is over. Each is called exactly once.
+pub(crate) type Then<T> = Box<dyn FnOnce(&mut Broker, T) + Send>;
+
+pub struct Broker {
+    pub(crate) config: Config,
+    pub(crate) phase: Phase,
+    pub(crate) clock: Clock,
+    pub(crate) timers: Timers,
+    pub(crate) cluster: Cluster,
+    pub(crate) controller: ControllerLink,
+
+    pub(crate) disks: Disks,
+    pub(crate) copies: Copies,
+    pub(crate) tails: TailBudget,
+    pub(crate) feeds: Feeds,
+    pub(crate) pulls: Pulls,
+    pub(crate) backfills: Backfills,
+    pub(crate) confirmations: Confirmations,
+
+    pub(crate) connections: Connections,
+    pub(crate) fetches: Fetches,
+    pub(crate) metadata_cache: MetadataCache,
+    pub(crate) producer_ids: ProducerIds,
+
+    /// Messages between two copies on this broker, as in a move from disk to disk.
+    loopback: VecDeque<Message>,
+    pub(crate) effects: Vec<Effect>,
+}
+
+impl Broker {
+    pub fn new(config: Config, now: Now) -> Self {
+        Self {
+            phase: Phase::Starting,
+            clock: Clock::new(now),
+            timers: Timers::default(),
+            cluster: Cluster::default(),
+            controller: ControllerLink::default(),
+            disks: Disks::default(),
+            copies: Copies::default(),
+            tails: TailBudget::default(),
+            feeds: Feeds::default(),
+            pulls: Pulls::default(),
+            backfills: Backfills::default(),
+            confirmations: Confirmations::default(),
+            connections: Connections::default(),
+            fetches: Fetches::new(config.boot),
+            metadata_cache: MetadataCache::default(),
+            producer_ids: ProducerIds::default(),
+            loopback: VecDeque::new(),
+            effects: Vec::new(),
+            config,
+        }
+    }
+
+    /// Takes all the events that have arrived, perhaps none. Returns when to call again at latest.
+    pub fn step(
+        &mut self,
+        now: Now,
+        events: impl IntoIterator<Item = Event>,
+        out: &mut Vec<Effect>,
+    ) -> Instant {
+        self.clock.advance(now);
+        events.into_iter().for_each(|event| self.handle(event));
+        while let Some(due) = self.timers.pop_due(self.clock.now()) {
+            due(self, ());
+        }
+        if self.clock.take_tick() {
+            self.tick();
+        }
+        self.settle();
+        self.advance_phase();
+        self.settle();
+        self.report_to_controller();
+        out.append(&mut self.effects);
+        self.clock.next_wake(self.timers.next_due())
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Connected { connection, client } => {
+                self.connections.open(connection, client, self.clock.now());
+            }
+            Event::Request { id, request } => self.serve(id, request),
+            Event::Disconnected(connection) => {
+                self.connections.close(connection);
+                self.close_fetch_sessions(connection);
+            }
+            Event::Ask { id, request } => self.ask_for_operator(id, request),
+            Event::Message { from, message } => self.receive(from, message),
+            Event::PeerDown(node) => self.controller.lose(node),
+            Event::Disk { slot, event } => self.hear_from_disk(slot, event),
+            Event::Stop => self.begin_to_stop(),
+        }
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message) {
+        match message {
+            Message::ToBroker(message) => self.hear_from_controller(from, message),
+            Message::Pull(pull) => self.take_pull(from, pull),
+            Message::Feed(feed) => self.take_feed(from, feed),
+            Message::RangeRequest(request) => self.take_range_request(from, request),
+            Message::RangeReply(reply) => self.take_range_reply(reply),
+            Message::ToController(_) | Message::Quorum(_) => {
+                tracing::warn!(%from, "a node takes this broker for a controller");
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        self.tick_copies();
+        self.tick_disks();
+        self.tick_streams();
+        self.tick_backfills();
+        self.tick_asks();
+        self.confirmations.look_again();
+    }
+
+    /// Works out what follows from the events, until nothing more does.
+    fn settle(&mut self) {
+        loop {
+            self.settle_copies();
+            self.settle_confirmations();
+            self.settle_fetches();
+            self.settle_backfills();
+            if self.copies.any_touched() || !self.are_confirmations_settled() {
+                continue;
+            }
+            self.send_feeds();
+            self.send_pulls();
+            if self.loopback.is_empty() {
+                break;
+            }
+            while let Some(message) = self.loopback.pop_front() {
+                self.receive(self.config.id, message);
+            }
+        }
+        self.enforce_tail_budget();
+        self.submit_to_disks();
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.config.id && !message.is_for_controller() {
+            self.loopback.push_back(message);
+        } else {
+            self.effects.push(Effect::Send { to, message });
+        }
+    }
+
+    pub(crate) fn respond(&mut self, id: RequestId, response: impl Into<Response>) {
+        self.effects.push(Effect::Respond { id, response: response.into() });
+    }
+}

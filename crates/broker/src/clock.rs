@@ -1,0 +1,72 @@
+//! The broker's own sense of time.
+//!
+//! # Invariant
+//!
+//! It stands still while the process does. A broker that was paused for a minute wakes up to find
+//! that a moment has passed, and so does not blame its peers or its disks for the silence.
+
+use std::time::Duration;
+
+use hawser_model::{Instant, Now, Timestamp};
+
+/// How often the broker looks for what is overdue.
+pub const TICK: Duration = Duration::from_millis(50);
+
+/// No more than this passes between two steps.
+const LONGEST_STEP: Duration = Duration::from_millis(150);
+
+pub struct Clock {
+    outside: Now,
+    /// Starts at zero.
+    steady: Instant,
+    next_tick: Instant,
+}
+
+impl Clock {
+    pub fn new(now: Now) -> Self {
+        Self { outside: now, steady: Instant::default(), next_tick: Instant::default() }
+    }
+
+    pub fn advance(&mut self, now: Now) {
+        self.steady = self.steady + (now.instant - self.outside.instant).min(LONGEST_STEP);
+        self.outside = now;
+    }
+
+    pub fn now(&self) -> Instant {
+        self.steady
+    }
+
+    pub fn wall(&self) -> Timestamp {
+        self.outside.wall
+    }
+
+    pub fn take_tick(&mut self) -> bool {
+        let is_due = self.steady >= self.next_tick;
+        if is_due {
+            self.next_tick = self.steady + TICK;
+        }
+        is_due
+    }
+
+    /// When, by the shell's clock, the next tick or `timer` is due.
+    pub fn next_wake(&self, timer: Option<Instant>) -> Instant {
+        let due = timer.map_or(self.next_tick, |timer| timer.min(self.next_tick));
+        self.outside.instant + (due - self.steady)
+    }
+}
+
+/// Says yes once in each period.
+#[derive(Default)]
+pub struct Every {
+    next: Instant,
+}
+
+impl Every {
+    pub fn is_due(&mut self, period: Duration, now: Instant) -> bool {
+        let is_due = now >= self.next;
+        if is_due {
+            self.next = now + period;
+        }
+        is_due
+    }
+}

@@ -1,0 +1,136 @@
+//! Writes that are in a log and wait to be committed.
+//!
+//! # Invariant
+//!
+//! A wait succeeds only when the high watermark has passed its batch, and the batch there is
+//! still of the same epoch. That holds whoever leads by then, so a leader that has handed over can
+//! still acknowledge its last writes. Any other end is "in doubt", never "not written".
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hawser_model::{CopyId, Instant, LeaderEpoch, Offset};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_replication::{Log, Replica, Role};
+
+use crate::Broker;
+use crate::broker::Then;
+
+/// How long waits go on once their copy takes no more writes.
+const GRACE: Duration = Duration::from_millis(250);
+
+/// The write may or may not commit. These are the two codes that every client reads that way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InDoubt {
+    TooFewInSync,
+    Unknown,
+}
+
+impl InDoubt {
+    pub fn code(self) -> ErrorCode {
+        match self {
+            Self::TooFewInSync => ErrorCode::NotEnoughReplicasAfterAppend,
+            Self::Unknown => ErrorCode::RequestTimedOut,
+        }
+    }
+}
+
+type Outcome = Result<(), InDoubt>;
+
+struct Wait {
+    /// The last offset of the batch, and the epoch that it was written in.
+    last: Offset,
+    epoch: Option<LeaderEpoch>,
+    since: Instant,
+    deadline: Instant,
+    then: Then<Outcome>,
+}
+
+#[derive(Default)]
+pub struct CommitWaits {
+    /// By offset.
+    waits: VecDeque<Wait>,
+    /// No wait's deadline is earlier.
+    first_deadline: Option<Instant>,
+    unwritable_since: Option<Instant>,
+}
+
+impl Wait {
+    fn is_in(&self, log: &Log) -> bool {
+        self.last < log.end() && log.epochs().at(self.last) == self.epoch
+    }
+}
+
+impl CommitWaits {
+    pub fn is_empty(&self) -> bool {
+        self.waits.is_empty()
+    }
+
+    pub fn abandon(self, broker: &mut Broker) {
+        self.waits.into_iter().for_each(|wait| (wait.then)(broker, Err(InDoubt::Unknown)));
+    }
+
+    fn push(&mut self, wait: Wait) {
+        if self.is_empty() {
+            (self.first_deadline, self.unwritable_since) = (None, None);
+        }
+        self.first_deadline = self.first_deadline.into_iter().chain([wait.deadline]).min();
+        self.waits.insert(self.waits.partition_point(|other| other.last <= wait.last), wait);
+    }
+
+    fn take_finished(&mut self, replica: &Replica, now: Instant) -> Vec<(Wait, Outcome)> {
+        let log = &replica.log;
+        let mut finished = Vec::new();
+        while let Some(wait) = self.waits.pop_front_if(|wait| wait.last < log.committed()) {
+            let outcome = if wait.is_in(log) { Ok(()) } else { Err(InDoubt::Unknown) };
+            finished.push((wait, outcome));
+        }
+
+        let doubt = match &replica.role {
+            Role::Leader(leader) if !leader.has_enough_in_sync() => Some(InDoubt::TooFewInSync),
+            Role::Leader(leader) if !leader.is_cut_off() => None,
+            _ => Some(InDoubt::Unknown),
+        };
+        self.unwritable_since = doubt.map(|_| self.unwritable_since.unwrap_or(now));
+        let grace = if matches!(replica.role, Role::Idle) { Duration::ZERO } else { GRACE };
+        let give_up = self.unwritable_since.is_some_and(|since| now - since >= grace);
+        if doubt.is_some() || self.first_deadline.is_some_and(|first| first <= now) {
+            let is_lost = |wait: &Wait| give_up || wait.deadline <= now || !wait.is_in(log);
+            let (lost, kept): (VecDeque<_>, _) = self.waits.drain(..).partition(is_lost);
+            let outcome = Err(doubt.unwrap_or(InDoubt::Unknown));
+            finished.extend(lost.into_iter().map(|wait| (wait, outcome)));
+            self.first_deadline = kept.iter().map(|wait| wait.deadline).min();
+            self.waits = kept;
+        }
+        finished
+    }
+}
+
+impl Broker {
+    /// Waits for the batch that ends with offset `last`, which `copy` must hold.
+    pub(crate) fn when_committed(
+        &mut self,
+        copy: CopyId,
+        last: Offset,
+        patience: Duration,
+        then: impl FnOnce(&mut Self, Outcome) + Send + 'static,
+    ) {
+        let now = self.clock.now();
+        let held = self.copies.edit(copy).expect("the batch was just found in this copy");
+        if last < held.replica.log.committed() {
+            return then(self, Ok(()));
+        }
+        let epoch = held.replica.log.epochs().at(last);
+        let then = Box::new(then);
+        held.waits.push(Wait { last, epoch, since: now, deadline: now + patience, then });
+    }
+
+    pub(crate) fn settle_commit_waits(&mut self, copy: CopyId) {
+        let now = self.clock.now();
+        let Some(held) = self.copies.get_mut(copy) else { return };
+        for (wait, outcome) in held.waits.take_finished(&held.replica, now) {
+            self.backfills.pacer.observe(now - wait.since);
+            (wait.then)(self, outcome);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Makes sure that a leader still leads, before it says what a deposed one would get wrong.
+//!
+//! # Invariant
+//!
+//! A confirmation means that no later epoch had a leader when it was asked for. Any successor
+//! would be one of the electable copies, so it is enough that each of those is still following
+//! *afterwards*. If one of them is silent, the controller is asked instead. No clock is trusted.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::{CopyId, Instant, LeaderEpoch};
+use hawser_protocol::peer::admin;
+use hawser_replication::{Leader, Peer};
+
+use crate::Broker;
+use crate::broker::Then;
+use crate::stream::Probe;
+
+const WAIT_FOR_FOLLOWERS: Duration = Duration::from_millis(200);
+const WAIT_IN_ALL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Confirmations {
+    waiting: BTreeMap<u64, Waiter>,
+    last_serial: u64,
+    needs_a_look: bool,
+    is_asking_controller: bool,
+}
+
+struct Waiter {
+    copy: CopyId,
+    epoch: LeaderEpoch,
+    since: Instant,
+    /// One to each electable copy's broker. `None` if some copy is not following.
+    probes: Option<Vec<Probe>>,
+    /// The controller has since shown that our metadata is up to date.
+    is_vouched_for: bool,
+    then: Then<bool>,
+}
+
+impl Confirmations {
+    pub fn look_again(&mut self) {
+        self.needs_a_look = true;
+    }
+}
+
+fn electable(leader: &Leader) -> impl Iterator<Item = &Peer> {
+    leader.peers().iter().filter(|peer| peer.is_electable())
+}
+
+impl Broker {
+    /// `then` gets true only if `copy` leads, and has done so since before this call.
+    pub(crate) fn when_confirmed(
+        &mut self,
+        copy: CopyId,
+        then: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
+        let Some(leader) = self.copies.get(copy).and_then(|held| held.replica.leader()) else {
+            return then(self, false);
+        };
+        let probe =
+            |peer: &Peer| self.feeds.probe(peer.member.node).filter(|_| peer.is_following());
+        let waiter = Waiter {
+            copy,
+            epoch: leader.epoch(),
+            since: self.clock.now(),
+            probes: electable(leader).map(probe).collect(),
+            is_vouched_for: false,
+            then: Box::new(then),
+        };
+        self.confirmations.last_serial += 1;
+        self.confirmations.waiting.insert(self.confirmations.last_serial, waiter);
+        self.confirmations.look_again();
+    }
+
+    pub(crate) fn are_confirmations_settled(&self) -> bool {
+        !self.confirmations.needs_a_look
+    }
+
+    pub(crate) fn settle_confirmations(&mut self) {
+        if !std::mem::take(&mut self.confirmations.needs_a_look) {
+            return;
+        }
+        let waiting = self.confirmations.waiting.iter();
+        let decided = waiting.filter_map(|(&serial, waiter)| Some((serial, self.decide(waiter)?)));
+        for (serial, confirmed) in decided.collect::<Vec<_>>() {
+            let waiter = self.confirmations.waiting.remove(&serial).expect("it was just seen");
+            if !confirmed {
+                self.connections.doubted(self.clock.now());
+            }
+            (waiter.then)(self, confirmed);
+        }
+        self.fall_back_on_controller();
+    }
+
+    fn decide(&self, waiter: &Waiter) -> Option<bool> {
+        let leader = self.copies.get(waiter.copy).and_then(|held| held.replica.leader());
+        let Some(leader) = leader.filter(|it| it.epoch() == waiter.epoch && !it.is_deposed())
+        else {
+            return Some(false);
+        };
+        let all_answered = |probes: &Vec<Probe>| probes.iter().all(|&p| self.feeds.has_answered(p));
+        let followers_agree = waiter.probes.as_ref().is_some_and(all_answered)
+            && electable(leader).all(Peer::is_following);
+        if waiter.is_vouched_for || followers_agree {
+            return Some(true);
+        }
+        (self.clock.now() - waiter.since > WAIT_IN_ALL).then_some(false)
+    }
+
+    fn fall_back_on_controller(&mut self) {
+        let now = self.clock.now();
+        let confirmations = &mut self.confirmations;
+        let needs_it = |it: &Waiter| it.probes.is_none() || now - it.since > WAIT_FOR_FOLLOWERS;
+        if confirmations.is_asking_controller || !confirmations.waiting.values().any(needs_it) {
+            return;
+        }
+        confirmations.is_asking_controller = true;
+        let asked_for = ..=confirmations.last_serial;
+        self.ask(admin::Request::Barrier, WAIT_IN_ALL, move |broker, reply| {
+            let confirmations = &mut broker.confirmations;
+            confirmations.is_asking_controller = false;
+            confirmations.look_again();
+            for (_, waiter) in confirmations.waiting.range_mut(asked_for) {
+                waiter.is_vouched_for |= reply.is_some();
+            }
+        });
+    }
+}

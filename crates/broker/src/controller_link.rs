@@ -1,0 +1,205 @@
+//! Finds the active controller, registers with it, and keeps it informed.
+//!
+//! # Invariant
+//!
+//! All that the controller must hear is said again with every periodic heartbeat until the
+//! metadata shows that it was heard. Nothing depends on one message arriving.
+
+mod asks;
+mod figures;
+
+use std::time::Duration;
+
+use hawser_model::{CopyId, Incarnation, Instant, NodeId};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::{
+    Candidate, FromBroker, FromController, Heartbeat, Proposal, Registration, Testimony,
+};
+
+use crate::Broker;
+use crate::clock::{Every, TICK};
+use crate::lifecycle::Phase;
+use asks::Asks;
+use figures::Figures;
+
+/// After this many unanswered heartbeats, all controllers are tried.
+const PATIENCE_HEARTBEATS: u32 = 2;
+
+/// After this long without a controller, the broker allows that its metadata may be stale.
+const OUT_OF_TOUCH: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub struct ControllerLink {
+    active: Option<NodeId>,
+    last_heard: Instant,
+    /// The incarnation that the controller told us to name in our registration.
+    replaces: Option<Incarnation>,
+    incarnation: Option<Incarnation>,
+    serial: u64,
+    periodic: Every,
+    has_news: bool,
+    new_proposals: Vec<Proposal>,
+    asks: Asks,
+    pub figures: Figures,
+}
+
+impl ControllerLink {
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.incarnation
+    }
+
+    pub fn is_out_of_touch(&self, now: Instant) -> bool {
+        now - self.last_heard > OUT_OF_TOUCH
+    }
+
+    /// Has a heartbeat sent at the end of this step.
+    pub fn has_news(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn propose(&mut self, proposal: Proposal) {
+        self.new_proposals.push(proposal);
+        self.has_news();
+    }
+
+    pub fn lose(&mut self, node: NodeId) {
+        self.active.take_if(|active| *active == node);
+    }
+}
+
+impl Broker {
+    pub(crate) fn hear_from_controller(&mut self, from: NodeId, message: FromController) {
+        match message {
+            FromController::Alive { committed } if committed >= self.cluster.position => {
+                self.controller.last_heard = self.clock.now();
+                self.turn_to_controller(from);
+            }
+            // Changes travel ahead of the answers to heartbeats, so this is a deposed controller.
+            FromController::Alive { .. } => {}
+            FromController::Redirect { .. } => self.controller.lose(from),
+            FromController::Challenge { boot, latest } if boot == self.config.boot => {
+                if self.controller.replaces.replace(latest) != Some(latest) {
+                    self.controller.has_news();
+                }
+            }
+            FromController::Refused { boot, reason } if boot == self.config.boot => {
+                self.exit(Err(reason));
+            }
+            FromController::Challenge { .. } | FromController::Refused { .. } => {}
+            FromController::Snapshot(cluster) => self.take_snapshot(cluster),
+            FromController::Changes { after, changes } => self.take_changes(after, &changes),
+            FromController::Answer { id, position, reply } => self.take_answer(id, position, reply),
+        }
+    }
+
+    fn turn_to_controller(&mut self, active: NodeId) {
+        if self.controller.active.replace(active) != Some(active) {
+            self.controller.periodic = Every::default();
+            self.controller.figures.all_changed(self.copies.ids());
+            self.repeat_asks();
+        }
+    }
+
+    /// Whether the metadata shows this process as registered. Exits if it has been displaced.
+    pub(crate) fn check_registration(&mut self) -> bool {
+        let shown = self.registered().map(|own| own.incarnation);
+        match (self.controller.incarnation, shown) {
+            (None, Some(incarnation)) => {
+                tracing::info!(%incarnation, "registered with the controller");
+                self.controller.incarnation = shown;
+                self.controller.last_heard = self.clock.now();
+                self.controller.has_news();
+            }
+            (Some(_), _) if self.controller.incarnation != shown => {
+                let id = self.config.id;
+                self.exit(Err(format!(
+                    "broker {id} was removed from the cluster, or another process registered with \
+                     its id; give each node an id of its own"
+                )));
+            }
+            _ => {}
+        }
+        shown.is_some()
+    }
+
+    pub(crate) fn report_to_controller(&mut self) {
+        let period = match self.controller.incarnation {
+            Some(_) => self.config.settings.heartbeat_interval,
+            None => TICK,
+        };
+        let is_periodic = self.controller.periodic.is_due(period, self.clock.now());
+        let has_news = std::mem::take(&mut self.controller.has_news);
+        if !(is_periodic || has_news) || self.phase == Phase::Stopped {
+            return;
+        }
+        let message = match self.controller.incarnation {
+            Some(own) => FromBroker::Heartbeat(Box::new(self.heartbeat(own, is_periodic))),
+            None => FromBroker::Register(Box::new(self.registration())),
+        };
+        self.tell_controller(message);
+    }
+
+    fn tell_controller(&mut self, message: FromBroker) {
+        let patience = self.config.settings.heartbeat_interval * PATIENCE_HEARTBEATS + TICK;
+        let is_answering = self.clock.now() - self.controller.last_heard <= patience;
+        if let Some(active) = self.controller.active.filter(|_| is_answering) {
+            return self.send(active, Message::ToController(message));
+        }
+        for controller in self.config.controllers.clone() {
+            self.send(controller, Message::ToController(message.clone()));
+        }
+    }
+
+    fn registration(&self) -> Registration {
+        Registration {
+            boot: self.config.boot,
+            replaces: self.controller.replaces,
+            rack: self.config.rack.clone(),
+            kafka: self.config.kafka.clone(),
+            peer: self.config.peer.clone(),
+            testimony: self.testimony(),
+        }
+    }
+
+    fn heartbeat(&mut self, incarnation: Incarnation, is_periodic: bool) -> Heartbeat {
+        let mut proposals = std::mem::take(&mut self.controller.new_proposals);
+        if is_periodic {
+            proposals = self.copies.open_proposals().cloned().collect();
+        }
+        self.controller.serial += 1;
+        Heartbeat {
+            incarnation,
+            serial: self.controller.serial,
+            applied: self.cluster.position,
+            unanswered_for: self.clock.now() - self.controller.last_heard,
+            testimony: self.testimony(),
+            stopping: self.phase.is_stopping(),
+            arrivals: self.disks.arrivals(&self.cluster),
+            disks: self.disks.reports(),
+            unreadable: self.disks.unreadable(),
+            proposals,
+            candidates: self.copies.leaderless().filter_map(|copy| self.candidate(copy)).collect(),
+            copies: self.take_figures(),
+        }
+    }
+
+    fn testimony(&self) -> Testimony {
+        // Once registered, the broker has metadata that is later than any on its disks.
+        if self.controller.incarnation.is_none() && self.disks.any_opening() {
+            return Testimony::NotYet;
+        }
+        let seen = self.disks.witnesses().chain(self.cluster.witness());
+        Testimony::Seen(seen.max_by_key(|witness| witness.position))
+    }
+
+    fn candidate(&self, copy: CopyId) -> Option<Candidate> {
+        let replica = &self.copies.get(copy)?.replica;
+        Some(Candidate {
+            partition: replica.partition,
+            copy,
+            epoch: self.cluster.partition(replica.partition)?.epoch,
+            position: replica.log.position(),
+            complete: replica.log.is_complete(),
+        })
+    }
+}

@@ -1,0 +1,326 @@
+//! The broker's disks, from opening to failure, and the writes under way on each.
+//!
+//! # Invariant
+//!
+//! Nothing is written to a disk, and none of its copies is used, until the metadata shows this
+//! very opening of it as attached: by then the controller has weighed how far it can be trusted.
+//! A failed disk takes its own copies with it, and nothing else.
+
+mod health;
+mod reads;
+mod writes;
+
+use std::collections::BTreeMap;
+
+use hawser_model::metadata::{Cluster, DiskState, Witness};
+use hawser_model::{CopyId, DiskId, Nonce};
+use hawser_protocol::peer::control::{Arrival, DiskReport};
+use hawser_replication::{Log, Replica};
+use hawser_storage::{Change, Command, Completion, Recovered};
+
+use crate::{Broker, DiskEvent, DiskSlot};
+use health::Health;
+use reads::Reads;
+use writes::Writes;
+
+#[derive(Default)]
+pub struct Disks {
+    disks: BTreeMap<DiskSlot, Disk>,
+    /// To be submitted after this step's writes.
+    commands: Vec<(DiskSlot, Command)>,
+    reads: Reads,
+}
+
+struct Disk {
+    path: String,
+    opening: Nonce,
+    /// Known once it is open.
+    id: Option<DiskId>,
+    stage: Stage,
+    writes: Writes,
+    health: Health,
+    is_full: bool,
+    position: u64,
+    total_bytes: u64,
+    free_bytes: u64,
+}
+
+enum Stage {
+    Opening,
+    /// Open, and waiting for the controller.
+    Arriving(Box<Found>),
+    Working,
+    Failed {
+        was_attached: bool,
+    },
+}
+
+/// What a disk held when it was opened.
+struct Found {
+    arrival: Arrival,
+    witness: Option<Witness>,
+    /// Each with its size.
+    replicas: Vec<(Replica, u64)>,
+}
+
+impl Disk {
+    fn found(&self) -> Option<&Found> {
+        match &self.stage {
+            Stage::Arriving(found) => Some(found),
+            _ => None,
+        }
+    }
+
+    fn is_working(&self) -> bool {
+        matches!(self.stage, Stage::Working)
+    }
+
+    fn report(&self) -> Option<DiskReport> {
+        let state = match self.stage {
+            Stage::Opening | Stage::Arriving(_) => return None,
+            Stage::Failed { .. } => DiskState::Failed,
+            Stage::Working if self.is_full => DiskState::Full,
+            Stage::Working if self.health.is_stalled() => DiskState::Stalled,
+            Stage::Working => DiskState::Online,
+        };
+        let &Self { opening, position, total_bytes, free_bytes, .. } = self;
+        Some(DiskReport { disk: self.id?, opening, state, position, total_bytes, free_bytes })
+    }
+}
+
+impl Found {
+    /// Whether the disk has seen metadata that `cluster` knows nothing of.
+    fn is_ahead_of(&self, cluster: &Cluster) -> bool {
+        self.witness.is_some_and(|seen| {
+            Some(seen.lineage) != cluster.lineage() || seen.position > cluster.position
+        })
+    }
+}
+
+impl Disks {
+    pub fn working(&self, id: DiskId) -> Option<DiskSlot> {
+        let found = self.disks.iter().find(|(_, disk)| disk.id == Some(id) && disk.is_working());
+        found.map(|(&slot, _)| slot)
+    }
+
+    pub fn opening_of(&self, slot: DiskSlot) -> Nonce {
+        self.disks[&slot].opening
+    }
+
+    pub fn is_full(&self, slot: DiskSlot) -> bool {
+        self.disks[&slot].is_full
+    }
+
+    pub fn any_opening(&self) -> bool {
+        self.disks.values().any(|disk| matches!(disk.stage, Stage::Opening))
+    }
+
+    /// Whether each disk is either working or known not to.
+    pub fn are_settled(&self) -> bool {
+        self.disks.values().all(|disk| matches!(disk.stage, Stage::Working | Stage::Failed { .. }))
+    }
+
+    pub fn witnesses(&self) -> impl Iterator<Item = Witness> {
+        self.disks.values().filter_map(|disk| disk.found()?.witness)
+    }
+
+    pub fn arrivals(&self, cluster: &Cluster) -> Vec<Arrival> {
+        let found = self.disks.values().filter_map(Disk::found);
+        found.filter(|it| !it.is_ahead_of(cluster)).map(|it| it.arrival.clone()).collect()
+    }
+
+    pub fn reports(&self) -> Vec<DiskReport> {
+        self.disks.values().filter_map(Disk::report).collect()
+    }
+
+    pub fn unreadable(&self) -> Vec<String> {
+        let never_worked = |it: &&Disk| matches!(it.stage, Stage::Failed { was_attached: false });
+        self.disks.values().filter(never_worked).map(|disk| disk.path.clone()).collect()
+    }
+
+    pub fn command(&mut self, slot: DiskSlot, command: Command) {
+        self.commands.push((slot, command));
+    }
+
+    fn disk_mut(&mut self, slot: DiskSlot) -> &mut Disk {
+        self.disks.get_mut(&slot).expect("a disk is announced before it is heard from")
+    }
+
+    fn begin_opening(&mut self, slot: DiskSlot, path: String, opening: Nonce) {
+        let is_superseded =
+            |old: &Disk| old.path == path && matches!(old.stage, Stage::Failed { .. });
+        self.disks.retain(|_, old| !is_superseded(old));
+        let disk = Disk {
+            path,
+            opening,
+            id: None,
+            stage: Stage::Opening,
+            writes: Writes::default(),
+            health: Health::default(),
+            is_full: false,
+            position: 0,
+            total_bytes: 0,
+            free_bytes: 0,
+        };
+        self.disks.insert(slot, disk);
+    }
+}
+
+impl Broker {
+    pub(crate) fn hear_from_disk(&mut self, slot: DiskSlot, event: DiskEvent) {
+        match event {
+            DiskEvent::Opening { path, opening } => self.disks.begin_opening(slot, path, opening),
+            DiskEvent::Opened(recovered) => self.take_recovered(slot, *recovered),
+            DiskEvent::Unreadable { reason } => self.retire_disk(slot, &reason),
+            DiskEvent::Completed(completion) => self.take_completion(slot, completion),
+        }
+    }
+
+    fn take_recovered(&mut self, slot: DiskSlot, recovered: Recovered) {
+        let Recovered { disk: id, position, closed_by, witness, lossy, copies } = recovered;
+        let mut damaged = Vec::new();
+        let mut replicas = Vec::new();
+        for found in copies {
+            let (copy, partition) = (found.copy, found.partition);
+            let (bytes, lost_tail) = (found.bytes, found.lost_tail);
+            let log = Log::recover(found, self.log_limits());
+            if lost_tail || log.ledger_is_lost() {
+                damaged.push(copy);
+            }
+            replicas.push((Replica::new(copy, partition, log), bytes));
+        }
+        let disk = self.disks.disk_mut(slot);
+        let (path, opening) = (disk.path.clone(), disk.opening);
+        let clean = closed_by.is_some();
+        tracing::info!(path, copies = replicas.len(), clean, lossy, ?damaged, "opened a disk");
+        let arrival = Arrival { disk: id, path, opening, position, closed_by, lossy, damaged };
+        (disk.id, disk.position) = (Some(id), position);
+        disk.stage = Stage::Arriving(Box::new(Found { arrival, witness, replicas }));
+        self.controller.has_news();
+        self.attach_disks();
+    }
+
+    /// Puts to work the disks that the metadata now shows as attached.
+    pub(crate) fn attach_disks(&mut self) {
+        let Some(own) = self.registered().filter(|_| self.phase.holds_copies()) else { return };
+        let mut attached = Vec::new();
+        for (&slot, disk) in &self.disks.disks {
+            let Some(found) = disk.found() else { continue };
+            if found.is_ahead_of(&self.cluster) {
+                return self.exit(Err(format!(
+                    "{} has seen later metadata than the controllers have: their disks were lost \
+                     or put back; restore them before starting this broker",
+                    disk.path
+                )));
+            }
+            if own.disks.get(&found.arrival.disk).is_some_and(|it| it.opening == disk.opening) {
+                attached.push(slot);
+            }
+        }
+        if attached.is_empty() {
+            return;
+        }
+        for &slot in &attached {
+            let stage = std::mem::replace(&mut self.disks.disk_mut(slot).stage, Stage::Working);
+            let Stage::Arriving(found) = stage else { unreachable!("it was just seen") };
+            for (replica, bytes) in found.replicas {
+                self.controller.figures.changed(replica.copy);
+                self.copies.add(replica, slot, bytes);
+            }
+        }
+        attached.into_iter().for_each(|slot| self.reconcile_disk(slot));
+        self.reconcile_all();
+    }
+
+    fn reconcile_disk(&mut self, slot: DiskSlot) {
+        for (partition, copy) in self.copies.on_disk(slot) {
+            self.reconcile(partition, copy);
+        }
+    }
+
+    fn take_completion(&mut self, slot: DiskSlot, completion: Completion) {
+        let disk = self.disks.disks.get_mut(&slot);
+        let Some(disk) = disk.filter(|it| !matches!(it.stage, Stage::Failed { .. })) else {
+            return;
+        };
+        match completion {
+            Completion::Durable { ticket, position } => {
+                disk.position = position;
+                self.take_durable(slot, ticket);
+            }
+            Completion::Read { id, result } => self.finish_read(slot, id, result),
+            Completion::FoundTime { id, result } => self.finish_search(slot, id, result),
+            Completion::Filled { copy, range, stored } => self.finish_fill(copy, range, stored),
+            Completion::Damaged { copy, range } => {
+                tracing::warn!(path = disk.path, %copy, ?range, "found rot; repairing from a peer");
+                if let Some(log) = self.log_on(slot, copy) {
+                    log.damaged(range);
+                }
+            }
+            Completion::Expired { copy, before } => {
+                if let Some(held) = self.copies.edit(copy) {
+                    held.expired = before;
+                }
+            }
+            Completion::Usage { copies, total_bytes, free_bytes } => {
+                (disk.total_bytes, disk.free_bytes) = (total_bytes, free_bytes);
+                copies.into_iter().for_each(|(copy, bytes)| self.take_size(copy, bytes));
+            }
+            Completion::Full(is_full) => {
+                let news = if is_full { "a disk is full" } else { "a disk has room again" };
+                tracing::warn!(path = disk.path, "{news}");
+                disk.is_full = is_full;
+                disk.writes.restart_clock(self.clock.now());
+                self.controller.has_news();
+                self.reconcile_disk(slot);
+            }
+            Completion::Failed { reason } => self.retire_disk(slot, &reason),
+        }
+    }
+
+    /// A copy's log, even while its disk is still arriving.
+    fn log_on(&mut self, slot: DiskSlot, copy: CopyId) -> Option<&mut Log> {
+        let replica = match &mut self.disks.disk_mut(slot).stage {
+            Stage::Arriving(found) => {
+                &mut found.replicas.iter_mut().find(|it| it.0.copy == copy)?.0
+            }
+            _ => &mut self.copies.edit(copy)?.replica,
+        };
+        Some(&mut replica.log)
+    }
+
+    fn take_size(&mut self, copy: CopyId, bytes: u64) {
+        if let Some(held) = self.copies.get_mut(copy) {
+            held.bytes = bytes;
+            self.controller.figures.changed(copy);
+        }
+    }
+
+    fn retire_disk(&mut self, slot: DiskSlot, reason: &str) {
+        let disk = self.disks.disk_mut(slot);
+        tracing::error!(path = disk.path, reason, "a disk has failed; serving on without it");
+        disk.stage = Stage::Failed { was_attached: disk.is_working() };
+        disk.writes = Writes::default();
+        self.controller.has_news();
+        for (_, copy) in self.copies.on_disk(slot) {
+            self.drop_copy(copy);
+        }
+        self.abandon_reads(slot);
+    }
+
+    /// Lets go of every copy, and marks each working disk as cleanly closed.
+    pub(crate) fn close_disks(&mut self) {
+        let Some(incarnation) = self.controller.incarnation() else { return };
+        let working = self.disks.disks.iter().filter(|(_, disk)| disk.is_working());
+        for slot in working.map(|(&slot, _)| slot).collect::<Vec<_>>() {
+            for (_, copy) in self.copies.on_disk(slot) {
+                if let Some(held) = self.copies.get_mut(copy) {
+                    held.replica.log.note_commit();
+                    self.disks.stage_changes_of(slot, copy, &mut held.replica.log);
+                }
+                self.drop_copy(copy);
+            }
+            self.disks.stage(slot, Change::Close { incarnation });
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Reads of committed history that are under way.
+//!
+//! # Invariant
+//!
+//! Each read is answered once: by its disk, or as missing if the disk fails or hangs.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::{CopyId, Instant, Offset};
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_storage::{Command, Priority, ReadError, ReadId, TimeMatch, TimeQuery};
+
+use crate::broker::Then;
+use crate::{Broker, DiskSlot};
+
+type ReadResult = Result<Chunk, ReadError>;
+type SearchResult = Result<Option<TimeMatch>, ReadError>;
+
+#[derive(Default)]
+pub struct Reads {
+    last_id: u64,
+    waiting: BTreeMap<(DiskSlot, ReadId), Reader>,
+    /// For each disk that owes answers: how many, and when it last gave one.
+    owed: BTreeMap<DiskSlot, (usize, Instant)>,
+}
+
+enum Reader {
+    Range(Then<ReadResult>),
+    Time(Then<SearchResult>),
+}
+
+impl Reader {
+    fn fail(self, broker: &mut Broker, error: ReadError) {
+        match self {
+            Self::Range(then) => then(broker, Err(error)),
+            Self::Time(then) => then(broker, Err(error)),
+        }
+    }
+}
+
+impl Reads {
+    /// How long a disk has owed answers and given none.
+    pub fn silence(&self, slot: DiskSlot, now: Instant) -> Duration {
+        self.owed.get(&slot).map_or(Duration::ZERO, |&(_, since)| now - since)
+    }
+
+    fn answered(&mut self, slot: DiskSlot, id: ReadId, now: Instant) -> Option<Reader> {
+        if let Some((owed @ 2.., _)) = self.owed.remove(&slot) {
+            self.owed.insert(slot, (owed - 1, now));
+        }
+        self.waiting.remove(&(slot, id))
+    }
+}
+
+impl Broker {
+    /// Reads from the batch that holds `range.start`, which must be committed.
+    pub(crate) fn read_from_disk(
+        &mut self,
+        copy: CopyId,
+        range: Range<Offset>,
+        max_bytes: u32,
+        priority: Priority,
+        then: impl FnOnce(&mut Self, ReadResult) + Send + 'static,
+    ) {
+        self.begin_read(copy, range, Reader::Range(Box::new(then)), |id, range| Command::Read {
+            id,
+            copy,
+            range,
+            max_bytes,
+            priority,
+        });
+    }
+
+    pub(crate) fn search_by_time(
+        &mut self,
+        copy: CopyId,
+        range: Range<Offset>,
+        query: TimeQuery,
+        then: impl FnOnce(&mut Self, SearchResult) + Send + 'static,
+    ) {
+        if range.is_empty() {
+            return then(self, Ok(None));
+        }
+        let command = |id, range| Command::FindTime { id, copy, range, query };
+        self.begin_read(copy, range, Reader::Time(Box::new(then)), command);
+    }
+
+    fn begin_read(
+        &mut self,
+        copy: CopyId,
+        range: Range<Offset>,
+        reader: Reader,
+        command: impl FnOnce(ReadId, Range<Offset>) -> Command,
+    ) {
+        let held = self.copies.get(copy).filter(|held| range.start >= held.replica.log.start());
+        let Some(held) = held else { return reader.fail(self, ReadError::Gone) };
+        let (slot, now) = (held.slot, self.clock.now());
+        let range = range.start..range.end.min(held.replica.log.stored_end());
+        if range.is_empty() || self.are_reads_hung(slot) {
+            return reader.fail(self, ReadError::Missing);
+        }
+        let reads = &mut self.disks.reads;
+        reads.last_id += 1;
+        let id = ReadId(reads.last_id);
+        reads.waiting.insert((slot, id), reader);
+        reads.owed.entry(slot).or_insert((0, now)).0 += 1;
+        self.disks.command(slot, command(id, range));
+    }
+
+    pub(super) fn finish_read(&mut self, slot: DiskSlot, id: ReadId, result: ReadResult) {
+        if let Some(Reader::Range(then)) = self.disks.reads.answered(slot, id, self.clock.now()) {
+            then(self, result);
+        }
+    }
+
+    pub(super) fn finish_search(&mut self, slot: DiskSlot, id: ReadId, result: SearchResult) {
+        if let Some(Reader::Time(then)) = self.disks.reads.answered(slot, id, self.clock.now()) {
+            then(self, result);
+        }
+    }
+
+    /// Reads come in bursts and queue behind one another, so they get twice a write's time.
+    pub(super) fn are_reads_hung(&self, slot: DiskSlot) -> bool {
+        self.disks.reads.silence(slot, self.clock.now()) > 2 * self.config.settings.disk_timeout
+    }
+
+    pub(super) fn abandon_reads(&mut self, slot: DiskSlot) {
+        let on_disk = (slot, ReadId(0))..=(slot, ReadId(u64::MAX));
+        let readers: Vec<_> = self.disks.reads.waiting.extract_if(on_disk, |_, _| true).collect();
+        readers.into_iter().for_each(|(_, reader)| reader.fail(self, ReadError::Missing));
+    }
+}

@@ -1,0 +1,105 @@
+//! The writes to one disk: this step's, and those not yet durable.
+//!
+//! # Invariant
+//!
+//! All that a step changes on a disk goes to it as one write. Each copy in a write is told when
+//! that write is durable.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hawser_model::{CopyId, Instant};
+use hawser_replication::Log;
+use hawser_storage::{Change, Command, Ticket};
+
+use super::Disks;
+use crate::{Broker, DiskSlot, Effect};
+
+/// A disk that is this far behind is given no new records, so that they do not pile up in memory.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Writes {
+    last_ticket: Ticket,
+    staged: Vec<Change>,
+    staged_copies: Vec<CopyId>,
+    unsynced: VecDeque<Write>,
+}
+
+struct Write {
+    ticket: Ticket,
+    since: Instant,
+    copies: Vec<CopyId>,
+}
+
+impl Writes {
+    /// How long the oldest unsynced write has waited.
+    pub fn backlog(&self, now: Instant) -> Duration {
+        self.unsynced.front().map_or(Duration::ZERO, |oldest| now - oldest.since)
+    }
+
+    /// Waiting for room was not the disk's slowness.
+    pub fn restart_clock(&mut self, now: Instant) {
+        self.unsynced.iter_mut().for_each(|write| write.since = now);
+    }
+
+    fn next_ticket(&self) -> Ticket {
+        Ticket(self.last_ticket.0 + 1)
+    }
+}
+
+impl Disks {
+    pub fn takes_records(&self, slot: DiskSlot, now: Instant) -> bool {
+        !self.is_full(slot) && self.disks[&slot].writes.backlog(now) < LONGEST_BACKLOG
+    }
+
+    pub fn are_synced(&self) -> bool {
+        self.disks.values().all(|disk| disk.writes.unsynced.is_empty())
+    }
+
+    pub fn stage(&mut self, slot: DiskSlot, change: Change) {
+        self.disk_mut(slot).writes.staged.push(change);
+    }
+
+    pub fn stage_changes_of(&mut self, slot: DiskSlot, copy: CopyId, log: &mut Log) {
+        let writes = &mut self.disk_mut(slot).writes;
+        if log.take_changes(writes.next_ticket(), &mut writes.staged) {
+            writes.staged_copies.push(copy);
+        }
+    }
+}
+
+impl Broker {
+    pub(crate) fn submit_to_disks(&mut self) {
+        for (&slot, disk) in &mut self.disks.disks {
+            let writes = &mut disk.writes;
+            if writes.staged.is_empty() {
+                continue;
+            }
+            let ticket = writes.next_ticket();
+            writes.last_ticket = ticket;
+            let copies = std::mem::take(&mut writes.staged_copies);
+            writes.unsynced.push_back(Write { ticket, since: self.clock.now(), copies });
+            let witness = self.cluster.witness().expect("only a registered broker writes");
+            let changes = std::mem::take(&mut writes.staged);
+            let command = Command::Write { ticket, witness, changes };
+            self.effects.push(Effect::Disk { slot, command });
+        }
+        let commands = self.disks.commands.drain(..);
+        self.effects.extend(commands.map(|(slot, command)| Effect::Disk { slot, command }));
+    }
+
+    pub(super) fn take_durable(&mut self, slot: DiskSlot, ticket: Ticket) {
+        let disk = self.disks.disk_mut(slot);
+        let waited = disk.writes.backlog(self.clock.now());
+        disk.health.synced_after(waited, self.clock.now());
+        self.backfills.pacer.observe(waited);
+        while let Some(write) = disk.writes.unsynced.pop_front_if(|write| write.ticket <= ticket) {
+            for copy in write.copies {
+                if let Some(held) = self.copies.edit(copy) {
+                    held.replica.log.synced(ticket);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Joins the parts of a request, each of which may have to wait for something else.
+//!
+//! # Invariant
+//!
+//! The request is finished exactly once, by whichever part is filled last, with the parts in
+//! their first order.
+
+use std::sync::{Arc, Mutex};
+
+use crate::Broker;
+use crate::broker::Then;
+
+/// One part's place in the result. It must be filled.
+#[must_use]
+pub struct Part<T> {
+    // Only the broker's thread ever takes the lock. It is here so that the broker is `Send`.
+    whole: Arc<Mutex<Whole<T>>>,
+    place: usize,
+}
+
+struct Whole<T> {
+    results: Vec<Option<T>>,
+    finish: Then<Vec<T>>,
+}
+
+impl<T> Part<T> {
+    pub fn fill(self, broker: &mut Broker, result: T) {
+        self.whole.lock().expect("a panic aborts").results[self.place] = Some(result);
+        finish_if_last(broker, self.whole);
+    }
+}
+
+fn finish_if_last<T>(broker: &mut Broker, whole: Arc<Mutex<Whole<T>>>) {
+    if let Some(whole) = Arc::into_inner(whole) {
+        let Whole { results, finish } = whole.into_inner().expect("a panic aborts");
+        finish(
+            broker,
+            results.into_iter().map(|part| part.expect("every part is filled")).collect(),
+        );
+    }
+}
+
+impl Broker {
+    /// Begins work on each item in turn, and calls `finish` when all have their results.
+    pub(crate) fn gather<Item, T>(
+        &mut self,
+        items: Vec<Item>,
+        mut begin: impl FnMut(&mut Self, Item, Part<T>),
+        finish: impl FnOnce(&mut Self, Vec<T>) + Send + 'static,
+    ) {
+        let results = items.iter().map(|_| None).collect();
+        let whole = Arc::new(Mutex::new(Whole { results, finish: Box::new(finish) }));
+        for (place, item) in items.into_iter().enumerate() {
+            begin(self, item, Part { whole: Arc::clone(&whole), place });
+        }
+        finish_if_last(self, whole);
+    }
+}

@@ -1,0 +1,95 @@
+//! From the way a client names a partition to the copy that may answer for it.
+
+use hawser_model::metadata::{Partition, Topic};
+use hawser_model::{CopyId, LeaderEpoch, PartitionId, TopicId};
+use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
+use hawser_replication::{Leader, Log};
+
+use crate::{Broker, DiskSlot};
+
+/// A partition that a client has named.
+#[derive(Clone, Copy)]
+pub struct Named<'a> {
+    pub id: PartitionId,
+    pub topic: &'a Topic,
+    pub partition: &'a Partition,
+}
+
+/// A copy that leads, as far as this broker knows.
+pub struct Leading<'a> {
+    pub copy: CopyId,
+    pub slot: DiskSlot,
+    pub leader: &'a Leader,
+    pub log: &'a Log,
+}
+
+impl Named<'_> {
+    /// Admits only a client that agrees on the current epoch, or claims none.
+    pub fn admit(&self, claimed: Option<LeaderEpoch>) -> Result<(), ErrorCode> {
+        match claimed {
+            Some(epoch) if epoch < self.partition.epoch => Err(ErrorCode::FencedLeaderEpoch),
+            Some(epoch) if epoch > self.partition.epoch => Err(ErrorCode::UnknownLeaderEpoch),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Broker {
+    pub(crate) fn find_topic(&self, topic: &TopicRef) -> Result<&Topic, ErrorCode> {
+        match topic {
+            TopicRef::Name(name) => {
+                self.cluster.topic_named(name).ok_or(ErrorCode::UnknownTopicOrPartition)
+            }
+            TopicRef::Id(uuid) => (self.cluster.lineage())
+                .and_then(|lineage| self.cluster.topic(TopicId::from_uuid(*uuid, lineage)?))
+                .ok_or(ErrorCode::UnknownTopicId),
+        }
+    }
+
+    pub(crate) fn find(&self, topic: &TopicRef, index: i32) -> Result<Named<'_>, ErrorCode> {
+        let topic = self.find_topic(topic)?;
+        let found = u32::try_from(index).ok().and_then(|index| {
+            let partition = topic.partitions.get(index as usize)?;
+            Some(Named { id: PartitionId { topic: topic.id, index }, topic, partition })
+        });
+        found.ok_or(ErrorCode::UnknownTopicOrPartition)
+    }
+
+    pub(crate) fn leading(&self, partition: &Partition) -> Result<Leading<'_>, ErrorCode> {
+        let member = partition.leading_member().filter(|leader| leader.node == self.config.id);
+        let copy = member.ok_or(ErrorCode::NotLeaderOrFollower)?.copy;
+        self.copies.get(copy).ok_or(ErrorCode::KafkaStorageError)?;
+        self.as_leading(copy).ok_or(ErrorCode::NotLeaderOrFollower)
+    }
+
+    pub(crate) fn as_leading(&self, copy: CopyId) -> Option<Leading<'_>> {
+        let held = self.copies.get(copy)?;
+        let leader = held.replica.leader().filter(|leader| !leader.is_deposed())?;
+        Some(Leading { copy, slot: held.slot, leader, log: &held.replica.log })
+    }
+
+    /// The leader of a partition, for a client that agrees on its epoch.
+    pub(crate) fn find_leader(
+        &self,
+        topic: &TopicRef,
+        index: i32,
+        claimed_epoch: i32,
+    ) -> Result<Leading<'_>, ErrorCode> {
+        let named = self.find(topic, index)?;
+        named.admit(LeaderEpoch::from_wire(claimed_epoch))?;
+        self.leading(named.partition)
+    }
+
+    /// Where a client that was refused with `code` should go instead.
+    pub(crate) fn hint(&self, partition: &Partition, code: ErrorCode) -> Option<Box<LeaderHint>> {
+        let leader = self.cluster.broker(partition.leading_member()?.node)?;
+        let is_news = match code {
+            ErrorCode::NotLeaderOrFollower => leader.id != self.config.id,
+            code => code == ErrorCode::FencedLeaderEpoch,
+        };
+        is_news.then(|| {
+            let (address, rack) = (leader.kafka.clone(), leader.rack.clone());
+            Box::new(LeaderHint { node: leader.id, epoch: partition.epoch, address, rack })
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! Takes in the controller's decisions, and finds the copies here that they concern.
+//!
+//! # Invariant
+//!
+//! The broker's metadata never goes backwards, and it acts on none until that shows this very
+//! process as registered. So a restarted broker never resumes an epoch of its former self.
+
+use std::sync::Arc;
+
+use hawser_model::metadata::{self, Change, Cluster, Partition, Record};
+use hawser_model::{CopyId, NodeId, PartitionId};
+
+use crate::{Broker, Effect};
+
+/// What some metadata has changed for this broker.
+#[derive(Default)]
+struct Affected {
+    copies: Vec<(PartitionId, CopyId)>,
+    brokers: Vec<NodeId>,
+}
+
+impl Affected {
+    fn add<'a>(
+        &mut self,
+        own: NodeId,
+        partitions: impl IntoIterator<Item = (PartitionId, &'a Partition)>,
+    ) {
+        for (id, partition) in partitions {
+            let here = partition.members.iter().filter(|member| member.node == own);
+            self.copies.extend(here.map(|member| (id, member.copy)));
+        }
+    }
+}
+
+impl Broker {
+    /// This process's entry in the metadata.
+    pub(crate) fn registered(&self) -> Option<&metadata::Broker> {
+        self.cluster.broker(self.config.id).filter(|own| own.boot == self.config.boot)
+    }
+
+    pub(crate) fn take_snapshot(&mut self, snapshot: Arc<Cluster>) {
+        let is_ours = self.cluster.lineage().is_none_or(|own| snapshot.lineage() == Some(own));
+        if !is_ours || snapshot.position.index <= self.cluster.position.index {
+            return;
+        }
+        let mut affected = Affected::default();
+        affected.add(self.config.id, self.cluster.partitions().chain(snapshot.partitions()));
+        affected.brokers.extend(snapshot.brokers().map(|broker| broker.id));
+        self.cluster = Arc::unwrap_or_clone(snapshot);
+        self.act_on(affected);
+    }
+
+    pub(crate) fn take_changes(&mut self, after: u64, changes: &[Arc<Change>]) {
+        let applied = self.cluster.position.index;
+        if after > applied {
+            return self.controller.has_news();
+        }
+        let mut affected = Affected::default();
+        for change in changes.iter().filter(|change| change.position.index > applied) {
+            for record in &change.records {
+                self.note_affected(record, &mut affected);
+                self.cluster.apply(record);
+            }
+            self.cluster.position = change.position;
+        }
+        self.act_on(affected);
+    }
+
+    fn note_affected(&self, record: &Record, affected: &mut Affected) {
+        match record {
+            Record::Genesis(_) => {}
+            Record::Broker(broker) => affected.brokers.push(broker.id),
+            Record::RemoveBroker(id) => affected.brokers.push(*id),
+            Record::Topic { id, .. } | Record::RemoveTopic(id) => {
+                let topic = self.cluster.topic(*id).into_iter();
+                affected.add(self.config.id, topic.flat_map(metadata::Topic::partitions));
+            }
+            Record::Partition(id, new) => {
+                let both = self.cluster.partition(*id).into_iter().chain([new]);
+                affected.add(self.config.id, both.map(|partition| (*id, partition)));
+            }
+        }
+    }
+
+    fn act_on(&mut self, mut affected: Affected) {
+        self.metadata_cache.clear();
+        for &node in &affected.brokers {
+            if let Some(broker) = self.cluster.broker(node) {
+                self.effects.push(Effect::Locate { node, address: broker.peer.clone() });
+            }
+            self.reconsider_followers_on(node);
+        }
+        if !self.check_registration() || !self.phase.holds_copies() {
+            return;
+        }
+        self.attach_disks();
+        affected.copies.sort_unstable();
+        affected.copies.dedup();
+        for (partition, copy) in affected.copies {
+            self.reconcile(partition, copy);
+        }
+        self.retry_parked_follows();
+        self.confirmations.look_again();
+        self.release_answers();
+    }
+
+    /// Reconciles every copy that the metadata places on this broker.
+    pub(crate) fn reconcile_all(&mut self) {
+        let mut affected = Affected::default();
+        affected.add(self.config.id, self.cluster.partitions());
+        for (partition, copy) in affected.copies {
+            self.reconcile(partition, copy);
+        }
+    }
+}

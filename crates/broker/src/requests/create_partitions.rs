@@ -1,0 +1,41 @@
+//! CreatePartitions: adds partitions to a topic.
+
+use hawser_protocol::kafka::TopicRef;
+use hawser_protocol::kafka::messages::create_partitions_request::CreatePartitionsTopic;
+use hawser_protocol::kafka::messages::create_partitions_response::CreatePartitionsTopicResult;
+use hawser_protocol::kafka::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
+use hawser_protocol::peer::admin::{Growth, Request};
+
+use super::admin::{self, Checked};
+use crate::{Broker, RequestId};
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsRequest) {
+    let CreatePartitionsRequest { topics: asked, timeout_ms, validate_only, .. } = request;
+    admin::with_fresh_metadata(broker, move |broker| {
+        let topics = asked.iter().map(|topic| growth(broker, topic)).collect();
+        let request = |topics| Request::CreatePartitions { topics, validate_only };
+        admin::forward(broker, topics, timeout_ms, request, move |broker, results| {
+            let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
+            broker.respond(id, CreatePartitionsResponse::default().with_results(rows.collect()));
+        });
+    });
+}
+
+fn growth(broker: &Broker, asked: &CreatePartitionsTopic) -> Checked<Growth> {
+    let topic = admin::topic_id(broker, &TopicRef::Name(asked.name.0.clone()))?;
+    // Some clients send an empty list for "no assignment".
+    let assigned = asked.assignments.as_ref().filter(|list| !list.is_empty()).map(|list| {
+        list.iter().map(|assignment| admin::nodes(&assignment.broker_ids)).collect::<Checked<_>>()
+    });
+    Ok(Growth {
+        topic,
+        total: asked.count.try_into().unwrap_or(0),
+        assigned: assigned.transpose()?,
+    })
+}
+
+fn row(topic: CreatePartitionsTopic, result: &Checked<()>) -> CreatePartitionsTopicResult {
+    let (code, message) = admin::on_the_wire(result);
+    let row = CreatePartitionsTopicResult::default().with_name(topic.name);
+    row.with_error_code(code).with_error_message(message)
+}

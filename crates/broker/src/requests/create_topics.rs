@@ -1,0 +1,100 @@
+//! CreateTopics.
+
+use hawser_model::{TOPIC_SETTINGS, TopicSettings};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
+use hawser_protocol::kafka::messages::create_topics_response::{
+    CreatableTopicConfigs, CreatableTopicResult,
+};
+use hawser_protocol::kafka::messages::{CreateTopicsRequest, CreateTopicsResponse};
+use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Reply, Request};
+
+use super::admin::{self, Checked, Outcome};
+use super::text;
+use crate::{Broker, RequestId};
+
+const SET_ON_TOPIC: i8 = 1;
+const BY_DEFAULT: i8 = 5;
+
+impl Outcome for CreatedTopic {
+    fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>> {
+        if let Reply::Created(results) = reply { Some(results) } else { None }
+    }
+}
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: CreateTopicsRequest) {
+    let CreateTopicsRequest { topics: asked, timeout_ms, validate_only, .. } = request;
+    let topics = asked.iter().map(new_topic).collect();
+    let request = |topics| Request::CreateTopics { topics, validate_only };
+    admin::forward(broker, topics, timeout_ms, request, move |broker, results| {
+        let rows = asked.into_iter().zip(results).map(|(asked, it)| row(broker, asked, it));
+        let response = CreateTopicsResponse::default().with_topics(rows.collect());
+        broker.respond(id, response);
+    });
+}
+
+fn new_topic(asked: &CreatableTopic) -> Checked<NewTopic> {
+    let settings = asked.configs.iter().map(|config| match &config.value {
+        Some(value) => Ok((config.name.to_string(), value.to_string())),
+        None => Err(Rejection::new(ErrorCode::InvalidConfig, format!("{} is null", config.name))),
+    });
+    let settings = settings.collect::<Checked<_>>()?;
+    Ok(NewTopic { name: asked.name.to_string(), layout: layout(asked)?, settings })
+}
+
+fn layout(asked: &CreatableTopic) -> Checked<Layout> {
+    let (partitions, copies) = (asked.num_partitions, i32::from(asked.replication_factor));
+    if asked.assignments.is_empty() {
+        let partitions = count(partitions, ErrorCode::InvalidPartitions, "partitions")?;
+        let copies = count(copies, ErrorCode::InvalidReplicationFactor, "copies")?;
+        return Ok(Layout::Counts { partitions, copies: copies.map(|copies| copies as u16) });
+    }
+    if (partitions, copies) != (-1, -1) {
+        let advice = "give either an assignment, or the numbers of partitions and copies";
+        return Err(Rejection::new(ErrorCode::InvalidRequest, advice));
+    }
+    let mut assignments: Vec<_> = asked.assignments.iter().collect();
+    assignments.sort_by_key(|assignment| assignment.partition_index);
+    if !assignments.iter().zip(0..).all(|(it, index)| it.partition_index == index) {
+        let advice = "partitions must be numbered from 0, each once";
+        return Err(Rejection::new(ErrorCode::InvalidReplicaAssignment, advice));
+    }
+    let assigned = assignments.iter().map(|assignment| admin::nodes(&assignment.broker_ids));
+    assigned.collect::<Checked<_>>().map(Layout::Assigned)
+}
+
+/// -1 asks for the default.
+fn count(asked: i32, code: ErrorCode, what: &str) -> Checked<Option<u32>> {
+    match asked {
+        -1 => Ok(None),
+        1.. => Ok(Some(asked.unsigned_abs())),
+        _ => Err(Rejection::new(code, format!("the number of {what} must be at least 1"))),
+    }
+}
+
+fn row(
+    broker: &Broker,
+    asked: CreatableTopic,
+    result: Checked<CreatedTopic>,
+) -> CreatableTopicResult {
+    let (code, message) = admin::on_the_wire(&result);
+    let row = CreatableTopicResult::default().with_name(asked.name);
+    let row = row.with_error_code(code).with_error_message(message);
+    let Ok(created) = result else { return row };
+    let uuid = created.id.zip(broker.cluster.lineage()).map(|(id, lineage)| id.to_uuid(lineage));
+    row.with_topic_id(uuid.unwrap_or_default())
+        .with_num_partitions(created.partitions as i32)
+        .with_replication_factor(created.copies as i16)
+        .with_configs(Some(configs(&created.settings)))
+}
+
+fn configs(settings: &TopicSettings) -> Vec<CreatableTopicConfigs> {
+    let configs = TOPIC_SETTINGS.iter().map(|setting| {
+        let is_set = settings.overrides.contains_key(setting.name);
+        CreatableTopicConfigs::default()
+            .with_name(text(setting.name))
+            .with_value(Some(text(setting.value_in(settings))))
+            .with_config_source(if is_set { SET_ON_TOPIC } else { BY_DEFAULT })
+    });
+    configs.collect()
+}

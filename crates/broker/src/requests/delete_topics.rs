@@ -1,0 +1,41 @@
+//! DeleteTopics, by name or by id.
+
+use hawser_protocol::kafka::TopicRef;
+use hawser_protocol::kafka::messages::delete_topics_response::DeletableTopicResult;
+use hawser_protocol::kafka::messages::{DeleteTopicsRequest, DeleteTopicsResponse, TopicName};
+use hawser_protocol::peer::admin::Request;
+
+use super::admin::{self, Checked};
+use crate::{Broker, RequestId};
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) {
+    let by_name = request.topic_names.into_iter().map(|name| TopicRef::Name(name.0));
+    let either_way = request.topics.into_iter().map(|topic| match topic.name {
+        Some(name) => TopicRef::Name(name.0),
+        None => TopicRef::Id(topic.topic_id),
+    });
+    let asked: Vec<_> = by_name.chain(either_way).collect();
+    admin::with_fresh_metadata(broker, move |broker| {
+        let topics = asked.iter().map(|topic| admin::topic_id(broker, topic)).collect();
+        admin::forward(
+            broker,
+            topics,
+            request.timeout_ms,
+            Request::DeleteTopics,
+            move |broker, results| {
+                let rows =
+                    asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
+                broker.respond(id, DeleteTopicsResponse::default().with_responses(rows.collect()));
+            },
+        );
+    });
+}
+
+fn row(topic: TopicRef, result: &Checked<()>) -> DeletableTopicResult {
+    let (code, message) = admin::on_the_wire(result);
+    let row = DeletableTopicResult::default().with_error_code(code).with_error_message(message);
+    match topic {
+        TopicRef::Name(name) => row.with_name(Some(TopicName(name))),
+        TopicRef::Id(uuid) => row.with_name(None).with_topic_id(uuid),
+    }
+}

@@ -1,0 +1,34 @@
+//! DescribeCluster: the cluster's name and its brokers.
+
+use hawser_model::metadata::BrokerState;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::describe_cluster_response::DescribeClusterBroker;
+use hawser_protocol::kafka::messages::{DescribeClusterRequest, DescribeClusterResponse};
+
+use super::metadata::broker_id;
+use super::text;
+use crate::{Broker, RequestId};
+
+const BROKER_ENDPOINTS: i8 = 1;
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeClusterRequest) {
+    let response = DescribeClusterResponse::default()
+        .with_cluster_id(text(&broker.config.cluster))
+        .with_controller_id(broker_id(broker.config.id));
+    if request.endpoint_type != BROKER_ENDPOINTS {
+        let refusal = response
+            .with_error_code(ErrorCode::MismatchedEndpointType.code())
+            .with_error_message(Some(text("controllers serve no clients; ask for brokers")));
+        return broker.respond(id, refusal);
+    }
+    let brokers = broker.cluster.brokers().map(|it| {
+        DescribeClusterBroker::default()
+            .with_broker_id(broker_id(it.id))
+            .with_host(text(&it.kafka.host))
+            .with_port(it.kafka.port.into())
+            .with_rack(it.rack.as_ref().map(text))
+            .with_is_fenced(it.state == BrokerState::Fenced)
+    });
+    let brokers = brokers.filter(|it| request.include_fenced_brokers || !it.is_fenced).collect();
+    broker.respond(id, response.with_brokers(brokers));
+}

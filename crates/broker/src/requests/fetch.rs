@@ -1,0 +1,167 @@
+//! Fetch: committed batches from given offsets, waiting for them if need be.
+//!
+//! Only the partitions that have changed are looked at, however many a session holds.
+
+mod answer;
+mod look;
+mod session;
+
+use std::time::Duration;
+
+use hawser_model::LeaderEpoch;
+use hawser_protocol::kafka::messages::FetchRequest;
+use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef, fetch};
+use uuid::Uuid;
+
+use crate::timers::Timer;
+use crate::{Broker, ConnectionId, RequestId};
+use look::Look;
+pub use session::Fetches;
+use session::{Session, SessionKey, Wanted};
+
+const FIRST_VERSION_WITH_TOPIC_IDS: i16 = 13;
+const READ_COMMITTED: i8 = 1;
+/// Bounds the memory that one answer takes, whatever the client would accept.
+const MOST_BYTES: usize = 16 << 20;
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+
+/// A request that has not been answered yet.
+pub struct Open {
+    id: RequestId,
+    /// Every partition is answered, not only those that have news.
+    is_full: bool,
+    min_bytes: usize,
+    max_bytes: usize,
+    reader: Reader,
+    timer: Option<Timer>,
+}
+
+/// What a client may see.
+struct Reader {
+    committed_only: bool,
+    rack: StrBytes,
+}
+
+pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRequest) {
+    let key = match open_session(broker, id.connection, &request) {
+        Ok(key) => key,
+        Err(code) => {
+            return broker.respond(id, fetch::Response { error: Some(code), ..Default::default() });
+        }
+    };
+    let session = broker.fetches.session(key);
+    update(session, version, &request);
+    let max_bytes = bytes(request.max_bytes).min(MOST_BYTES);
+    session.open = Some(Open {
+        id,
+        is_full: request.session_epoch <= 0,
+        min_bytes: bytes(request.min_bytes).min(max_bytes),
+        max_bytes,
+        reader: Reader {
+            committed_only: request.isolation_level == READ_COMMITTED,
+            rack: request.rack_id,
+        },
+        timer: None,
+    });
+
+    let wait = Duration::from_millis(request.max_wait_ms.try_into().unwrap_or(0));
+    if wait.is_zero() || is_ready(broker, key) {
+        return answer::answer(broker, key, false);
+    }
+    let due = broker.clock.now() + wait.min(LONGEST_WAIT);
+    let timer = broker.timers.set(due, move |broker| {
+        // A leader that has been cut off would otherwise keep its readers waiting for ever.
+        let in_doubt = broker.controller.is_out_of_touch(broker.clock.now());
+        answer::answer(broker, key, in_doubt);
+    });
+    broker.fetches.session(key).open.as_mut().expect("it was just opened").timer = Some(timer);
+}
+
+fn bytes(claimed: i32) -> usize {
+    claimed.try_into().unwrap_or(0)
+}
+
+/// A request without a session gets one that lasts until it is answered.
+fn open_session(
+    broker: &mut Broker,
+    connection: ConnectionId,
+    request: &FetchRequest,
+) -> Result<SessionKey, ErrorCode> {
+    let existing = broker.fetches.find(connection, request.session_id);
+    if let Some(key) = existing {
+        answer::answer(broker, key, false);
+    }
+    if request.session_epoch > 0 {
+        let key = existing.ok_or(ErrorCode::FetchSessionIdNotFound)?;
+        return broker.fetches.resume(key, request.session_epoch);
+    }
+    if let Some(key) = existing {
+        broker.fetches.close(key);
+    }
+    Ok(broker.fetches.open(connection, request.session_epoch == 0))
+}
+
+fn update(session: &mut Session, version: i16, request: &FetchRequest) {
+    let topic_ref = |name: &StrBytes, id: Uuid| match version {
+        FIRST_VERSION_WITH_TOPIC_IDS.. => TopicRef::Id(id),
+        _ => TopicRef::Name(name.clone()),
+    };
+    for topic in &request.forgotten_topics_data {
+        for &index in &topic.partitions {
+            session.forget(topic_ref(&topic.topic, topic.topic_id), index);
+        }
+    }
+    for topic in &request.topics {
+        for partition in &topic.partitions {
+            session.want(Wanted {
+                topic: topic_ref(&topic.topic, topic.topic_id),
+                index: partition.partition,
+                epoch: LeaderEpoch::from_wire(partition.current_leader_epoch),
+                offset: partition.fetch_offset,
+                max_bytes: bytes(partition.partition_max_bytes),
+            });
+        }
+    }
+}
+
+/// Whether there is enough to answer with. If not, the session is woken when there may be.
+fn is_ready(broker: &mut Broker, key: SessionKey) -> bool {
+    let session = broker.fetches.get(key);
+    let Some(open) = &session.open else { return false };
+    let (mut found_bytes, mut idle) = (0, Vec::new());
+    for (place, wanted) in session.due() {
+        match look::look(broker, wanted, &open.reader) {
+            Look::Records(records) => {
+                found_bytes += records.size_up_to(broker, open.min_bytes - found_bytes);
+                idle.push((place, records.partition, None));
+            }
+            Look::Nothing { partition, bounds, .. } => idle.push((place, partition, Some(bounds))),
+            Look::NotYet(partition) => idle.push((place, partition, None)),
+            Look::Now(_) | Look::PastTheEnd(_) => return true,
+        }
+        if found_bytes >= open.min_bytes {
+            return true;
+        }
+    }
+    broker.fetches.watch(key, idle);
+    false
+}
+
+impl Broker {
+    pub(crate) fn settle_fetches(&mut self) {
+        while let Some(key) = self.fetches.pop_woken() {
+            if is_ready(self, key) {
+                answer::answer(self, key, false);
+            }
+        }
+    }
+
+    pub(crate) fn close_fetch_sessions(&mut self, connection: ConnectionId) {
+        for key in self.fetches.sessions_of(connection) {
+            if let Some(open) = self.fetches.close(key) {
+                open.timer.into_iter().for_each(|timer| self.timers.cancel(timer));
+                self.respond(open.id, fetch::Response::default());
+            }
+        }
+    }
+}

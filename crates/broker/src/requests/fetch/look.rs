@@ -1,0 +1,138 @@
+//! What one partition has for one reader, at one moment.
+//!
+//! # Invariant
+//!
+//! Only committed records are offered, and the bounds that go with them are taken once.
+
+use std::ops::Range;
+
+use hawser_model::metadata::Standing;
+use hawser_model::{CopyId, NodeId, Offset, PartitionId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
+use hawser_replication::{Follower, Log};
+
+use super::Reader;
+use super::session::Wanted;
+use crate::Broker;
+use crate::lookup::Named;
+
+pub enum Look {
+    Records(Records),
+    /// The reader is at the end. `leader` is the copy that says so, if it leads.
+    Nothing {
+        partition: PartitionId,
+        bounds: Bounds,
+        leader: Option<CopyId>,
+    },
+    /// The reader is at the end of what a new leader knows to be committed, which may not be all.
+    NotYet(PartitionId),
+    /// Out of range, if this copy really leads.
+    PastTheEnd(CopyId),
+    /// An answer that cannot improve by waiting.
+    Now(Result<Fetched, Refusal>),
+}
+
+#[derive(Clone)]
+pub struct Records {
+    pub partition: PartitionId,
+    pub copy: CopyId,
+    pub range: Range<Offset>,
+    pub bounds: Bounds,
+}
+
+impl Records {
+    /// Counts until `enough`. History on disk is taken to be enough.
+    pub fn size_up_to(&self, broker: &Broker, enough: usize) -> usize {
+        let log = &broker.copies.get(self.copy).expect("it was just looked at").replica.log;
+        let Some(mut batches) = log.in_memory(self.range.clone()) else { return enough };
+        let mut size = 0;
+        while size < enough
+            && let Some(batch) = batches.next()
+        {
+            size += batch.size();
+        }
+        size
+    }
+}
+
+pub fn look(broker: &Broker, wanted: &Wanted, reader: &Reader) -> Look {
+    let named = match broker.find(&wanted.topic, wanted.index) {
+        Ok(named) => named,
+        Err(code) => return Look::Now(Err(code.into())),
+    };
+    look_at(broker, named, wanted, reader).unwrap_or_else(|code| {
+        Look::Now(Err(Refusal { code, leader: broker.hint(named.partition, code) }))
+    })
+}
+
+fn look_at(
+    broker: &Broker,
+    named: Named,
+    wanted: &Wanted,
+    reader: &Reader,
+) -> Result<Look, ErrorCode> {
+    named.admit(wanted.epoch)?;
+    let offset = Offset::from_wire(wanted.offset).ok_or(ErrorCode::OffsetOutOfRange)?;
+    let leading = match broker.leading(named.partition) {
+        Ok(leading) => leading,
+        Err(code) => {
+            let (copy, log) = nearby_follower(broker, named, reader).ok_or(code)?;
+            let has_it = (log.start()..=log.end()).contains(&offset) && log.is_complete();
+            return has_it.then(|| from(offset, named, copy, log, reader)).ok_or(code);
+        }
+    };
+    let log = leading.log;
+    if offset < log.start() {
+        return Err(ErrorCode::OffsetOutOfRange);
+    }
+    if offset > log.end() {
+        return Ok(Look::PastTheEnd(leading.copy));
+    }
+    if let Some(nearer) = nearer_broker(broker, named, reader) {
+        let redirect =
+            Fetched { bounds: log.bounds(), read_from: Some(nearer), ..Fetched::default() };
+        return Ok(Look::Now(Ok(redirect)));
+    }
+    Ok(match from(offset, named, leading.copy, log, reader) {
+        Look::Nothing { .. } if !leading.leader.knows_high_watermark(log) => Look::NotYet(named.id),
+        look => look,
+    })
+}
+
+fn from(offset: Offset, named: Named, copy: CopyId, log: &Log, reader: &Reader) -> Look {
+    let (partition, bounds) = (named.id, log.bounds());
+    let end = if reader.committed_only { bounds.last_stable } else { bounds.high_watermark };
+    if offset < end {
+        return Look::Records(Records { partition, copy, range: offset..end, bounds });
+    }
+    Look::Nothing { partition, bounds, leader: named.partition.leader.filter(|&it| it == copy) }
+}
+
+fn is_in_readers_rack(broker: &Broker, node: NodeId, reader: &Reader) -> bool {
+    let rack = || broker.cluster.broker(node)?.rack.as_deref();
+    !reader.rack.is_empty() && rack() == Some(&reader.rack)
+}
+
+/// An in-sync follower in the reader's rack, if the leader is not (KIP-392).
+fn nearer_broker(broker: &Broker, named: Named, reader: &Reader) -> Option<NodeId> {
+    let is_near = |&node: &NodeId| is_in_readers_rack(broker, node, reader);
+    let mut in_sync = named.partition.in_sync().map(|member| member.node);
+    in_sync.find(is_near).filter(|_| !is_near(&broker.config.id))
+}
+
+/// The follower here, if it is one that the leader would send this reader to.
+fn nearby_follower<'a>(
+    broker: &'a Broker,
+    named: Named,
+    reader: &Reader,
+) -> Option<(CopyId, &'a Log)> {
+    let own = broker.config.id;
+    let member = named.partition.members.iter().find(|member| member.node == own)?;
+    let replica = &broker.copies.get(member.copy)?.replica;
+    let may_serve = member.standing == Standing::InSync
+        && replica.follower().is_some_and(Follower::is_accepted)
+        && is_in_readers_rack(broker, own, reader)
+        && !broker.controller.is_out_of_touch(broker.clock.now());
+    may_serve.then_some((member.copy, &replica.log))
+}

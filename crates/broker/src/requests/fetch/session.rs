@@ -1,0 +1,216 @@
+//! Fetch sessions: what each consumer wants, and which of that may have news.
+//!
+//! # Invariant
+//!
+//! Each partition of a session is *due* to be looked at, or is *watched* and becomes due when its
+//! log or its leader changes. One that is not due has nothing that the client has not been told.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hawser_model::{LeaderEpoch, Map, Nonce, PartitionId};
+use hawser_protocol::kafka::fetch::Bounds;
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+
+use super::Open;
+use crate::ConnectionId;
+
+/// A client needs one. Beyond this it is answered without a session, as the protocol allows.
+const SESSIONS_PER_CONNECTION: usize = 4;
+const PARTITIONS_PER_SESSION: usize = 100_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SessionKey {
+    connection: ConnectionId,
+    serial: u64,
+}
+
+/// A partition's place in a session. Never reused there.
+pub type Place = u64;
+
+pub struct Fetches {
+    sessions: BTreeMap<SessionKey, Session>,
+    watchers: Map<PartitionId, Vec<(SessionKey, Place)>>,
+    /// Sessions with an open request, for which there may be news.
+    woken: Vec<SessionKey>,
+    last_serial: u64,
+}
+
+#[derive(Default)]
+pub struct Session {
+    /// 0 if it lasts for one request only.
+    pub id: i32,
+    pub open: Option<Open>,
+    last_epoch: i32,
+    entries: BTreeMap<Place, Entry>,
+    places: BTreeMap<(TopicRef, i32), Place>,
+    last_place: Place,
+    due: VecDeque<Place>,
+    is_woken: bool,
+}
+
+#[derive(Clone)]
+pub struct Wanted {
+    pub topic: TopicRef,
+    pub index: i32,
+    pub epoch: Option<LeaderEpoch>,
+    pub offset: i64,
+    pub max_bytes: usize,
+}
+
+struct Entry {
+    wanted: Wanted,
+    told: Option<Bounds>,
+    is_due: bool,
+    watched: Option<PartitionId>,
+}
+
+impl Session {
+    pub fn want(&mut self, wanted: Wanted) {
+        self.last_place += 1;
+        let place = match self.id {
+            0 => self.last_place,
+            _ => {
+                *self.places.entry((wanted.topic.clone(), wanted.index)).or_insert(self.last_place)
+            }
+        };
+        if let Some(entry) = self.entries.get_mut(&place) {
+            entry.wanted = wanted;
+        } else {
+            self.entries.insert(place, Entry { wanted, told: None, is_due: false, watched: None });
+        }
+        self.make_due(place);
+    }
+
+    pub fn forget(&mut self, topic: TopicRef, index: i32) {
+        if let Some(place) = self.places.remove(&(topic, index)) {
+            self.entries.remove(&place);
+        }
+    }
+
+    pub fn due(&self) -> impl Iterator<Item = (Place, &Wanted)> {
+        self.due.iter().filter_map(|&place| Some((place, &self.entries.get(&place)?.wanted)))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (Place, &Wanted)> {
+        self.entries.iter().map(|(&place, entry)| (place, &entry.wanted))
+    }
+
+    /// Notes what the client is told. True if that is news to it.
+    pub fn tell(&mut self, place: Place, bounds: Option<Bounds>) -> bool {
+        let entry = self.entries.get_mut(&place).expect("it was just looked at");
+        std::mem::replace(&mut entry.told, bounds) != bounds
+    }
+
+    /// Sends those that were served to the back of the queue, so that all get their turn.
+    pub fn rotate_past(&mut self, last_served: Place) {
+        let served = self.due.iter().position(|&place| place == last_served);
+        self.due.rotate_left(served.map_or(0, |position| position + 1));
+    }
+
+    fn make_due(&mut self, place: Place) {
+        if let Some(entry) = self.entries.get_mut(&place)
+            && !std::mem::replace(&mut entry.is_due, true)
+        {
+            self.due.push_back(place);
+        }
+    }
+}
+
+impl Fetches {
+    /// Session ids differ from those of an earlier process.
+    pub fn new(boot: Nonce) -> Self {
+        Self {
+            sessions: BTreeMap::new(),
+            watchers: Map::default(),
+            woken: Vec::new(),
+            last_serial: boot.get() >> 32,
+        }
+    }
+
+    pub fn get(&self, key: SessionKey) -> &Session {
+        &self.sessions[&key]
+    }
+
+    pub fn session(&mut self, key: SessionKey) -> &mut Session {
+        self.sessions.get_mut(&key).expect("a closed session is not used")
+    }
+
+    pub fn sessions_of(&self, connection: ConnectionId) -> Vec<SessionKey> {
+        let all =
+            SessionKey { connection, serial: 0 }..=SessionKey { connection, serial: u64::MAX };
+        self.sessions.range(all).map(|(&key, _)| key).collect()
+    }
+
+    pub fn find(&self, connection: ConnectionId, id: i32) -> Option<SessionKey> {
+        self.sessions_of(connection).into_iter().find(|&key| id != 0 && self.get(key).id == id)
+    }
+
+    pub fn open(&mut self, connection: ConnectionId, to_last: bool) -> SessionKey {
+        self.last_serial += 1;
+        let key = SessionKey { connection, serial: self.last_serial };
+        let lasts = to_last && self.sessions_of(connection).len() < SESSIONS_PER_CONNECTION;
+        let id = if lasts { (key.serial % i32::MAX as u64) as i32 + 1 } else { 0 };
+        self.sessions.insert(key, Session { id, ..Session::default() });
+        key
+    }
+
+    pub fn resume(&mut self, key: SessionKey, epoch: i32) -> Result<SessionKey, ErrorCode> {
+        let session = self.session(key);
+        if session.entries.len() > PARTITIONS_PER_SESSION {
+            self.close(key);
+            return Err(ErrorCode::FetchSessionIdNotFound);
+        }
+        if epoch != session.last_epoch.checked_add(1).unwrap_or(1) {
+            return Err(ErrorCode::InvalidFetchSessionEpoch);
+        }
+        session.last_epoch = epoch;
+        Ok(key)
+    }
+
+    /// Returns the request that was still open on it.
+    pub fn close(&mut self, key: SessionKey) -> Option<Open> {
+        let session = self.sessions.remove(&key)?;
+        for partition in session.entries.values().filter_map(|entry| entry.watched) {
+            if let Some(watchers) = self.watchers.get_mut(&partition) {
+                watchers.retain(|&(watcher, _)| watcher != key);
+            }
+        }
+        session.open
+    }
+
+    /// Watches these partitions. One that comes with bounds has nothing else to tell, and is no
+    /// longer due if the client knows those.
+    pub fn watch(&mut self, key: SessionKey, idle: Vec<(Place, PartitionId, Option<Bounds>)>) {
+        let session = self.sessions.get_mut(&key).expect("a closed session is not used");
+        for (place, partition, bounds) in idle {
+            let entry = session.entries.get_mut(&place).expect("it was just looked at");
+            entry.is_due &= bounds.is_none() || (session.id != 0 && bounds != entry.told);
+            if entry.watched.replace(partition) != Some(partition) {
+                self.watchers.entry(partition).or_default().push((key, place));
+            }
+        }
+        session.due.retain(|place| session.entries.get(place).is_some_and(|entry| entry.is_due));
+    }
+
+    pub fn wake(&mut self, partition: PartitionId) {
+        for (key, place) in self.watchers.remove(&partition).unwrap_or_default() {
+            let Some(session) = self.sessions.get_mut(&key) else { continue };
+            let Some(entry) = session.entries.get_mut(&place) else { continue };
+            entry.watched = None;
+            session.make_due(place);
+            if session.open.is_some() && !std::mem::replace(&mut session.is_woken, true) {
+                self.woken.push(key);
+            }
+        }
+    }
+
+    pub fn pop_woken(&mut self) -> Option<SessionKey> {
+        loop {
+            let key = self.woken.pop()?;
+            if let Some(session) = self.sessions.get_mut(&key) {
+                session.is_woken = false;
+                return Some(key);
+            }
+        }
+    }
+}

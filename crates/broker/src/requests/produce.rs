@@ -1,0 +1,169 @@
+//! Produce: appends each partition's batch, and answers when it is committed.
+//!
+//! Every `acks` is served as `all`. After an append the answer is success or "in doubt". A refusal
+//! that a client takes as final is given only once the leader is confirmed.
+
+use std::time::Duration;
+
+use hawser_model::{CopyId, Offset, Timestamp, TimestampKind};
+use hawser_protocol::batch::{Kind, Stamp, Submitted};
+use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
+use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
+use hawser_replication::Verdict;
+
+use super::INTERNAL_TOPICS;
+use crate::gather::Part;
+use crate::lookup::Named;
+use crate::{Broker, ConnectionId, RequestId};
+
+/// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: produce::Request) {
+    let produce::Request { acks, timeout, partitions, .. } = request;
+    let begin = |broker: &mut Broker, data: PartitionData, part| {
+        let PartitionData { topic, index, batch } = data;
+        let stamp = batch.as_ref().ok().and_then(|batch| batch.contents.producer);
+        let reply = Reply { connection: id.connection, topic, index, stamp, part };
+        match batch {
+            _ if !(-1..=1).contains(&acks) => reply.refuse(broker, ErrorCode::InvalidRequiredAcks),
+            Ok(batch) => write(broker, batch, timeout.max(LEAST_PATIENCE), reply),
+            Err(refusal) => reply.send(broker, Err(refusal)),
+        }
+    };
+    broker.gather(partitions, begin, move |broker, partitions: Vec<PartitionResult>| {
+        let response = match acks {
+            0 if partitions.iter().all(|partition| partition.result.is_ok()) => Response::Silence,
+            // The only way to tell a client that listens for no answer to look again.
+            0 => Response::HangUp,
+            _ => produce::Response { partitions }.into(),
+        };
+        broker.respond(id, response);
+    });
+}
+
+/// What the leader makes of a batch.
+enum Decision {
+    Append {
+        copy: CopyId,
+        timestamps: TimestampKind,
+    },
+    AlreadyThere {
+        copy: CopyId,
+        base: Offset,
+    },
+    /// Final, if this copy really leads.
+    Reject {
+        copy: CopyId,
+        code: ErrorCode,
+    },
+    /// As its predecessor on the connection was.
+    TryAgain(ErrorCode),
+}
+
+fn write(broker: &mut Broker, batch: Submitted, patience: Duration, reply: Reply) {
+    let span = batch.contents.span;
+    let (copy, base, log_append_time) = match decide(broker, &batch, &reply) {
+        Ok(Decision::Append { copy, timestamps }) => {
+            let now = broker.clock.wall();
+            let time = (timestamps == TimestampKind::LogAppendTime).then_some(now);
+            let batch = if time.is_some() { batch.with_log_append_time(now) } else { batch };
+            let (leader, log) = broker.copies.edit_leader(copy).expect("it was just found");
+            (copy, leader.append(log, batch, now), time)
+        }
+        Ok(Decision::AlreadyThere { copy, base }) => (copy, base, None),
+        Ok(Decision::Reject { copy, code }) => {
+            return broker.when_confirmed(copy, move |broker, confirmed| {
+                reply.refuse(broker, if confirmed { code } else { ErrorCode::NotLeaderOrFollower });
+            });
+        }
+        Ok(Decision::TryAgain(code)) => return reply.send(broker, Err(code.into())),
+        Err(code) => return reply.refuse(broker, code),
+    };
+    broker.when_committed(copy, base + u64::from(span - 1), patience, move |broker, outcome| {
+        match outcome {
+            Ok(()) => reply.acknowledge(broker, copy, base, log_append_time),
+            Err(doubt) => reply.refuse(broker, doubt.code()),
+        }
+    });
+}
+
+fn decide(broker: &mut Broker, batch: &Submitted, reply: &Reply) -> Result<Decision, ErrorCode> {
+    let now = broker.clock.now();
+    let named = broker.find(&reply.topic, reply.index)?;
+    check_against_topic(batch, named)?;
+    let leading = broker.leading(named.partition)?;
+    let copy = leading.copy;
+    let verdict = leading.log.judge(&batch.contents);
+    if matches!(verdict, Verdict::OutOfOrder | Verdict::Unverifiable)
+        && let Some(code) = reply.inherited_setback(broker)
+    {
+        return Ok(Decision::TryAgain(code));
+    }
+    Ok(match verdict {
+        Verdict::Duplicate(base) => Decision::AlreadyThere { copy, base },
+        Verdict::Fenced => Decision::Reject { copy, code: ErrorCode::InvalidProducerEpoch },
+        _ if leading.leader.is_cut_off() => {
+            broker.connections.doubted(now);
+            return Err(ErrorCode::NotLeaderOrFollower);
+        }
+        _ if !leading.leader.has_enough_in_sync() => return Err(ErrorCode::NotEnoughReplicas),
+        _ if !broker.disks.takes_records(leading.slot, now) => {
+            return Err(ErrorCode::KafkaStorageError);
+        }
+        Verdict::OutOfOrder => Decision::Reject { copy, code: ErrorCode::OutOfOrderSequenceNumber },
+        Verdict::Next | Verdict::Unverifiable => {
+            Decision::Append { copy, timestamps: named.topic.settings.timestamps }
+        }
+    })
+}
+
+fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {
+    if INTERNAL_TOPICS.contains(&topic.name.as_str()) {
+        Err(ErrorCode::InvalidTopicException)
+    } else if batch.size() > topic.settings.max_batch_bytes as usize {
+        Err(ErrorCode::MessageTooLarge)
+    } else if topic.settings.cleanup.compact && !batch.all_keyed {
+        Err(ErrorCode::InvalidRecord)
+    } else if batch.contents.kind != Kind::Plain {
+        Err(ErrorCode::InvalidTxnState)
+    } else {
+        Ok(())
+    }
+}
+
+/// The answer that one partition of a request is owed.
+struct Reply {
+    connection: ConnectionId,
+    topic: TopicRef,
+    index: i32,
+    stamp: Option<Stamp>,
+    part: Part<PartitionResult>,
+}
+
+impl Reply {
+    fn inherited_setback(&self, broker: &Broker) -> Option<ErrorCode> {
+        let setbacks = &broker.connections.get(self.connection)?.setbacks;
+        setbacks.inherited(self.index, self.stamp?, broker.clock.now())
+    }
+
+    fn acknowledge(self, broker: &mut Broker, copy: CopyId, base: Offset, time: Option<Timestamp>) {
+        let log_start = broker.copies.get(copy).map_or(base, |held| held.replica.log.start());
+        self.send(broker, Ok(Written { base, log_start, log_append_time: time }));
+    }
+
+    fn refuse(self, broker: &mut Broker, code: ErrorCode) {
+        if let Some(stamp) = self.stamp.filter(|_| code.is_retriable())
+            && let Some(connection) = broker.connections.get_mut(self.connection)
+        {
+            connection.setbacks.record(self.index, stamp, code, broker.clock.now());
+        }
+        let named = broker.find(&self.topic, self.index).ok();
+        let leader = named.and_then(|named| broker.hint(named.partition, code));
+        self.send(broker, Err(Refusal { code, message: None, leader }));
+    }
+
+    fn send(self, broker: &mut Broker, result: Result<Written, Refusal>) {
+        self.part.fill(broker, PartitionResult { topic: self.topic, index: self.index, result });
+    }
+}

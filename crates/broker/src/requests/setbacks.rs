@@ -1,0 +1,56 @@
+//! Remembers which producers a connection has lately been told to try again.
+//!
+//! # Invariant
+//!
+//! When a batch is refused for a passing reason, the batches already pipelined behind it get the
+//! same answer. Calling them out of order would make stock clients start a new epoch and send
+//! again what may already be in the log; accepting one would leave the first behind for good.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::{Instant, ProducerId, Sequence};
+use hawser_protocol::batch::Stamp;
+use hawser_protocol::kafka::ErrorCode;
+
+/// Far longer than a pipelined batch trails its predecessor.
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+
+/// By partition index and producer. The topic may be one that this broker has not heard of yet,
+/// and mistaking one for another costs only a retry.
+#[derive(Default)]
+pub struct Setbacks(BTreeMap<(i32, ProducerId), Setback>);
+
+struct Setback {
+    earliest: Sequence,
+    code: ErrorCode,
+    at: Instant,
+}
+
+impl Setbacks {
+    pub fn record(&mut self, index: i32, stamp: Stamp, code: ErrorCode, now: Instant) {
+        let Some(sequence) = stamp.sequence else { return };
+        if self.0.len().is_power_of_two() {
+            self.0.retain(|_, setback| setback.is_fresh(now));
+        }
+        let earlier = self.behind(index, stamp, now).map(|setback| setback.earliest);
+        let setback = Setback { earliest: earlier.unwrap_or(sequence), code, at: now };
+        self.0.insert((index, stamp.id), setback);
+    }
+
+    /// What was said to a batch that this one follows.
+    pub fn inherited(&self, index: i32, stamp: Stamp, now: Instant) -> Option<ErrorCode> {
+        self.behind(index, stamp, now).map(|setback| setback.code)
+    }
+
+    fn behind(&self, index: i32, stamp: Stamp, now: Instant) -> Option<&Setback> {
+        let setback = self.0.get(&(index, stamp.id))?;
+        (setback.is_fresh(now) && stamp.sequence?.is_after(setback.earliest)).then_some(setback)
+    }
+}
+
+impl Setback {
+    fn is_fresh(&self, now: Instant) -> bool {
+        now - self.at < REMEMBERED_FOR
+    }
+}

@@ -1,0 +1,267 @@
+//! The leader's end of the live stream: one session with each broker that follows it.
+//!
+//! # Invariant
+//!
+//! No more is in flight than the follower's credit allows. Copies that commit waits for are
+//! served first, and the others may use only half of the credit, so a move cannot starve them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{CopyId, Instant, Map, NodeId};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, Update};
+use hawser_replication::{Exchange, News, Peer};
+
+use crate::Broker;
+use crate::copies::Copies;
+
+/// A feed is sent once it is this large, so that the follower's disk can start on it.
+const FEED_BYTES: usize = 512 << 10;
+
+#[derive(Default)]
+pub struct Feeds {
+    streams: BTreeMap<NodeId, Stream>,
+}
+
+/// A feed whose acknowledgement shows that the follower was still there after it was sent.
+#[derive(Clone, Copy)]
+pub struct Probe {
+    node: NodeId,
+    session: Session,
+    number: u64,
+}
+
+/// Throughout, a copy's id is that of the follower's copy unless it says otherwise.
+struct Stream {
+    exchange: Exchange,
+    subscribers: Map<CopyId, Subscriber>,
+    /// Follows that rest on metadata which has not reached this broker yet.
+    parked: BTreeMap<CopyId, (Attempt, Box<Follow>)>,
+    electable_due: VecDeque<CopyId>,
+    learners_due: VecDeque<CopyId>,
+    /// Have only new bounds coming, which go out with the next tick.
+    can_wait: Vec<CopyId>,
+    credit: usize,
+    /// The number and size of each feed that is not known to have arrived.
+    in_flight: VecDeque<(u64, usize)>,
+    in_flight_bytes: usize,
+}
+
+struct Subscriber {
+    leader: CopyId,
+    attempt: Attempt,
+    is_due: bool,
+    is_waiting: bool,
+}
+
+impl Feeds {
+    pub fn offer(&mut self, peer: &Peer, news: News) {
+        if let Some(stream) = self.streams.get_mut(&peer.member.node) {
+            stream.offer(peer, news);
+        }
+    }
+
+    pub fn probe(&mut self, node: NodeId) -> Option<Probe> {
+        let exchange = &mut self.streams.get_mut(&node)?.exchange;
+        Some(Probe { node, session: exchange.session(), number: exchange.probe() })
+    }
+
+    pub fn has_answered(&self, probe: Probe) -> bool {
+        self.streams.get(&probe.node).is_some_and(|Stream { exchange, .. }| {
+            exchange.session() == probe.session && exchange.acknowledged() >= probe.number
+        })
+    }
+
+    pub fn tick(&mut self, cluster: &Cluster, now: Instant) {
+        for (&node, stream) in &mut self.streams {
+            stream.exchange.tick(super::is_up(cluster, node), now);
+            for copy in stream.can_wait.drain(..) {
+                let Some(subscriber) = stream.subscribers.get_mut(&copy) else { continue };
+                subscriber.is_waiting = false;
+                if !std::mem::replace(&mut subscriber.is_due, true) {
+                    stream.electable_due.push_back(copy);
+                }
+            }
+        }
+    }
+}
+
+impl Stream {
+    fn new(session: Session) -> Self {
+        Self {
+            exchange: Exchange::new(session),
+            subscribers: Map::default(),
+            parked: BTreeMap::new(),
+            electable_due: VecDeque::new(),
+            learners_due: VecDeque::new(),
+            can_wait: Vec::new(),
+            credit: 0,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+        }
+    }
+
+    fn offer(&mut self, peer: &Peer, news: News) {
+        let copy = peer.member.copy;
+        let Some(subscriber) = self.subscribers.get_mut(&copy) else { return };
+        match news {
+            News::Records if !std::mem::replace(&mut subscriber.is_due, true) => {
+                let electable = peer.is_electable();
+                let due = if electable { &mut self.electable_due } else { &mut self.learners_due };
+                due.push_back(copy);
+            }
+            News::Bounds if !std::mem::replace(&mut subscriber.is_waiting, true) => {
+                self.can_wait.push(copy);
+            }
+            News::Records | News::Bounds => {}
+        }
+    }
+
+    fn renew_credit(&mut self, credit: u32) {
+        self.credit = credit as usize;
+        let arrived = self.exchange.acknowledged();
+        while let Some((_, size)) = self.in_flight.pop_front_if(|(number, _)| *number <= arrived) {
+            self.in_flight_bytes -= size;
+        }
+    }
+
+    fn next_due(&mut self) -> Option<CopyId> {
+        if self.in_flight_bytes >= self.credit {
+            return None;
+        }
+        let may_learn = self.in_flight_bytes < self.credit / 2;
+        self.electable_due.pop_front().or_else(|| self.learners_due.pop_front_if(|_| may_learn))
+    }
+
+    /// The next item for `copy`, and its size. If it has more coming, it queues up again.
+    fn item_for(&mut self, copy: CopyId, copies: &mut Copies) -> Option<(Item, usize)> {
+        let subscriber = self.subscribers.get_mut(&copy)?;
+        subscriber.is_due = false;
+        let attempt = subscriber.attempt;
+        let (leader, log) = copies.get_mut(subscriber.leader)?.replica.as_leader()?;
+        let (step, size) = leader.feed(log, copy, FEED_BYTES)?;
+        if let Some((peer, news)) = leader.news(log).find(|(peer, _)| peer.member.copy == copy) {
+            self.offer(peer, news);
+        }
+        Some((Item { copy, attempt, step }, size))
+    }
+
+    fn next_feed(&mut self, copies: &mut Copies, now: Instant) -> Option<Feed> {
+        let (mut items, mut bytes) = (Vec::new(), 0);
+        while bytes < FEED_BYTES
+            && let Some(copy) = self.next_due()
+        {
+            if let Some((item, size)) = self.item_for(copy, copies) {
+                items.push(item);
+                bytes += size;
+                self.in_flight_bytes += size;
+            }
+        }
+        if items.is_empty() && !self.exchange.must_send() {
+            return None;
+        }
+        let envelope = self.exchange.seal(!items.is_empty(), now);
+        if bytes > 0 {
+            self.in_flight.push_back((envelope.number, bytes));
+        }
+        Some(Feed::Items { envelope, items })
+    }
+}
+
+impl Broker {
+    pub(crate) fn take_pull(&mut self, from: NodeId, pull: Pull) {
+        let Pull { envelope, credit, updates } = pull;
+        let current = self.feeds.streams.get(&from).map(|stream| stream.exchange.session());
+        if current > Some(envelope.session) {
+            return;
+        }
+        if current < Some(envelope.session) {
+            self.end_session(from, Stream::new(envelope.session));
+        }
+        let stream = self.feeds.streams.get_mut(&from).expect("it was there, or was just made");
+        if !stream.exchange.open(&envelope, !updates.is_empty(), self.clock.now()) {
+            return self.send(from, Message::Feed(Feed::Reset(envelope.session)));
+        }
+        stream.renew_credit(credit);
+        updates.into_iter().for_each(|(copy, update)| self.take_update(from, copy, update));
+        self.confirmations.look_again();
+    }
+
+    fn end_session(&mut self, node: NodeId, next: Stream) {
+        let ended = self.feeds.streams.insert(node, next);
+        for (copy, subscriber) in ended.into_iter().flat_map(|stream| stream.subscribers) {
+            if let Some((leader, _)) = self.copies.edit_leader(subscriber.leader) {
+                leader.unsubscribe(copy);
+            }
+        }
+    }
+
+    fn take_update(&mut self, from: NodeId, copy: CopyId, update: Update) {
+        let stream = self.feeds.streams.get_mut(&from).expect("its pull was just opened");
+        match update {
+            Update::Follow(attempt, follow) => self.take_follow(from, copy, attempt, follow),
+            Update::Progress(progress) => {
+                let ours = stream.subscribers.get(&copy).map(|subscriber| subscriber.leader);
+                if let Some((leader, log)) = ours.and_then(|ours| self.copies.edit_leader(ours)) {
+                    leader.record_progress(log, copy, progress);
+                }
+            }
+            Update::Unfollow { epoch } => {
+                stream.parked.remove(&copy);
+                let ours = stream.subscribers.remove(&copy).map(|subscriber| subscriber.leader);
+                if let Some((leader, _)) = ours.and_then(|ours| self.copies.edit_leader(ours)) {
+                    leader.unsubscribe(copy);
+                    leader.hear_of(epoch);
+                }
+            }
+        }
+    }
+
+    fn take_follow(&mut self, from: NodeId, copy: CopyId, attempt: Attempt, follow: Box<Follow>) {
+        let stream = self.feeds.streams.get_mut(&from).expect("a follow comes on a stream");
+        let partition = self.cluster.partition(follow.partition);
+        if partition.is_some_and(|partition| partition.epoch > follow.epoch) {
+            return; // The follower will hear of the later epoch, and think again.
+        }
+        let by = stream.exchange.session().follower;
+        if let Some(ours) = partition.filter(|it| it.epoch == follow.epoch).and_then(|it| it.leader)
+            && let Some((leader, log)) = self.copies.edit_leader(ours)
+            && leader.subscribe(log, copy, by, &follow)
+        {
+            let subscriber = Subscriber { leader: ours, attempt, is_due: false, is_waiting: false };
+            stream.subscribers.insert(copy, subscriber);
+        } else {
+            stream.parked.insert(copy, (attempt, follow));
+        }
+    }
+
+    pub(crate) fn retry_parked_follows(&mut self) {
+        let mut parked = Vec::new();
+        for (&node, stream) in &mut self.feeds.streams {
+            parked.extend(std::mem::take(&mut stream.parked).into_iter().map(|it| (node, it)));
+        }
+        for (node, (copy, (attempt, follow))) in parked {
+            self.take_follow(node, copy, attempt, follow);
+        }
+    }
+
+    /// The broker's health has changed, and with it whether its copies may get in sync.
+    pub(crate) fn reconsider_followers_on(&mut self, node: NodeId) {
+        for subscriber in
+            self.feeds.streams.get(&node).iter().flat_map(|it| it.subscribers.values())
+        {
+            self.copies.touch(subscriber.leader);
+        }
+    }
+
+    pub(crate) fn send_feeds(&mut self) {
+        let mut feeds = Vec::new();
+        for (&node, stream) in &mut self.feeds.streams {
+            while let Some(feed) = stream.next_feed(&mut self.copies, self.clock.now()) {
+                feeds.push((node, feed));
+            }
+        }
+        feeds.into_iter().for_each(|(node, feed)| self.send(node, Message::Feed(feed)));
+    }
+}

@@ -1,0 +1,145 @@
+//! The follower's end of the live stream: one session with each broker that it follows.
+//!
+//! # Invariant
+//!
+//! A copy is given only the steps that answer its latest follow, all of them, in order. When a
+//! message is lost, a new session begins and every copy asks again.
+
+use std::collections::BTreeMap;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{CopyId, Instant, LeaderEpoch, Map, NodeId};
+use hawser_protocol::batch::Batch;
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::pull::{Attempt, Feed, Item, Progress, Pull, Session, Step, Update};
+use hawser_replication::Exchange;
+
+use crate::Broker;
+
+const CREDIT_BYTES: u32 = 16 << 20;
+
+#[derive(Default)]
+pub struct Pulls {
+    streams: BTreeMap<NodeId, Stream>,
+    last_serial: u64,
+}
+
+struct Stream {
+    exchange: Exchange,
+    following: Map<CopyId, Attempt>,
+    last_attempt: Attempt,
+    updates: Vec<(CopyId, Update)>,
+    /// Received since the last pull, and so still held against our credit.
+    received_bytes: usize,
+}
+
+impl Pulls {
+    pub fn unfollow(&mut self, leader: NodeId, copy: CopyId, epoch: LeaderEpoch) {
+        let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
+        stream.following.remove(&copy);
+        stream.updates.push((copy, Update::Unfollow { epoch }));
+    }
+
+    pub fn report(&mut self, leader: NodeId, copy: CopyId, progress: Progress) {
+        let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
+        stream.updates.push((copy, Update::Progress(progress)));
+    }
+
+    pub fn tick(&mut self, cluster: &Cluster, now: Instant) {
+        for (&leader, stream) in &mut self.streams {
+            stream.exchange.tick(super::is_up(cluster, leader), now);
+        }
+    }
+}
+
+impl Broker {
+    /// Asks a copy's leader to feed it, if it is a follower.
+    pub(crate) fn follow(&mut self, copy: CopyId) {
+        let Some(held) = self.copies.get_mut(copy) else { return };
+        let (partition, opening) = (held.replica.partition, self.disks.opening_of(held.slot));
+        let Some((follower, log)) = held.replica.as_follower() else { return };
+        let (leader, follow) = (follower.leader, follower.ask(log, partition, opening));
+        let stream = self.stream_to(leader);
+        stream.last_attempt.0 += 1;
+        stream.following.insert(copy, stream.last_attempt);
+        stream.updates.push((copy, Update::Follow(stream.last_attempt, Box::new(follow))));
+    }
+
+    fn stream_to(&mut self, leader: NodeId) -> &mut Stream {
+        let follower = self.controller.incarnation().expect("only a registered broker follows");
+        self.pulls.streams.entry(leader).or_insert_with(|| {
+            self.pulls.last_serial += 1;
+            Stream {
+                exchange: Exchange::new(Session { follower, serial: self.pulls.last_serial }),
+                following: Map::default(),
+                last_attempt: Attempt::default(),
+                updates: Vec::new(),
+                received_bytes: 0,
+            }
+        })
+    }
+
+    pub(crate) fn take_feed(&mut self, leader: NodeId, feed: Feed) {
+        let stream = self.pulls.streams.get_mut(&leader);
+        let Some(stream) = stream.filter(|it| it.exchange.session() == feed.session()) else {
+            return;
+        };
+        let Feed::Items { envelope, items } = feed else { return self.start_over(leader) };
+        if !stream.exchange.open(&envelope, !items.is_empty(), self.clock.now()) {
+            return self.start_over(leader);
+        }
+        stream.received_bytes += items.iter().map(size_of_item).sum::<usize>();
+        if stream.received_bytes > CREDIT_BYTES as usize / 4 {
+            stream.exchange.acknowledge_now();
+        }
+        items.into_iter().for_each(|item| self.take_item(leader, item));
+    }
+
+    fn take_item(&mut self, leader: NodeId, Item { copy, attempt, step }: Item) {
+        if self.pulls.streams[&leader].following.get(&copy) != Some(&attempt) {
+            return;
+        }
+        let replica = &mut self.copies.edit(copy).expect("a followed copy is held").replica;
+        let partition = replica.partition;
+        let (follower, log) = replica.as_follower().expect("a followed copy is a follower");
+        let was_in_conflict = follower.is_in_conflict();
+        follower.take(log, step);
+        if follower.is_in_conflict() && !was_in_conflict {
+            tracing::error!(
+                %partition, %copy, %leader, committed = %log.committed(),
+                "the leader lacks records that this copy knows to be committed; it has stopped \
+                 following and keeps them"
+            );
+            self.controller.figures.changed(copy);
+        }
+    }
+
+    fn start_over(&mut self, leader: NodeId) {
+        let Some(broken) = self.pulls.streams.remove(&leader) else { return };
+        // Even a session that follows nothing is worth announcing: it ends the leader's old one.
+        self.stream_to(leader).exchange.probe();
+        broken.following.into_keys().for_each(|copy| self.follow(copy));
+    }
+
+    pub(crate) fn send_pulls(&mut self) {
+        let mut pulls = Vec::new();
+        for (&leader, stream) in &mut self.pulls.streams {
+            if stream.updates.is_empty() && !stream.exchange.must_send() {
+                continue;
+            }
+            let updates = std::mem::take(&mut stream.updates);
+            let envelope = stream.exchange.seal(!updates.is_empty(), self.clock.now());
+            stream.received_bytes = 0;
+            pulls.push((leader, Pull { envelope, credit: CREDIT_BYTES, updates }));
+        }
+        pulls.into_iter().for_each(|(leader, pull)| self.send(leader, Message::Pull(pull)));
+    }
+}
+
+fn size_of_item(item: &Item) -> usize {
+    match &item.step {
+        Step::Append { batches, .. } => batches.iter().map(Batch::size).sum(),
+        Step::Jump { state, .. } => state.len(),
+        Step::Accept { .. } | Step::Conflict => 0,
+    }
+}

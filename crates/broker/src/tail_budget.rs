@@ -1,0 +1,57 @@
+//! Bounds the memory that committed batches take, over all copies.
+//!
+//! # Invariant
+//!
+//! Batches leave memory in the order in which they committed, so a busy partition's tail and a
+//! quiet one's reach equally far back in time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hawser_model::{CopyId, Instant, Offset};
+
+use crate::Broker;
+
+/// A broker that falls idle gives the memory back.
+const LONGEST_STAY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct TailBudget {
+    charges: VecDeque<Charge>,
+    total_bytes: u64,
+}
+
+struct Charge {
+    copy: CopyId,
+    end: Offset,
+    bytes: u64,
+    at: Instant,
+}
+
+impl TailBudget {
+    pub fn charge(&mut self, copy: CopyId, end: Offset, bytes: u64, at: Instant) {
+        self.charges.push_back(Charge { copy, end, bytes, at });
+        self.total_bytes += bytes;
+    }
+
+    fn pop_excess(&mut self, limit_bytes: u64, now: Instant) -> Option<Charge> {
+        let is_over = self.total_bytes > limit_bytes;
+        let oldest = self.charges.pop_front_if(|it| is_over || now - it.at > LONGEST_STAY)?;
+        self.total_bytes -= oldest.bytes;
+        if self.charges.is_empty() {
+            self.charges.shrink_to_fit();
+        }
+        Some(oldest)
+    }
+}
+
+impl Broker {
+    pub(crate) fn enforce_tail_budget(&mut self) {
+        let limit_bytes = self.config.settings.tail_bytes as u64;
+        while let Some(excess) = self.tails.pop_excess(limit_bytes, self.clock.now()) {
+            if let Some(held) = self.copies.get_mut(excess.copy) {
+                held.replica.log.forget_before(excess.end);
+            }
+        }
+    }
+}
