@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hawser_model::TopicSettings;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The partitions of a topic that does not say.
@@ -30,7 +32,8 @@ pub struct Settings {
     pub return_leadership: bool,
     /// How long a preferred copy must have been in sync before it is given leadership again.
     pub leadership_return_delay: Duration,
-    /// The most copies that repair, draining and balancing fill on one disk at a time.
+    /// The most copies that repair, draining and balancing fill on one disk at a time. Small
+    /// copies count for a fraction of one.
     pub moves_per_disk: u32,
     /// The same for one broker.
     pub moves_per_broker: u32,
@@ -72,6 +75,10 @@ impl Settings {
         if self.moves_per_disk == 0 || self.moves_per_broker == 0 {
             return Err("moves_per_disk and moves_per_broker must be at least 1".to_owned());
         }
-        Ok(())
+        self.default_topic_settings().map(drop)
+    }
+
+    pub(crate) fn default_topic_settings(&self) -> Result<TopicSettings, String> {
+        TopicSettings::default().overridden(self.topic_defaults.clone())
     }
 }

@@ -1,0 +1,200 @@
+//! What only the active controller does: talk with brokers, and propose what the decider decides.
+//!
+//! # Invariant
+//!
+//! The decider runs ahead of the committed log, but nothing that it knows leaves here until it is
+//! committed. When the term ends, all of this is thrown away.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hawser_model::{Instant, Lineage, NodeId, Nonce};
+use hawser_protocol::peer::admin::Reply;
+use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
+use hawser_protocol::peer::control::{Registration, Testimony};
+
+use crate::decider::{Admission, Decider};
+use crate::feed::Feed;
+use crate::ledger::Ledger;
+use crate::quorum::Quorum;
+use crate::{Effect, Settings};
+
+/// Brokers go on calling the standbys for a moment after a takeover.
+const DEAF_TO_COMPLAINTS: Duration = Duration::from_secs(2);
+
+pub struct Active {
+    id: NodeId,
+    pub term: u64,
+    since: Instant,
+    decider: Decider,
+    feed: Feed,
+    /// Registrations that were accepted, and whose brokers have not been told yet.
+    welcomes: BTreeMap<NodeId, Nonce>,
+    /// The answers of this step, whose decisions have not been proposed yet.
+    decided: Vec<Answer>,
+    held: VecDeque<Held>,
+}
+
+struct Answer {
+    to: NodeId,
+    id: AskId,
+    reply: Reply,
+}
+
+/// Answers that wait for their decisions to commit, and for proof that we still lead.
+struct Held {
+    index: u64,
+    confirmation: u64,
+    answers: Vec<Answer>,
+}
+
+impl Active {
+    /// `lineage` is used if the log is new.
+    pub fn take_over(
+        id: NodeId,
+        now: Instant,
+        ledger: &Ledger,
+        settings: &Settings,
+        lineage: Lineage,
+        out: &mut Vec<Effect>,
+    ) -> Self {
+        tracing::info!(term = ledger.applied.term, "this controller is now the active one");
+        for broker in ledger.cluster.brokers() {
+            out.push(Effect::Locate { node: broker.id, address: broker.peer.clone() });
+            out.push(alive(broker.id, ledger));
+        }
+        Self {
+            id,
+            term: ledger.applied.term,
+            since: now,
+            decider: Decider::new(now, ledger, settings.clone(), lineage),
+            feed: Feed::default(),
+            welcomes: BTreeMap::new(),
+            decided: Vec::new(),
+            held: VecDeque::new(),
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        message: FromBroker,
+        quorum: &Quorum,
+        out: &mut Vec<Effect>,
+    ) {
+        match message {
+            FromBroker::Register(it) => self.register(now, from, &it, quorum.ledger(), out),
+            FromBroker::Heartbeat(it) => self.heartbeat(now, from, &it, quorum.ledger(), out),
+            FromBroker::Ask { id, request } => {
+                let mut reply = self.decider.ask(now, id, request);
+                if let Reply::Status(status) = &mut reply {
+                    status.active_controller = self.id;
+                    status.missing_controllers = quorum.missing(now);
+                }
+                self.decided.push(Answer { to: from, id, reply });
+            }
+        }
+    }
+
+    fn register(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        registration: &Registration,
+        ledger: &Ledger,
+        out: &mut Vec<Effect>,
+    ) {
+        let boot = registration.boot;
+        if is_foreign(registration.testimony, ledger) {
+            let reason = "this broker's disks have seen metadata that the controllers lack; \
+                          restore the controllers' disks, or empty this broker's"
+                .to_owned();
+            return out.push(Effect::tell(from, FromController::Refused { boot, reason }));
+        }
+        out.push(alive(from, ledger));
+        match self.decider.register(now, from, registration) {
+            Admission::Accepted => {
+                self.feed.forget(from);
+                self.welcomes.insert(from, boot);
+                out.push(Effect::Locate { node: from, address: registration.peer.clone() });
+            }
+            Admission::Repeated if self.welcomes.contains_key(&from) => {}
+            Admission::Repeated => self.feed.heard(now, from, None, ledger, out),
+            Admission::Challenged(latest) => {
+                out.push(Effect::tell(from, FromController::Challenge { boot, latest }));
+            }
+            Admission::Occupied => {}
+        }
+    }
+
+    fn heartbeat(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        heartbeat: &Heartbeat,
+        ledger: &Ledger,
+        out: &mut Vec<Effect>,
+    ) {
+        if is_foreign(heartbeat.testimony, ledger) {
+            return;
+        }
+        out.push(alive(from, ledger));
+        self.decider.heartbeat(now, from, heartbeat);
+        if !self.welcomes.contains_key(&from) {
+            self.feed.heard(now, from, Some(heartbeat.applied.index), ledger, out);
+        }
+    }
+
+    pub fn peer_down(&mut self, now: Instant, node: NodeId) {
+        self.feed.forget(node);
+        self.decider.peer_down(now, node);
+    }
+
+    /// Whether it is likelier that this controller is cut off than that the brokers are.
+    pub fn is_isolated(&self, now: Instant) -> bool {
+        now - self.since > DEAF_TO_COMPLAINTS && self.decider.has_lost_most_brokers(now)
+    }
+
+    /// Proposes all that was decided in this step as one entry.
+    pub fn propose(&mut self, now: Instant, quorum: &mut Quorum) {
+        let decisions = self.decider.finish_step(now);
+        if !decisions.is_empty() {
+            quorum.propose(&decisions);
+        }
+        if !self.decided.is_empty() {
+            let (index, confirmation) = (quorum.last().index, quorum.confirm());
+            let answers = std::mem::take(&mut self.decided);
+            self.held.push_back(Held { index, confirmation, answers });
+        }
+    }
+
+    /// Tells brokers what has been committed.
+    pub fn publish(&mut self, now: Instant, quorum: &Quorum, out: &mut Vec<Effect>) {
+        let ledger = quorum.ledger();
+        self.feed.publish(now, ledger, out);
+        let is_committed =
+            |&id: &_, boot: &mut _| ledger.cluster.broker(id).is_some_and(|it| it.boot == *boot);
+        for (broker, _) in self.welcomes.extract_if(.., is_committed) {
+            self.feed.heard(now, broker, None, ledger, out);
+        }
+        let is_due = |held: &mut Held| {
+            held.index <= ledger.applied.index && held.confirmation <= quorum.confirmed()
+        };
+        while let Some(held) = self.held.pop_front_if(is_due) {
+            let position = ledger.cluster.position;
+            out.extend(held.answers.into_iter().map(|Answer { to, id, reply }| {
+                Effect::tell(to, FromController::Answer { id, position, reply })
+            }));
+        }
+    }
+}
+
+fn alive(broker: NodeId, ledger: &Ledger) -> Effect {
+    Effect::tell(broker, FromController::Alive { committed: ledger.cluster.position })
+}
+
+/// Whether a broker has acted on a history other than ours. Its epochs and ids mean other things.
+fn is_foreign(testimony: Testimony, ledger: &Ledger) -> bool {
+    matches!(testimony, Testimony::Seen(Some(witness)) if !ledger.accounts_for(witness))
+}

@@ -1,0 +1,202 @@
+//! One controller: events and the time go in, effects come out.
+
+use std::time::Duration;
+
+use hawser_model::metadata::{Address, Cluster};
+use hawser_model::{Instant, Lineage, NodeId, Now};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::{FromBroker, FromController, Testimony};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::active::Active;
+use crate::quorum::Quorum;
+use crate::{Settings, Stored, Write};
+
+/// How much later than it asked a step may come before the controller counts itself as paused.
+const LATENESS_TOLERATED: Duration = Duration::from_millis(100);
+
+pub struct Controller {
+    id: NodeId,
+    settings: Settings,
+    clock: AwakeClock,
+    quorum: Quorum,
+    active: Option<Active>,
+    rng: StdRng,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Message {
+        from: NodeId,
+        message: Message,
+    },
+    /// The node's connection was reset and a new one refused: its process is dead.
+    PeerDown(NodeId),
+    /// The oldest unfinished [`Effect::Persist`] is durable.
+    Persisted,
+    /// The process is about to exit. If this controller is the active one, it hands over.
+    Stop,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Where a broker can be reached from now on.
+    Locate {
+        node: NodeId,
+        address: Address,
+    },
+    /// To be given to [`Store::persist`], in order. If that fails, the controller must be dropped.
+    ///
+    /// [`Store::persist`]: crate::Store::persist
+    Persist(Write),
+}
+
+impl Effect {
+    pub(crate) fn tell(broker: NodeId, message: FromController) -> Self {
+        Self::Send { to: broker, message: Message::ToBroker(message) }
+    }
+}
+
+/// Stands still while this process is paused or starved, so that nobody else is blamed for that.
+struct AwakeClock {
+    asleep: Duration,
+    expected_by: Instant,
+}
+
+impl AwakeClock {
+    fn read(&mut self, now: Instant) -> Instant {
+        self.asleep += now - (self.expected_by + LATENESS_TOLERATED);
+        Instant::default() + (now - (Instant::default() + self.asleep))
+    }
+
+    fn set_alarm(&mut self, awake: Instant) -> Instant {
+        self.expected_by = awake + self.asleep;
+        self.expected_by
+    }
+}
+
+impl Controller {
+    /// `seed` is the only source of randomness, and must differ from one start to the next.
+    /// The settings must have passed [`Settings::check`].
+    pub fn new(
+        id: NodeId,
+        voters: &[NodeId],
+        settings: Settings,
+        stored: Stored,
+        seed: u64,
+        now: Now,
+    ) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let quorum = Quorum::new(id, voters, &settings, stored, rng.random(), now.instant);
+        let clock = AwakeClock { asleep: Duration::ZERO, expected_by: now.instant };
+        Self { id, settings, clock, quorum, active: None, rng }
+    }
+
+    /// Whether this is the controller that decides. After [`Event::Stop`], exit once it is not.
+    pub fn is_active(&self) -> bool {
+        self.quorum.is_leader()
+    }
+
+    /// The metadata, as far as this controller knows it to be committed.
+    pub fn cluster(&self) -> &Cluster {
+        &self.quorum.ledger().cluster
+    }
+
+    /// Takes all the events that have arrived, perhaps none. Returns when to call again at latest.
+    pub fn step(
+        &mut self,
+        now: Now,
+        events: impl IntoIterator<Item = Event>,
+        out: &mut Vec<Effect>,
+    ) -> Instant {
+        let now = self.clock.read(now.instant);
+        for event in events {
+            self.handle(now, event, out);
+        }
+        self.quorum.advance(now, out);
+        self.follow_quorum(now, out);
+        if let Some(active) = &mut self.active {
+            active.propose(now, &mut self.quorum);
+        }
+        let wake = self.quorum.advance(now, out);
+        self.follow_quorum(now, out);
+        if let Some(active) = &mut self.active {
+            active.publish(now, &self.quorum, out);
+        }
+        self.clock.set_alarm(wake)
+    }
+
+    fn handle(&mut self, now: Instant, event: Event, out: &mut Vec<Effect>) {
+        match event {
+            Event::Message { from, message: Message::ToController(message) } => {
+                self.hear_broker(now, from, message, out);
+            }
+            Event::Message { from, message: Message::Quorum(bytes) } => {
+                let complaint = self.quorum.receive(now, from, &bytes, out);
+                if complaint.is_some() && self.active.as_ref().is_some_and(|it| it.is_isolated(now)) {
+                    tracing::warn!(heir = %from, "most brokers cannot reach us; handing over");
+                    self.quorum.hand_over(from);
+                }
+                self.resign_if_deposed();
+            }
+            Event::Message { from, .. } => tracing::debug!(%from, "not meant for a controller"),
+            Event::PeerDown(node) => {
+                self.quorum.peer_down(now, node);
+                if let Some(active) = &mut self.active {
+                    active.peer_down(now, node);
+                }
+            }
+            Event::Persisted => self.quorum.persisted(out),
+            Event::Stop => self.quorum.stop(now),
+        }
+    }
+
+    fn hear_broker(&mut self, now: Instant, from: NodeId, said: FromBroker, out: &mut Vec<Effect>) {
+        let testimony = match &said {
+            FromBroker::Register(registration) => registration.testimony,
+            FromBroker::Heartbeat(heartbeat) => heartbeat.testimony,
+            FromBroker::Ask { .. } => Testimony::NotYet,
+        };
+        let mut has_seen_more = false;
+        if let Testimony::Seen(seen) = testimony {
+            self.quorum.testify(now, from, seen);
+            let ledger = self.quorum.ledger();
+            has_seen_more = seen.is_some_and(|seen| {
+                ledger.cluster.lineage().is_none_or(|ours| ours == seen.lineage)
+                    && seen.position > ledger.applied
+            });
+        }
+        match &mut self.active {
+            Some(active) if !has_seen_more => active.receive(now, from, said, &self.quorum, out),
+            _ => {
+                let active = self.quorum.leader().filter(|&leader| leader != self.id);
+                out.push(Effect::tell(from, FromController::Redirect { active }));
+            }
+        }
+    }
+
+    fn resign_if_deposed(&mut self) {
+        let term = self.quorum.leading_term();
+        if self.active.take_if(|active| Some(active.term) != term).is_some() {
+            tracing::info!("this controller is no longer the active one");
+        }
+    }
+
+    /// A new leader takes over once it has applied its whole log.
+    fn follow_quorum(&mut self, now: Instant, out: &mut Vec<Effect>) {
+        self.resign_if_deposed();
+        let ledger = self.quorum.ledger();
+        if self.active.is_none()
+            && self.quorum.leading_term().is_some()
+            && ledger.applied == self.quorum.last()
+        {
+            let lineage = Lineage::new(self.rng.random());
+            self.active = Some(Active::take_over(self.id, now, ledger, &self.settings, lineage, out));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Turns what brokers and operators say into records. It knows nothing of Raft or the network.
+//!
+//! # Invariant
+//!
+//! All that must outlive a controller is in the records and notes. The rest (who was heard when,
+//! sizes, candidacies) brokers repeat to each new controller.
+
+mod brokers;
+mod copies;
+mod disks;
+mod draft;
+mod index;
+mod liveness;
+mod placement;
+mod topics;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::metadata::Record;
+use hawser_model::{CopyId, Instant, Lineage, Map, NodeId, TopicSettings};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{Place, Rejection, Reply, Request};
+use hawser_protocol::peer::control::{AskId, CopyReport};
+
+pub use self::brokers::Admission;
+use self::draft::Draft;
+use self::liveness::Contact;
+use crate::Settings;
+use crate::ledger::{Decisions, Ledger};
+use crate::notes::Note;
+
+const LIVENESS_INTERVAL: Duration = Duration::from_millis(50);
+const POSITION_INTERVAL: Duration = Duration::from_secs(2);
+/// A longer answer is not worth a place in the log.
+const LONGEST_REMEMBERED_ANSWER_BYTES: usize = 16 << 10;
+
+type Outcome<T = ()> = Result<T, Rejection>;
+
+pub struct Decider {
+    settings: Settings,
+    topic_defaults: TopicSettings,
+    draft: Draft,
+    contacts: Map<NodeId, Contact>,
+    /// Disk positions that have been reported and not yet noted.
+    positions: BTreeMap<Place, u64>,
+    /// The copies that are backfilling or in conflict.
+    progress: BTreeMap<CopyId, CopyReport>,
+    liveness_check: Chore,
+    position_noting: Chore,
+}
+
+/// Something to do every so often.
+struct Chore {
+    interval: Duration,
+    due: Instant,
+}
+
+impl Decider {
+    /// `lineage` is used if the log is new.
+    pub fn new(now: Instant, ledger: &Ledger, settings: Settings, lineage: Lineage) -> Self {
+        let contact = |id| (id, Contact::new(now, settings.broker_timeout));
+        let mut decider = Self {
+            topic_defaults: settings.default_topic_settings().expect("the settings were checked"),
+            draft: Draft::new(now, ledger, settings.comparison_wait),
+            contacts: ledger.cluster.brokers().map(|broker| contact(broker.id)).collect(),
+            positions: BTreeMap::new(),
+            progress: BTreeMap::new(),
+            liveness_check: Chore::every(LIVENESS_INTERVAL, now),
+            position_noting: Chore::every(POSITION_INTERVAL, now),
+            settings,
+        };
+        if ledger.cluster.lineage().is_none() {
+            decider.draft.record(Record::Genesis(lineage));
+        }
+        decider.refresh_defaults();
+        decider
+    }
+
+    /// Does the chores that are due, and hands over all that was decided since the last call.
+    pub fn finish_step(&mut self, now: Instant) -> Decisions {
+        self.draft.now = now;
+        if self.liveness_check.is_due(now) {
+            self.fence_the_silent();
+        }
+        if self.position_noting.is_due(now) {
+            self.note_positions();
+        }
+        self.draft.take_decisions()
+    }
+
+    /// A request that changed something gets the same reply if it is repeated.
+    pub fn ask(&mut self, now: Instant, id: AskId, request: Request) -> Reply {
+        self.draft.now = now;
+        let remembered = self.draft.notes().answer(id);
+        if let Some(reply) = remembered.and_then(|bytes| postcard::from_bytes(bytes).ok()) {
+            return reply;
+        }
+        let records_before = self.draft.pending().len();
+        let reply = self.serve(request);
+        if self.draft.pending().len() > records_before {
+            let bytes = postcard::to_stdvec(&reply).expect("a reply encodes");
+            if bytes.len() <= LONGEST_REMEMBERED_ANSWER_BYTES {
+                self.draft.note(Note::Answered(id, bytes));
+            }
+        }
+        reply
+    }
+
+    fn serve(&mut self, request: Request) -> Reply {
+        match request {
+            Request::Barrier => Reply::Done,
+            Request::CreateTopics { topics, validate_only } => {
+                Reply::Created(self.create_topics(&topics, validate_only))
+            }
+            Request::DeleteTopics(ids) => {
+                Reply::Each(ids.into_iter().map(|id| self.delete_topic(id)).collect())
+            }
+            Request::CreatePartitions { topics, validate_only } => {
+                Reply::Each(self.grow_topics(&topics, validate_only))
+            }
+            Request::AlterTopics { topics, validate_only } => {
+                Reply::Each(topics.iter().map(|it| self.alter_topic(it, validate_only)).collect())
+            }
+            Request::Operate { .. } | Request::Status => Reply::Done,
+        }
+    }
+}
+
+impl Chore {
+    fn every(interval: Duration, now: Instant) -> Self {
+        Self { interval, due: now + interval }
+    }
+
+    fn is_due(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.due;
+        if is_due {
+            self.due = now + self.interval;
+        }
+        is_due
+    }
+}
+
+fn reject<T>(code: ErrorCode, why: impl Into<String>) -> Outcome<T> {
+    Err(Rejection::new(code, why))
+}

@@ -1,0 +1,130 @@
+//! Brokers register, fall silent, come back and stop.
+
+use std::time::Duration;
+
+use hawser_model::metadata::{Broker, BrokerState, DiskState};
+use hawser_model::{Incarnation, Instant, NodeId};
+use hawser_protocol::peer::control::{Heartbeat, Registration};
+
+use super::Decider;
+use super::liveness::Contact;
+
+/// The outcome of a registration.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Admission {
+    Accepted,
+    /// This process is registered already.
+    Repeated,
+    /// It must show that it is newer than this incarnation, by naming it.
+    Challenged(Incarnation),
+    /// A broker at another address is running under this id.
+    Occupied,
+}
+
+impl Decider {
+    pub fn register(&mut self, now: Instant, id: NodeId, registration: &Registration) -> Admission {
+        self.draft.now = now;
+        let known = self.draft.cluster().broker(id);
+        match known {
+            Some(known) if known.boot == registration.boot => {
+                self.contact(id).hear(now, Duration::ZERO);
+                return Admission::Repeated;
+            }
+            Some(known) if known.peer != registration.peer && known.state != BrokerState::Fenced => {
+                tracing::warn!(%id, running = %known.peer, other = %registration.peer, "two brokers claim one id");
+                return Admission::Occupied;
+            }
+            Some(known) if registration.replaces != Some(known.incarnation) => {
+                return Admission::Challenged(known.incarnation);
+            }
+            _ => {}
+        }
+        let mut disks = known.map(|known| known.disks.clone()).unwrap_or_default();
+        for disk in disks.values_mut().filter(|disk| disk.state != DiskState::Replaced) {
+            disk.state = DiskState::Absent;
+        }
+        let Registration { boot, rack, kafka, peer, .. } = registration.clone();
+        let incarnation = self.draft.cluster().next_incarnation();
+        tracing::info!(%id, %incarnation, "broker registered");
+        let state = BrokerState::Live;
+        self.draft.put_broker(Broker { id, incarnation, boot, state, rack, kafka, peer, disks });
+        self.draft.review_broker(id);
+        self.contacts.remove(&id);
+        self.contact(id);
+        Admission::Accepted
+    }
+
+    pub fn heartbeat(&mut self, now: Instant, id: NodeId, heartbeat: &Heartbeat) {
+        self.draft.now = now;
+        let Some(broker) = self.draft.cluster().broker(id) else { return };
+        let state = broker.state;
+        if broker.incarnation != heartbeat.incarnation || !self.contact(id).admit(heartbeat.serial) {
+            return;
+        }
+        self.contact(id).hear(now, heartbeat.unanswered_for);
+        self.follow_disks(id, heartbeat);
+        if state != BrokerState::Fenced || self.contact(id).has_served_probation() {
+            self.set_state(id, if heartbeat.stopping { BrokerState::Stopping } else { BrokerState::Live });
+        }
+        heartbeat.proposals.iter().for_each(|proposal| self.consider_proposal(id, proposal));
+        heartbeat.candidates.iter().for_each(|candidate| self.consider_candidate(id, candidate));
+        heartbeat.copies.iter().for_each(|report| self.take_figures(id, report));
+    }
+
+    pub fn peer_down(&mut self, now: Instant, id: NodeId) {
+        self.draft.now = now;
+        if self.draft.cluster().broker(id).is_some_and(|it| it.state != BrokerState::Fenced) {
+            self.fence(id);
+        }
+    }
+
+    pub fn has_lost_most_brokers(&self, now: Instant) -> bool {
+        let overdue = self.running().filter(|(_, contact)| contact.is_overdue(now)).count();
+        2 * overdue > self.running().count()
+    }
+
+    /// All are fenced before any is reviewed, so that no leader moves to another that is silent.
+    pub(super) fn fence_the_silent(&mut self) {
+        let silent = self.running().filter(|(_, contact)| contact.is_silent(self.draft.now));
+        let silent: Vec<_> = silent.map(|(id, _)| id).collect();
+        silent.iter().for_each(|&id| self.mark_fenced(id));
+        silent.iter().for_each(|&id| self.draft.review_broker(id));
+    }
+
+    fn running(&self) -> impl Iterator<Item = (NodeId, &Contact)> {
+        let brokers = self.draft.cluster().brokers();
+        brokers.filter(|it| it.state != BrokerState::Fenced).map(|it| (it.id, &self.contacts[&it.id]))
+    }
+
+    fn fence(&mut self, id: NodeId) {
+        self.mark_fenced(id);
+        self.draft.review_broker(id);
+    }
+
+    fn mark_fenced(&mut self, id: NodeId) {
+        let now = self.draft.now;
+        self.contact(id).fence(now);
+        self.put_state(id, BrokerState::Fenced);
+    }
+
+    fn set_state(&mut self, id: NodeId, state: BrokerState) {
+        if self.broker(id).state != state {
+            self.put_state(id, state);
+            self.draft.review_broker(id);
+        }
+    }
+
+    fn put_state(&mut self, id: NodeId, state: BrokerState) {
+        tracing::info!(%id, ?state, "broker changed state");
+        self.draft.put_broker(Broker { state, ..self.broker(id).clone() });
+    }
+
+    pub(super) fn broker(&self, id: NodeId) -> &Broker {
+        self.draft.cluster().broker(id).expect("the broker is known")
+    }
+
+    pub(super) fn contact(&mut self, id: NodeId) -> &mut Contact {
+        let fresh = || Contact::new(self.draft.now, self.settings.broker_timeout);
+        self.contacts.entry(id).or_insert_with(fresh)
+    }
+}

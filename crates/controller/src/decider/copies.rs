@@ -1,0 +1,70 @@
+//! What brokers say about single copies: proposals, candidacies and figures.
+
+use hawser_model::NodeId;
+use hawser_model::metadata::{Member, Standing};
+use hawser_protocol::peer::control::{Candidate, CopyReport, Joiner, Proposal};
+
+use super::Decider;
+use super::index::{Size, place};
+use crate::rules::{self, Fitness, Report, Surroundings};
+
+impl Decider {
+    pub(super) fn consider_proposal(&mut self, from: NodeId, proposal: &Proposal) {
+        let Some(partition) = self.draft.cluster().partition(proposal.partition) else { return };
+        if partition.version != proposal.version
+            || partition.leading_member().is_none_or(|leader| leader.node != from)
+        {
+            return;
+        }
+        let is_unchanged = |joiner: &&Joiner| {
+            partition.member(joiner.copy).is_some_and(|member| self.is_same_run(member, joiner))
+        };
+        let join: Vec<_> = proposal.join.iter().filter(is_unchanged).map(|it| it.copy).collect();
+        self.draft.revise(proposal.partition, |partition, view| {
+            // Even if nothing is granted, the leader must learn that the matter is settled.
+            partition.version = partition.version.next();
+            rules::grant(partition, &proposal.keep, &join, view);
+        });
+    }
+
+    fn is_same_run(&self, member: &Member, joiner: &Joiner) -> bool {
+        let broker = self.draft.cluster().broker(member.node);
+        broker.is_some_and(|broker| broker.incarnation == joiner.incarnation)
+            && self.draft.opening(member) == Some(joiner.opening)
+    }
+
+    /// Brokers repeat their candidacies, so this is also where patience is found to have run out.
+    pub(super) fn consider_candidate(&mut self, from: NodeId, candidate: &Candidate) {
+        let id = candidate.partition;
+        let Some(member) = self.draft.cluster().partition(id).and_then(|it| it.member(candidate.copy))
+        else {
+            return;
+        };
+        let is_usable = member.node == from && self.draft.fitness(place(member)) >= Fitness::Ailing;
+        let Some(opening) = self.draft.opening(member).filter(|_| is_usable) else { return };
+        let Some(vacancy) = self.draft.vacancies.get_mut(&id).filter(|it| it.epoch == candidate.epoch)
+        else {
+            return;
+        };
+        let report = (opening, Report { position: candidate.position, complete: candidate.complete });
+        let is_news = vacancy.reports.insert(candidate.copy, report) != Some(report);
+        if is_news || self.draft.view(id).is_out_of_patience() {
+            self.draft.review([id]);
+        }
+    }
+
+    pub(super) fn take_figures(&mut self, from: NodeId, report: &CopyReport) {
+        let id = report.partition;
+        let Some(partition) = self.draft.cluster().partition(id) else { return };
+        let Some(member) = partition.member(report.copy).filter(|it| it.node == from) else { return };
+        if report.backfill.is_some() || report.in_conflict {
+            self.progress.insert(report.copy, *report);
+        } else {
+            self.progress.remove(&report.copy);
+        }
+        let size = Size { bytes: report.bytes, bytes_per_second: report.bytes_per_second };
+        if member.standing != Standing::Behind {
+            self.draft.resize(id, size);
+        }
+    }
+}

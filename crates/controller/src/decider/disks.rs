@@ -1,0 +1,133 @@
+//! Disks arrive, ail, fail and are replaced.
+//!
+//! # Invariant
+//!
+//! A disk serves only in an opening that was attached here, and attaching it first settles how far
+//! each of its copies can still be trusted.
+
+use std::collections::BTreeSet;
+
+use hawser_model::metadata::{Broker, Disk, DiskState};
+use hawser_model::{CopyId, DiskId, NodeId, PartitionId};
+use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::control::{Arrival, DiskReport, Heartbeat};
+use hawser_storage::fs::Space;
+
+use super::Decider;
+use crate::notes::Note;
+use crate::rules::{self, Reopening};
+
+impl Decider {
+    pub(super) fn follow_disks(&mut self, id: NodeId, heartbeat: &Heartbeat) {
+        let known = self.broker(id);
+        let is_new = |arrival: &&Arrival| !is_attached(known, arrival);
+        let arrivals: Vec<_> = (heartbeat.arrivals.iter().filter(is_new))
+            .map(|arrival| (arrival, self.judge(known, arrival)))
+            .collect();
+        let is_news = |report: &DiskReport| {
+            attached_state(known, report).is_some_and(|state| state != report.state)
+        };
+        let is_just_unreadable = |disk: &Disk| is_unreadable(disk, heartbeat);
+        if !arrivals.is_empty()
+            || heartbeat.disks.iter().any(is_news)
+            || known.disks.values().any(is_just_unreadable)
+        {
+            self.change_disks(id, &arrivals, heartbeat);
+        }
+        heartbeat.disks.iter().for_each(|report| self.take_gauges(id, report));
+    }
+
+    fn judge(&self, broker: &Broker, arrival: &Arrival) -> Reopening {
+        let noted = self.draft.notes().position(Place { broker: broker.id, disk: arrival.disk });
+        let last_user = broker.disks.get(&arrival.disk).map(|disk| disk.incarnation);
+        if arrival.lossy || arrival.position < noted {
+            Reopening::Lossy
+        } else if arrival.closed_by.is_some() && arrival.closed_by == last_user {
+            Reopening::Intact
+        } else {
+            Reopening::Unclean
+        }
+    }
+
+    fn change_disks(&mut self, id: NodeId, arrivals: &[(&Arrival, Reopening)], beat: &Heartbeat) {
+        let old = self.broker(id).clone();
+        let mut new = old.clone();
+        arrivals.iter().for_each(|(arrival, _)| attach(&mut new, arrival));
+        for report in &beat.disks {
+            if attached_state(&new, report).is_some() {
+                new.disks.entry(report.disk).and_modify(|disk| disk.state = report.state);
+            }
+        }
+        for disk in new.disks.values_mut().filter(|disk| is_unreadable(disk, beat)) {
+            disk.state = DiskState::Failed;
+        }
+        let mut affected = BTreeSet::<PartitionId>::new();
+        for (&disk, it) in new.disks.iter().filter(|&(disk, it)| old.disks.get(disk) != Some(it)) {
+            tracing::info!(broker = %id, %disk, path = it.path, state = ?it.state, "disk changed");
+            affected.extend(&self.draft.index.disk(Place { broker: id, disk }).partitions);
+        }
+        self.draft.put_broker(new);
+        for (arrival, _) in arrivals {
+            let place = Place { broker: id, disk: arrival.disk };
+            self.positions.remove(&place);
+            self.draft.note(Note::Position(place, arrival.position));
+        }
+        affected.into_iter().for_each(|partition| self.reopen_copies(id, partition, arrivals));
+    }
+
+    fn reopen_copies(&mut self, broker: NodeId, id: PartitionId, disks: &[(&Arrival, Reopening)]) {
+        let verdict = |disk: DiskId, copy: CopyId| {
+            let (arrival, verdict) = disks.iter().find(|(arrival, _)| arrival.disk == disk)?;
+            Some(if arrival.damaged.contains(&copy) { Reopening::Lossy } else { *verdict })
+        };
+        self.draft.revise(id, |partition, _| {
+            for member in partition.members.clone().iter().filter(|member| member.node == broker) {
+                if let Some(verdict) = verdict(member.disk, member.copy) {
+                    rules::reopen(partition, member.copy, verdict);
+                }
+            }
+        });
+    }
+
+    fn take_gauges(&mut self, broker: NodeId, report: &DiskReport) {
+        if attached_state(self.broker(broker), report).is_none() {
+            return;
+        }
+        let place = Place { broker, disk: report.disk };
+        if report.position > self.draft.notes().position(place) {
+            self.positions.insert(place, report.position);
+        }
+        let space = Space { total_bytes: report.total_bytes, free_bytes: report.free_bytes };
+        self.draft.spaces.insert(place, space);
+    }
+
+    pub(super) fn note_positions(&mut self) {
+        for (place, position) in std::mem::take(&mut self.positions) {
+            self.draft.note(Note::Position(place, position));
+        }
+    }
+}
+
+fn is_attached(broker: &Broker, arrival: &Arrival) -> bool {
+    (broker.disks.get(&arrival.disk))
+        .is_some_and(|disk| disk.opening == arrival.opening && disk.incarnation == broker.incarnation)
+}
+
+/// `None` unless the report is about the opening in use. A failed opening never recovers.
+fn attached_state(broker: &Broker, report: &DiskReport) -> Option<DiskState> {
+    let disk = broker.disks.get(&report.disk).filter(|disk| disk.opening == report.opening)?;
+    matches!(disk.state, DiskState::Online | DiskState::Stalled | DiskState::Full).then_some(disk.state)
+}
+
+fn is_unreadable(disk: &Disk, heartbeat: &Heartbeat) -> bool {
+    disk.state == DiskState::Absent && heartbeat.unreadable.contains(&disk.path)
+}
+
+fn attach(broker: &mut Broker, arrival: &Arrival) {
+    for disk in broker.disks.values_mut().filter(|disk| disk.path == arrival.path) {
+        disk.state = DiskState::Replaced;
+    }
+    let Arrival { path, opening, .. } = arrival.clone();
+    let disk = Disk { path, state: DiskState::Online, incarnation: broker.incarnation, opening };
+    broker.disks.insert(arrival.disk, disk);
+}

@@ -1,0 +1,227 @@
+//! The metadata as it will be once everything decided so far has committed.
+//!
+//! # Invariant
+//!
+//! It changes only by records, and each is queued for the log, so replaying the log gives the same
+//! cluster. Every partition here is at rest under the [`rules`]: whoever changes a broker or a disk
+//! revises the partitions on it in the same batch.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Member, Partition, Record};
+use hawser_model::{CopyId, Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId};
+use hawser_protocol::peer::admin::Place;
+use hawser_storage::fs::Space;
+
+use super::index::{Index, Size, is_displaced, place, wanted_copies};
+use crate::ledger::{Decisions, Ledger};
+use crate::notes::{Note, Notes};
+use crate::rules::{self, Fitness, Report, Surroundings};
+
+#[derive(Clone)]
+pub struct Draft {
+    cluster: Cluster,
+    notes: Notes,
+    pending: Decisions,
+    pub index: Index,
+    pub now: Instant,
+    comparison_wait: Duration,
+    pub vacancies: BTreeMap<PartitionId, Vacancy>,
+    /// Since when each partition's preferred member has been able to lead, and has not.
+    pub displaced: BTreeMap<PartitionId, Instant>,
+    /// Each disk's room, as last reported.
+    pub spaces: Map<Place, Space>,
+}
+
+/// An epoch without a leader.
+#[derive(Clone)]
+pub struct Vacancy {
+    pub epoch: LeaderEpoch,
+    pub since: Instant,
+    /// Each is good only for the opening of the disk that it was made on.
+    pub reports: BTreeMap<CopyId, (Nonce, Report)>,
+}
+
+/// One partition's view of the draft.
+pub struct View<'a> {
+    draft: &'a Draft,
+    vacancy: Option<&'a Vacancy>,
+}
+
+impl Draft {
+    pub fn new(now: Instant, ledger: &Ledger, comparison_wait: Duration) -> Self {
+        let mut draft = Self {
+            cluster: Cluster::clone(&ledger.cluster),
+            notes: ledger.notes.clone(),
+            pending: Decisions::default(),
+            index: Index::default(),
+            now,
+            comparison_wait,
+            vacancies: BTreeMap::new(),
+            displaced: BTreeMap::new(),
+            spaces: Map::default(),
+        };
+        for (id, partition) in ledger.cluster.partitions() {
+            draft.index.replace(id, None, Some(partition));
+            draft.watch(id, Some(partition));
+        }
+        draft
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    pub fn notes(&self) -> &Notes {
+        &self.notes
+    }
+
+    pub fn partition(&self, id: PartitionId) -> &Partition {
+        self.cluster.partition(id).expect("the partition is known")
+    }
+
+    /// As an operator knows it.
+    pub fn name(&self, id: PartitionId) -> String {
+        format!("{}-{}", self.topic_name(id), id.index)
+    }
+
+    pub fn topic_name(&self, id: PartitionId) -> &str {
+        &self.cluster.topic(id.topic).expect("the topic is known").name
+    }
+
+    pub fn disk_state(&self, place: Place) -> Option<DiskState> {
+        Some(self.cluster.broker(place.broker)?.disks.get(&place.disk)?.state)
+    }
+
+    pub fn fitness(&self, place: Place) -> Fitness {
+        let Some(broker) = self.cluster.broker(place.broker) else { return Fitness::Gone };
+        match (broker.state, broker.disks.get(&place.disk).map(|disk| disk.state)) {
+            (_, None | Some(DiskState::Failed | DiskState::Replaced)) => Fitness::Gone,
+            (BrokerState::Fenced, _) | (_, Some(DiskState::Absent)) => Fitness::Away,
+            (BrokerState::Live, Some(DiskState::Online)) => Fitness::Healthy,
+            _ => Fitness::Ailing,
+        }
+    }
+
+    pub fn opening(&self, member: &Member) -> Option<Nonce> {
+        Some(self.cluster.broker(member.node)?.disks.get(&member.disk)?.opening)
+    }
+
+    pub fn view(&self, id: PartitionId) -> View<'_> {
+        View { draft: self, vacancy: self.vacancies.get(&id) }
+    }
+
+    /// The records that have not been proposed yet.
+    pub fn pending(&self) -> &[Record] {
+        &self.pending.records
+    }
+
+    pub fn take_decisions(&mut self) -> Decisions {
+        std::mem::take(&mut self.pending)
+    }
+
+    pub fn note(&mut self, note: Note) {
+        self.notes.apply(&note);
+        self.pending.notes.push(note);
+    }
+
+    pub fn record(&mut self, record: Record) {
+        match &record {
+            Record::Partition(id, new) => {
+                self.index.replace(*id, self.cluster.partition(*id), Some(new));
+                self.watch(*id, Some(new));
+            }
+            Record::RemoveTopic(topic) => {
+                let topic = self.cluster.topic(*topic).expect("the topic is known").clone();
+                for (id, old) in topic.partitions() {
+                    self.index.replace(id, Some(old), None);
+                    self.watch(id, None);
+                }
+            }
+            _ => {}
+        }
+        self.cluster.apply(&record);
+        self.notes.follow(&record);
+        self.pending.records.push(record);
+    }
+
+    pub fn resize(&mut self, id: PartitionId, size: Size) {
+        if let Some(partition) = self.cluster.partition(id).filter(|_| self.index.size(id) != size) {
+            self.index.resize(id, partition, size);
+        }
+    }
+
+    /// Starts and stops the clocks that run for a partition.
+    fn watch(&mut self, id: PartitionId, partition: Option<&Partition>) {
+        match partition.filter(|partition| partition.leader.is_none()) {
+            Some(it) if self.vacancies.get(&id).is_some_and(|known| known.epoch == it.epoch) => {}
+            Some(it) => {
+                let vacancy = Vacancy { epoch: it.epoch, since: self.now, reports: BTreeMap::new() };
+                self.vacancies.insert(id, vacancy);
+            }
+            None => drop(self.vacancies.remove(&id)),
+        }
+        if partition.is_some_and(is_displaced) {
+            self.displaced.entry(id).or_insert(self.now);
+        } else {
+            self.displaced.remove(&id);
+        }
+    }
+
+    /// Records a broker. The caller must then revise whatever that affects.
+    pub fn put_broker(&mut self, broker: Broker) {
+        if self.cluster.broker(broker.id) != Some(&broker) {
+            self.record(Record::Broker(Box::new(broker)));
+        }
+    }
+
+    pub fn review_broker(&mut self, broker: NodeId) {
+        self.review(self.index.partitions_on(broker));
+    }
+
+    pub fn review(&mut self, partitions: impl IntoIterator<Item = PartitionId>) {
+        partitions.into_iter().for_each(|id| self.revise(id, |_, _| {}));
+    }
+
+    /// Edits a partition, lets the rules settle it, and records it if it has changed at all.
+    pub fn revise(&mut self, id: PartitionId, edit: impl FnOnce(&mut Partition, &View)) {
+        let (old, view) = (self.partition(id), self.view(id));
+        let mut new = old.clone();
+        edit(&mut new, &view);
+        self.settle(id, &mut new);
+        if new != *old {
+            new.version = old.version.next();
+            self.record(Record::Partition(id, new));
+        }
+    }
+
+    pub fn settle(&self, id: PartitionId, partition: &mut Partition) {
+        let asked = self.cluster.topic(id.topic).expect("the topic is known").settings.min_in_sync;
+        let capped = |partition: &Partition| wanted_copies(partition).min(asked.into()) as u8;
+        let view = self.view(id);
+        rules::review(partition, &view);
+        partition.min_in_sync = capped(partition);
+        rules::advance_move(partition, &view);
+        partition.min_in_sync = capped(partition);
+    }
+}
+
+impl Surroundings for View<'_> {
+    fn fitness(&self, member: &Member) -> Fitness {
+        self.draft.fitness(place(member))
+    }
+
+    fn report(&self, member: &Member) -> Option<Report> {
+        let &(opening, report) = self.vacancy?.reports.get(&member.copy)?;
+        (self.draft.opening(member) == Some(opening)).then_some(report)
+    }
+
+    fn is_out_of_patience(&self) -> bool {
+        self.vacancy.is_some_and(|it| self.draft.now - it.since >= self.draft.comparison_wait)
+    }
+
+    fn burden(&self, member: &Member) -> u32 {
+        self.draft.index.broker(member.node).leaders
+    }
+}

@@ -1,0 +1,208 @@
+//! Which partitions are on each disk, how loaded each broker is, and which partitions need care.
+//!
+//! # Invariant
+//!
+//! The index equals one built afresh from the same partitions and sizes, and changing one
+//! partition costs work for that partition alone. It is why nothing here walks them all.
+//!
+//! Loads count a moving partition at its target, so that planners see the effect of their plans.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::{DiskId, Map, NodeId, PartitionId};
+use hawser_protocol::peer::admin::Place;
+
+use crate::rules::{brokers_in_sync, target};
+
+/// What an empty copy weighs, so that an idle cluster is evened out by count.
+const COPY_WEIGHT_BYTES: u64 = 256 << 20;
+/// Traffic weighs as much as the bytes that it writes in this time.
+const TRAFFIC_HORIZON_SECONDS: u64 = 600;
+
+#[derive(Clone, Default)]
+pub struct Index {
+    disks: BTreeMap<Place, DiskTally>,
+    brokers: Map<NodeId, BrokerTally>,
+    sizes: Map<PartitionId, Size>,
+    pub partitions: u32,
+    pub unprotected: u32,
+    pub endangered: BTreeSet<PartitionId>,
+    pub moving: BTreeSet<PartitionId>,
+}
+
+#[derive(Clone, Default)]
+pub struct DiskTally {
+    /// Every partition with a member here, whether it is coming, staying or leaving.
+    pub partitions: BTreeSet<PartitionId>,
+    pub load: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct BrokerTally {
+    pub leaders: u32,
+    pub preferred: u32,
+    pub load: u64,
+    /// How many partitions it shares with each other broker.
+    pub peers: BTreeMap<NodeId, u32>,
+    /// How many partitions lie on each sorted set of brokers that includes this one.
+    pub copysets: BTreeMap<Vec<NodeId>, u32>,
+}
+
+/// One copy's share of a disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Size {
+    pub bytes: u64,
+    pub bytes_per_second: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Direction {
+    In,
+    Out,
+}
+
+impl Size {
+    pub fn weight(self) -> u64 {
+        COPY_WEIGHT_BYTES + self.bytes + self.bytes_per_second * TRAFFIC_HORIZON_SECONDS
+    }
+}
+
+pub fn place(member: &Member) -> Place {
+    Place { broker: member.node, disk: member.disk }
+}
+
+/// How many brokers should be in sync. A partition that is gaining copies is not short of them.
+pub fn wanted_copies(partition: &Partition) -> usize {
+    let moving = partition.moving.as_ref();
+    moving.map_or(partition.members.len(), |it| it.original.len().min(it.target.len()))
+}
+
+/// Whether the preferred member could lead, and does not.
+pub fn is_displaced(partition: &Partition) -> bool {
+    let preferred = partition.members[0];
+    partition.moving.is_none()
+        && preferred.standing == Standing::InSync
+        && partition.leader != Some(preferred.copy)
+}
+
+impl Index {
+    pub fn replace(&mut self, id: PartitionId, old: Option<&Partition>, new: Option<&Partition>) {
+        let is_same_layout = old.zip(new).is_some_and(|(old, new)| {
+            old.moving == new.moving && old.members.iter().map(place).eq(new.members.iter().map(place))
+        });
+        for (partition, direction) in [(old, Direction::Out), (new, Direction::In)] {
+            let Some(partition) = partition else { continue };
+            self.count_state(id, partition, direction);
+            if !is_same_layout {
+                self.count_layout(id, partition, direction);
+                self.count_load(id, partition, direction);
+            }
+        }
+        if new.is_none() {
+            self.sizes.remove(&id);
+        }
+    }
+
+    pub fn resize(&mut self, id: PartitionId, partition: &Partition, size: Size) {
+        self.count_load(id, partition, Direction::Out);
+        self.sizes.insert(id, size);
+        self.count_load(id, partition, Direction::In);
+    }
+
+    fn count_state(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
+        if let Some(leader) = partition.leading_member() {
+            direction.count(&mut self.brokers.entry(leader.node).or_default().leaders, 1);
+        }
+        if brokers_in_sync(partition.members.iter()) < wanted_copies(partition) {
+            direction.list(&mut self.endangered, id);
+        }
+    }
+
+    fn count_layout(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
+        direction.count(&mut self.partitions, 1);
+        if partition.moving.is_some() {
+            direction.list(&mut self.moving, id);
+        }
+        for member in &partition.members {
+            direction.list(&mut self.disks.entry(place(member)).or_default().partitions, id);
+        }
+        let mut nodes: Vec<_> = target(partition).iter().map(|member| member.node).collect();
+        direction.count(&mut self.unprotected, u32::from(nodes.len() == 1));
+        direction.count(&mut self.brokers.entry(nodes[0]).or_default().preferred, 1);
+        nodes.sort();
+        for node in &nodes {
+            let tally = self.brokers.entry(*node).or_default();
+            direction.tally(&mut tally.copysets, nodes.clone());
+            for peer in nodes.iter().filter(|&peer| peer != node) {
+                direction.tally(&mut tally.peers, *peer);
+            }
+        }
+    }
+
+    fn count_load(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
+        let size = self.size(id);
+        for member in &target(partition) {
+            let disk = self.disks.entry(place(member)).or_default();
+            direction.count(&mut disk.load, size.weight());
+            direction.count(&mut disk.bytes, size.bytes);
+            direction.count(&mut self.brokers.entry(member.node).or_default().load, size.weight());
+        }
+    }
+
+    pub fn size(&self, id: PartitionId) -> Size {
+        self.sizes.get(&id).copied().unwrap_or_default()
+    }
+
+    pub fn broker(&self, id: NodeId) -> &BrokerTally {
+        static NONE: BrokerTally = BrokerTally {
+            leaders: 0,
+            preferred: 0,
+            load: 0,
+            peers: BTreeMap::new(),
+            copysets: BTreeMap::new(),
+        };
+        self.brokers.get(&id).unwrap_or(&NONE)
+    }
+
+    pub fn disk(&self, place: Place) -> &DiskTally {
+        static NONE: DiskTally = DiskTally { partitions: BTreeSet::new(), load: 0, bytes: 0 };
+        self.disks.get(&place).unwrap_or(&NONE)
+    }
+
+    /// Every disk that holds a member, whether or not its broker still lists it.
+    pub fn occupied_disks(&self) -> impl Iterator<Item = (Place, &DiskTally)> {
+        let occupied = self.disks.iter().filter(|(_, disk)| !disk.partitions.is_empty());
+        occupied.map(|(&place, disk)| (place, disk))
+    }
+
+    pub fn partitions_on(&self, broker: NodeId) -> BTreeSet<PartitionId> {
+        let [first, last] = [0, u64::MAX].map(|disk| Place { broker, disk: DiskId::new(disk) });
+        self.disks.range(first..=last).flat_map(|(_, disk)| &disk.partitions).copied().collect()
+    }
+}
+
+impl Direction {
+    fn count<N: std::ops::AddAssign + std::ops::SubAssign>(self, total: &mut N, amount: N) {
+        match self {
+            Self::In => *total += amount,
+            Self::Out => *total -= amount,
+        }
+    }
+
+    fn list(self, set: &mut BTreeSet<PartitionId>, id: PartitionId) {
+        match self {
+            Self::In => set.insert(id),
+            Self::Out => set.remove(&id),
+        };
+    }
+
+    fn tally<K: Ord + Clone>(self, counts: &mut BTreeMap<K, u32>, key: K) {
+        let count = counts.entry(key.clone()).or_default();
+        self.count(count, 1);
+        if *count == 0 {
+            counts.remove(&key);
+        }
+    }
+}

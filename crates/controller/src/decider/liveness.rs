@@ -1,0 +1,98 @@
+//! Judges a broker's silence against what is normal for it.
+//!
+//! No promise rests on this: a wrong verdict costs a failover, and nothing else.
+
+use std::time::Duration;
+
+use hawser_model::Instant;
+
+/// A broker is allowed this many times its worst recent gap between heartbeats,
+const GAPS_ALLOWED: u32 = 2;
+/// up to this multiple of the configured timeout.
+const LONGEST_TIMEOUT_RATIO: f64 = 1.6;
+/// A bad gap counts for less and less, and after this for nothing.
+const GAP_MEMORY: Duration = Duration::from_secs(60);
+/// A fenced broker must be heard steadily for this long. It doubles with each relapse.
+const FIRST_PROBATION: Duration = Duration::from_millis(300);
+const LONGEST_PROBATION: Duration = Duration::from_millis(4800);
+const RELAPSE_WITHIN: Duration = Duration::from_secs(15);
+
+/// One incarnation's record of contact.
+pub struct Contact {
+    least_timeout: Duration,
+    last_serial: Option<u64>,
+    /// When it was last known both to speak and to hear.
+    heard_at: Instant,
+    steady_since: Option<Instant>,
+    worst_gap: (Instant, Duration),
+    fenced_at: Option<Instant>,
+    probation: Duration,
+}
+
+impl Contact {
+    /// Starts as if just heard, which is the grace that a new controller gives.
+    pub fn new(now: Instant, least_timeout: Duration) -> Self {
+        Self {
+            least_timeout,
+            last_serial: None,
+            heard_at: now,
+            steady_since: None,
+            worst_gap: (now, Duration::ZERO),
+            fenced_at: None,
+            probation: FIRST_PROBATION,
+        }
+    }
+
+    /// False for a straggler.
+    pub fn admit(&mut self, serial: u64) -> bool {
+        let is_new = self.last_serial < Some(serial);
+        self.last_serial = self.last_serial.max(Some(serial));
+        is_new
+    }
+
+    pub fn hear(&mut self, now: Instant, unanswered_for: Duration) {
+        if unanswered_for >= self.least_timeout / 2 {
+            return;
+        }
+        let gap = now - self.heard_at;
+        if self.is_overdue(now) {
+            self.steady_since = None;
+        }
+        // A longer gap was an outage, and says nothing of what is normal.
+        if gap > self.usual_gap(now) && gap <= self.longest_timeout() && self.last_serial.is_some() {
+            self.worst_gap = (now, gap);
+        }
+        self.steady_since.get_or_insert(now);
+        self.heard_at = now;
+    }
+
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        now - self.heard_at >= self.least_timeout / 2
+    }
+
+    pub fn is_silent(&self, now: Instant) -> bool {
+        let allowed = GAPS_ALLOWED * self.usual_gap(now);
+        now - self.heard_at >= allowed.clamp(self.least_timeout, self.longest_timeout())
+    }
+
+    pub fn fence(&mut self, now: Instant) {
+        let has_relapsed = self.fenced_at.is_some_and(|at| now - at < RELAPSE_WITHIN);
+        self.probation =
+            if has_relapsed { LONGEST_PROBATION.min(2 * self.probation) } else { FIRST_PROBATION };
+        self.fenced_at = Some(now);
+        self.steady_since = None;
+    }
+
+    pub fn has_served_probation(&self) -> bool {
+        self.steady_since.is_some_and(|since| self.heard_at - since >= self.probation)
+    }
+
+    fn usual_gap(&self, now: Instant) -> Duration {
+        let (at, gap) = self.worst_gap;
+        gap.mul_f64(GAP_MEMORY.saturating_sub(now - at).div_duration_f64(GAP_MEMORY))
+    }
+
+    fn longest_timeout(&self) -> Duration {
+        self.least_timeout.mul_f64(LONGEST_TIMEOUT_RATIO)
+    }
+}

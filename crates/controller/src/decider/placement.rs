@@ -1,0 +1,172 @@
+//! Where a topic's new partitions go.
+//!
+//! Copies go to different racks where there are enough. Within that, a topic is spread evenly over
+//! the brokers, and what does not divide goes to the least loaded. Once a broker shares partitions
+//! with as many others as it should, it reuses the sets of brokers that it is already part of.
+
+use std::collections::BTreeSet;
+
+use hawser_model::metadata::{Broker, BrokerState, DiskState};
+use hawser_model::{Map, NodeId};
+use hawser_protocol::peer::admin::Place;
+
+use super::draft::Draft;
+use crate::rules::Fitness;
+
+/// How many of the least used brokers are looked at, once one in a new rack has been found.
+const BROKERS_CONSIDERED: usize = 32;
+/// A disk this full takes new copies only if there is no other.
+pub const FILLING_PERCENT: u64 = 85;
+
+/// Places the partitions of one topic.
+pub struct Placer {
+    peer_limit: Option<usize>,
+    ranks: Map<NodeId, Rank>,
+    order: BTreeSet<(Rank, NodeId)>,
+    /// How many different racks a partition can be given.
+    racks: usize,
+    led: Map<NodeId, u32>,
+    on_disk: Map<Place, u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_unwell: bool,
+    placed: u32,
+    load_per_disk: u64,
+}
+
+impl Placer {
+    pub fn new(draft: &Draft, copyset_peers: u32) -> Self {
+        let rank = |broker: &Broker| {
+            let disks = healthy_disks(draft, broker).count() as u64;
+            let load_per_disk = draft.index.broker(broker.id).load / disks.max(1);
+            (broker.id, Rank { is_unwell: disks == 0, placed: 0, load_per_disk })
+        };
+        let has_disks = |broker: &&Broker| listed_disks(draft, broker).next().is_some();
+        let ranks: Map<_, _> = draft.cluster().brokers().filter(has_disks).map(rank).collect();
+        let well = ranks.iter().filter(|(_, rank)| !rank.is_unwell).map(|(&id, _)| id);
+        let limit = copyset_peers as usize;
+        Self {
+            peer_limit: (limit > 0 && ranks.len() > limit + 1).then_some(limit),
+            order: ranks.iter().map(|(&id, &rank)| (rank, id)).collect(),
+            racks: count_racks(draft, well),
+            ranks,
+            led: Map::default(),
+            on_disk: Map::default(),
+        }
+    }
+
+    /// The most copies that a partition can be given.
+    pub fn brokers(&self) -> usize {
+        self.order.len()
+    }
+
+    /// The preferred leader comes first.
+    pub fn choose_brokers(&mut self, draft: &Draft, copies: usize) -> Vec<NodeId> {
+        let &(_, first) = self.order.first().expect("there are enough brokers");
+        let mut chosen = self.known_copyset(draft, first, copies).unwrap_or(vec![first]);
+        while chosen.len() < copies {
+            chosen.push(self.choose_another(draft, &chosen));
+        }
+        chosen.sort_by_key(|id| {
+            let led = self.led.get(id).copied().unwrap_or(0);
+            (self.ranks[id].is_unwell, led, draft.index.broker(*id).preferred)
+        });
+        *self.led.entry(chosen[0]).or_default() += 1;
+        for &id in &chosen {
+            let rank = self.ranks.get_mut(&id).expect("only ranked brokers are chosen");
+            self.order.remove(&(*rank, id));
+            rank.placed += 1;
+            self.order.insert((*rank, id));
+        }
+        chosen
+    }
+
+    /// The least used set that `first` belongs to, if it should not be given new peers.
+    fn known_copyset(&self, draft: &Draft, first: NodeId, copies: usize) -> Option<Vec<NodeId>> {
+        let tally = draft.index.broker(first);
+        if tally.peers.len() + copies - 1 <= self.peer_limit? {
+            return None;
+        }
+        let is_well = |id| self.ranks.get(id).is_some_and(|rank| !rank.is_unwell);
+        let sets = tally.copysets.iter().filter(|(set, _)| {
+            set.len() == copies
+                && set.iter().all(is_well)
+                && count_racks(draft, set.iter().copied()) >= copies.min(self.racks)
+        });
+        let least_used = sets.min_by_key(|&(set, &partitions)| {
+            (set.iter().map(|id| self.ranks[id].placed).sum::<u32>(), partitions)
+        });
+        least_used.map(|(set, _)| set.clone())
+    }
+
+    fn choose_another(&self, draft: &Draft, chosen: &[NodeId]) -> NodeId {
+        let has_spare_rack = count_racks(draft, chosen.iter().copied()) < self.racks;
+        let mut best = None;
+        let others = self.order.iter().filter(|(_, id)| !chosen.contains(id));
+        for (seen, &(rank, id)) in others.enumerate() {
+            let clashes = rack_clashes(draft, id, chosen);
+            let peers = &draft.index.broker(id).peers;
+            let shared: u32 = chosen.iter().filter_map(|other| peers.get(other)).sum();
+            let is_crowded = self.peer_limit.is_some_and(|limit| peers.len() >= limit);
+            let score = (rank.is_unwell, clashes, is_crowded, rank.placed, shared, rank, id);
+            let (_, fewest_clashes, ..) = *best.insert(best.map_or(score, |best| score.min(best)));
+            if seen >= BROKERS_CONSIDERED && (fewest_clashes == 0 || !has_spare_rack) {
+                break;
+            }
+        }
+        best.map(|(.., id)| id).expect("there are enough brokers")
+    }
+
+    /// `None` if the broker is unknown, is being drained, or has never opened a disk.
+    pub fn choose_disk(&mut self, draft: &Draft, broker: NodeId) -> Option<Place> {
+        let best = listed_disks(draft, draft.cluster().broker(broker)?).min_by_key(|place| {
+            let placed = self.on_disk.get(place).copied().unwrap_or(0);
+            let is_filling = used_percent(draft, *place) >= FILLING_PERCENT;
+            let load = draft.index.disk(*place).load;
+            (std::cmp::Reverse(draft.fitness(*place)), is_filling, placed, load)
+        })?;
+        *self.on_disk.entry(best).or_default() += 1;
+        Some(best)
+    }
+}
+
+/// The disks that may be given copies, even if they cannot take them just now.
+pub fn listed_disks<'a>(draft: &'a Draft, broker: &'a Broker) -> impl Iterator<Item = Place> + 'a {
+    let present = broker.disks.iter().filter(|(_, disk)| disk.state != DiskState::Replaced);
+    let places = present.map(|(&disk, _)| Place { broker: broker.id, disk });
+    places.filter(|&place| !draft.notes().is_draining(place))
+}
+
+pub fn healthy_disks<'a>(draft: &'a Draft, broker: &'a Broker) -> impl Iterator<Item = Place> + 'a {
+    listed_disks(draft, broker).filter(|&place| draft.fitness(place) == Fitness::Healthy)
+}
+
+/// How many brokers a default topic should spread over. One that is still opening its disks counts,
+/// so that a topic created while the cluster starts is not left with too few copies for good.
+pub fn expected_brokers(draft: &Draft) -> usize {
+    let is_starting = |broker: &Broker| broker.state == BrokerState::Live && broker.disks.is_empty();
+    let brokers = draft.cluster().brokers();
+    brokers.filter(|it| is_starting(it) || listed_disks(draft, it).next().is_some()).count()
+}
+
+pub fn used_percent(draft: &Draft, place: Place) -> u64 {
+    let space = draft.spaces.get(&place).filter(|space| space.total_bytes > 0);
+    space.map_or(0, |it| it.total_bytes.saturating_sub(it.free_bytes) / it.total_bytes.div_ceil(100))
+}
+
+fn rack(draft: &Draft, broker: NodeId) -> Option<&str> {
+    draft.cluster().broker(broker)?.rack.as_deref()
+}
+
+/// How many of `others` are in the same rack as `broker`.
+pub fn rack_clashes(draft: &Draft, broker: NodeId, others: &[NodeId]) -> usize {
+    let Some(own) = rack(draft, broker) else { return 0 };
+    others.iter().filter(|&&other| rack(draft, other) == Some(own)).count()
+}
+
+/// A broker without a rack is a rack of its own.
+fn count_racks(draft: &Draft, brokers: impl Iterator<Item = NodeId>) -> usize {
+    brokers.map(|id| rack(draft, id).ok_or(id)).collect::<BTreeSet<_>>().len()
+}

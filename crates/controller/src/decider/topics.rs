@@ -1,0 +1,288 @@
+//! Creating, growing, altering and deleting topics, with Kafka's error codes.
+//!
+//! # Invariant
+//!
+//! Each topic of a request is checked in full before anything is recorded for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::metadata::{Member, Partition, Record, Standing, Topic};
+use hawser_model::{CopyId, NodeId, PartitionId, TopicId, TopicSetting, TopicSettings};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{Alteration, CreatedTopic, Edit, Growth, Layout, NewTopic};
+use hawser_protocol::peer::admin::{Place, Rejection};
+
+use super::placement::{Placer, expected_brokers, listed_disks};
+use super::{Decider, Outcome, reject};
+use crate::rules;
+
+const LONGEST_NAME: usize = 249;
+/// Keeps one entry of the log to a few megabytes.
+const MOST_COPIES_AT_ONCE: usize = 300_000;
+
+/// New partitions that have been found to be possible.
+struct Shape<'a> {
+    partitions: usize,
+    copies: usize,
+    assigned: Option<&'a [Vec<NodeId>]>,
+}
+
+impl Decider {
+    pub(super) fn create_topics(
+        &mut self,
+        topics: &[NewTopic],
+        validate_only: bool,
+    ) -> Vec<Outcome<CreatedTopic>> {
+        let repeated = repeated(topics.iter().map(|topic| &topic.name));
+        let mut budget = MOST_COPIES_AT_ONCE;
+        let create = |topic: &NewTopic| {
+            if repeated.contains(&topic.name) {
+                return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
+            }
+            self.create_topic(topic, validate_only, &mut budget)
+        };
+        topics.iter().map(create).collect()
+    }
+
+    fn create_topic(
+        &mut self,
+        NewTopic { name, layout, settings }: &NewTopic,
+        validate_only: bool,
+        budget: &mut usize,
+    ) -> Outcome<CreatedTopic> {
+        check_name(name)?;
+        if self.draft.cluster().topic_named(name).is_some() {
+            return reject(ErrorCode::TopicAlreadyExists, format!("topic '{name}' already exists"));
+        }
+        let settings = self.resolve(settings.clone())?;
+        let shape = match layout {
+            Layout::Assigned(assigned) => Shape::assigned(assigned),
+            Layout::Counts { partitions, copies } => {
+                let most = expected_brokers(&self.draft).max(1);
+                let default_copies = usize::from(self.settings.default_copies).min(most);
+                let partitions = partitions.unwrap_or(self.settings.default_partitions) as usize;
+                Shape { partitions, copies: copies.map_or(default_copies, usize::from), assigned: None }
+            }
+        };
+        let placer = self.check_shape(&shape, budget)?;
+        let id = (!validate_only).then(|| self.draft.cluster().next_topic());
+        if let Some(id) = id {
+            tracing::info!(name, shape.partitions, shape.copies, "topic created");
+            self.put_topic(id, name, settings.clone());
+            self.add_partitions(id, &shape, placer);
+        }
+        let (partitions, copies) = (shape.partitions as u32, shape.copies as u16);
+        Ok(CreatedTopic { id, partitions, copies, settings })
+    }
+
+    pub(super) fn grow_topics(&mut self, topics: &[Growth], validate_only: bool) -> Vec<Outcome> {
+        let repeated = repeated(topics.iter().map(|growth| growth.topic));
+        let mut budget = MOST_COPIES_AT_ONCE;
+        let grow = |growth: &Growth| {
+            if repeated.contains(&growth.topic) {
+                return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
+            }
+            let shape = Shape::of_growth(self.known_topic(growth.topic)?, growth)?;
+            let placer = self.check_shape(&shape, &mut budget)?;
+            if !validate_only {
+                self.add_partitions(growth.topic, &shape, placer);
+            }
+            Ok(())
+        };
+        topics.iter().map(grow).collect()
+    }
+
+    pub(super) fn delete_topic(&mut self, id: TopicId) -> Outcome {
+        let Some(topic) = self.draft.cluster().topic(id) else {
+            return reject(ErrorCode::UnknownTopicId, "the topic does not exist");
+        };
+        tracing::info!(topic.name, "topic deleted");
+        self.draft.record(Record::RemoveTopic(id));
+        Ok(())
+    }
+
+    pub(super) fn alter_topic(&mut self, alteration: &Alteration, validate_only: bool) -> Outcome {
+        let topic = self.known_topic(alteration.topic)?;
+        if let Some(name) = repeated(alteration.edits.iter().map(|(name, _)| name)).first() {
+            return reject(ErrorCode::InvalidRequest, format!("the request names {name} twice"));
+        }
+        let mut overrides = topic.settings.overrides.clone();
+        overrides.retain(|_, _| !alteration.replace_all);
+        for (name, edit) in &alteration.edits {
+            match edited(&topic.settings, name, edit)? {
+                Some(value) => overrides.insert(name.clone(), value),
+                None => overrides.remove(name),
+            };
+        }
+        let settings = self.resolve(overrides)?;
+        if !validate_only {
+            self.change_settings(alteration.topic, settings);
+        }
+        Ok(())
+    }
+
+    /// Applies the cluster's defaults to every topic, in case they changed with a restart.
+    pub(super) fn refresh_defaults(&mut self) {
+        let resolve = |it: &Topic| Some((it.id, self.resolve(it.settings.overrides.clone()).ok()?));
+        let resolved: Vec<_> = self.draft.cluster().topics().filter_map(resolve).collect();
+        resolved.into_iter().for_each(|(id, settings)| self.change_settings(id, settings));
+    }
+
+    fn change_settings(&mut self, id: TopicId, settings: TopicSettings) {
+        let topic = self.draft.cluster().topic(id).expect("the topic is known");
+        if topic.settings != settings {
+            let partitions: Vec<_> = topic.partitions().map(|(id, _)| id).collect();
+            self.put_topic(id, &topic.name.clone(), settings);
+            self.draft.review(partitions);
+        }
+    }
+
+    fn put_topic(&mut self, id: TopicId, name: &str, settings: TopicSettings) {
+        self.draft.record(Record::Topic { id, name: name.to_owned(), settings: Box::new(settings) });
+    }
+
+    fn resolve(&self, overrides: BTreeMap<String, String>) -> Outcome<TopicSettings> {
+        let resolved = self.topic_defaults.overridden(overrides);
+        resolved.map_err(|why| Rejection::new(ErrorCode::InvalidConfig, why))
+    }
+
+    fn known_topic(&self, id: TopicId) -> Outcome<&Topic> {
+        let unknown = || Rejection::new(ErrorCode::UnknownTopicOrPartition, "the topic does not exist");
+        self.draft.cluster().topic(id).ok_or_else(unknown)
+    }
+
+    fn check_shape(&self, shape: &Shape, budget: &mut usize) -> Outcome<Placer> {
+        let Shape { partitions, copies, assigned } = *shape;
+        if partitions == 0 {
+            return reject(ErrorCode::InvalidPartitions, "a topic needs at least one partition");
+        }
+        for brokers in assigned.unwrap_or_default() {
+            self.check_brokers(brokers, |_| false)?;
+            if brokers.len() != copies {
+                let why = format!("every partition must have {copies} copies, not {}", brokers.len());
+                return reject(ErrorCode::InvalidReplicaAssignment, why);
+            }
+        }
+        let placer = Placer::new(&self.draft, self.settings.copyset_peers);
+        if !(1..=placer.brokers()).contains(&copies) {
+            let why = format!("{copies} copies cannot be placed on {} usable brokers", placer.brokers());
+            return reject(ErrorCode::InvalidReplicationFactor, why);
+        }
+        let Some(left) = budget.checked_sub(partitions.saturating_mul(copies)) else {
+            let why = format!("one request may create {MOST_COPIES_AT_ONCE} copies; use several");
+            return reject(ErrorCode::PolicyViolation, why);
+        };
+        *budget = left;
+        Ok(placer)
+    }
+
+    /// Checks an operator's list. A broker that `has_copy` already needs no disk for a new one.
+    pub(super) fn check_brokers(&self, brokers: &[NodeId], has_copy: impl Fn(NodeId) -> bool) -> Outcome {
+        let fault = |&id: &NodeId| match self.draft.cluster().broker(id) {
+            None => Some(format!("there is no broker {id}")),
+            Some(broker) if !has_copy(id) && listed_disks(&self.draft, broker).next().is_none() => {
+                Some(format!("broker {id} is being drained, or has no disk"))
+            }
+            Some(_) => None,
+        };
+        let why = match repeated(brokers.iter()).first() {
+            Some(id) => Some(format!("broker {id} is named twice")),
+            None if brokers.is_empty() => Some("a partition needs at least one broker".to_owned()),
+            None => brokers.iter().find_map(fault),
+        };
+        why.map_or(Ok(()), |why| reject(ErrorCode::InvalidReplicaAssignment, why))
+    }
+
+    fn add_partitions(&mut self, topic: TopicId, shape: &Shape, mut placer: Placer) {
+        let first = self.draft.cluster().topic(topic).map_or(0, |topic| topic.partitions.len());
+        for offset in 0..shape.partitions {
+            let id = PartitionId { topic, index: (first + offset) as u32 };
+            let brokers = match shape.assigned {
+                Some(assigned) => assigned[offset].clone(),
+                None => placer.choose_brokers(&self.draft, shape.copies),
+            };
+            let disk = |broker| placer.choose_disk(&self.draft, broker).expect("it has a disk");
+            let places: Vec<_> = brokers.into_iter().map(disk).collect();
+            let mut partition = empty_partition(self.draft.cluster().next_copy(), &places);
+            self.draft.settle(id, &mut partition);
+            self.draft.record(Record::Partition(id, partition));
+            if shape.assigned.is_some() {
+                self.draft.note(crate::notes::Note::Pinned(id));
+            }
+        }
+    }
+}
+
+impl<'a> Shape<'a> {
+    fn assigned(assigned: &'a [Vec<NodeId>]) -> Self {
+        let copies = assigned.first().map_or(0, Vec::len);
+        Self { partitions: assigned.len(), copies, assigned: Some(assigned) }
+    }
+
+    fn of_growth(topic: &Topic, growth: &'a Growth) -> Outcome<Self> {
+        let (have, total) = (topic.partitions.len(), growth.total as usize);
+        if total <= have {
+            let why = format!("the topic has {have} partitions already, and can only gain more");
+            return reject(ErrorCode::InvalidPartitions, why);
+        }
+        let (partitions, assigned) = (total - have, growth.assigned.as_deref());
+        if assigned.is_some_and(|assigned| assigned.len() != partitions) {
+            let why = format!("each of the {partitions} new partitions needs one list of brokers");
+            return reject(ErrorCode::InvalidReplicaAssignment, why);
+        }
+        Ok(Self { partitions, copies: rules::target(&topic.partitions[0]).len(), assigned })
+    }
+}
+
+/// Nothing is committed yet, so every member holds all of it.
+fn empty_partition(first_copy: CopyId, places: &[Place]) -> Partition {
+    let member = |(copy, place): (u64, &Place)| Member {
+        copy: CopyId::new(copy),
+        node: place.broker,
+        disk: place.disk,
+        standing: Standing::InSync,
+    };
+    Partition {
+        version: Default::default(),
+        epoch: Default::default(),
+        leader: Some(first_copy),
+        members: (first_copy.get()..).zip(places).map(member).collect(),
+        min_in_sync: 1,
+        moving: None,
+    }
+}
+
+fn check_name(name: &str) -> Outcome {
+    let is_legal = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+    if matches!(name, "" | "." | "..") || name.len() > LONGEST_NAME || !name.chars().all(is_legal) {
+        let why = format!("a name is 1 to {LONGEST_NAME} letters, digits, '.', '_' or '-'");
+        return reject(ErrorCode::InvalidTopicException, why);
+    }
+    Ok(())
+}
+
+/// A setting's new value, or `None` for the default.
+fn edited(settings: &TopicSettings, name: &str, edit: &Edit) -> Outcome<Option<String>> {
+    let (items, adds) = match edit {
+        Edit::Set(value) => return Ok(Some(value.clone())),
+        Edit::Delete => return Ok(None),
+        Edit::Append(items) => (items, true),
+        Edit::Subtract(items) => (items, false),
+    };
+    let is_list = name == "cleanup.policy" || name.ends_with(".throttled.replicas");
+    let Some(setting) = TopicSetting::named(name).filter(|_| is_list) else {
+        return reject(ErrorCode::InvalidConfig, format!("{name} is not a list"));
+    };
+    let split = |list: &str| -> Vec<String> {
+        list.split(',').map(str::trim).filter(|it| !it.is_empty()).map(str::to_owned).collect()
+    };
+    let (mut list, items) = (split(&setting.value_in(settings)), split(items));
+    list.retain(|item| !items.contains(item));
+    list.extend(items.into_iter().filter(|_| adds));
+    Ok(Some(list.join(",")))
+}
+
+fn repeated<T: Ord + Copy>(items: impl Iterator<Item = T>) -> BTreeSet<T> {
+    let mut seen = BTreeSet::new();
+    items.filter(|&item| !seen.insert(item)).collect()
+}

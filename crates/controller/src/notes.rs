@@ -1,0 +1,101 @@
+//! What the controllers agree on among themselves, and brokers need not hear.
+//!
+//! Disk positions change all the time. Pushing each broker's to all the others would cost the
+//! square of the cluster's size, so they are kept here, out of the [`Cluster`].
+//!
+//! [`Cluster`]: hawser_model::metadata::Cluster
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use hawser_model::metadata::Record;
+use hawser_model::{DiskId, NodeId, PartitionId};
+use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::control::AskId;
+use serde::{Deserialize, Serialize};
+
+const REMEMBERED_ANSWERS: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notes {
+    /// How far each disk's journal had come. A disk that opens behind this is an old one.
+    positions: BTreeMap<Place, u64>,
+    draining: BTreeSet<(NodeId, Option<DiskId>)>,
+    /// Placed by an operator, so not moved merely to even things out.
+    pinned: BTreeSet<PartitionId>,
+    rebalancing: bool,
+    /// So that a request repeated to the next controller is not carried out twice. Kept encoded,
+    /// so that the format of the log does not depend on that of the replies.
+    answers: VecDeque<(AskId, Vec<u8>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    Position(Place, u64),
+    ForgetDisk(Place),
+    Draining { broker: NodeId, disk: Option<DiskId>, draining: bool },
+    Pinned(PartitionId),
+    Rebalancing(bool),
+    Answered(AskId, Vec<u8>),
+}
+
+impl Notes {
+    pub fn apply(&mut self, note: &Note) {
+        match *note {
+            Note::Position(place, position) => drop(self.positions.insert(place, position)),
+            Note::ForgetDisk(place) => {
+                self.positions.remove(&place);
+                self.draining.remove(&(place.broker, Some(place.disk)));
+            }
+            Note::Draining { broker, disk, draining: true } => {
+                self.draining.insert((broker, disk));
+            }
+            Note::Draining { broker, disk, .. } => drop(self.draining.remove(&(broker, disk))),
+            Note::Pinned(partition) => drop(self.pinned.insert(partition)),
+            Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
+            Note::Answered(id, ref reply) => {
+                if self.answers.len() == REMEMBERED_ANSWERS {
+                    self.answers.pop_front();
+                }
+                self.answers.push_back((id, reply.clone()));
+            }
+        }
+    }
+
+    /// Drops what was noted about a topic or broker that `record` removes.
+    pub fn follow(&mut self, record: &Record) {
+        match *record {
+            Record::RemoveTopic(topic) => {
+                let all = PartitionId { topic, index: 0 }..=PartitionId { topic, index: u32::MAX };
+                self.pinned.extract_if(all, |_| true).for_each(drop);
+            }
+            Record::RemoveBroker(id) => self.draining.retain(|&(broker, _)| broker != id),
+            _ => {}
+        }
+    }
+
+    pub fn position(&self, place: Place) -> u64 {
+        self.positions.get(&place).copied().unwrap_or(0)
+    }
+
+    pub fn is_broker_draining(&self, broker: NodeId) -> bool {
+        self.draining.contains(&(broker, None))
+    }
+
+    /// Whether the disk is being drained, by itself or with its broker.
+    pub fn is_draining(&self, place: Place) -> bool {
+        self.is_broker_draining(place.broker)
+            || self.draining.contains(&(place.broker, Some(place.disk)))
+    }
+
+    pub fn is_pinned(&self, partition: PartitionId) -> bool {
+        self.pinned.contains(&partition)
+    }
+
+    pub fn is_rebalancing(&self) -> bool {
+        self.rebalancing
+    }
+
+    pub fn answer(&self, id: AskId) -> Option<&[u8]> {
+        self.answers.iter().find(|(known, _)| *known == id).map(|(_, reply)| &reply[..])
+    }
+}

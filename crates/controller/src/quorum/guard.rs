@@ -1,0 +1,151 @@
+//! Keeps a restarted controller from acting on the strength of a disk that may be old or empty.
+//!
+//! # Invariant
+//!
+//! A controller takes no part in Raft until it has learnt how far the log had come: from enough
+//! other voters to meet every majority that it was ever part of or, when some are missing, from
+//! those that are left and from the brokers as witnesses. It then never votes in a term that it
+//! may have voted in, nor for any log, its own included, that falls short of what it learnt.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::metadata::{Position, Witness};
+use hawser_model::{Instant, Lineage, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Reports and testimony are repeated several times in this span, and lapse after it.
+const EVIDENCE_LIFE: Duration = Duration::from_secs(1);
+/// Long enough for every running broker to notice that no controller answers, and to speak up.
+const WAIT_FOR_ANY_TO_SPEAK: Duration = Duration::from_millis(800);
+/// After this, most of the brokers suffice as witnesses.
+const WAIT_FOR_ALL_WITNESSES: Duration = Duration::from_secs(5);
+/// After this, one does.
+const WAIT_FOR_MOST_WITNESSES: Duration = Duration::from_secs(30);
+/// We may have voted for a missing voter in terms that left no trace with anyone else.
+const TERMS_SKIPPED: u64 = 8;
+
+/// What a voter knows of the log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub term: u64,
+    pub last: Position,
+    pub committed: Option<Witness>,
+    /// The brokers that it believes to be running.
+    pub witnesses: Vec<NodeId>,
+}
+
+pub struct Guard {
+    voters: usize,
+    stage: Stage,
+    /// How far each history is known to have been committed.
+    proofs: BTreeMap<Lineage, Position>,
+    testified: BTreeMap<NodeId, Instant>,
+}
+
+enum Stage {
+    Surveying { reports: BTreeMap<NodeId, (Instant, Report)>, majority_since: Option<Instant> },
+    /// Another voter's log reaches `floor`, and we may once have acknowledged that much.
+    Voting { floor: Position },
+}
+
+impl Guard {
+    pub fn new(voters: usize) -> Self {
+        Self { voters, stage: Stage::fresh(), proofs: BTreeMap::new(), testified: BTreeMap::new() }
+    }
+
+    pub fn is_surveying(&self) -> bool {
+        matches!(self.stage, Stage::Surveying { .. })
+    }
+
+    pub fn report(&mut self, now: Instant, from: NodeId, report: Report) {
+        self.prove(report.committed);
+        if let Stage::Surveying { reports, .. } = &mut self.stage {
+            reports.insert(from, (now, report));
+        }
+    }
+
+    pub fn testify(&mut self, now: Instant, broker: NodeId, seen: Option<Witness>) {
+        self.prove(seen);
+        self.testified.insert(broker, now);
+    }
+
+    fn prove(&mut self, witness: Option<Witness>) {
+        if let Some(Witness { lineage, position }) = witness {
+            let proof = self.proofs.entry(lineage).or_default();
+            *proof = position.max(*proof);
+        }
+    }
+
+    /// How far our history is known to have been committed. While we have none, any may be ours.
+    pub fn proof(&self, ours: Option<Lineage>) -> Option<Witness> {
+        let proofs = self.proofs.iter().map(|(&lineage, &position)| Witness { lineage, position });
+        proofs
+            .filter(|proof| ours.is_none_or(|ours| ours == proof.lineage))
+            .max_by_key(|proof| proof.position)
+    }
+
+    /// Whether a controller whose log ends at `last` may have our vote.
+    pub fn may_lead(&self, ours: Option<Lineage>, last: Position) -> bool {
+        matches!(self.stage, Stage::Voting { floor } if last >= floor)
+            && self.proof(ours).is_none_or(|proof| last >= proof.position)
+    }
+
+    /// How many of `brokers` have spoken to us lately.
+    pub fn count_heard(&self, now: Instant, brokers: &[NodeId]) -> usize {
+        let is_heard = |id| self.testified.get(id).is_some_and(|&at| now - at < EVIDENCE_LIFE);
+        brokers.iter().filter(|id| is_heard(*id)).count()
+    }
+
+    /// Ends the survey if enough is known. Returns the last term in which we must not vote.
+    pub fn conclude(&mut self, now: Instant, own: &Report) -> Option<u64> {
+        let Stage::Surveying { reports, majority_since } = &mut self.stage else { return None };
+        reports.retain(|_, (at, _)| now - *at < EVIDENCE_LIFE);
+        let majority = self.voters / 2 + 1;
+        if reports.len() + 1 < majority {
+            *majority_since = None;
+            return None;
+        }
+        let waited = now - *majority_since.get_or_insert(now);
+        let meets_every_majority = reports.len() > self.voters - majority;
+        let all = || reports.values().map(|(_, report)| report).chain([own]);
+        let floor = all().map(|report| report.last).max()?;
+        let proven_term = own.committed.map_or(0, |proof| proof.position.term);
+        let mut term = all().map(|report| report.term).max()?.max(proven_term);
+        if !meets_every_majority {
+            let furthest = all().filter(|report| report.last == floor);
+            let witnesses: BTreeSet<_> = furthest.flat_map(|r| r.witnesses.clone()).collect();
+            if !self.has_enough_witnesses(now, waited, &Vec::from_iter(witnesses)) {
+                return None;
+            }
+            term += TERMS_SKIPPED;
+        }
+        self.stage = Stage::Voting { floor };
+        Some(term)
+    }
+
+    fn has_enough_witnesses(&self, now: Instant, waited: Duration, known: &[NodeId]) -> bool {
+        if waited < WAIT_FOR_ANY_TO_SPEAK && (self.voters > 1 || known.is_empty()) {
+            return false;
+        }
+        let heard = self.count_heard(now, known);
+        self.testified.values().any(|&at| now - at < EVIDENCE_LIFE)
+            && (heard == known.len()
+                || (2 * heard > known.len() && waited >= WAIT_FOR_ALL_WITNESSES)
+                || waited >= WAIT_FOR_MOST_WITNESSES)
+    }
+
+    /// Called when no leader has emerged for a while. The voter whose log set the floor may have
+    /// died since, taking entries with it that were never committed, so we ask again.
+    pub fn reconsider(&mut self, own_last: Position) {
+        if matches!(self.stage, Stage::Voting { floor } if own_last < floor) {
+            self.stage = Stage::fresh();
+        }
+    }
+}
+
+impl Stage {
+    fn fresh() -> Self {
+        Self::Surveying { reports: BTreeMap::new(), majority_since: None }
+    }
+}

@@ -1,0 +1,77 @@
+//! Messages between controllers, tied to one run of each.
+//!
+//! # Invariant
+//!
+//! A message is accepted only if it echoes a token that the receiver drew after it first heard
+//! from the sender's present run. So an acknowledgement from before a restart, which the disk may
+//! no longer honour, is never counted after the restart is known; and a report is never older
+//! than the run that reads it.
+
+use bytes::Bytes;
+use hawser_model::{Instant, Lineage, Nonce};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::guard::Report;
+
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    boot: Nonce,
+    token: Nonce,
+    echo: Option<Nonce>,
+    pub lineage: Option<Lineage>,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Body {
+    /// Asks for a report.
+    Query,
+    Report(Report),
+    Raft(Bytes),
+    /// From a standby, whom most brokers are calling because the active one does not answer them.
+    Complaint,
+}
+
+/// Our end of the link with one other controller.
+pub struct Link {
+    our_boot: Nonce,
+    our_token: Nonce,
+    their_boot: Option<Nonce>,
+    their_token: Option<Nonce>,
+    pub last_heard: Option<Instant>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Admission {
+    Accepted,
+    /// The sender does not know our token yet. Any message to it will tell it.
+    Stale,
+    /// As stale, and nothing that was known of the sender's log holds any longer.
+    Restarted,
+}
+
+impl Link {
+    pub fn new(our_boot: Nonce) -> Self {
+        Self { our_boot, our_token: our_boot, their_boot: None, their_token: None, last_heard: None }
+    }
+
+    pub fn seal(&self, lineage: Option<Lineage>, body: Body) -> Bytes {
+        let (boot, token, echo) = (self.our_boot, self.our_token, self.their_token);
+        let envelope = Envelope { boot, token, echo, lineage, body };
+        postcard::to_stdvec(&envelope).expect("an envelope encodes").into()
+    }
+
+    pub fn admit(&mut self, now: Instant, envelope: &Envelope, rng: &mut impl Rng) -> Admission {
+        self.their_token = Some(envelope.token);
+        if self.their_boot.replace(envelope.boot) != Some(envelope.boot) {
+            self.our_token = Nonce::new(rng.random());
+            return Admission::Restarted;
+        }
+        if envelope.echo != Some(self.our_token) {
+            return Admission::Stale;
+        }
+        self.last_heard = Some(now);
+        Admission::Accepted
+    }
+}

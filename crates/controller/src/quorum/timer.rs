@@ -1,0 +1,58 @@
+//! When a standby stands for election.
+//!
+//! The library would draw its timeouts from the thread's generator, and needs ticking to notice
+//! them. We never tick a follower: this timer is seeded, and tells it when to campaign.
+
+use std::time::Duration;
+
+use hawser_model::Instant;
+use rand::Rng;
+
+/// An election takes two syncs in a row. On slow disks the timeout doubles until they fit.
+const MOST_DOUBLINGS: u32 = 4;
+
+pub struct ElectionTimer {
+    timeout: Duration,
+    /// Until when the last leader deserves our loyalty.
+    lease_end: Instant,
+    pub deadline: Instant,
+    /// The term of the last leader. Each term since is an election that failed.
+    led_term: Option<u64>,
+}
+
+impl ElectionTimer {
+    pub fn new(now: Instant, timeout: Duration) -> Self {
+        Self { timeout, lease_end: now, deadline: now, led_term: None }
+    }
+
+    pub fn leaderless_for(&self, now: Instant) -> Duration {
+        now - self.lease_end
+    }
+
+    pub fn is_loyal(&self, now: Instant) -> bool {
+        now < self.lease_end
+    }
+
+    pub fn heard_leader(&mut self, now: Instant, term: u64, rng: &mut impl Rng) {
+        self.lease_end = now + self.timeout;
+        self.deadline = self.lease_end + jitter(self.timeout / 2, rng);
+        self.led_term = Some(term);
+    }
+
+    /// No leader is known to be alive, so there is nobody to wait for.
+    pub fn hurry(&mut self, now: Instant, rng: &mut impl Rng) {
+        self.lease_end = now;
+        self.deadline = now + jitter(self.timeout / 4, rng);
+    }
+
+    /// Gives an election that has just begun, ours or another's, time to finish.
+    pub fn await_election(&mut self, now: Instant, term: u64, rng: &mut impl Rng) {
+        let failures = term.saturating_sub(*self.led_term.get_or_insert(term));
+        let span = self.timeout / 4 * (1 << failures.min(MOST_DOUBLINGS.into()));
+        self.deadline = now + span + jitter(span, rng);
+    }
+}
+
+fn jitter(most: Duration, rng: &mut impl Rng) -> Duration {
+    most.mul_f64(rng.random())
+}

@@ -1,0 +1,293 @@
+//! The controller's log and snapshot on its disk: one file of checksummed frames.
+//!
+//! # Invariant
+//!
+//! What [`Store::open`] returns is a state that this disk really held: all writes up to some
+//! point. After a torn write that is every write that was acknowledged. After rot it is fewer,
+//! which makes the disk an old one, and every restart is treated as if it might be that.
+//!
+//! The file begins with its owner's label and a snapshot. Each write is padded to a whole block,
+//! so a torn one cannot damage those before it. A new snapshot replaces the file by a rename.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_model::NodeId;
+use hawser_model::metadata::Position;
+use hawser_storage::fs::{Access, BLOCK_BYTES, Claim, File, FileSystem};
+use hawser_storage::{OpenError, Owner};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const LOG: &str = "metadata.log";
+const NEXT_LOG: &str = "metadata.next";
+/// The last file that was found rotted, kept for whoever wants to salvage it.
+const ROTTED_LOG: &str = "metadata.rotted";
+const FORMAT: u32 = 1;
+/// A checksum, then a length.
+const FRAME_HEADER_BYTES: usize = 8;
+
+/// Blocking.
+pub struct Store {
+    fs: Arc<dyn FileSystem>,
+    label: Label,
+    file: Arc<dyn File>,
+    end: u64,
+    _claim: Claim,
+}
+
+/// Something for the store to make durable.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// Replaces everything before it.
+    pub(crate) snapshot: Option<Item>,
+    pub(crate) ballot: Ballot,
+    /// Replace whatever was at their indexes and beyond.
+    pub(crate) entries: Vec<Item>,
+}
+
+/// What the store held when it was opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stored {
+    pub(crate) snapshot: Item,
+    pub(crate) ballot: Ballot,
+    pub(crate) entries: Vec<Item>,
+}
+
+/// An entry of the log, or a snapshot of all entries up to a position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Item {
+    pub position: Position,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub term: u64,
+    pub vote: u64,
+    /// A lower bound: it is written only when something else is.
+    pub commit: u64,
+}
+
+/// Every format begins with these fields.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Label {
+    format: u32,
+    cluster: String,
+    node: NodeId,
+}
+
+impl Store {
+    pub fn open(fs: Arc<dyn FileSystem>, owner: &Owner) -> Result<(Self, Stored), OpenError> {
+        let claim = fs.lock().map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => OpenError::Refused("another process is using it".into()),
+            _ => failed(error),
+        })?;
+        let label = Label { format: FORMAT, cluster: owner.cluster.clone(), node: owner.node };
+        let stored = recover(&*fs, &label)?;
+        // A killed process may have left bytes that can be read but were never synced.
+        let (file, end) = replace_file(&*fs, &label, &stored.clone().into()).map_err(failed)?;
+        Ok((Self { fs, label, file, end, _claim: claim }, stored))
+    }
+
+    pub fn persist(&mut self, write: Write) -> io::Result<()> {
+        if write.snapshot.is_some() {
+            (self.file, self.end) = replace_file(&*self.fs, &self.label, &write)?;
+            return Ok(());
+        }
+        let frame = frame(&write);
+        self.file.write_at(self.end, &frame)?;
+        self.end += frame.len() as u64;
+        self.file.sync()
+    }
+}
+
+impl Write {
+    /// About how much this adds to the file.
+    pub(crate) fn appended_bytes(&self) -> u64 {
+        let bytes: usize = self.entries.iter().map(|entry| entry.data.len()).sum();
+        (bytes + FRAME_HEADER_BYTES).next_multiple_of(BLOCK_BYTES) as u64
+    }
+}
+
+impl Stored {
+    fn apply(&mut self, write: Write) {
+        if let Some(snapshot) = write.snapshot {
+            *self = Self { snapshot, ..Self::default() };
+        }
+        if let Some(first) = write.entries.first() {
+            let kept = first.position.index - self.snapshot.position.index - 1;
+            self.entries.truncate(kept as usize);
+        }
+        self.entries.extend(write.entries);
+        self.ballot = write.ballot;
+    }
+}
+
+impl From<Stored> for Write {
+    fn from(Stored { snapshot, ballot, entries }: Stored) -> Self {
+        Self { snapshot: Some(snapshot), ballot, entries }
+    }
+}
+
+fn failed(error: io::Error) -> OpenError {
+    OpenError::Failed(error.to_string())
+}
+
+fn recover(fs: &dyn FileSystem, expected: &Label) -> Result<Stored, OpenError> {
+    let names = fs.list().map_err(failed)?;
+    if let Some(name) = names.iter().find(|name| name.ends_with(".label")) {
+        return Err(OpenError::Refused(format!(
+            "it holds a broker's data ({name}); give the controller a folder of its own"
+        )));
+    }
+    let mut stored = Stored::default();
+    if !names.iter().any(|name| name == LOG) {
+        return Ok(stored);
+    }
+    let bytes = fs.read(LOG).map_err(failed)?;
+    let mut rest = &bytes[..];
+    let mut writes = 0;
+    if let Some(label) = take_frame::<Label>(&mut rest) {
+        check_label(&label, expected)?;
+        while let Some(write) = take_frame(&mut rest) {
+            stored.apply(write);
+            writes += 1;
+        }
+    }
+    // The first write was synced before the file got its name, and each later one before the
+    // next began. Only the very last can be torn.
+    let is_followed = |start| intact_body(&rest[start..]).is_some();
+    if writes == 0 || (BLOCK_BYTES..rest.len()).step_by(BLOCK_BYTES).any(is_followed) {
+        let offset = bytes.len() - rest.len();
+        tracing::error!(offset, "the metadata log has rotted; the rest must come from the others");
+        write_file(fs, ROTTED_LOG, &bytes).map_err(failed)?;
+    }
+    Ok(stored)
+}
+
+fn check_label(found: &Label, expected: &Label) -> Result<(), OpenError> {
+    if found == expected {
+        return Ok(());
+    }
+    let Label { format, cluster, node } = found;
+    Err(OpenError::Refused(if *format == FORMAT {
+        format!("it belongs to node {node} of cluster '{cluster}'; use that node, or empty it")
+    } else {
+        format!("it is in format {format}, and this version of Hawser reads only {FORMAT}")
+    }))
+}
+
+fn replace_file(
+    fs: &dyn FileSystem,
+    label: &Label,
+    everything: &Write,
+) -> io::Result<(Arc<dyn File>, u64)> {
+    let bytes = [frame(label), frame(everything)].concat();
+    write_file(fs, NEXT_LOG, &bytes)?;
+    fs.rename(NEXT_LOG, LOG)?;
+    fs.sync_folder()?;
+    Ok((fs.open(LOG, Access::Buffered)?, bytes.len() as u64))
+}
+
+fn write_file(fs: &dyn FileSystem, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let file = fs.create(name, Access::Buffered)?;
+    file.write_at(0, bytes)?;
+    file.sync()
+}
+
+fn frame(value: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(value, vec![0; FRAME_HEADER_BYTES]).expect("it encodes");
+    let length = u32::try_from(frame.len() - FRAME_HEADER_BYTES).expect("metadata is under 4 GiB");
+    frame[4..FRAME_HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+    let checksum = crc_fast::crc32_iscsi(&frame[4..]);
+    frame[..4].copy_from_slice(&checksum.to_le_bytes());
+    frame.resize(frame.len().next_multiple_of(BLOCK_BYTES), 0);
+    frame
+}
+
+fn intact_body(bytes: &[u8]) -> Option<&[u8]> {
+    let (checksum, covered) = bytes.split_first_chunk::<4>()?;
+    let length = u32::from_le_bytes(*covered.first_chunk()?) as usize;
+    let covered = covered.get(..4 + length)?;
+    (crc_fast::crc32_iscsi(covered) == u32::from_le_bytes(*checksum)).then(|| &covered[4..])
+}
+
+fn take_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let body = intact_body(bytes)?;
+    let value = postcard::from_bytes(body).ok()?;
+    let padded = (FRAME_HEADER_BYTES + body.len()).next_multiple_of(BLOCK_BYTES);
+    *bytes = bytes.get(padded..).unwrap_or_default();
+    Some(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_storage::fs::MemoryFileSystem;
+
+    use super::*;
+
+    fn open(fs: &MemoryFileSystem, node: u32) -> Result<(Store, Stored), OpenError> {
+        Store::open(Arc::new(fs.clone()), &Owner { cluster: "c".into(), node: NodeId::new(node) })
+    }
+
+    fn append(term: u64, index: u64) -> Write {
+        let entry = Item { position: Position { term, index }, data: vec![7; 5000].into() };
+        Write { snapshot: None, ballot: Ballot { term, vote: 1, commit: 0 }, entries: vec![entry] }
+    }
+
+    fn disk_with(writes: impl IntoIterator<Item = Write>) -> MemoryFileSystem {
+        let fs = MemoryFileSystem::new();
+        let (mut store, _) = open(&fs, 1).unwrap();
+        writes.into_iter().for_each(|write| store.persist(write).unwrap());
+        fs
+    }
+
+    fn terms(fs: &MemoryFileSystem) -> Vec<u64> {
+        open(fs, 1).unwrap().1.entries.iter().map(|entry| entry.position.term).collect()
+    }
+
+    fn kept_a_rotted_file(fs: &MemoryFileSystem) -> bool {
+        fs.files().iter().any(|(name, _)| name == ROTTED_LOG)
+    }
+
+    #[test]
+    fn a_later_entry_replaces_the_tail_that_it_conflicts_with() {
+        let fs = disk_with([append(1, 1), append(1, 2), append(1, 3), append(2, 2)]);
+        assert_eq!(terms(&fs), [1, 2]);
+    }
+
+    #[test]
+    fn power_loss_at_any_step_keeps_every_acknowledged_write_and_is_not_taken_for_rot() {
+        for (steps, seed) in (0..30).flat_map(|steps| (0..8).map(move |seed| (steps, seed))) {
+            let fs = disk_with([append(1, 1)]);
+            fs.die_after(steps);
+            let mut acknowledged = 1;
+            if let Ok((mut store, _)) = open(&fs, 1) {
+                while store.persist(append(1, acknowledged + 1)).is_ok() {
+                    acknowledged += 1;
+                }
+            }
+            fs.power_loss(seed);
+            assert!(terms(&fs).len() as u64 >= acknowledged);
+            assert!(!kept_a_rotted_file(&fs));
+        }
+    }
+
+    #[test]
+    fn rot_leaves_an_older_log_and_the_evidence() {
+        let fs = disk_with([append(1, 1), append(2, 2), append(3, 3)]);
+        fs.flip_bit(LOG, 8 * (4 * BLOCK_BYTES as u64 + 100));
+        assert_eq!(terms(&fs), [1]);
+        assert!(kept_a_rotted_file(&fs));
+    }
+
+    #[test]
+    fn another_nodes_disk_is_refused_untouched() {
+        let fs = disk_with([append(1, 1)]);
+        let before = fs.read(LOG).unwrap();
+        assert!(matches!(open(&fs, 2), Err(OpenError::Refused(why)) if why.contains("node 1")));
+        assert_eq!(fs.read(LOG).unwrap(), before);
+    }
+}
