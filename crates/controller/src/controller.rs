@@ -138,7 +138,8 @@ impl Controller {
             }
             Event::Message { from, message: Message::Quorum(bytes) } => {
                 let complaint = self.quorum.receive(now, from, &bytes, out);
-                if complaint.is_some() && self.active.as_ref().is_some_and(|it| it.is_isolated(now)) {
+                if complaint.is_some() && self.active.as_ref().is_some_and(|it| it.is_isolated(now))
+                {
                     tracing::warn!(heir = %from, "most brokers cannot reach us; handing over");
                     self.quorum.hand_over(from);
                 }
@@ -196,7 +197,8 @@ impl Controller {
             && ledger.applied == self.quorum.last()
         {
             let lineage = Lineage::new(self.rng.random());
-            self.active = Some(Active::take_over(self.id, now, ledger, &self.settings, lineage, out));
+            self.active =
+                Some(Active::take_over(self.id, now, ledger, &self.settings, lineage, out));
         }
     }
 }

@@ -73,10 +73,13 @@ impl Cursor {
             self.moved_at = now;
         }
         let changes = self.sent.and_then(|after| Some((after, ledger.changes_after(after)?)));
-        out.push(Effect::tell(broker, match changes {
-            Some((after, changes)) => FromController::Changes { after, changes },
-            None => FromController::Snapshot(ledger.cluster.clone()),
-        }));
+        out.push(Effect::tell(
+            broker,
+            match changes {
+                Some((after, changes)) => FromController::Changes { after, changes },
+                None => FromController::Snapshot(ledger.cluster.clone()),
+            },
+        ));
         self.sent = latest;
     }
 }

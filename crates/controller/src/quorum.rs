@@ -194,6 +194,12 @@ impl Quorum {
         self.guard.may_lead(self.ledger.cluster.lineage(), self.last())
     }
 
+    fn may_campaign(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        let is_installing_snapshot = log.applied + 1 < log.first_index();
+        self.may_lead() && !self.stopping && !is_installing_snapshot
+    }
+
     fn step_down(&mut self) {
         let term = self.node.raft.term;
         self.node.raft.become_follower(term, raft::INVALID_ID);
@@ -201,7 +207,7 @@ impl Quorum {
 
     fn campaign(&mut self, now: Instant) {
         let is_disk_stuck = self.oldest_write_age(now) > self.tick;
-        if self.may_lead() && !self.stopping && !is_disk_stuck {
+        if self.may_campaign() && !is_disk_stuck {
             self.node.campaign().expect("a voter may campaign");
         }
         self.timer.await_election(now, self.node.raft.term, &mut self.rng);
@@ -239,7 +245,7 @@ impl Quorum {
         }
         if self.guard.is_surveying() {
             out.extend(self.links.keys().map(|&peer| self.seal(peer, Body::Query)));
-        } else if let Some(leader) = self.leader().filter(|_| !self.stopping && self.may_lead()) {
+        } else if let Some(leader) = self.leader().filter(|_| self.may_campaign()) {
             let brokers = self.running_brokers();
             if 2 * self.guard.count_heard(now, &brokers) > brokers.len() {
                 out.push(self.seal(leader, Body::Complaint));

@@ -30,7 +30,9 @@ impl Decider {
                 self.contact(id).hear(now, Duration::ZERO);
                 return Admission::Repeated;
             }
-            Some(known) if known.peer != registration.peer && known.state != BrokerState::Fenced => {
+            Some(known)
+                if known.peer != registration.peer && known.state != BrokerState::Fenced =>
+            {
                 tracing::warn!(%id, running = %known.peer, other = %registration.peer, "two brokers claim one id");
                 return Admission::Occupied;
             }
@@ -58,13 +60,17 @@ impl Decider {
         self.draft.now = now;
         let Some(broker) = self.draft.cluster().broker(id) else { return };
         let state = broker.state;
-        if broker.incarnation != heartbeat.incarnation || !self.contact(id).admit(heartbeat.serial) {
+        if broker.incarnation != heartbeat.incarnation || !self.contact(id).admit(heartbeat.serial)
+        {
             return;
         }
         self.contact(id).hear(now, heartbeat.unanswered_for);
         self.follow_disks(id, heartbeat);
         if state != BrokerState::Fenced || self.contact(id).has_served_probation() {
-            self.set_state(id, if heartbeat.stopping { BrokerState::Stopping } else { BrokerState::Live });
+            self.set_state(
+                id,
+                if heartbeat.stopping { BrokerState::Stopping } else { BrokerState::Live },
+            );
         }
         heartbeat.proposals.iter().for_each(|proposal| self.consider_proposal(id, proposal));
         heartbeat.candidates.iter().for_each(|candidate| self.consider_candidate(id, candidate));
@@ -93,7 +99,9 @@ impl Decider {
 
     fn running(&self) -> impl Iterator<Item = (NodeId, &Contact)> {
         let brokers = self.draft.cluster().brokers();
-        brokers.filter(|it| it.state != BrokerState::Fenced).map(|it| (it.id, &self.contacts[&it.id]))
+        brokers
+            .filter(|it| it.state != BrokerState::Fenced)
+            .map(|it| (it.id, &self.contacts[&it.id]))
     }
 
     fn fence(&mut self, id: NodeId) {

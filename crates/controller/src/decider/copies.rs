@@ -36,17 +36,20 @@ impl Decider {
     /// Brokers repeat their candidacies, so this is also where patience is found to have run out.
     pub(super) fn consider_candidate(&mut self, from: NodeId, candidate: &Candidate) {
         let id = candidate.partition;
-        let Some(member) = self.draft.cluster().partition(id).and_then(|it| it.member(candidate.copy))
+        let Some(member) =
+            self.draft.cluster().partition(id).and_then(|it| it.member(candidate.copy))
         else {
             return;
         };
         let is_usable = member.node == from && self.draft.fitness(place(member)) >= Fitness::Ailing;
         let Some(opening) = self.draft.opening(member).filter(|_| is_usable) else { return };
-        let Some(vacancy) = self.draft.vacancies.get_mut(&id).filter(|it| it.epoch == candidate.epoch)
+        let Some(vacancy) =
+            self.draft.vacancies.get_mut(&id).filter(|it| it.epoch == candidate.epoch)
         else {
             return;
         };
-        let report = (opening, Report { position: candidate.position, complete: candidate.complete });
+        let report =
+            (opening, Report { position: candidate.position, complete: candidate.complete });
         let is_news = vacancy.reports.insert(candidate.copy, report) != Some(report);
         if is_news || self.draft.view(id).is_out_of_patience() {
             self.draft.review([id]);
@@ -56,7 +59,9 @@ impl Decider {
     pub(super) fn take_figures(&mut self, from: NodeId, report: &CopyReport) {
         let id = report.partition;
         let Some(partition) = self.draft.cluster().partition(id) else { return };
-        let Some(member) = partition.member(report.copy).filter(|it| it.node == from) else { return };
+        let Some(member) = partition.member(report.copy).filter(|it| it.node == from) else {
+            return;
+        };
         if report.backfill.is_some() || report.in_conflict {
             self.progress.insert(report.copy, *report);
         } else {

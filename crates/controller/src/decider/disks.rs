@@ -109,14 +109,16 @@ impl Decider {
 }
 
 fn is_attached(broker: &Broker, arrival: &Arrival) -> bool {
-    (broker.disks.get(&arrival.disk))
-        .is_some_and(|disk| disk.opening == arrival.opening && disk.incarnation == broker.incarnation)
+    (broker.disks.get(&arrival.disk)).is_some_and(|disk| {
+        disk.opening == arrival.opening && disk.incarnation == broker.incarnation
+    })
 }
 
 /// `None` unless the report is about the opening in use. A failed opening never recovers.
 fn attached_state(broker: &Broker, report: &DiskReport) -> Option<DiskState> {
     let disk = broker.disks.get(&report.disk).filter(|disk| disk.opening == report.opening)?;
-    matches!(disk.state, DiskState::Online | DiskState::Stalled | DiskState::Full).then_some(disk.state)
+    matches!(disk.state, DiskState::Online | DiskState::Stalled | DiskState::Full)
+        .then_some(disk.state)
 }
 
 fn is_unreadable(disk: &Disk, heartbeat: &Heartbeat) -> bool {

@@ -147,7 +147,8 @@ impl Draft {
     }
 
     pub fn resize(&mut self, id: PartitionId, size: Size) {
-        if let Some(partition) = self.cluster.partition(id).filter(|_| self.index.size(id) != size) {
+        if let Some(partition) = self.cluster.partition(id).filter(|_| self.index.size(id) != size)
+        {
             self.index.resize(id, partition, size);
         }
     }
@@ -157,7 +158,8 @@ impl Draft {
         match partition.filter(|partition| partition.leader.is_none()) {
             Some(it) if self.vacancies.get(&id).is_some_and(|known| known.epoch == it.epoch) => {}
             Some(it) => {
-                let vacancy = Vacancy { epoch: it.epoch, since: self.now, reports: BTreeMap::new() };
+                let vacancy =
+                    Vacancy { epoch: it.epoch, since: self.now, reports: BTreeMap::new() };
                 self.vacancies.insert(id, vacancy);
             }
             None => drop(self.vacancies.remove(&id)),

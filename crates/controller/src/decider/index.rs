@@ -90,7 +90,8 @@ pub fn is_displaced(partition: &Partition) -> bool {
 impl Index {
     pub fn replace(&mut self, id: PartitionId, old: Option<&Partition>, new: Option<&Partition>) {
         let is_same_layout = old.zip(new).is_some_and(|(old, new)| {
-            old.moving == new.moving && old.members.iter().map(place).eq(new.members.iter().map(place))
+            old.moving == new.moving
+                && old.members.iter().map(place).eq(new.members.iter().map(place))
         });
         for (partition, direction) in [(old, Direction::Out), (new, Direction::In)] {
             let Some(partition) = partition else { continue };

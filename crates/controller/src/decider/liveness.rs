@@ -59,7 +59,8 @@ impl Contact {
             self.steady_since = None;
         }
         // A longer gap was an outage, and says nothing of what is normal.
-        if gap > self.usual_gap(now) && gap <= self.longest_timeout() && self.last_serial.is_some() {
+        if gap > self.usual_gap(now) && gap <= self.longest_timeout() && self.last_serial.is_some()
+        {
             self.worst_gap = (now, gap);
         }
         self.steady_since.get_or_insert(now);

@@ -65,10 +65,7 @@ impl Placer {
     /// The preferred leader comes first.
     pub fn choose_brokers(&mut self, draft: &Draft, copies: usize) -> Vec<NodeId> {
         let &(_, first) = self.order.first().expect("there are enough brokers");
-        let mut chosen = self.known_copyset(draft, first, copies).unwrap_or(vec![first]);
-        while chosen.len() < copies {
-            chosen.push(self.choose_another(draft, &chosen));
-        }
+        let mut chosen = self.choose_set(draft, first, copies);
         chosen.sort_by_key(|id| {
             let led = self.led.get(id).copied().unwrap_or(0);
             (self.ranks[id].is_unwell, led, draft.index.broker(*id).preferred)
@@ -83,12 +80,28 @@ impl Placer {
         chosen
     }
 
-    /// The least used set that `first` belongs to, if it should not be given new peers.
+    /// A broker with hardly any peers must be given some, even if the others have enough.
+    fn choose_set(&self, draft: &Draft, first: NodeId, copies: usize) -> Vec<NodeId> {
+        let fresh = || {
+            let mut chosen = vec![first];
+            while chosen.len() < copies {
+                chosen.push(self.choose_another(draft, &chosen));
+            }
+            chosen
+        };
+        let peers = |id: NodeId| draft.index.broker(id).peers.len();
+        let Some(limit) = self.peer_limit.filter(|&limit| 2 * peers(first) >= limit) else {
+            return fresh();
+        };
+        let has_room = |id: &NodeId| peers(*id) + copies - 1 <= limit;
+        let within_limit = has_room(&first).then(fresh).filter(|set| set.iter().all(has_room));
+        within_limit.or_else(|| self.known_copyset(draft, first, copies)).unwrap_or_else(fresh)
+    }
+
+    /// The least used set that `first` belongs to.
     fn known_copyset(&self, draft: &Draft, first: NodeId, copies: usize) -> Option<Vec<NodeId>> {
         let tally = draft.index.broker(first);
-        if tally.peers.len() + copies - 1 <= self.peer_limit? {
-            return None;
-        }
+
         let is_well = |id| self.ranks.get(id).is_some_and(|rank| !rank.is_unwell);
         let sets = tally.copysets.iter().filter(|(set, _)| {
             set.len() == copies
@@ -146,14 +159,16 @@ pub fn healthy_disks<'a>(draft: &'a Draft, broker: &'a Broker) -> impl Iterator<
 /// How many brokers a default topic should spread over. One that is still opening its disks counts,
 /// so that a topic created while the cluster starts is not left with too few copies for good.
 pub fn expected_brokers(draft: &Draft) -> usize {
-    let is_starting = |broker: &Broker| broker.state == BrokerState::Live && broker.disks.is_empty();
+    let is_starting =
+        |broker: &Broker| broker.state == BrokerState::Live && broker.disks.is_empty();
     let brokers = draft.cluster().brokers();
     brokers.filter(|it| is_starting(it) || listed_disks(draft, it).next().is_some()).count()
 }
 
 pub fn used_percent(draft: &Draft, place: Place) -> u64 {
     let space = draft.spaces.get(&place).filter(|space| space.total_bytes > 0);
-    space.map_or(0, |it| it.total_bytes.saturating_sub(it.free_bytes) / it.total_bytes.div_ceil(100))
+    space
+        .map_or(0, |it| it.total_bytes.saturating_sub(it.free_bytes) / it.total_bytes.div_ceil(100))
 }
 
 fn rack(draft: &Draft, broker: NodeId) -> Option<&str> {

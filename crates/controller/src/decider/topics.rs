@@ -61,7 +61,11 @@ impl Decider {
                 let most = expected_brokers(&self.draft).max(1);
                 let default_copies = usize::from(self.settings.default_copies).min(most);
                 let partitions = partitions.unwrap_or(self.settings.default_partitions) as usize;
-                Shape { partitions, copies: copies.map_or(default_copies, usize::from), assigned: None }
+                Shape {
+                    partitions,
+                    copies: copies.map_or(default_copies, usize::from),
+                    assigned: None,
+                }
             }
         };
         let placer = self.check_shape(&shape, budget)?;
@@ -138,7 +142,11 @@ impl Decider {
     }
 
     fn put_topic(&mut self, id: TopicId, name: &str, settings: TopicSettings) {
-        self.draft.record(Record::Topic { id, name: name.to_owned(), settings: Box::new(settings) });
+        self.draft.record(Record::Topic {
+            id,
+            name: name.to_owned(),
+            settings: Box::new(settings),
+        });
     }
 
     fn resolve(&self, overrides: BTreeMap<String, String>) -> Outcome<TopicSettings> {
@@ -147,7 +155,8 @@ impl Decider {
     }
 
     fn known_topic(&self, id: TopicId) -> Outcome<&Topic> {
-        let unknown = || Rejection::new(ErrorCode::UnknownTopicOrPartition, "the topic does not exist");
+        let unknown =
+            || Rejection::new(ErrorCode::UnknownTopicOrPartition, "the topic does not exist");
         self.draft.cluster().topic(id).ok_or_else(unknown)
     }
 
@@ -159,13 +168,15 @@ impl Decider {
         for brokers in assigned.unwrap_or_default() {
             self.check_brokers(brokers, |_| false)?;
             if brokers.len() != copies {
-                let why = format!("every partition must have {copies} copies, not {}", brokers.len());
+                let why =
+                    format!("every partition must have {copies} copies, not {}", brokers.len());
                 return reject(ErrorCode::InvalidReplicaAssignment, why);
             }
         }
         let placer = Placer::new(&self.draft, self.settings.copyset_peers);
         if !(1..=placer.brokers()).contains(&copies) {
-            let why = format!("{copies} copies cannot be placed on {} usable brokers", placer.brokers());
+            let why =
+                format!("{copies} copies cannot be placed on {} usable brokers", placer.brokers());
             return reject(ErrorCode::InvalidReplicationFactor, why);
         }
         let Some(left) = budget.checked_sub(partitions.saturating_mul(copies)) else {
@@ -177,7 +188,11 @@ impl Decider {
     }
 
     /// Checks an operator's list. A broker that `has_copy` already needs no disk for a new one.
-    pub(super) fn check_brokers(&self, brokers: &[NodeId], has_copy: impl Fn(NodeId) -> bool) -> Outcome {
+    pub(super) fn check_brokers(
+        &self,
+        brokers: &[NodeId],
+        has_copy: impl Fn(NodeId) -> bool,
+    ) -> Outcome {
         let fault = |&id: &NodeId| match self.draft.cluster().broker(id) {
             None => Some(format!("there is no broker {id}")),
             Some(broker) if !has_copy(id) && listed_disks(&self.draft, broker).next().is_none() => {

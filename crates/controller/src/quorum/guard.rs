@@ -44,9 +44,14 @@ pub struct Guard {
 }
 
 enum Stage {
-    Surveying { reports: BTreeMap<NodeId, (Instant, Report)>, majority_since: Option<Instant> },
+    Surveying {
+        reports: BTreeMap<NodeId, (Instant, Report)>,
+        majority_since: Option<Instant>,
+    },
     /// Another voter's log reaches `floor`, and we may once have acknowledged that much.
-    Voting { floor: Position },
+    Voting {
+        floor: Position,
+    },
 }
 
 impl Guard {

@@ -68,7 +68,7 @@ impl Quorum {
             MsgRequestPreVote | MsgRequestVote => {
                 self.guard.may_lead(self.ledger.cluster.lineage(), their_last)
             }
-            MsgTimeoutNow => self.may_lead() && !self.stopping,
+            MsgTimeoutNow => self.may_campaign(),
             _ => !self.guard.is_surveying(),
         };
         if !is_allowed {
@@ -105,7 +105,9 @@ impl Quorum {
         let committed = self.node.raft.raft_log.committed;
         let differs = |position: Position| match position.index {
             index if index <= self.ledger.applied.index => !self.ledger.contains(position),
-            index => index <= committed && !self.node.raft.raft_log.match_term(index, position.term),
+            index => {
+                index <= committed && !self.node.raft.raft_log.match_term(index, position.term)
+            }
         };
         let previous = Position { term: message.log_term, index: message.index };
         let entries = message.entries.iter().map(|e| Position { term: e.term, index: e.index });

@@ -53,7 +53,13 @@ pub enum Admission {
 
 impl Link {
     pub fn new(our_boot: Nonce) -> Self {
-        Self { our_boot, our_token: our_boot, their_boot: None, their_token: None, last_heard: None }
+        Self {
+            our_boot,
+            our_token: our_boot,
+            their_boot: None,
+            their_token: None,
+            last_heard: None,
+        }
     }
 
     pub fn seal(&self, lineage: Option<Lineage>, body: Body) -> Bytes {

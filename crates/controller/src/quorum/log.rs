@@ -88,7 +88,9 @@ impl raft::Storage for Log {
     fn term(&self, index: u64) -> raft::Result<u64> {
         let first = self.snapshot.position;
         if index <= first.index {
-            return (index == first.index).then_some(first.term).ok_or(StorageError::Compacted.into());
+            return (index == first.index)
+                .then_some(first.term)
+                .ok_or(StorageError::Compacted.into());
         }
         Ok(self.entries.get(self.slot(index)).ok_or(StorageError::Unavailable)?.term)
     }

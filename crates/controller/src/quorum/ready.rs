@@ -36,6 +36,14 @@ impl Quorum {
         out.extend(write.messages);
         if let Some(ready) = write.ready {
             self.node.on_persist_ready(ready);
+            self.report_applied();
+        }
+    }
+
+    /// The library counts a snapshot as applied only once it is durable.
+    fn report_applied(&mut self) {
+        if self.ledger.applied.index <= self.node.raft.raft_log.persisted {
+            self.node.advance_apply();
         }
     }
 
@@ -58,7 +66,7 @@ impl Quorum {
             self.apply(&mut ready);
             let number = ready.number();
             self.node.advance_append_async(ready);
-            self.node.advance_apply();
+            self.report_applied();
             self.release_when_durable(number, &once_durable, out);
             // If one is lost, the follower rejects the next append and is sent another.
             for peer in snapshots_sent {
@@ -80,7 +88,11 @@ impl Quorum {
             self.node.mut_store().install(snapshot.clone());
         }
         self.node.mut_store().append(ready.entries());
-        Write { snapshot, ballot: self.ballot(), entries: ready.entries().iter().map(item).collect() }
+        Write {
+            snapshot,
+            ballot: self.ballot(),
+            entries: ready.entries().iter().map(item).collect(),
+        }
     }
 
     fn apply(&mut self, ready: &mut Ready) {

@@ -14,7 +14,9 @@ use super::{Surroundings, set_leader};
 /// The members that a partition will have once it is at rest, in order of preference.
 pub fn target(partition: &Partition) -> Vec<Member> {
     match &partition.moving {
-        Some(moving) => moving.target.iter().filter_map(|&c| partition.member(c)).copied().collect(),
+        Some(moving) => {
+            moving.target.iter().filter_map(|&c| partition.member(c)).copied().collect()
+        }
         None => partition.members.clone(),
     }
 }

@@ -1,0 +1,207 @@
+//! Brokers and disks die, ail and return.
+
+use hawser_model::metadata::Standing::{Behind, Doubtful, Eligible, InSync};
+use hawser_model::metadata::{BrokerState, DiskState, Record};
+
+use crate::world::*;
+
+#[test]
+fn a_dead_broker_is_one_change_that_spreads_its_leaders_evenly() {
+    let mut world = World::with_brokers(6);
+    world.create_topic("scans", 120);
+    let before = world.cluster().position.index;
+
+    world.kill(A);
+    world.run_for(millis(50));
+
+    let (_, change) = world.history.range(before + 1..).next().unwrap();
+    let partitions = change.records.iter().filter(|it| matches!(it, Record::Partition(..)));
+    assert_eq!(partitions.count(), 60);
+    let leaders: Vec<_> = world.brokers.keys().map(|&id| world.leaders_on(id)).collect();
+    assert!(leaders[0] == 0 && leaders[1..].iter().all(|n| (23..=25).contains(n)), "{leaders:?}");
+}
+
+#[test]
+fn a_silent_broker_is_fenced_within_a_second_and_a_half_and_comes_back() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+
+    world.paused.insert(A);
+    let took = world.wait_for(millis(1500), |world| world.leader(scans) != Some(A));
+    assert!(took.unwrap() >= millis(1000));
+
+    world.paused.clear();
+    world.run_for(seconds(2));
+    assert_eq!(world.standings(scans), [InSync; 3]);
+}
+
+#[test]
+fn a_cut_in_either_direction_moves_the_leaders_once() {
+    for inbound in [false, true] {
+        let mut world = World::with_brokers(3);
+        let scans = world.create_partition(&[A, B, C]);
+        let controller = world.active().unwrap();
+
+        world.cuts.insert(if inbound { (controller, A) } else { (A, controller) });
+        world.wait_for(seconds(2), |world| world.leader(scans) != Some(A)).unwrap();
+        world.run_for(seconds(1));
+
+        let settled = world.cluster().position;
+        world.run_for(seconds(60));
+        assert_eq!(world.cluster().position, settled);
+    }
+}
+
+#[test]
+fn a_broker_that_is_often_late_is_given_longer() {
+    let mut world = World::with_brokers(3);
+    for pause in [700, 1300] {
+        world.paused.insert(A);
+        world.run_for(millis(pause));
+        assert_eq!(world.cluster().broker(A).unwrap().state, BrokerState::Live);
+        world.paused.clear();
+        world.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn a_controller_that_was_paused_blames_nobody() {
+    let mut world = World::with_brokers(3);
+    let before = world.cluster().position;
+
+    world.paused.insert(world.active().unwrap());
+    world.run_for(seconds(10));
+    world.paused.clear();
+    world.run_for(seconds(3));
+
+    assert_eq!(world.cluster().position, before);
+}
+
+#[test]
+fn a_failed_disk_sheds_its_leaders_and_its_broker_keeps_the_rest() {
+    let mut world = World::with_brokers(3);
+    let (first, second) = (world.create_partition(&[A, B, C]), world.create_partition(&[A, B, C]));
+
+    world.disk(A, first).state = DiskState::Failed;
+    world.run_for(millis(250));
+
+    assert_ne!(world.leader(first), Some(A));
+    assert_eq!(world.leader(second), Some(A));
+}
+
+#[test]
+fn a_full_disk_leads_only_while_no_other_can() {
+    let mut world = World::with_brokers(3);
+    let (shared, alone) = (world.create_partition(&[A, B, C]), world.create_partition(&[A]));
+
+    world.broker(A).disks.iter_mut().for_each(|disk| disk.state = DiskState::Full);
+    world.run_for(millis(250));
+
+    assert_ne!(world.leader(shared), Some(A));
+    assert_eq!(world.leader(alone), Some(A));
+}
+
+#[test]
+fn a_copy_that_stopped_cleanly_leads_without_waiting_for_the_others() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+    [A, B, C].into_iter().for_each(|id| world.stop_cleanly(id));
+    world.run_for(seconds(1));
+
+    world.start(C);
+    world.run_for(seconds(1));
+
+    assert_eq!(world.leader(scans), Some(C));
+}
+
+#[test]
+fn after_a_power_cut_the_longest_log_leads_once_all_have_been_compared() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+    [A, B, C].into_iter().for_each(|id| world.kill(id));
+    world.broker(C).log_end = 7;
+
+    [A, B].into_iter().for_each(|id| world.start(id));
+    world.run_for(seconds(20));
+    assert_eq!(world.standings(scans), [Doubtful, Doubtful, Eligible]);
+
+    world.start(C);
+    world.run_for(seconds(1));
+    assert_eq!(world.leader(scans), Some(C));
+}
+
+#[test]
+fn two_doubtful_copies_suffice_after_a_wait_but_one_never_does() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+    [A, B, C].into_iter().for_each(|id| world.kill(id));
+    world.broker(B).log_end = 7;
+
+    world.start(A);
+    world.run_for(seconds(100));
+    assert_eq!(world.leader(scans), None);
+
+    world.start(B);
+    world.run_for(seconds(1));
+    assert_eq!(world.leader(scans), Some(B));
+}
+
+#[test]
+fn when_two_copies_are_wiped_the_third_wins_only_if_it_was_a_holder() {
+    for was_released in [false, true] {
+        let mut world = World::with_brokers(3);
+        let scans = world.create_partition(&[A, B, C]);
+        world.kill(C);
+        world.run_for(if was_released { seconds(1) } else { millis(0) });
+        [A, B].into_iter().for_each(|id| world.kill(id));
+        [A, B].into_iter().for_each(|id| world.wipe(id));
+
+        [A, B, C].into_iter().for_each(|id| world.start(id));
+        world.run_for(seconds(2));
+
+        assert_eq!(world.leader(scans), (!was_released).then_some(C));
+    }
+}
+
+#[test]
+fn a_disk_behind_its_noted_position_is_not_trusted_even_if_it_was_closed_cleanly() {
+    let mut world = World::with_brokers(1);
+    let scans = world.create_partition(&[A]);
+    world.disk(A, scans).position = 100;
+    world.run_for(seconds(3));
+    world.stop_cleanly(A);
+
+    world.disk(A, scans).position = 99;
+    world.start(A);
+    world.run_for(seconds(2));
+
+    assert_eq!((world.leader(scans), world.standings(scans)), (None, vec![Behind]));
+}
+
+#[test]
+fn a_restarted_leader_never_resumes_its_epoch() {
+    let mut world = World::with_brokers(1);
+    let scans = world.create_partition(&[A]);
+    let epoch = world.partition(scans).epoch;
+
+    world.unplug(A);
+    world.start(A);
+    world.run_for(seconds(1));
+
+    assert_eq!(world.leader(scans), Some(A));
+    assert!(world.partition(scans).epoch > epoch);
+}
+
+#[test]
+fn brokers_converge_on_a_lossy_network() {
+    let mut world = World::with_brokers(3);
+    world.loss = 0.2;
+    (0..20).for_each(|n| drop(world.create_topic(&format!("scans-{n}"), 2)));
+
+    world.loss = 0.0;
+    world.run_for(seconds(30));
+
+    for broker in world.brokers.values() {
+        assert_eq!(&broker.run.as_ref().unwrap().cluster, world.cluster());
+    }
+}

@@ -1,0 +1,285 @@
+//! Controllers die, are cut off, and return with disks that are empty, old or rotted.
+
+use std::collections::BTreeMap;
+
+use hawser_controller::{Event, Settings};
+use hawser_model::NodeId;
+use hawser_model::metadata::BrokerState;
+use hawser_protocol::peer::admin::{Layout, Reply, Request};
+use hawser_storage::fs::Image;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::world::*;
+
+fn three_controllers(seed: u64) -> World {
+    World::new(seed, 3, 3, Settings { snapshot_bytes: 40_000, ..Settings::default() })
+}
+
+fn decides(world: &mut World, within_ms: u64) -> bool {
+    world.try_ask(Request::Barrier, millis(within_ms)).is_some()
+}
+
+fn has_topic(world: &World, controller: NodeId, name: &str) -> bool {
+    let process = world.controllers[&controller].process.as_ref().unwrap();
+    process.controller.cluster().topic_named(name).is_some()
+}
+
+fn cut_apart(world: &mut World, one: NodeId, other: NodeId) {
+    world.cuts.extend([(one, other), (other, one)]);
+}
+
+#[test]
+fn idle_controllers_write_nothing() {
+    let mut world = three_controllers(0);
+    world.create_topic("scans", 10);
+    world.run_for(seconds(5));
+    let writes = world.writes;
+
+    world.run_for(seconds(100));
+    world.ask(Request::Barrier);
+
+    assert_eq!(world.writes, writes);
+}
+
+#[test]
+fn the_active_controller_is_replaced_within_a_second_and_no_broker_is_fenced() {
+    type Fault = fn(&mut World, NodeId);
+    let faults: [(Fault, u64); 3] =
+        [(|world, id| world.tell(id, Event::Stop), 50), (World::kill, 400), (World::unplug, 900)];
+    for (seed, (fault, limit)) in (0..20).flat_map(|seed| faults.map(|fault| (seed, fault))) {
+        let mut world = three_controllers(seed);
+        let (old, brokers) = (world.active().unwrap(), world.cluster().brokers().cloned());
+        let brokers: Vec<_> = brokers.collect();
+
+        fault(&mut world, old);
+
+        let took = world.wait_for(millis(limit), |it| it.active().is_some_and(|new| new != old));
+        assert!(took.is_some(), "seed {seed}, limit {limit}");
+        world.run_for(seconds(3));
+        assert!(world.cluster().brokers().eq(&brokers));
+    }
+}
+
+#[test]
+fn a_controller_that_the_brokers_cannot_reach_hands_over_instead_of_fencing_them() {
+    let mut world = three_controllers(0);
+    let scans = world.create_partition(&[A, B, C]);
+    world.run_for(seconds(2));
+    let (old, before) = (world.active().unwrap(), world.partition(scans).clone());
+
+    [A, B, C].into_iter().for_each(|broker| cut_apart(&mut world, old, broker));
+    world.run_for(seconds(5));
+
+    assert_ne!(world.active(), Some(old));
+    assert_eq!(world.partition(scans), &before);
+}
+
+#[test]
+fn a_controller_whose_disk_hangs_hands_over() {
+    let mut world = three_controllers(0);
+    let old = world.active().unwrap();
+    world.controllers.get_mut(&old).unwrap().sync_time = seconds(1000);
+
+    world.kill(A);
+
+    let is_fenced = |it: &World| it.cluster().broker(A).unwrap().state == BrokerState::Fenced;
+    assert!(world.wait_for(millis(1500), |it| is_fenced(it) && it.active() != Some(old)).is_some());
+}
+
+#[test]
+fn controllers_on_slow_disks_still_elect_one() {
+    for seed in 0..10 {
+        let mut world = three_controllers(seed);
+        world.controllers.values_mut().for_each(|voter| voter.sync_time = millis(500));
+        world.kill(world.active().unwrap());
+        assert!(decides(&mut world, 15_000), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_wiped_standby_catches_up_under_the_same_leader() {
+    let mut world = three_controllers(0);
+    (0..30).for_each(|n| drop(world.create_topic(&format!("scans-{n}"), 1)));
+    let (active, standby) = (world.active(), world.standbys()[0]);
+
+    world.unplug(standby);
+    world.controllers[&standby].disk.wipe();
+    world.start(standby);
+    world.run_for(seconds(1));
+
+    assert!(has_topic(&world, standby, "scans-29"));
+    assert_eq!(world.active(), active);
+}
+
+#[test]
+fn with_one_controller_gone_for_good_a_restart_of_either_other_still_gives_a_quorum() {
+    let mut world = three_controllers(0);
+    let [gone, first, second] = world.controller_ids()[..] else { panic!() };
+    world.kill(gone);
+    world.create_topic("scans", 1);
+
+    for restarted in [&[first][..], &[second], &[first, second]] {
+        restarted.iter().for_each(|&id| world.kill(id));
+        restarted.iter().for_each(|&id| world.start(id));
+        assert!(decides(&mut world, 3000));
+    }
+    assert!(world.cluster().topic_named("scans").is_some());
+}
+
+#[test]
+fn a_voter_that_forgot_an_entry_does_not_help_elect_one_that_never_had_it() {
+    for wiped in [false, true] {
+        let mut world = three_controllers(0);
+        let (leader, standbys) = (world.active().unwrap(), world.standbys());
+        let (forgetful, ignorant) = (standbys[0], standbys[1]);
+        let old_image = world.controllers[&forgetful].disk.image();
+        cut_apart(&mut world, leader, ignorant);
+        world.create_topic("scans", 1);
+
+        [leader, forgetful].into_iter().for_each(|id| world.kill(id));
+        let disk = &world.controllers[&forgetful].disk;
+        if wiped {
+            disk.wipe()
+        } else {
+            disk.restore(&old_image)
+        }
+        world.start(forgetful);
+        assert!(!decides(&mut world, 60_000));
+
+        world.cuts.clear();
+        world.start(leader);
+        assert!(decides(&mut world, 3000));
+        world.run_for(seconds(1));
+        assert!(world.controller_ids().iter().all(|&id| has_topic(&world, id, "scans")));
+    }
+}
+
+#[test]
+fn an_entry_that_only_a_cut_off_leader_remembers_is_given_up() {
+    let mut world = three_controllers(0);
+    let (leader, standbys) = (world.active().unwrap(), world.standbys());
+    let (forgetful, ignorant) = (standbys[0], standbys[1]);
+    let old_image = world.controllers[&forgetful].disk.image();
+    cut_apart(&mut world, leader, ignorant);
+    world.cuts.extend([A, B, C].map(|broker| (leader, broker)));
+    world.try_ask(creation("unseen", Layout::Assigned(vec![vec![A]])), millis(50));
+    assert!(has_topic(&world, leader, "unseen"));
+
+    cut_apart(&mut world, leader, forgetful);
+    world.kill(forgetful);
+    world.controllers[&forgetful].disk.restore(&old_image);
+    world.start(forgetful);
+    world.create_topic("scans", 1);
+    world.cuts.clear();
+    world.run_for(seconds(3));
+
+    assert!(has_topic(&world, leader, "scans") && !has_topic(&world, leader, "unseen"));
+}
+
+#[test]
+fn a_lone_controller_on_an_old_disk_decides_nothing() {
+    let mut world = World::with_brokers(3);
+    let only = world.active().unwrap();
+    let old_image = world.controllers[&only].disk.image();
+    world.create_topic("scans", 1);
+    world.kill(only);
+    let latest_image = world.controllers[&only].disk.image();
+
+    for (image, is_latest) in [(old_image, false), (latest_image, true)] {
+        world.kill(only);
+        world.controllers[&only].disk.restore(&image);
+        world.start(only);
+        assert_eq!(decides(&mut world, 60_000), is_latest);
+    }
+}
+
+#[test]
+fn controllers_that_began_again_have_no_say_over_brokers_that_knew_the_old_ones() {
+    let mut world = three_controllers(0);
+    [A, B, C].into_iter().for_each(|id| world.kill(id));
+    for id in world.controller_ids() {
+        world.kill(id);
+        world.controllers[&id].disk.wipe();
+    }
+    world.run_for(seconds(1));
+    world.controller_ids().into_iter().for_each(|id| world.start(id));
+    world.run_for(seconds(2));
+
+    world.start(A);
+    world.run_for(seconds(1));
+
+    assert!(world.broker(A).run.as_ref().unwrap().refusal.is_some());
+}
+
+/// One disk at a time goes bad, and every kind of fault strikes the rest. Returns the history.
+fn torment(seed: u64) -> World {
+    let mut world =
+        World::new(seed, [3, 3, 5][seed as usize % 3], 3, three_controllers(0).settings);
+    let voters = world.controller_ids();
+    let mut images = BTreeMap::<NodeId, Image>::new();
+    let mut acknowledged = Vec::new();
+    world.loss = 0.02;
+    for round in 0..40 {
+        let victim = *voters.choose(&mut world.rng).unwrap();
+        let other = *voters.choose(&mut world.rng).unwrap();
+        let is_running = world.controllers[&victim].process.is_some();
+        match world.rng.random_range(0..8) {
+            _ if !is_running => world.start(victim),
+            0 => world.kill(victim),
+            1 => world.unplug(victim),
+            2 => drop(world.cuts.insert((victim, other))),
+            3 => world.cuts.clear(),
+            4 => drop(images.insert(victim, world.controllers[&victim].disk.image())),
+            _ if round % 8 == 0 => {
+                heal(&mut world, seed);
+                spoil_disk(&mut world, victim, images.get(&victim));
+            }
+            _ => {
+                world.unplug(victim);
+                world.start(victim);
+            }
+        }
+        let (name, patience) = (format!("scans-{round}"), millis(world.rng.random_range(1..1500)));
+        let reply = world.try_ask(creation(&name, Layout::Assigned(vec![vec![A]])), patience);
+        acknowledged.extend(matches!(reply, Some(Reply::Created(_))).then_some(name));
+    }
+    heal(&mut world, seed);
+    for (&id, name) in voters.iter().flat_map(|id| acknowledged.iter().map(move |it| (id, it))) {
+        assert!(has_topic(&world, id, name), "seed {seed}: {id} lost {name}");
+    }
+    world
+}
+
+fn spoil_disk(world: &mut World, victim: NodeId, old_image: Option<&Image>) {
+    world.unplug(victim);
+    let disk = &world.controllers[&victim].disk;
+    match old_image {
+        Some(image) => disk.restore(image),
+        None if world.rng.random() => disk.wipe(),
+        None => drop(disk.flip_random_bit("metadata.log", world.rng.random())),
+    }
+    world.start(victim);
+}
+
+fn heal(world: &mut World, seed: u64) {
+    world.cuts.clear();
+    for id in world.controller_ids() {
+        if world.controllers[&id].process.is_none() {
+            world.start(id);
+        }
+    }
+    assert!(decides(world, 10_000), "seed {seed}: the controllers did not recover");
+    world.run_for(seconds(3));
+}
+
+#[test]
+fn no_acknowledged_decision_is_lost_under_random_faults() {
+    (0..300).for_each(|seed| drop(torment(seed)));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let (first, second) = (torment(7), torment(7));
+    assert_eq!((first.now, first.history), (second.now, second.history));
+}

@@ -1,0 +1,105 @@
+//! Topics are created, placed, grown, altered and deleted.
+
+use std::collections::BTreeSet;
+
+use hawser_controller::Settings;
+use hawser_model::{NodeId, Nonce};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{Alteration, Edit, Growth, Layout, Reply, Request};
+use hawser_protocol::peer::control::AskId;
+
+use crate::world::*;
+
+fn counts(partitions: u32, copies: u16) -> Layout {
+    Layout::Counts { partitions: Some(partitions), copies: Some(copies) }
+}
+
+#[test]
+fn an_impossible_topic_gets_kafkas_error_and_changes_nothing() {
+    let mut world = World::with_brokers(3);
+    world.create_topic("scans", 1);
+    let before = world.cluster().clone();
+
+    for (name, layout, code) in [
+        ("scans", counts(1, 1), ErrorCode::TopicAlreadyExists),
+        ("no spaces", counts(1, 1), ErrorCode::InvalidTopicException),
+        ("t", counts(0, 1), ErrorCode::InvalidPartitions),
+        ("t", counts(u32::MAX, 3), ErrorCode::PolicyViolation),
+        ("t", counts(1, 0), ErrorCode::InvalidReplicationFactor),
+        ("t", counts(1, 4), ErrorCode::InvalidReplicationFactor),
+        ("t", Layout::Assigned(vec![vec![A, A]]), ErrorCode::InvalidReplicaAssignment),
+        ("t", Layout::Assigned(vec![vec![A, D]]), ErrorCode::InvalidReplicaAssignment),
+        ("t", Layout::Assigned(vec![vec![A], vec![A, B]]), ErrorCode::InvalidReplicaAssignment),
+    ] {
+        assert_eq!(world.try_create(name, layout).unwrap_err().code, code.code(), "{code:?}");
+    }
+    assert_eq!(world.cluster(), &before);
+}
+
+#[test]
+fn a_default_topic_has_three_copies_even_while_a_broker_is_down() {
+    for (brokers, copies, min_in_sync) in [(1, 1, 1), (2, 2, 2), (3, 3, 2), (5, 3, 2)] {
+        let mut world = World::with_brokers(brokers);
+        if brokers >= 3 {
+            world.kill(A);
+        }
+        let scans = world.create_topic("scans", 1)[0];
+        assert_eq!(world.nodes(scans).len(), copies);
+        assert_eq!(world.partition(scans).min_in_sync, min_in_sync);
+        assert!(world.partition(scans).has_enough_in_sync());
+    }
+}
+
+#[test]
+fn a_creation_repeated_to_the_next_controller_gets_the_same_answer() {
+    let mut world = World::new(0, 3, 3, Settings::default());
+    let id = AskId { boot: Nonce::new(1), serial: 1 };
+    let first = world.ask_as(id, creation("scans", counts(1, 3)), seconds(1)).unwrap();
+
+    world.kill(world.active().unwrap());
+
+    assert_eq!(world.ask_as(id, creation("scans", counts(1, 3)), seconds(1)), Some(first));
+}
+
+#[test]
+fn a_topic_grows_is_altered_and_is_deleted() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_topic("scans", 1)[0];
+    let (topic, validate_only, done) = (scans.topic, false, Reply::Each(vec![Ok(())]));
+
+    let topics = vec![Growth { topic, total: 3, assigned: None }];
+    assert_eq!(world.ask(Request::CreatePartitions { topics, validate_only }), done);
+    assert_eq!([A, B, C].map(|id| world.leaders_on(id)), [1, 1, 1]);
+
+    let edits = vec![
+        ("min.insync.replicas".to_owned(), Edit::Set("3".to_owned())),
+        ("cleanup.policy".to_owned(), Edit::Append("compact".to_owned())),
+    ];
+    let topics = vec![Alteration { topic, replace_all: false, edits }];
+    assert_eq!(world.ask(Request::AlterTopics { topics, validate_only }), done);
+    let cleanup = world.cluster().topic(topic).unwrap().settings.cleanup;
+    assert!(cleanup.compact && cleanup.delete);
+    assert_eq!(world.partition(scans).min_in_sync, 3);
+
+    assert_eq!(world.ask(Request::DeleteTopics(vec![topic])), done);
+    assert_ne!(world.create_topic("scans", 1)[0].topic, topic);
+}
+
+#[test]
+fn copies_go_to_different_racks_evenly_and_to_few_peers() {
+    let mut world = World::with_brokers(0);
+    (0..60).for_each(|n| world.add_broker(Some(&format!("rack-{}", n % 5))));
+    world.run_for(seconds(2));
+
+    let partitions = world.create_topic("scans", 2000);
+
+    let rack = |id: &NodeId| world.brokers[id].rack.clone();
+    let sets: Vec<_> = partitions.iter().map(|&id| world.nodes(id)).collect();
+    assert!(sets.iter().all(|set| set.iter().map(rack).collect::<BTreeSet<_>>().len() == 3));
+    for &id in world.brokers.keys() {
+        let peers: BTreeSet<_> = sets.iter().filter(|set| set.contains(&id)).flatten().collect();
+        assert!((11..=17).contains(&peers.len()), "{id} and its peers are {}", peers.len());
+        assert!((95..=105).contains(&world.copies_on(id)), "{id} has {}", world.copies_on(id));
+        assert!((31..=36).contains(&world.leaders_on(id)), "{id} leads {}", world.leaders_on(id));
+    }
+}

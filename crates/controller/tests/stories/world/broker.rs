@@ -1,0 +1,212 @@
+//! A broker that speaks the control protocol faithfully, and holds no records.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::metadata::{Address, Cluster, DiskState, Member, Partition, Standing, Witness};
+use hawser_model::{CopyId, DiskId, Incarnation, Instant, LogPosition, NodeId, Nonce, Offset};
+use hawser_model::{LeaderEpoch, PartitionId};
+use hawser_protocol::peer::control::*;
+
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+const CALL_EVERYONE_AFTER: Duration = Duration::from_millis(400);
+
+pub struct Broker {
+    pub id: NodeId,
+    pub rack: Option<String>,
+    pub disks: Vec<Disk>,
+    pub witness: Option<Witness>,
+    /// Where each of its logs ends.
+    pub log_end: u64,
+    /// Its copies never catch up while this is set.
+    pub lagging: bool,
+    pub run: Option<Run>,
+}
+
+#[derive(Clone)]
+pub struct Disk {
+    pub id: DiskId,
+    pub opening: Nonce,
+    pub state: DiskState,
+    pub position: u64,
+    pub closed_by: Option<Incarnation>,
+    pub total_bytes: u64,
+}
+
+/// What the process holds in memory.
+#[derive(Default)]
+pub struct Run {
+    pub boot: Nonce,
+    pub cluster: Cluster,
+    pub stopping: bool,
+    pub refusal: Option<String>,
+    pub active: Option<NodeId>,
+    pub next_heartbeat: Instant,
+    replaces: Option<Incarnation>,
+    serial: u64,
+    answered_at: Instant,
+}
+
+/// What a stand-in broker would otherwise learn by replicating.
+pub struct Data<'a> {
+    pub can_catch_up: &'a dyn Fn(&Member) -> bool,
+    pub sizes: &'a BTreeMap<PartitionId, u64>,
+}
+
+impl Broker {
+    pub fn start(&mut self, now: Instant, boot: Nonce) {
+        self.disks.iter_mut().for_each(|disk| disk.opening = boot);
+        self.run = Some(Run { boot, answered_at: now, next_heartbeat: now, ..Run::default() });
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        let run = self.run.as_ref()?;
+        run.cluster.broker(self.id).filter(|it| it.boot == run.boot).map(|it| it.incarnation)
+    }
+
+    pub fn receive(&mut self, now: Instant, from: NodeId, message: FromController) {
+        let Some(run) = &mut self.run else { return };
+        let applied = run.cluster.position;
+        match message {
+            FromController::Alive { .. } => (run.active, run.answered_at) = (Some(from), now),
+            FromController::Challenge { boot, latest } if boot == run.boot => {
+                run.replaces = Some(latest);
+            }
+            FromController::Refused { reason, .. } => run.refusal = Some(reason),
+            FromController::Snapshot(cluster) if cluster.position > applied => {
+                run.cluster = Cluster::clone(&cluster);
+            }
+            FromController::Changes { after, changes } if after <= applied.index => {
+                for change in changes.iter().filter(|it| it.position.index > applied.index) {
+                    change.records.iter().for_each(|record| run.cluster.apply(record));
+                    run.cluster.position = change.position;
+                }
+            }
+            _ => {}
+        }
+        if run.cluster.position != applied {
+            run.next_heartbeat = now;
+            self.witness = run.cluster.witness();
+        }
+    }
+
+    /// Returns what to send, and to whom if not to every controller.
+    pub fn speak(&self, now: Instant, data: &Data) -> (Option<NodeId>, FromBroker) {
+        let run = self.run.as_ref().expect("only a running broker speaks");
+        let to = run.active.filter(|_| now - run.answered_at < CALL_EVERYONE_AFTER);
+        let testimony = Testimony::Seen(self.witness);
+        let Some(incarnation) = self.incarnation() else {
+            let address = Address { host: format!("broker-{}", self.id), port: 1 };
+            let (boot, replaces, rack) = (run.boot, run.replaces, self.rack.clone());
+            let (kafka, peer) = (address.clone(), address);
+            let registration = Registration { boot, replaces, rack, kafka, peer, testimony };
+            return (to, FromBroker::Register(Box::new(registration)));
+        };
+        let mut heartbeat = Heartbeat {
+            incarnation,
+            serial: run.serial,
+            applied: run.cluster.position,
+            unanswered_for: now - run.answered_at,
+            testimony,
+            stopping: run.stopping,
+            arrivals: Vec::new(),
+            disks: Vec::new(),
+            unreadable: Vec::new(),
+            proposals: Vec::new(),
+            candidates: Vec::new(),
+            copies: Vec::new(),
+        };
+        self.describe_copies(&run.cluster, data, &mut heartbeat);
+        self.describe_disks(&run.cluster, data, &mut heartbeat);
+        (to, FromBroker::Heartbeat(Box::new(heartbeat)))
+    }
+
+    pub fn has_spoken(&mut self, now: Instant) {
+        let run = self.run.as_mut().expect("only a running broker speaks");
+        run.serial += 1;
+        run.next_heartbeat = now + HEARTBEAT_INTERVAL;
+    }
+
+    fn describe_disks(&self, cluster: &Cluster, data: &Data, heartbeat: &mut Heartbeat) {
+        let known = &cluster.broker(self.id).expect("it is registered").disks;
+        for (slot, disk) in self.disks.iter().enumerate() {
+            let Disk { id, opening, state, position, closed_by, total_bytes } = *disk;
+            let path = format!("disk-{slot}");
+            let is_here = |id| cluster.partition(id).is_some_and(|it| self.holds(it, disk));
+            let used: u64 = data.sizes.iter().filter(|it| is_here(*it.0)).map(|it| it.1).sum();
+            let free_bytes = total_bytes.saturating_sub(used);
+            if known.get(&id).is_some_and(|known| known.opening == opening) {
+                let report =
+                    DiskReport { disk: id, opening, state, position, total_bytes, free_bytes };
+                heartbeat.disks.push(report);
+            } else if state == DiskState::Failed {
+                heartbeat.unreadable.push(path);
+            } else {
+                let (lossy, damaged) = (false, Vec::new());
+                let arrival =
+                    Arrival { disk: id, path, opening, position, closed_by, lossy, damaged };
+                heartbeat.arrivals.push(arrival);
+            }
+        }
+    }
+
+    fn holds(&self, partition: &Partition, disk: &Disk) -> bool {
+        partition.members.iter().any(|member| member.node == self.id && member.disk == disk.id)
+    }
+
+    fn describe_copies(&self, cluster: &Cluster, data: &Data, heartbeat: &mut Heartbeat) {
+        for (id, partition) in cluster.partitions() {
+            for &Member { copy, .. } in partition.members.iter().filter(|it| it.node == self.id) {
+                if partition.leader == Some(copy) {
+                    heartbeat.proposals.extend(propose(cluster, id, partition, data));
+                    heartbeat
+                        .copies
+                        .extend(data.sizes.get(&id).map(|&bytes| figures(id, copy, bytes)));
+                } else if partition.leader.is_none() {
+                    let end = Offset::new(self.log_end);
+                    let position = LogPosition { epoch: LeaderEpoch::default(), end };
+                    let (epoch, complete) = (partition.epoch, true);
+                    heartbeat.candidates.push(Candidate {
+                        partition: id,
+                        copy,
+                        epoch,
+                        position,
+                        complete,
+                    });
+                }
+            }
+        }
+    }
+}
+
+fn figures(partition: PartitionId, copy: CopyId, bytes: u64) -> CopyReport {
+    CopyReport { partition, copy, bytes, bytes_per_second: 0, backfill: None, in_conflict: false }
+}
+
+fn propose(
+    cluster: &Cluster,
+    id: PartitionId,
+    partition: &Partition,
+    data: &Data,
+) -> Option<Proposal> {
+    let outside = partition.members.iter().filter(|member| member.standing != Standing::InSync);
+    let joiner = |member: &Member| {
+        let broker = cluster.broker(member.node)?;
+        let opening = broker.disks.get(&member.disk)?.opening;
+        (cluster.is_healthy(member) && (data.can_catch_up)(member)).then_some(Joiner {
+            copy: member.copy,
+            incarnation: broker.incarnation,
+            opening,
+        })
+    };
+    let join: Vec<_> = outside.clone().filter_map(joiner).collect();
+    let may_release =
+        partition.has_enough_in_sync() && outside.clone().any(|it| it.standing.is_holder());
+    let keep = partition.in_sync().map(|member| member.copy).collect();
+    (may_release || !join.is_empty()).then_some(Proposal {
+        partition: id,
+        version: partition.version,
+        join,
+        keep,
+    })
+}

@@ -1,0 +1,202 @@
+//! The words that the stories are told in.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_controller::Settings;
+use hawser_model::metadata::{Cluster, DiskState, Partition, Standing};
+use hawser_model::{DiskId, Instant, NodeId, Nonce, PartitionId};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Reply, Request};
+use hawser_protocol::peer::control::{AskId, FromBroker};
+use hawser_storage::fs::MemoryFileSystem;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::broker::{Broker, Disk};
+use super::{Voter, World};
+
+pub const A: NodeId = NodeId::new(1);
+pub const B: NodeId = NodeId::new(2);
+pub const C: NodeId = NodeId::new(3);
+pub const D: NodeId = NodeId::new(4);
+pub const GIB: u64 = 1 << 30;
+
+pub const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub const fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+impl World {
+    /// One controller, and brokers with two disks each, all running.
+    pub fn with_brokers(brokers: u32) -> Self {
+        Self::new(0, 1, brokers, Settings::default())
+    }
+
+    pub fn new(seed: u64, controllers: u32, brokers: u32, settings: Settings) -> Self {
+        let voter = || Voter { disk: MemoryFileSystem::new(), sync_time: millis(1), process: None };
+        let mut world = Self {
+            now: Instant::default(),
+            rng: StdRng::seed_from_u64(seed),
+            settings,
+            controllers: (1..=controllers).map(|n| (NodeId::new(1000 + n), voter())).collect(),
+            brokers: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            paused: BTreeSet::new(),
+            loss: 0.0,
+            sizes: BTreeMap::new(),
+            history: BTreeMap::new(),
+            writes: 0,
+            answers: BTreeMap::new(),
+            agenda: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
+            serial: 0,
+        };
+        world.controller_ids().into_iter().for_each(|id| world.start(id));
+        (0..brokers).for_each(|_| world.add_broker(None));
+        world.run_for(seconds(2));
+        world
+    }
+
+    pub fn add_broker(&mut self, rack: Option<&str>) {
+        let id = NodeId::new(self.brokers.len() as u32 + 1);
+        let (rack, disks) = (rack.map(str::to_owned), vec![self.new_disk(), self.new_disk()]);
+        let broker =
+            Broker { id, rack, disks, witness: None, log_end: 0, lagging: false, run: None };
+        self.brokers.insert(id, broker);
+        self.start(id);
+    }
+
+    pub fn new_disk(&mut self) -> Disk {
+        Disk {
+            id: DiskId::new(self.rng.random()),
+            opening: Nonce::new(self.rng.random()),
+            state: DiskState::Online,
+            position: 0,
+            closed_by: None,
+            total_bytes: 1000 * GIB,
+        }
+    }
+
+    pub fn broker(&mut self, id: NodeId) -> &mut Broker {
+        self.brokers.get_mut(&id).expect("the broker exists")
+    }
+
+    /// The disk under a broker's copy of a partition.
+    pub fn disk(&mut self, broker: NodeId, id: PartitionId) -> &mut Disk {
+        let member = *self.partition(id).members.iter().find(|it| it.node == broker).unwrap();
+        self.broker(broker).disks.iter_mut().find(|disk| disk.id == member.disk).unwrap()
+    }
+
+    pub fn wipe(&mut self, id: NodeId) {
+        let disks = vec![self.new_disk(), self.new_disk()];
+        let broker = self.broker(id);
+        (broker.disks, broker.witness, broker.log_end) = (disks, None, 0);
+    }
+
+    pub fn stop_cleanly(&mut self, id: NodeId) {
+        self.broker(id).run.as_mut().unwrap().stopping = true;
+        self.run_for(millis(300));
+        let incarnation = self.broker(id).incarnation();
+        self.kill(id);
+        self.broker(id).disks.iter_mut().for_each(|disk| disk.closed_by = incarnation);
+    }
+
+    pub fn controller_ids(&self) -> Vec<NodeId> {
+        self.controllers.keys().copied().collect()
+    }
+
+    pub fn active(&self) -> Option<NodeId> {
+        let is_active =
+            |it: &Voter| it.process.as_ref().is_some_and(|it| it.controller.is_active());
+        self.controllers.iter().find(|(_, voter)| is_active(voter)).map(|(&id, _)| id)
+    }
+
+    pub fn standbys(&self) -> Vec<NodeId> {
+        self.controller_ids().into_iter().filter(|&id| Some(id) != self.active()).collect()
+    }
+
+    /// The latest committed metadata on any running controller.
+    pub fn cluster(&self) -> &Cluster {
+        let running = self.controllers.values().filter_map(|voter| voter.process.as_ref());
+        running.map(|it| it.controller.cluster()).max_by_key(|it| it.position).unwrap()
+    }
+
+    pub fn partition(&self, id: PartitionId) -> &Partition {
+        self.cluster().partition(id).expect("the partition exists")
+    }
+
+    pub fn leader(&self, id: PartitionId) -> Option<NodeId> {
+        self.partition(id).leading_member().map(|member| member.node)
+    }
+
+    pub fn standings(&self, id: PartitionId) -> Vec<Standing> {
+        self.partition(id).members.iter().map(|member| member.standing).collect()
+    }
+
+    pub fn nodes(&self, id: PartitionId) -> Vec<NodeId> {
+        self.partition(id).members.iter().map(|member| member.node).collect()
+    }
+
+    pub fn leaders_on(&self, broker: NodeId) -> usize {
+        self.cluster().partitions().filter(|&(id, _)| self.leader(id) == Some(broker)).count()
+    }
+
+    pub fn copies_on(&self, broker: NodeId) -> usize {
+        let members = self.cluster().partitions().flat_map(|(_, partition)| &partition.members);
+        members.filter(|member| member.node == broker).count()
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        let is_whole = |it: &Partition| it.in_sync().count() == it.members.len();
+        self.cluster().partitions().all(|(_, it)| it.moving.is_none() && is_whole(it))
+    }
+
+    pub fn ask(&mut self, request: Request) -> Reply {
+        self.try_ask(request, seconds(10)).expect("the controllers answer")
+    }
+
+    /// Repeats the request through a running broker, to every controller, until it is answered.
+    pub fn try_ask(&mut self, request: Request, limit: Duration) -> Option<Reply> {
+        let id = AskId { boot: Nonce::default(), serial: self.rng.random() };
+        self.ask_as(id, request, limit)
+    }
+
+    pub fn ask_as(&mut self, id: AskId, request: Request, limit: Duration) -> Option<Reply> {
+        let end = self.now + limit;
+        while self.now < end && !self.answers.contains_key(&id) {
+            let via = self.brokers.values().rfind(|broker| broker.run.is_some())?.id;
+            for controller in self.controller_ids() {
+                let ask = FromBroker::Ask { id, request: request.clone() };
+                self.send(via, controller, Message::ToController(ask));
+            }
+            self.wait_for(millis(200), |world| world.answers.contains_key(&id));
+        }
+        self.answers.remove(&id)
+    }
+
+    pub fn try_create(&mut self, name: &str, layout: Layout) -> Result<CreatedTopic, Rejection> {
+        let Reply::Created(mut created) = self.ask(creation(name, layout)) else { panic!() };
+        created.remove(0)
+    }
+
+    pub fn create_topic(&mut self, name: &str, partitions: u32) -> Vec<PartitionId> {
+        let layout = Layout::Counts { partitions: Some(partitions), copies: None };
+        let topic = self.try_create(name, layout).unwrap().id.unwrap();
+        (0..partitions).map(|index| PartitionId { topic, index }).collect()
+    }
+
+    pub fn create_partition(&mut self, brokers: &[NodeId]) -> PartitionId {
+        let name = format!("scans-{}", self.cluster().next_topic());
+        let created = self.try_create(&name, Layout::Assigned(vec![brokers.to_vec()]));
+        PartitionId { topic: created.unwrap().id.unwrap(), index: 0 }
+    }
+}
+
+pub fn creation(name: &str, layout: Layout) -> Request {
+    let topic = NewTopic { name: name.to_owned(), layout, settings: BTreeMap::new() };
+    Request::CreateTopics { topics: vec![topic], validate_only: false }
+}
