@@ -75,13 +75,14 @@ impl Quorum {
         assert!(voters.contains(&id), "a controller is one of the voters");
         let mut rng = StdRng::seed_from_u64(seed);
         let links = fresh_links(voters.iter().copied().filter(|&voter| voter != id), &mut rng);
+        let turn = voters.iter().filter(|&&voter| voter < id).count() as u32;
         Self {
             id,
             ledger: Ledger::restore(&stored.snapshot),
             node: start_raft(id, &links, stored),
             guard: Guard::new(links.len() + 1),
             links,
-            timer: ElectionTimer::new(now, settings.election_timeout),
+            timer: ElectionTimer::new(now, settings.election_timeout, turn),
             tick: settings.election_timeout / TICKS_PER_ELECTION_TIMEOUT,
             next_tick: now,
             next_warning: now + WARNING_INTERVAL,
@@ -145,7 +146,7 @@ impl Quorum {
 
     pub fn peer_down(&mut self, now: Instant, peer: NodeId) {
         if let Some(link) = self.links.get_mut(&peer) {
-            link.last_heard = None;
+            link.sever(&mut self.rng);
         }
         if self.leader() == Some(peer) {
             self.timer.hurry(now, &mut self.rng);

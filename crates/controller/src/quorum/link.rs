@@ -68,6 +68,12 @@ impl Link {
         postcard::to_stdvec(&envelope).expect("an envelope encodes").into()
     }
 
+    /// The other has died. What it sent before that must not make it look alive.
+    pub fn sever(&mut self, rng: &mut impl Rng) {
+        self.our_token = Nonce::new(rng.random());
+        self.last_heard = None;
+    }
+
     pub fn admit(&mut self, now: Instant, envelope: &Envelope, rng: &mut impl Rng) -> Admission {
         self.their_token = Some(envelope.token);
         if self.their_boot.replace(envelope.boot) != Some(envelope.boot) {

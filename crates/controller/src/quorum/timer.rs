@@ -13,6 +13,8 @@ const MOST_DOUBLINGS: u32 = 4;
 
 pub struct ElectionTimer {
     timeout: Duration,
+    /// Standbys notice a leader's death together, and stand in turn so as not to split the vote.
+    turn: u32,
     /// Until when the last leader deserves our loyalty.
     lease_end: Instant,
     pub deadline: Instant,
@@ -21,8 +23,8 @@ pub struct ElectionTimer {
 }
 
 impl ElectionTimer {
-    pub fn new(now: Instant, timeout: Duration) -> Self {
-        Self { timeout, lease_end: now, deadline: now, led_term: None }
+    pub fn new(now: Instant, timeout: Duration, turn: u32) -> Self {
+        Self { timeout, turn, lease_end: now, deadline: now, led_term: None }
     }
 
     pub fn leaderless_for(&self, now: Instant) -> Duration {
@@ -35,14 +37,14 @@ impl ElectionTimer {
 
     pub fn heard_leader(&mut self, now: Instant, term: u64, rng: &mut impl Rng) {
         self.lease_end = now + self.timeout;
-        self.deadline = self.lease_end + jitter(self.timeout / 2, rng);
+        self.deadline = self.lease_end + self.stagger(rng);
         self.led_term = Some(term);
     }
 
     /// No leader is known to be alive, so there is nobody to wait for.
     pub fn hurry(&mut self, now: Instant, rng: &mut impl Rng) {
         self.lease_end = now;
-        self.deadline = now + jitter(self.timeout / 4, rng);
+        self.deadline = now + self.stagger(rng);
     }
 
     /// Gives an election that has just begun, ours or another's, time to finish.
@@ -50,6 +52,11 @@ impl ElectionTimer {
         let failures = term.saturating_sub(*self.led_term.get_or_insert(term));
         let span = self.timeout / 4 * (1 << failures.min(MOST_DOUBLINGS.into()));
         self.deadline = now + span + jitter(span, rng);
+    }
+
+    fn stagger(&self, rng: &mut impl Rng) -> Duration {
+        let slot = self.timeout / 10;
+        slot * self.turn + slot / 4 + jitter(slot / 4, rng)
     }
 }
 

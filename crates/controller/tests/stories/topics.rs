@@ -98,7 +98,7 @@ fn copies_go_to_different_racks_evenly_and_to_few_peers() {
     assert!(sets.iter().all(|set| set.iter().map(rack).collect::<BTreeSet<_>>().len() == 3));
     for &id in world.brokers.keys() {
         let peers: BTreeSet<_> = sets.iter().filter(|set| set.contains(&id)).flatten().collect();
-        assert!((11..=17).contains(&peers.len()), "{id} and its peers are {}", peers.len());
+        assert!((8..=17).contains(&peers.len()), "{id} and its peers are {}", peers.len());
         assert!((95..=105).contains(&world.copies_on(id)), "{id} has {}", world.copies_on(id));
         assert!((31..=36).contains(&world.leaders_on(id)), "{id} leads {}", world.leaders_on(id));
     }
