@@ -25,16 +25,20 @@ use self::budget::Budget;
 use self::decode::Decoder;
 use self::worker::Worker;
 use crate::config::ClientLimits;
+use crate::log_throttle::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::socket;
+use crate::tls::Tls;
 
 /// What all of a broker's connections share.
 struct Commons {
     limits: ClientLimits,
     budget: Budget,
     decoder: Decoder,
+    tls: Option<Arc<Tls>>,
     metrics: Arc<Metrics>,
+    complaints: LogThrottle,
 }
 
 #[derive(Clone)]
@@ -56,10 +60,12 @@ impl Clients {
         limits: ClientLimits,
         (broker, events): (&Handle, &Mailbox<Event>),
         network: &[Handle],
+        tls: Option<Arc<Tls>>,
         metrics: Arc<Metrics>,
     ) -> anyhow::Result<Self> {
         let (budget, decoder) = (Budget::new(&limits), Decoder::new()?);
-        let commons = Arc::new(Commons { limits, budget, decoder, metrics });
+        let complaints = LogThrottle::default();
+        let commons = Arc::new(Commons { limits, budget, decoder, tls, metrics, complaints });
         let workers = match network {
             [] => vec![Worker::beside(broker, events, &commons)],
             _ => network.iter().map(|thread| Worker::apart(thread, events, &commons)).collect(),

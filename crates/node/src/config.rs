@@ -28,6 +28,7 @@ pub struct Config {
     pub controllers: Vec<Voter>,
     pub listen: Listen,
     pub advertise: Advertise,
+    pub tls: TlsFiles,
     pub clients: ClientLimits,
     pub process: ProcessSettings,
     pub testing: Testing,
@@ -61,6 +62,17 @@ pub struct Listen {
 pub struct Advertise {
     pub kafka: Option<Address>,
     pub peer: Option<Address>,
+}
+
+/// PEM files. With a certificate, clients must speak TLS.
+#[derive(Clone, Debug, Default)]
+pub struct TlsFiles {
+    pub certificate: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+    /// With this, clients must show a certificate that it has signed.
+    pub client_ca: Option<PathBuf>,
+    /// With this, links use TLS, and both ends must show a certificate that it has signed.
+    pub peer_ca: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]

@@ -10,6 +10,7 @@
 //! | `network-N` | the connections and live links instead, if the configuration asks |
 //! | `bulk` | the backfill links |
 //! | `decode` | requests that are too costly to check among other clients' |
+//! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |
 //! | `journal-N`, `upkeep-N`, `reads-N` | the lanes of disk N |
 //! | `controller`, `store` | the controller's state machine, and its disk |
 
@@ -22,6 +23,7 @@ mod controller_loop;
 mod disks;
 mod http;
 mod lifecycle;
+mod log_throttle;
 mod mailbox;
 mod metrics;
 mod node;
@@ -29,5 +31,6 @@ mod peers;
 mod process;
 mod socket;
 mod threads;
+mod tls;
 
 pub use node::run;

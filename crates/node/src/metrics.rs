@@ -41,6 +41,8 @@ metrics! {
     client_connections_refused: Counter,
     /// Client connections closed for a malformed, oversized or stalled request.
     client_connections_evicted: Counter,
+    /// TLS handshakes that a client got wrong, or that showed no good certificate.
+    client_handshakes_failed: Counter,
     /// Requests read from clients.
     client_requests: Counter,
     /// Requests that were decoded on a thread apart.

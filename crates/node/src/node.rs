@@ -29,6 +29,7 @@ use crate::metrics::Metrics;
 use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
 use crate::socket::Port;
+use crate::tls::Tls;
 use crate::{process, threads};
 
 /// Open files that clients may not take: for links, and for each disk.
@@ -58,6 +59,7 @@ struct Node<'a> {
     roles: Roles,
     folders: Arc<Folders>,
     peers: Arc<Peers>,
+    tls: Option<Arc<Tls>>,
     lifecycle: Lifecycle,
     metrics: Arc<Metrics>,
 }
@@ -77,7 +79,7 @@ impl<'a> Node<'a> {
         let kafka_port = kafka_port.transpose()?;
         let threads = is_broker.then(|| BrokerThreads::start(config)).transpose()?;
 
-        let node = Self::new(config, threads.as_ref());
+        let node = Self::new(config, threads.as_ref(), Tls::start(&config.tls)?);
         node.folders.vet(&node.owner)?;
         tokio::spawn(Arc::clone(&node.peers).accept(peer_port.open()?));
         node.start_controller()?;
@@ -94,7 +96,7 @@ impl<'a> Node<'a> {
         Ok(node)
     }
 
-    fn new(config: &'a Config, threads: Option<&BrokerThreads>) -> Self {
+    fn new(config: &'a Config, threads: Option<&BrokerThreads>, tls: Option<Arc<Tls>>) -> Self {
         let roles = Roles {
             broker: config.has_role(Role::Broker).then(Mailbox::new),
             controller: config.has_role(Role::Controller).then(Mailbox::new),
@@ -109,9 +111,10 @@ impl<'a> Node<'a> {
             config,
             owner: Owner { cluster: config.cluster.clone(), node: config.id },
             folders: Folders::new(config),
-            peers: Peers::new(config, roles.clone(), links, Arc::clone(&metrics)),
+            peers: Peers::new(config, roles.clone(), links, tls.clone(), Arc::clone(&metrics)),
             lifecycle: Lifecycle::new(config),
             roles,
+            tls,
             metrics,
         }
     }
@@ -142,7 +145,13 @@ impl<'a> Node<'a> {
     ) -> Result<(Arc<Questions>, Arc<Disks>)> {
         let events = self.roles.broker.clone().context("the node is not a broker")?;
         let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
-        let clients = Clients::new(limits, (&threads.broker, &events), &threads.network, metrics)?;
+        let clients = Clients::new(
+            limits,
+            (&threads.broker, &events),
+            &threads.network,
+            self.tls.clone(),
+            metrics,
+        )?;
         let broker = BrokerLoop {
             responses: clients.responses(),
             questions: Questions::new(events.clone()),

@@ -8,6 +8,7 @@
 
 mod inbound;
 mod outbound;
+mod wire;
 
 use std::sync::Arc;
 
@@ -20,8 +21,10 @@ use tokio::sync::watch;
 
 use self::outbound::Link;
 use crate::config::Config;
+use crate::log_throttle::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::tls::Tls;
 
 /// The mailboxes of the roles that this node has.
 #[derive(Clone)]
@@ -45,7 +48,9 @@ pub struct Peers {
     voters: Vec<NodeId>,
     roles: Roles,
     threads: Threads,
+    tls: Option<Arc<Tls>>,
     metrics: Arc<Metrics>,
+    refusals: LogThrottle,
     known: Mutex<Map<NodeId, Peer>>,
 }
 
@@ -59,6 +64,7 @@ impl Peers {
         config: &Config,
         roles: Roles,
         threads: Threads,
+        tls: Option<Arc<Tls>>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         let known = config.controllers.iter().map(|voter| (voter.id, Peer::at(&voter.address)));
@@ -69,7 +75,9 @@ impl Peers {
             voters: config.voters(),
             roles,
             threads,
+            tls: tls.filter(|tls| tls.covers_peers()),
             metrics,
+            refusals: LogThrottle::default(),
             known: Mutex::new(known.collect()),
         })
     }

@@ -5,6 +5,7 @@ mod connections;
 mod disks;
 mod local_cluster;
 mod node;
+mod tls;
 
 use std::collections::BTreeMap;
 use std::fs;

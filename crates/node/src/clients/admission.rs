@@ -7,19 +7,18 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use crate::config::ClientLimits;
+use crate::log_throttle::LogThrottle;
 use crate::metrics::Metrics;
-
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Admission {
     max_total: u64,
     max_per_address: u32,
     taken: Mutex<Taken>,
+    refusals: LogThrottle,
     metrics: Arc<Metrics>,
 }
 
@@ -27,7 +26,6 @@ pub struct Admission {
 struct Taken {
     total: u64,
     by_address: HashMap<IpAddr, u32>,
-    warned_at: Option<Instant>,
 }
 
 /// One connection's place, until it is dropped.
@@ -40,15 +38,20 @@ impl Admission {
     pub fn new(limits: &ClientLimits, spare_files: u64, metrics: Arc<Metrics>) -> Arc<Self> {
         let max_total = spare_files.min(limits.max_connections.into());
         let max_per_address = limits.max_connections_per_address.unwrap_or(u32::MAX);
-        Arc::new(Self { max_total, max_per_address, taken: Mutex::default(), metrics })
+        Arc::new(Self {
+            max_total,
+            max_per_address,
+            taken: Mutex::default(),
+            refusals: LogThrottle::default(),
+            metrics,
+        })
     }
 
     pub fn admit(self: &Arc<Self>, client: IpAddr) -> Option<Seat> {
         let mut taken = self.taken.lock();
         if let Some(limit) = self.limit_reached(&taken, client) {
             self.metrics.client_connections_refused.inc();
-            if taken.warned_at.is_none_or(|time| time.elapsed() > WARNING_INTERVAL) {
-                taken.warned_at = Some(Instant::now());
+            if self.refusals.allows() {
                 tracing::warn!(%client, open = taken.total, "refusing connections; raise {limit}");
             }
             return None;

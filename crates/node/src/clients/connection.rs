@@ -1,6 +1,7 @@
 //! One client's connection: a reading half and a writing half, in one task.
 
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::io;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -9,12 +10,14 @@ use bytes::BytesMut;
 use hawser_broker::{ConnectionId, Event, RequestId};
 use hawser_protocol::kafka::{Header, Response};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::Commons;
 use super::frames::{End, Frames};
 use super::pipeline::Pipeline;
 use crate::mailbox::Mailbox;
+use crate::tls::Tls;
 
 /// Answers that are ready together are written together, up to this much.
 const WRITE_BYTES: usize = 64 << 10;
@@ -34,8 +37,32 @@ pub struct Connection<'a> {
 }
 
 impl Connection<'_> {
-    /// Returns when the connection is to be closed.
-    pub async fn serve(&self, input: impl AsyncRead + Unpin, output: impl AsyncWrite + Unpin) {
+    /// Returns when the connection has closed.
+    pub async fn serve(&self, mut stream: TcpStream) {
+        match &self.commons.tls {
+            Some(tls) => Box::pin(self.serve_securely(tls, stream)).await,
+            None => {
+                let (input, output) = stream.split();
+                self.converse(input, output).await;
+            }
+        }
+    }
+
+    async fn serve_securely(&self, tls: &Tls, stream: TcpStream) {
+        match tls.accept_client(stream).await {
+            Ok(stream) => {
+                let (input, output) = tokio::io::split(stream);
+                self.converse(input, output).await;
+            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                self.commons.metrics.client_handshakes_failed.inc();
+                self.complain(format_args!("its TLS handshake failed: {error}"));
+            }
+            Err(_) => {}
+        }
+    }
+
+    async fn converse(&self, input: impl AsyncRead + Unpin, output: impl AsyncWrite + Unpin) {
         // In this order, an answer that is ready is written before the reader gives up on it.
         tokio::select! {
             biased;
@@ -49,7 +76,7 @@ impl Connection<'_> {
         let Err(end) = self.read(Frames::new(input, self.commons)).await;
         if !matches!(end, End::Closed(_)) {
             self.commons.metrics.client_connections_evicted.inc();
-            tracing::info!(client = %self.client, "closing a connection: {end}");
+            self.complain(end);
         }
         let _ = Box::pin(timeout(LINGER, self.pipeline.emptied())).await;
     }
@@ -84,6 +111,7 @@ impl Connection<'_> {
             let (bytes, hangs_up) = self.gather(self.pipeline.next_answer().await);
             self.commons.metrics.client_sent_bytes.inc_by(bytes.len() as u64);
             output.write_all(&bytes).await?;
+            output.flush().await?;
             if hangs_up {
                 return Ok(());
             }
@@ -105,6 +133,12 @@ impl Connection<'_> {
             next = (bytes.len() < WRITE_BYTES).then(|| self.pipeline.next_answer_now()).flatten();
         }
         (bytes, false)
+    }
+
+    fn complain(&self, reason: impl Display) {
+        if self.commons.complaints.allows() {
+            tracing::info!(client = %self.client, "closing a connection: {reason}");
+        }
     }
 
     /// Returns once nothing has happened for the idle timeout, and the broker owes no answer.

@@ -72,15 +72,14 @@ impl Worker {
     }
 
     async fn serve(self: Arc<Self>, id: ConnectionId, stream: std::net::TcpStream, seat: Seat) {
-        let Ok(mut stream) = TcpStream::from_std(stream) else { return };
+        let Ok(stream) = TcpStream::from_std(stream) else { return };
         let (client, pipeline) = (seat.client, Arc::new(Pipeline::default()));
         self.pipelines.lock().insert(id, Arc::clone(&pipeline));
         self.events.send(Event::Connected { connection: id, client });
 
-        let (input, output) = stream.split();
         let Self { events, commons, .. } = &*self;
-        Connection { id, client, pipeline: &pipeline, events, commons }.serve(input, output).await;
-        drop((stream, seat));
+        Connection { id, client, pipeline: &pipeline, events, commons }.serve(stream).await;
+        drop(seat);
 
         self.events.send(Event::Disconnected(id));
         while !pipeline.is_empty() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Address;
 
-use super::{BadSetting, Config, Role};
+use super::{BadSetting, Config, Role, TlsFiles};
 
 const MAX_CLUSTER_NAME_BYTES: usize = 100;
 const MIN_REQUEST_BYTES: u32 = 1 << 10;
@@ -18,6 +18,7 @@ type Checked = Result<(), BadSetting>;
 pub fn whole(config: &Config) -> Checked {
     identity(config)?;
     addresses(config)?;
+    tls(&config.tls)?;
     limits(config)?;
     times(config)?;
     config.controller.check().map_err(|mend| BadSetting::new("controller", mend))
@@ -59,6 +60,16 @@ fn addresses(config: &Config) -> Checked {
     require(is_reachable(config.advertised_peer()), "advertise.peer", mend)?;
     let is_broker = config.has_role(Role::Broker);
     require(!is_broker || is_reachable(config.advertised_kafka()), "advertise.kafka", mend)
+}
+
+fn tls(TlsFiles { certificate, key, client_ca, peer_ca }: &TlsFiles) -> Checked {
+    let is_wanted = key.is_some() || client_ca.is_some() || peer_ca.is_some();
+    require(
+        certificate.is_some() || !is_wanted,
+        "tls.certificate",
+        "TLS needs one; give its file",
+    )?;
+    require(key.is_some() || certificate.is_none(), "tls.key", "give the certificate's key file")
 }
 
 fn limits(config: &Config) -> Checked {

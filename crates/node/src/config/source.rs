@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use anyhow::Context;
 
-use super::{BadSetting, Config, check, keys};
+use super::{BadSetting, Config, TlsFiles, check, keys};
 
 const REQUIRED: [(&str, &str); 5] = [
     ("cluster", "cluster = \"billing\", the same on every node"),
@@ -59,8 +59,10 @@ impl Source {
         if let Some((key, example)) = REQUIRED.iter().find(|(key, _)| !self.0.contains_key(*key)) {
             return Err(BadSetting::new(key, format!("it is missing; add, say, {example}")));
         }
-        for disk in &mut config.disks {
-            *disk = folder.join(&disk).components().collect();
+        let TlsFiles { certificate, key, client_ca, peer_ca } = &mut config.tls;
+        let files = [certificate, key, client_ca, peer_ca].into_iter().flatten();
+        for path in config.disks.iter_mut().chain(files) {
+            *path = folder.join(&path).components().collect();
         }
         check::whole(&config).map(|()| config)
     }

@@ -103,7 +103,7 @@ words! {
     u64: "a whole number, or a size such as \"4 MiB\"", quantity;
     usize: "a whole number, or a size such as \"4 MiB\"", quantity;
     String: "some text", |word| (!word.is_empty()).then(|| word.to_owned());
-    PathBuf: "a folder's path", |word| (!word.is_empty()).then(|| word.into());
+    PathBuf: "a path", |word| (!word.is_empty()).then(|| word.into());
     Duration: "a time with its unit, such as \"200ms\" or \"5s\"", |word| {
         humantime::parse_duration(word).ok()
     };

@@ -6,6 +6,7 @@
 //! addresses have been mixed up.
 
 use std::convert::Infallible;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,16 +15,21 @@ use anyhow::{Result, ensure};
 use bytes::{Bytes, BytesMut};
 use hawser_protocol::peer::{BadFrame, Channel, Hello, Message};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Peers;
+use super::wire::{self, Stream};
 use crate::socket;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const HELLO_CHUNK_BYTES: usize = 1 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
-/// A refused link is left hanging this long, so that its sender does not flood the log.
-const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
+
+struct Link {
+    hello: Hello,
+    stream: Box<dyn Stream>,
+    unread: BytesMut,
+}
 
 impl Peers {
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
@@ -33,32 +39,47 @@ impl Peers {
         }
     }
 
-    /// Reads the hello, and passes the connection on to its channel's thread.
-    async fn greet(self: Arc<Self>, mut stream: TcpStream, from: SocketAddr) {
-        let mut unread = BytesMut::new();
-        let Ok(hello) = timeout(HELLO_TIMEOUT, self.read_hello(&mut stream, &mut unread)).await
-        else {
-            return;
-        };
-        match hello {
-            Ok(hello) => {
-                let Ok(stream) = stream.into_std() else { return };
-                self.thread(hello.channel).clone().spawn(async move {
-                    let Err(error) = self.receive(&hello, stream, unread).await;
+    async fn greet(self: Arc<Self>, stream: TcpStream, from: SocketAddr) {
+        match timeout(HELLO_TIMEOUT, self.open(stream)).await {
+            Ok(Ok(link)) => {
+                let node = link.hello.node;
+                self.thread(link.hello.channel).clone().spawn(async move {
+                    let Err(error) = self.receive(link).await;
                     if error.is::<BadFrame>() {
-                        tracing::warn!(node = %hello.node, "dropping a link: {error}");
+                        tracing::warn!(%node, "dropping a link: {error}");
                     }
                 });
             }
-            Err(error) if error.is::<std::io::Error>() => {}
-            Err(error) => {
-                tracing::warn!(%from, "refusing a link: {error}");
-                sleep(REFUSAL_PAUSE).await;
+            Ok(Err(error)) if !is_plain_disconnection(&error) => {
+                if self.refusals.allows() {
+                    tracing::warn!(%from, "refusing a link: {error}");
+                }
             }
+            Ok(Err(_)) | Err(_) => {}
         }
     }
 
-    async fn read_hello(&self, stream: &mut TcpStream, unread: &mut BytesMut) -> Result<Hello> {
+    async fn open(&self, mut stream: TcpStream) -> Result<Link> {
+        let mut unread = BytesMut::new();
+        let Some(tls) = &self.tls else {
+            let hello = self.read_hello(&mut stream, &mut unread).await?;
+            let stream = Box::new(self.rehome(stream, hello.channel)?);
+            return Ok(Link { hello, stream, unread });
+        };
+        let channel = wire::read_mark(&mut stream).await?;
+        let mut stream = Box::new(tls.accept_peer(self.rehome(stream, channel)?).await?);
+        let hello = self.read_hello(&mut stream, &mut unread).await?;
+        Ok(Link { hello, stream, unread })
+    }
+
+    /// From now on it is the channel's thread that watches the socket.
+    fn rehome(&self, stream: TcpStream, channel: Channel) -> io::Result<TcpStream> {
+        let stream = stream.into_std()?;
+        let _there = self.thread(channel).enter();
+        TcpStream::from_std(stream)
+    }
+
+    async fn read_hello(&self, stream: &mut impl Stream, unread: &mut BytesMut) -> Result<Hello> {
         let hello = loop {
             match Hello::split(unread)? {
                 Some(hello) => break hello,
@@ -72,13 +93,7 @@ impl Peers {
         Ok(hello)
     }
 
-    async fn receive(
-        &self,
-        hello: &Hello,
-        stream: std::net::TcpStream,
-        mut unread: BytesMut,
-    ) -> Result<Infallible> {
-        let mut stream = TcpStream::from_std(stream)?;
+    async fn receive(&self, Link { hello, mut stream, mut unread }: Link) -> Result<Infallible> {
         self.locate(hello.node, &hello.address);
         loop {
             let before = unread.len();
@@ -100,4 +115,10 @@ impl Peers {
 /// Live batches are kept for very different times, so none may keep the read buffer alive.
 fn unshare(message: &mut Message) {
     message.for_each_batch(|batch| batch.body = Bytes::copy_from_slice(&batch.body));
+}
+
+fn is_plain_disconnection(error: &anyhow::Error) -> bool {
+    error
+        .downcast_ref::<io::Error>()
+        .is_some_and(|error| error.kind() != io::ErrorKind::InvalidData)
 }

@@ -16,12 +16,13 @@ use hawser_model::NodeId;
 use hawser_model::metadata::Address;
 use hawser_protocol::peer::{Channel, Message};
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Peers;
+use super::wire::{self, Stream};
 use crate::mailbox::Mailbox;
 
 /// A connection is given up when what it sent has gone unacknowledged for this long.
@@ -90,7 +91,7 @@ impl Link {
         }
     }
 
-    async fn connect(&mut self) -> io::Result<TcpStream> {
+    async fn connect(&mut self) -> io::Result<Box<dyn Stream>> {
         let Address { host, port } = self.address.borrow_and_update().clone();
         let limit_ms = CONNECT_TIMEOUTS_MS[self.failures % CONNECT_TIMEOUTS_MS.len()];
         let connecting = TcpStream::connect((host.as_str(), port));
@@ -102,7 +103,10 @@ impl Link {
         }
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
-        Ok(stream)
+        match &self.peers.tls {
+            Some(tls) => wire::secure(stream, tls, &host, self.channel).await,
+            None => Ok(Box::new(stream)),
+        }
     }
 
     fn note_unreachable(&mut self, error: &io::Error) {
@@ -116,7 +120,7 @@ impl Link {
         }
     }
 
-    async fn use_up(&mut self, stream: TcpStream) {
+    async fn use_up(&mut self, stream: Box<dyn Stream>) {
         self.was_up = true;
         let connected_at = Instant::now();
         let Err(error) = self.carry(stream).await;
@@ -127,8 +131,8 @@ impl Link {
         }
     }
 
-    async fn carry(&mut self, mut stream: TcpStream) -> io::Result<Infallible> {
-        let (mut input, mut output) = stream.split();
+    async fn carry(&mut self, stream: Box<dyn Stream>) -> io::Result<Infallible> {
+        let (mut input, mut output) = tokio::io::split(stream);
         let mut unsent = BytesMut::new();
         self.peers.hello(self.to, self.channel).encode(&mut unsent);
         loop {
@@ -136,16 +140,13 @@ impl Link {
                 if unsent.len() > MAX_UNSENT_BYTES {
                     return Err(io::Error::other("the peer is not reading"));
                 }
+                let before = unsent.len();
                 message.encode(&mut unsent);
-            }
-            if unsent.is_empty() {
-                unsent = BytesMut::new();
+                self.peers.metrics.peer_sent_bytes.inc_by((unsent.len() - before) as u64);
             }
             tokio::select! {
                 biased;
-                written = output.write_buf(&mut unsent), if !unsent.is_empty() => {
-                    self.peers.metrics.peer_sent_bytes.inc_by(written? as u64);
-                }
+                Err(error) = write_all(&mut output, &mut unsent) => return Err(error),
                 () = self.outbox.receive(&mut self.batch) => {}
                 // Nothing ever comes this way, so this ends only when the connection does.
                 read = input.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
@@ -153,4 +154,14 @@ impl Link {
             }
         }
     }
+}
+
+/// If it is cancelled, `unsent` holds just what is left. If not, it holds no memory.
+async fn write_all(
+    output: &mut (impl AsyncWrite + Unpin),
+    unsent: &mut BytesMut,
+) -> io::Result<()> {
+    output.write_all_buf(unsent).await?;
+    *unsent = BytesMut::new();
+    output.flush().await
 }

@@ -32,7 +32,7 @@ impl Node {
         let (events, here) = (Mailbox::new(), Handle::current());
         let roles = Roles { broker: Some(Mailbox::new()), controller: Some(events.clone()) };
         let threads = Threads { control: here.clone(), live: here.clone(), bulk: here };
-        let peers = Peers::new(&config, roles, threads, Arc::default());
+        let peers = Peers::new(&config, roles, threads, None, Arc::default());
         tokio::spawn(Arc::clone(&peers).accept(listener));
         Self { peers, events, unseen: VecDeque::new() }
     }
