@@ -26,7 +26,7 @@ use crate::requests::{Fetches, MetadataCache, ProducerIds};
 use crate::stream::{Feeds, Pulls};
 use crate::tail_budget::TailBudget;
 use crate::timers::Timers;
-use crate::{Config, Effect, Event, RequestId};
+use crate::{Config, Effect, Event, RequestId, Tally};
 
 /// What to do when a wait is over. Each is called exactly once.
 pub(crate) type Then<T> = Box<dyn FnOnce(&mut Broker, T) + Send>;
@@ -38,6 +38,7 @@ pub struct Broker {
     pub(crate) timers: Timers,
     pub(crate) cluster: Cluster,
     pub(crate) controller: ControllerLink,
+    pub(crate) tally: Tally,
 
     pub(crate) disks: Disks,
     pub(crate) copies: Copies,
@@ -65,6 +66,7 @@ impl Broker {
             timers: Timers::default(),
             cluster: Cluster::default(),
             controller: ControllerLink::default(),
+            tally: Tally::default(),
             disks: Disks::default(),
             copies: Copies::default(),
             tails: TailBudget::default(),

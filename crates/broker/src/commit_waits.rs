@@ -130,6 +130,7 @@ impl Broker {
         let Some(held) = self.copies.get_mut(copy) else { return };
         for (wait, outcome) in held.waits.take_finished(&held.replica, now) {
             self.backfills.pacer.observe(now - wait.since);
+            self.tally.commit_waits.observe(now - wait.since);
             (wait.then)(self, outcome);
         }
     }

@@ -23,7 +23,9 @@ mod requests;
 mod stream;
 mod tail_budget;
 mod timers;
+mod vitals;
 
 pub use broker::Broker;
 pub use config::{Config, Settings};
 pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, RequestId};
+pub use vitals::{DiskVitals, Tally, Vitals, Waits};

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use hawser_broker::{Broker, Effect, Event};
+use hawser_broker::{Broker, Effect, Event, Vitals};
 use hawser_model::Map;
 use hawser_protocol::peer::admin;
 use parking_lot::Mutex;
@@ -19,6 +20,8 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 
+const CHECKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub struct BrokerLoop {
     pub events: Mailbox<Event>,
     pub responses: Responses,
@@ -31,9 +34,10 @@ pub struct BrokerLoop {
     pub metrics: Arc<Metrics>,
 }
 
-/// Questions for the controller, asked through the broker.
+/// Questions for the broker, and through it for the controller.
 pub struct Questions {
     events: Mailbox<Event>,
+    checkups: Mailbox<oneshot::Sender<Vitals>>,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<admin::Reply>>>,
 }
@@ -54,6 +58,7 @@ impl BrokerLoop {
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
             effects.drain(..).for_each(|effect| self.carry_out(effect));
             self.responses.flush();
+            self.questions.give_vitals(&broker);
             if has_exited {
                 return;
             }
@@ -83,7 +88,25 @@ impl BrokerLoop {
 
 impl Questions {
     pub fn new(events: Mailbox<Event>) -> Arc<Self> {
-        Arc::new(Self { events, next_id: AtomicU64::new(0), waiting: Mutex::default() })
+        Arc::new(Self {
+            events,
+            checkups: Mailbox::new(),
+            next_id: AtomicU64::new(0),
+            waiting: Mutex::default(),
+        })
+    }
+
+    /// Taken after the broker's next step, which is never far off. `None` if it is stuck or gone.
+    pub async fn vitals(&self) -> Option<Vitals> {
+        let (sender, vitals) = oneshot::channel();
+        self.checkups.send(sender);
+        tokio::time::timeout(CHECKUP_TIMEOUT, vitals).await.ok()?.ok()
+    }
+
+    fn give_vitals(&self, broker: &Broker) {
+        let mut checkups = Vec::new();
+        self.checkups.receive_now(&mut checkups);
+        checkups.into_iter().for_each(|checkup| drop(checkup.send(broker.vitals())));
     }
 
     /// `None` if no controller answered in time.

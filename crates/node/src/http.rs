@@ -61,7 +61,11 @@ fn refuse(reason: impl std::fmt::Display) -> Refusal {
 
 async fn metrics(State(node): Node) -> impl IntoResponse {
     node.metrics.ready.set(node.lifecycle.state().is_ready().into());
-    ([(header::CONTENT_TYPE, METRICS_FORMAT)], node.metrics.text())
+    let vitals = match &node.broker {
+        Some((questions, _)) => questions.vitals().await,
+        None => None,
+    };
+    ([(header::CONTENT_TYPE, METRICS_FORMAT)], node.metrics.text(vitals))
 }
 
 async fn health(State(node): Node) -> Json<Health> {

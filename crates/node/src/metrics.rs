@@ -1,5 +1,8 @@
 //! What a node counts. Each figure is an atomic, so counting takes no lock.
 
+mod vitals;
+
+use hawser_broker::Vitals;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -65,9 +68,13 @@ metrics! {
 
 impl Metrics {
     /// In Prometheus's format.
-    pub fn text(&self) -> String {
+    pub fn text(&self, broker: Option<Vitals>) -> String {
+        let mut registry = self.registry();
+        if let Some(vitals) = broker {
+            registry.register_collector(Box::new(vitals::Reading(vitals)));
+        }
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &self.registry())
+        prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to a string cannot fail");
         text
     }

@@ -13,7 +13,7 @@ use hawser_replication::Log;
 use hawser_storage::{Change, Command, Ticket};
 
 use super::Disks;
-use crate::{Broker, DiskSlot, Effect};
+use crate::{Broker, DiskSlot, DiskVitals, Effect, Waits};
 
 /// A disk that is this far behind is given no new records, so that they do not pile up in memory.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(5);
@@ -24,6 +24,7 @@ pub struct Writes {
     staged: Vec<Change>,
     staged_copies: Vec<CopyId>,
     unsynced: VecDeque<Write>,
+    sync_waits: Waits,
 }
 
 struct Write {
@@ -51,6 +52,16 @@ impl Writes {
 impl Disks {
     pub fn takes_records(&self, slot: DiskSlot, now: Instant) -> bool {
         !self.is_full(slot) && self.disks[&slot].writes.backlog(now) < LONGEST_BACKLOG
+    }
+
+    pub fn vitals(&self, now: Instant) -> Vec<DiskVitals> {
+        let vitals = self.disks.values().map(|disk| DiskVitals {
+            path: disk.path.clone(),
+            report: disk.report(),
+            backlog: disk.writes.backlog(now),
+            sync_waits: disk.writes.sync_waits.clone(),
+        });
+        vitals.collect()
     }
 
     pub fn are_synced(&self) -> bool {
@@ -93,6 +104,7 @@ impl Broker {
         let disk = self.disks.disk_mut(slot);
         let waited = disk.writes.backlog(self.clock.now());
         disk.health.synced_after(waited, self.clock.now());
+        disk.writes.sync_waits.observe(waited);
         self.backfills.pacer.observe(waited);
         while let Some(write) = disk.writes.unsynced.pop_front_if(|write| write.ticket <= ticket) {
             for copy in write.copies {

@@ -68,11 +68,17 @@ fn write(broker: &mut Broker, batch: Submitted, patience: Duration, reply: Reply
             let now = broker.clock.wall();
             let time = (timestamps == TimestampKind::LogAppendTime).then_some(now);
             let batch = if time.is_some() { batch.with_log_append_time(now) } else { batch };
+            broker.tally.records_appended += u64::from(span);
+            broker.tally.bytes_appended += batch.size() as u64;
             let (leader, log) = broker.copies.edit_leader(copy).expect("it was just found");
             (copy, leader.append(log, batch, now), time)
         }
-        Ok(Decision::AlreadyThere { copy, base }) => (copy, base, None),
+        Ok(Decision::AlreadyThere { copy, base }) => {
+            broker.tally.batches_duplicate += 1;
+            (copy, base, None)
+        }
         Ok(Decision::Reject { copy, code }) => {
+            broker.tally.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);
             return broker.when_confirmed(copy, move |broker, confirmed| {
                 reply.refuse(broker, if confirmed { code } else { ErrorCode::NotLeaderOrFollower });
             });
@@ -164,6 +170,7 @@ impl Reply {
     }
 
     fn send(self, broker: &mut Broker, result: Result<Written, Refusal>) {
+        broker.tally.batches_refused += u64::from(result.is_err());
         self.part.fill(broker, PartitionResult { topic: self.topic, index: self.index, result });
     }
 }
