@@ -79,7 +79,8 @@ pub enum Change {
     /// if that is later than it did.
     Jump { copy: CopyId, at: Offset, start: Offset, state: Bytes },
     /// Moves the log's start up, at most to the committed offset and perhaps into a batch.
-    /// Recovery still replays from the saved state, even if that lies before the start.
+    /// Recovery still replays from the saved state, even if that lies before the start, so space
+    /// beyond that is freed only by the next save.
     /// On a full disk this frees space without waiting for the writes ahead of it.
     Trim { copy: CopyId, start: Offset },
     /// On a full disk this frees space without waiting for the writes ahead of it.
@@ -149,7 +150,12 @@ pub enum Completion {
         copy: CopyId,
         range: Range<Offset>,
     },
-    /// Retention would let go of all before this offset. Nothing goes until it is trimmed.
+    /// The saved state has rotted. It is lost, deltas included, until a full one is saved.
+    SaveNeeded {
+        copy: CopyId,
+    },
+    /// Retention would let go of all before this offset. Nothing goes until it is trimmed, and this
+    /// is repeated every few seconds until then.
     Expired {
         copy: CopyId,
         before: Offset,

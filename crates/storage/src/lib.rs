@@ -2,13 +2,35 @@
 //!
 //! This is plain blocking code over [`fs::FileSystem`]. It starts no thread and reads no clock:
 //! the node gives each [`Lane`] a thread, and the simulator runs the lanes in any order it likes.
+//!
+//! From the top down: `disk` is the interface, and `recovery` opens it. The lanes are `commit`,
+//! `reads` and `upkeep`, and they meet in `shared`. The `catalog` says what the disk holds. The
+//! formats are in `journal`, `record`, `segment`, `state_file` and `checkpoint`.
 
+mod catalog;
+mod checkpoint;
+mod checksum;
 mod command;
+mod commit;
 mod disk;
+mod folder;
 pub mod fs;
+mod journal;
+mod name;
+mod options;
+mod reads;
+mod record;
 mod recovered;
+mod recovery;
+mod segment;
+mod shared;
+mod state_file;
+mod upkeep;
+mod walk;
 
 pub use command::{Change, Command, Completion, Priority, ReadError, ReadId, SavedState};
 pub use command::{Ticket, TimeMatch, TimeQuery};
-pub use disk::{Disk, Lane, OpenError, Options, Owner};
+pub use disk::{Disk, Lane, OpenError, Owner};
+pub use options::Options;
 pub use recovered::{Recovered, RecoveredCopy, RecoveredState};
+pub use recovery::check_owner;

@@ -1,5 +1,7 @@
 //! Memory that direct I/O accepts.
 
+use bytes::Bytes;
+
 /// What direct I/O is aligned to, and the most that a device tears in one piece.
 pub const BLOCK_BYTES: usize = 4096;
 
@@ -15,14 +17,17 @@ impl AlignedBuffer {
         if self.storage.len() < size + BLOCK_BYTES {
             self.storage = vec![0; size + BLOCK_BYTES];
         }
-        let skip = self.storage.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        let skip = self.skip();
         &mut self.storage[skip..skip + size]
     }
 
-    /// Gives the memory back if there is more of it than `size`.
-    pub fn limit(&mut self, size: usize) {
-        if self.storage.len() > size + BLOCK_BYTES {
-            self.storage = Vec::new();
-        }
+    /// The first `size` bytes, without copying them.
+    pub fn freeze(self, size: usize) -> Bytes {
+        let skip = self.skip();
+        Bytes::from(self.storage).slice(skip..skip + size)
+    }
+
+    fn skip(&self) -> usize {
+        self.storage.as_ptr().addr().wrapping_neg() % BLOCK_BYTES
     }
 }

@@ -80,7 +80,7 @@ impl FileSystem for RealFileSystem {
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        fs::File::open(&self.folder)?.sync_all()
+        fs::File::open(&self.folder)?.sync_all().map_err(sync_failure)
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -95,6 +95,11 @@ impl FileSystem for RealFileSystem {
             free_bytes: stats.f_bavail.saturating_mul(stats.f_frsize),
         })
     }
+}
+
+/// A failed sync may have dropped data even if it blames a lack of room, so it never counts as full.
+fn sync_failure(error: io::Error) -> io::Error {
+    io::Error::other(format!("a sync failed: {error}"))
 }
 
 /// A file system that has no direct I/O refuses the flag, and the file stays buffered.
@@ -135,7 +140,7 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.0.sync_data().map_err(sync_failure)
     }
 
     /// Linux starts to write the dirty pages, without waiting, and drops the clean ones.

@@ -1,0 +1,158 @@
+//! All that a disk holds, and where. Decides, and does no I/O.
+//!
+//! # Invariant
+//!
+//! The catalog is the result of applying every durable record of the journal, in order, up to
+//! [`Catalog::journal`]. Besides that only data's whereabouts change: it moves from memory into
+//! files, is found damaged, or is let go. A checkpoint is the catalog, written out.
+
+mod history;
+mod log;
+mod saved;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::metadata::Witness;
+use hawser_model::{CopyId, Incarnation};
+use serde::{Deserialize, Serialize};
+
+pub use self::log::{Location, Log};
+pub use self::saved::{Saved, StateFile};
+use crate::journal::Place;
+use crate::name::Name;
+use crate::record::{Entry, Life, Record};
+
+#[derive(Serialize, Deserialize)]
+pub struct Catalog {
+    /// Where the next round goes.
+    pub journal: Place,
+    /// Counts the broker's writes.
+    pub position: u64,
+    pub witness: Option<Witness>,
+    pub closed_by: Option<Incarnation>,
+    pub lossy: bool,
+    pub lost_tails: Vec<CopyId>,
+    logs: BTreeMap<CopyId, Log>,
+    /// What is in memory and belongs in files, over all copies.
+    #[serde(skip)]
+    backlog_bytes: u64,
+    /// The copies that may have some of that.
+    #[serde(skip)]
+    pub unflushed: BTreeSet<CopyId>,
+    /// The copies that have changed since upkeep last looked.
+    #[serde(skip)]
+    pub changed: BTreeSet<CopyId>,
+    /// Files that nothing refers to any more.
+    #[serde(skip)]
+    pub garbage: Vec<Name>,
+}
+
+/// A record that cannot follow those before it: the bug of whoever asked for it.
+#[derive(Debug, thiserror::Error)]
+#[error("copy {copy} was given a change that {reason}")]
+pub struct Illegal {
+    copy: CopyId,
+    reason: String,
+}
+
+impl Catalog {
+    pub fn new(journal: Place) -> Self {
+        Self {
+            journal,
+            position: 0,
+            witness: None,
+            closed_by: None,
+            lossy: false,
+            lost_tails: Vec::new(),
+            logs: BTreeMap::new(),
+            backlog_bytes: 0,
+            unflushed: BTreeSet::new(),
+            changed: BTreeSet::new(),
+            garbage: Vec::new(),
+        }
+    }
+
+    /// Works out again what a checkpoint leaves out.
+    pub fn restored(mut self) -> Self {
+        self.logs.values_mut().for_each(|log| log.history.doubt_every_segment());
+        self.backlog_bytes = self.logs.values().map(Log::backlog_bytes).sum();
+        self.unflushed = self.logs.keys().copied().collect();
+        self.changed = self.unflushed.clone();
+        self
+    }
+
+    pub fn logs(&self) -> &BTreeMap<CopyId, Log> {
+        &self.logs
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
+    }
+
+    /// `None` if there is no such copy.
+    pub fn update<T>(&mut self, copy: CopyId, change: impl FnOnce(&mut Log) -> T) -> Option<T> {
+        let log = self.logs.get_mut(&copy)?;
+        let before = log.backlog_bytes();
+        let result = change(log);
+        let after = log.backlog_bytes();
+        self.backlog_bytes = self.backlog_bytes - before + after;
+        if after > before {
+            self.unflushed.insert(copy);
+        }
+        self.changed.insert(copy);
+        Some(result)
+    }
+
+    /// `None` if that life is over.
+    pub fn update_life<T>(&mut self, life: Life, change: impl FnOnce(&mut Log) -> T) -> Option<T> {
+        self.update(life.copy, |log| (log.life == life).then(|| change(log))).flatten()
+    }
+
+    /// Turns to garbage what the copy no longer needs.
+    pub fn prune(&mut self, copy: CopyId, prune: impl FnOnce(&mut Log) -> Vec<Name>) {
+        self.garbage.extend(self.logs.get_mut(&copy).map(prune).unwrap_or_default());
+    }
+
+    pub fn apply(&mut self, record: Record) -> Result<(), Illegal> {
+        match record.entry {
+            Entry::Write(witness) => {
+                self.position += 1;
+                self.witness = Some(witness);
+                self.closed_by = None;
+                self.lossy = false;
+                self.lost_tails.clear();
+            }
+            Entry::Close(incarnation) => self.closed_by = Some(incarnation),
+            Entry::Create(copy, partition) => {
+                self.delete(copy);
+                self.logs.insert(copy, Log::new(Life { copy, since: self.position }, partition));
+                self.changed.insert(copy);
+            }
+            Entry::Delete(copy) => self.delete(copy),
+            Entry::Log(copy, entry) => {
+                let applied = self.update(copy, |log| log.apply(entry, record.payload));
+                let applied = applied.unwrap_or_else(|| Err("precedes its creation".into()));
+                applied.map_err(|reason| Illegal { copy, reason })?;
+            }
+            Entry::LostTail(copy, end) => {
+                self.update(copy, |log| log.cut_tail(end));
+                self.lost_tails.push(copy);
+            }
+            Entry::Stored(life, segment, range) => {
+                if self.update_life(life, |log| log.store(segment, range)).is_none() {
+                    self.garbage.extend(segment.names(life.copy));
+                }
+            }
+            Entry::Seal | Entry::Continue(_) => {}
+        }
+        Ok(())
+    }
+
+    fn delete(&mut self, copy: CopyId) {
+        if let Some(log) = self.logs.remove(&copy) {
+            self.backlog_bytes -= log.backlog_bytes();
+            self.garbage.extend(log.files());
+            self.garbage.extend(log.saved.replaced.iter().map(|&file| Name::State(copy, file)));
+        }
+    }
+}

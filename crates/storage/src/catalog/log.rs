@@ -1,0 +1,221 @@
+//! One copy's log.
+//!
+//! # Invariant
+//!
+//! Segments hold only committed batches, so no file is ever truncated. A batch is first
+//! `uncommitted`, then `unwritten`, and then in the `history`. The uncommitted ones run without
+//! a gap from `committed` to the end. An offset below that is missing if nothing holds it.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use hawser_model::{LeaderEpoch, Offset, PartitionId, Timestamp};
+use hawser_protocol::batch::{Batch, BatchHeader};
+use serde::{Deserialize, Serialize};
+
+use super::Saved;
+use super::history::History;
+use crate::name::{FileId, Name};
+use crate::record::{Life, LogEntry};
+use crate::segment::Segment;
+
+#[derive(Serialize, Deserialize)]
+pub struct Log {
+    pub life: Life,
+    pub partition: PartitionId,
+    pub start: Offset,
+    pub committed: Offset,
+    pub adopted: Option<LeaderEpoch>,
+    pub saved: Saved,
+    pub history: History,
+    unwritten: VecDeque<Batch>,
+    unwritten_bytes: u64,
+    /// A body is `None` only during recovery, if it has rotted.
+    uncommitted: VecDeque<(BatchHeader, Option<Bytes>)>,
+}
+
+/// Where to read from some offset on.
+pub enum Location {
+    /// The segment is believed up to `end`.
+    Segment { segment: Segment, end: Offset },
+    /// Consecutive batches.
+    Memory(Vec<Batch>),
+}
+
+impl Log {
+    pub fn new(life: Life, partition: PartitionId) -> Self {
+        Self {
+            life,
+            partition,
+            start: Offset::ZERO,
+            committed: Offset::ZERO,
+            adopted: None,
+            saved: Saved::default(),
+            history: History::default(),
+            unwritten: VecDeque::new(),
+            unwritten_bytes: 0,
+            uncommitted: VecDeque::new(),
+        }
+    }
+
+    pub fn end(&self) -> Offset {
+        self.uncommitted.back().map_or(self.committed, |(header, _)| header.end())
+    }
+
+    /// The size of what is committed.
+    pub fn bytes(&self) -> u64 {
+        self.history.bytes() + self.unwritten_bytes
+    }
+
+    /// What is in memory only because it has not been written to a file yet.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.unwritten_bytes + if self.saved.is_large() { self.saved.unwritten_bytes } else { 0 }
+    }
+
+    pub fn unwritten(&self) -> &VecDeque<Batch> {
+        &self.unwritten
+    }
+
+    /// The uncommitted batches, up to the first that has rotted.
+    pub fn uncommitted(&self) -> impl Iterator<Item = Batch> {
+        self.uncommitted_from(0)
+    }
+
+    fn uncommitted_from(&self, index: usize) -> impl Iterator<Item = Batch> {
+        let batches = self.uncommitted.range(index..);
+        batches.map_while(|(header, body)| Some(Batch { header: *header, body: body.clone()? }))
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = Name> {
+        let copy = self.life.copy;
+        let segments = self.history.segments().values().flat_map(move |it| it.names(copy));
+        segments.chain(self.saved.file.map(|file| Name::State(copy, file.id)))
+    }
+
+    pub fn apply(&mut self, entry: LogEntry, payload: Option<Bytes>) -> Result<(), String> {
+        let (committed, end) = (self.committed, self.end());
+        match entry {
+            LogEntry::Batch(header) if header.base == end => {
+                self.uncommitted.push_back((header, payload));
+            }
+            LogEntry::Commit(offset) if offset <= end => self.commit(offset),
+            LogEntry::Truncate(offset) if offset >= committed => self.cut_tail(offset),
+            LogEntry::Adopt(epoch) => self.adopted = Some(epoch),
+            LogEntry::SaveFull(at) if at <= end => {
+                self.commit(at);
+                self.saved.replace(at, payload);
+            }
+            LogEntry::SaveDelta(at) if at <= end => {
+                self.commit(at);
+                self.saved.add(at, payload);
+            }
+            LogEntry::Skip(to) if to >= end => {
+                self.commit(end);
+                self.committed = to;
+            }
+            LogEntry::Trim(start) if start <= committed => self.start = self.start.max(start),
+            _ => {
+                return Err(format!(
+                    "is out of place, committed to {committed} of {end}: {entry:?}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self, offset: Offset) {
+        while let Some((header, body)) = self.uncommitted.pop_front_if(|it| it.0.end() <= offset) {
+            self.committed = header.end();
+            if let Some(batch) = body.map(|body| Batch { header, body }) {
+                self.unwritten_bytes += batch.size() as u64;
+                self.unwritten.push_back(batch);
+            }
+        }
+    }
+
+    pub fn cut_tail(&mut self, end: Offset) {
+        while self.uncommitted.pop_back_if(|(header, _)| header.end() > end).is_some() {}
+    }
+
+    /// Notes that a segment holds the range, which therefore leaves memory.
+    pub fn store(&mut self, segment: Segment, range: Range<Offset>) {
+        let first = self.unwritten.partition_point(|batch| batch.header.base < range.start);
+        let after = self.unwritten.partition_point(|batch| batch.header.end() <= range.end);
+        for batch in self.unwritten.drain(first..after.max(first)) {
+            self.unwritten_bytes -= batch.size() as u64;
+        }
+        if self.unwritten.is_empty() {
+            self.unwritten = VecDeque::new();
+        }
+        self.history.store(segment, range);
+    }
+
+    /// Recovery replays from the saved state, so nothing is let go beyond that.
+    pub fn floor(&self) -> Offset {
+        self.start.min(self.saved.at)
+    }
+
+    /// Forgets the files that hold nothing from `floor` on, except for those that are growing.
+    pub fn release(&mut self, floor: Offset, growing: &[FileId]) -> Vec<Name> {
+        let copy = self.life.copy;
+        let segments = self.history.release(floor, growing).into_iter();
+        let states = self.saved.replaced.drain(..).map(|file| Name::State(copy, file));
+        segments.flat_map(|segment| segment.names(copy)).chain(states).collect()
+    }
+
+    /// The committed parts of the range that are neither trimmed nor held.
+    pub fn missing(&self, range: Range<Offset>) -> Vec<Range<Offset>> {
+        let range = range.start.max(self.start)..range.end.min(self.committed);
+        let mut held: Vec<_> = self.history.extents(range.clone()).map(|it| it.0).collect();
+        let in_memory = self.unwritten.iter().map(|batch| batch.header.base..batch.header.end());
+        held.extend(in_memory.take_while(|batch| batch.start < range.end));
+        held.sort_by_key(|part| part.start);
+        held.push(range.end..range.end);
+        let mut missing = Vec::new();
+        let mut next = range.start;
+        for part in held {
+            if part.start > next {
+                missing.push(next..part.start);
+            }
+            next = next.max(part.end);
+        }
+        missing
+    }
+
+    /// The range in parts, each with a time that none of its records exceeds.
+    pub fn time_bounds(&self, range: Range<Offset>) -> Vec<(Range<Offset>, Timestamp)> {
+        const UNKNOWN: Timestamp = Timestamp::new(i64::MAX);
+        let mut parts = Vec::new();
+        let mut next = range.start;
+        for (extent, segment) in self.history.extents(range.clone()) {
+            parts.push((next..extent.start, UNKNOWN));
+            parts.push((next.max(extent.start)..extent.end.min(range.end), segment.greatest_time));
+            next = extent.end;
+        }
+        parts.push((next..range.end, UNKNOWN));
+        parts.retain(|(part, _)| !part.is_empty());
+        parts
+    }
+
+    /// `None` if the offset is missing. From memory it takes little more than `max_bytes`.
+    pub fn locate(&self, offset: Offset, max_bytes: u64) -> Option<Location> {
+        if let Some((extent, &segment)) = self.history.extents(offset..offset + 1).next() {
+            return Some(Location::Segment { segment, end: extent.end });
+        }
+        let unwritten = self.unwritten.partition_point(|batch| batch.header.end() <= offset);
+        let uncommitted = self.uncommitted.partition_point(|(header, _)| header.end() <= offset);
+        let mut batches = Vec::new();
+        let (mut next, mut bytes) = (offset, 0);
+        let in_memory = self.unwritten.range(unwritten..).cloned();
+        for batch in in_memory.chain(self.uncommitted_from(uncommitted)) {
+            if batch.header.base > next || bytes > max_bytes {
+                break;
+            }
+            next = batch.header.end();
+            bytes += batch.size() as u64;
+            batches.push(batch);
+        }
+        (!batches.is_empty()).then_some(Location::Memory(batches))
+    }
+}

@@ -1,0 +1,80 @@
+//! Where one copy's saved state is.
+//!
+//! # Invariant
+//!
+//! Unless it is damaged, the state is the pieces in its file and then those still in memory.
+
+use bytes::Bytes;
+use hawser_model::Offset;
+use serde::{Deserialize, Serialize};
+
+use crate::name::FileId;
+
+/// Up to this much stays in memory and in the checkpoint, and so costs no sync of its own.
+const INLINE_BYTES: u64 = 2048;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Saved {
+    pub at: Offset,
+    pub damaged: bool,
+    pub file: Option<StateFile>,
+    pub unwritten: Vec<Bytes>,
+    pub unwritten_bytes: u64,
+    /// Counts the times that all pieces were dropped.
+    #[serde(skip)]
+    pub generation: u64,
+    /// The files of earlier generations.
+    #[serde(skip)]
+    pub replaced: Vec<FileId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateFile {
+    pub id: FileId,
+    pub bytes: u64,
+}
+
+impl Saved {
+    /// Whether the pieces in memory should go to the file.
+    pub fn is_large(&self) -> bool {
+        self.unwritten_bytes > INLINE_BYTES
+    }
+
+    pub fn replace(&mut self, at: Offset, state: Option<Bytes>) {
+        self.lose();
+        self.damaged = false;
+        self.add(at, state);
+    }
+
+    pub fn add(&mut self, at: Offset, delta: Option<Bytes>) {
+        self.at = at;
+        match delta.filter(|_| !self.damaged) {
+            Some(delta) => {
+                self.unwritten_bytes += delta.len() as u64;
+                self.unwritten.push(delta);
+            }
+            None => self.lose(),
+        }
+    }
+
+    pub fn lose(&mut self) {
+        self.damaged = true;
+        self.generation += 1;
+        self.replaced.extend(self.file.take().map(|file| file.id));
+        self.unwritten.clear();
+        self.unwritten_bytes = 0;
+    }
+
+    /// Notes that the first `pieces` in memory were added to the file, or that it was found gone.
+    pub fn note_written(&mut self, generation: u64, pieces: usize, file: Option<StateFile>) {
+        if generation != self.generation {
+            self.replaced.extend(file.map(|file| file.id));
+        } else if file.is_none() {
+            self.lose();
+        } else {
+            self.file = file;
+            let written = self.unwritten.drain(..pieces);
+            self.unwritten_bytes -= written.map(|piece| piece.len() as u64).sum::<u64>();
+        }
+    }
+}

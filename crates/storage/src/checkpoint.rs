@@ -1,0 +1,163 @@
+//! The disk's label and catalog, kept twice.
+//!
+//! # Invariant
+//!
+//! The twins are overwritten one after the other, the sound one last, so a crash leaves at least
+//! one whole. The journal is freed only when both are new, so either is enough to recover from.
+
+use std::io;
+
+use bytes::{Buf, BufMut};
+use hawser_model::DiskId;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Catalog;
+use crate::checksum::checksum;
+use crate::folder::if_found;
+use crate::fs::{Access, FileSystem, is_full};
+use crate::{OpenError, Owner};
+
+pub const TWINS: [&str; 2] = ["a.checkpoint", "b.checkpoint"];
+const DRAFT: &str = "checkpoint.draft";
+const MAGIC: &[u8; 8] = b"HAWSERCK";
+/// Of all that is on the disk. Every version keeps the envelope that says so.
+const FORMAT_VERSION: u32 = 1;
+/// The magic, the checksum of the rest, the version and the size of the contents.
+const ENVELOPE_BYTES: usize = 24;
+const CHECKED_FROM: usize = 12;
+
+/// What never changes about a disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Label {
+    pub disk: DiskId,
+    pub owner: Owner,
+    pub index_interval_bytes: u64,
+}
+
+pub struct Twins {
+    /// One that is known to be whole.
+    sound: usize,
+    /// Counts the checkpoints.
+    serial: u64,
+}
+
+/// The newer of the twins, as read.
+pub struct Loaded {
+    pub label: Label,
+    pub catalog: Catalog,
+    twins: Twins,
+    bytes: Vec<u8>,
+}
+
+impl Twins {
+    /// Labels an empty disk, wholly or not at all.
+    pub fn create(fs: &dyn FileSystem, label: &Label, catalog: &Catalog) -> io::Result<()> {
+        let draft = fs.create(DRAFT, Access::Buffered)?;
+        draft.write_at(0, &Self { sound: 0, serial: 0 }.encode(label, catalog))?;
+        draft.sync()?;
+        fs.sync_folder()?;
+        fs.rename(DRAFT, TWINS[0])
+    }
+
+    /// Writes nothing. `None` if neither twin exists.
+    pub fn load(fs: &dyn FileSystem) -> Result<Option<Loaded>, OpenError> {
+        let mut exists = false;
+        let mut sound = Vec::new();
+        for (index, name) in TWINS.into_iter().enumerate() {
+            let bytes = if_found(fs.read(name))?;
+            exists |= bytes.is_some();
+            sound.extend(decode(index, &bytes.unwrap_or_default())?);
+        }
+        match sound.into_iter().max_by_key(|loaded| loaded.twins.serial) {
+            None if exists => Err(OpenError::Failed("both of its checkpoints are damaged".into())),
+            newest => Ok(newest),
+        }
+    }
+
+    pub fn are_sound(fs: &dyn FileSystem) -> io::Result<bool> {
+        for name in TWINS {
+            if unwrap(&if_found(fs.read(name))?.unwrap_or_default()).is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn encode(&mut self, label: &Label, catalog: &Catalog) -> Vec<u8> {
+        self.serial += 1;
+        let contents = (self.serial, label, catalog);
+        let mut bytes = postcard::to_io(&contents, vec![0; ENVELOPE_BYTES]).expect("it is memory");
+        let size = bytes.len() - ENVELOPE_BYTES;
+        let mut checked = &mut bytes[CHECKED_FROM..];
+        checked.put_u32_le(FORMAT_VERSION);
+        checked.put_u64_le(size as u64);
+        let sum = checksum(&bytes[CHECKED_FROM..]);
+        let mut front = &mut bytes[..];
+        front.put_slice(MAGIC);
+        front.put_u32_le(sum);
+        bytes
+    }
+
+    pub fn write(&mut self, fs: &dyn FileSystem, bytes: &[u8]) -> io::Result<()> {
+        for _ in TWINS {
+            overwrite(fs, 1 - self.sound, bytes)?;
+            self.sound = 1 - self.sound;
+        }
+        Ok(())
+    }
+}
+
+impl Loaded {
+    /// Makes both twins equal and durable. What was read may have been only in the page cache,
+    /// and after a failed sync not even on its way to the device, so it is written again.
+    pub fn settle(self, fs: &dyn FileSystem) -> io::Result<(Twins, Catalog)> {
+        for twin in [self.twins.sound, 1 - self.twins.sound] {
+            match overwrite(fs, twin, &self.bytes) {
+                Err(error) if is_full(&error) => {}
+                written => written?,
+            }
+        }
+        fs.sync_folder()?;
+        Ok((self.twins, self.catalog.restored()))
+    }
+}
+
+/// In place, so that it usually needs no room.
+fn overwrite(fs: &dyn FileSystem, twin: usize, bytes: &[u8]) -> io::Result<()> {
+    const MOST_SLACK_BYTES: u64 = 1 << 20;
+    let existing = if_found(fs.open(TWINS[twin], Access::Buffered))?;
+    let is_new = existing.is_none();
+    let file = existing.map_or_else(|| fs.create(TWINS[twin], Access::Buffered), Ok)?;
+    file.write_at(0, bytes)?;
+    let most_bytes = bytes.len() as u64 + MOST_SLACK_BYTES;
+    if file.size()? > 2 * most_bytes {
+        file.resize(most_bytes)?;
+    }
+    file.sync()?;
+    if is_new { fs.sync_folder() } else { Ok(()) }
+}
+
+/// The version and the whole envelope, if its checksum holds.
+fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let mut fields = bytes.get(..ENVELOPE_BYTES)?.strip_prefix(MAGIC)?;
+    let (sum, version, size) = (fields.get_u32_le(), fields.get_u32_le(), fields.get_u64_le());
+    let whole = bytes.get(..usize::try_from(size).ok()?.checked_add(ENVELOPE_BYTES)?)?;
+    (checksum(&whole[CHECKED_FROM..]) == sum).then_some((version, whole))
+}
+
+fn decode(twin: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> {
+    let Some((version, whole)) = unwrap(bytes) else { return Ok(None) };
+    if version != FORMAT_VERSION {
+        return Err(OpenError::Refused(format!(
+            "it has format {version}, and this program knows only format {FORMAT_VERSION}; \
+             run the release that wrote it"
+        )));
+    }
+    let decoded = postcard::from_bytes(&whole[ENVELOPE_BYTES..]).ok();
+    Ok(decoded.map(|(serial, label, catalog)| Loaded {
+        label,
+        catalog,
+        twins: Twins { sound: twin, serial },
+        bytes: whole.to_vec(),
+    }))
+}

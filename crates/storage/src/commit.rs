@@ -1,0 +1,168 @@
+//! The journal's lane: group commit, with no timer.
+//!
+//! # Invariant
+//!
+//! A round takes whatever has arrived, in order, and is one write and one sync. Its records reach
+//! the catalog, and are reported, only after that sync. A write that cannot go yet waits: for a
+//! journal file, for room, or for upkeep to work off its backlog.
+
+use std::collections::VecDeque;
+use std::io;
+use std::mem::take;
+
+use crate::catalog::Catalog;
+use crate::fs::{BLOCK_BYTES, is_full};
+use crate::journal::{ROUND_HEADER_BYTES, RoundWriter};
+use crate::record::Record;
+use crate::shared::{Purpose, Request, Shared};
+use crate::{Completion, Lane, Ticket};
+
+/// Keeps the wait for a round short, and its buffer small. A single write may be larger.
+const USUAL_ROUND_BYTES: u64 = 4 << 20;
+
+pub struct Committer {
+    writer: RoundWriter,
+    /// Notes come before writes.
+    waiting: VecDeque<Request>,
+}
+
+impl Committer {
+    pub fn new(writer: RoundWriter) -> Self {
+        Self { writer, waiting: VecDeque::new() }
+    }
+
+    pub fn work(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<bool> {
+        let reported = self.collect(shared, out);
+        if self.waiting.is_empty() {
+            return Ok(reported);
+        }
+        let (advanced, is_starved) = match self.advance(shared, out) {
+            Err(error) if is_full(&error) => (false, true),
+            advanced => (advanced?, false),
+        };
+        let status = &mut shared.inbox.lock().journal;
+        status.is_starved |= is_starved;
+        status.is_blocked = !advanced;
+        Ok(advanced || reported)
+    }
+
+    fn collect(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> bool {
+        let (writes, notes, damage) = {
+            let mut inbox = shared.inbox.lock();
+            (take(&mut inbox.writes), take(&mut inbox.notes), take(&mut inbox.damage))
+        };
+        for note in notes {
+            self.waiting.insert(self.notes_waiting(), note);
+        }
+        self.waiting.extend(writes.into_iter().map(|(ticket, witness, changes)| {
+            Request::new(Record::of_write(witness, changes), Purpose::Write(ticket))
+        }));
+        out.extend(damage.iter().cloned().map(|(copy, range)| Completion::Damaged { copy, range }));
+        !damage.is_empty()
+    }
+
+    fn notes_waiting(&self) -> usize {
+        self.waiting.iter().take_while(|it| !matches!(it.purpose, Purpose::Write(_))).count()
+    }
+
+    fn advance(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<bool> {
+        let is_behind = shared.catalog.lock().backlog_bytes() >= shared.options.backlog_bytes;
+        let eligible = if is_behind { self.notes_waiting() } else { self.waiting.len() };
+        if eligible == 0 {
+            return Ok(false);
+        }
+        let count = self.count_fitting(eligible);
+        if count == 0 {
+            return self.move_to_next_file(shared);
+        }
+        let records = self.waiting.range(..count).flat_map(|request| &request.records);
+        let round_bytes = self.writer.write(&shared.folder, records)?;
+        shared.pool.lock().written_bytes += round_bytes;
+        self.finish(shared, count, out);
+        Ok(true)
+    }
+
+    fn count_fitting(&self, eligible: usize) -> usize {
+        let room_bytes = self.writer.place().room_bytes();
+        let mut bytes = ROUND_HEADER_BYTES as u64;
+        let fits = |request: &&Request| {
+            let has_enough = bytes >= USUAL_ROUND_BYTES;
+            bytes += request.most_bytes;
+            !has_enough && bytes <= room_bytes
+        };
+        self.waiting.range(..eligible).take_while(fits).count()
+    }
+
+    fn move_to_next_file(&mut self, shared: &Shared) -> io::Result<bool> {
+        let round_bytes = ROUND_HEADER_BYTES as u64 + self.waiting[0].most_bytes;
+        let next = shared.pool.lock().offer(round_bytes.next_multiple_of(BLOCK_BYTES as u64));
+        shared.wake(Lane::Upkeep);
+        let Some(next) = next else { return Ok(false) };
+        let continued = self.writer.continue_in(&shared.folder, next);
+        continued.inspect_err(|_| shared.pool.lock().take_back())?;
+        shared.catalog.lock().journal = self.writer.place();
+        Ok(true)
+    }
+
+    /// The first `count` requests are durable.
+    fn finish(&mut self, shared: &Shared, count: usize, out: &mut Vec<Completion>) {
+        let mut outcome = Outcome::default();
+        let mut catalog = shared.catalog.lock();
+        catalog.journal = self.writer.place();
+        for request in self.waiting.drain(..count) {
+            for record in request.records {
+                catalog.apply(record).unwrap_or_else(|illegal| panic!("{illegal}"));
+            }
+            outcome.note(request.purpose, &catalog, out);
+        }
+        let position = catalog.position;
+        let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
+        let has_work_for_upkeep = is_flush_due || outcome.has_stored || !catalog.garbage.is_empty();
+        drop(catalog);
+
+        out.extend(outcome.ticket.map(|ticket| Completion::Durable { ticket, position }));
+        outcome.tell_upkeep(shared);
+        if has_work_for_upkeep {
+            shared.wake(Lane::Upkeep);
+        }
+        if !outcome.needs_seal {
+            self.writer.rest();
+        }
+    }
+}
+
+/// What a round has achieved.
+#[derive(Default)]
+struct Outcome {
+    ticket: Option<Ticket>,
+    has_stored: bool,
+    needs_seal: bool,
+}
+
+impl Outcome {
+    fn note(&mut self, purpose: Purpose, catalog: &Catalog, out: &mut Vec<Completion>) {
+        self.needs_seal |= !matches!(purpose, Purpose::Seal);
+        match purpose {
+            Purpose::Write(ticket) => self.ticket = Some(ticket),
+            Purpose::Fill(copy, range) => {
+                self.has_stored = true;
+                out.push(Completion::Filled { copy, range: range.clone(), stored: true });
+                // A part that was passed over as present may have rotted since.
+                let missing = catalog.logs().get(&copy).map(|log| log.missing(range));
+                out.extend(
+                    missing.into_iter().flatten().map(|range| Completion::Damaged { copy, range }),
+                );
+            }
+            Purpose::Recovery | Purpose::Seal => {}
+        }
+    }
+
+    fn tell_upkeep(&self, shared: &Shared) {
+        let mut inbox = shared.inbox.lock();
+        inbox.journal.needs_seal = self.needs_seal;
+        if self.has_stored {
+            inbox.growing.clear();
+        }
+        while inbox.releases.pop_front_if(|(ticket, ..)| Some(*ticket) <= self.ticket).is_some() {}
+    }
+}

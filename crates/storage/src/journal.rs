@@ -1,0 +1,100 @@
+//! The journal: a chain of pre-written files, filled with rounds and recycled.
+//!
+//! # Invariant
+//!
+//! Rounds are numbered consecutively, and one is begun only when the one before is synced. Each
+//! begins on a fresh block, so a block that holds a durable round is not written again until a
+//! checkpoint has freed its file. What is left in a recycled file has lower numbers than any
+//! round that recovery looks for.
+
+mod pool;
+mod replay;
+mod round;
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::pool::Pool;
+pub use self::replay::{Ending, Replay};
+pub use self::round::{ROUND_HEADER_BYTES, RoundWriter};
+use crate::checksum::SEAL_BYTES;
+use crate::folder::Folder;
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
+use crate::name::{FileId, Name};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+/// A file's first block holds its header, and its last is kept for naming its successor.
+pub const FILE_OVERHEAD_BYTES: u64 = 2 * BLOCK;
+/// The seal and the file's size.
+const FILE_HEADER_BYTES: usize = SEAL_BYTES + size_of::<u64>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JournalFile {
+    pub id: FileId,
+    pub bytes: u64,
+}
+
+/// Where a round goes, and its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub file: JournalFile,
+    pub position: u64,
+    pub round: u64,
+}
+
+impl Place {
+    pub fn at_start(file: JournalFile, round: u64) -> Self {
+        Self { file, position: BLOCK, round }
+    }
+
+    /// The most that a round may take here.
+    pub fn room_bytes(&self) -> u64 {
+        self.file.bytes - BLOCK - self.position
+    }
+
+    fn after(self, round_bytes: u64) -> Self {
+        Self { position: self.position + round_bytes, round: self.round + 1, ..self }
+    }
+}
+
+impl JournalFile {
+    pub fn name(self) -> Name {
+        Name::Journal(self.id)
+    }
+
+    /// Writes every block once, so that no later sync has to wait for the file system's own journal.
+    pub fn create(folder: &Folder, bytes: u64) -> io::Result<Self> {
+        let new = Self { id: folder.new_file_id(), bytes: bytes.next_multiple_of(BLOCK) };
+        let file = folder.create(new.name(), Access::Direct)?;
+        if let Err(error) = new.fill(folder, &*file) {
+            folder.remove(new.name())?;
+            return Err(error);
+        }
+        folder.fs.sync_folder()?;
+        Ok(new)
+    }
+
+    fn fill(self, folder: &Folder, file: &dyn File) -> io::Result<()> {
+        const STEP_BYTES: u64 = 256 << 10;
+        let mut buffer = AlignedBuffer::default();
+        for position in (BLOCK..self.bytes).step_by(STEP_BYTES as usize) {
+            file.write_at(position, buffer.get(STEP_BYTES.min(self.bytes - position) as usize))?;
+        }
+        let header = buffer.get(BLOCK_BYTES);
+        header[SEAL_BYTES..FILE_HEADER_BYTES].copy_from_slice(&self.bytes.to_le_bytes());
+        folder.salt(self.id).seal(0, &mut header[..FILE_HEADER_BYTES]);
+        file.write_at(0, header)?;
+        file.sync()
+    }
+
+    /// `None` unless the file is as it was created, apart from its rounds.
+    fn identify(folder: &Folder, id: FileId, file: &dyn File) -> io::Result<Option<Self>> {
+        let mut buffer = AlignedBuffer::default();
+        let block = buffer.get(BLOCK_BYTES);
+        file.read_at(0, block)?;
+        let bytes = file.size()?;
+        let claimed = folder.salt(id).unseal(0, &block[..FILE_HEADER_BYTES]);
+        Ok((claimed == Some(&bytes.to_le_bytes())).then_some(Self { id, bytes }))
+    }
+}

@@ -1,0 +1,126 @@
+//! Reads the journal back, and tells a torn tail from rot.
+//!
+//! # Invariant
+//!
+//! A round is begun only when the one before is synced. So a flawed round is a torn tail only if
+//! no later round can be found; otherwise it was durable, and has rotted. A journal that ends in a
+//! file which is gone, or is not as it was created, has lost rounds too.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::round::Header;
+use super::{BLOCK, JournalFile, Place};
+use crate::folder::Folder;
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
+use crate::name::{FileId, Name};
+use crate::record::{Entry, Record};
+
+pub struct Replay<'a> {
+    folder: &'a Folder,
+    files: BTreeMap<FileId, Found>,
+    /// Of the next round.
+    pub place: Place,
+    /// The files that it has passed through, the present one included.
+    pub chain: Vec<JournalFile>,
+    pub replayed_bytes: u64,
+    /// All of the present file.
+    contents: Bytes,
+}
+
+struct Found {
+    file: Arc<dyn File>,
+    identity: Option<JournalFile>,
+    first_round: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// All that was durable has been read.
+    Whole,
+    Lossy,
+}
+
+impl<'a> Replay<'a> {
+    /// Syncs the journal first, so that nothing is replayed which a power loss could take back.
+    pub fn open(folder: &'a Folder, place: Place) -> io::Result<Self> {
+        let mut files = BTreeMap::new();
+        for name in folder.list()? {
+            if let Name::Journal(id) = name
+                && let Some(file) = folder.open(name, Access::Direct)?
+            {
+                file.sync()?;
+                let identity = JournalFile::identify(folder, id, &*file)?;
+                let first = Header::decode(folder.salt(id), BLOCK, &read(&*file, BLOCK, BLOCK)?);
+                files.insert(id, Found { file, identity, first_round: first.map(|it| it.round) });
+            }
+        }
+        let (chain, contents) = Default::default();
+        let mut replay = Self { folder, files, place, chain, replayed_bytes: 0, contents };
+        replay.enter(place)?;
+        Ok(replay)
+    }
+
+    /// `None` at the journal's end, or where it cannot be followed any further.
+    pub fn next_round(&mut self) -> io::Result<Option<Vec<Record>>> {
+        let header = self.header_at(self.place.position);
+        let Some(header) = header.filter(|it| it.round == self.place.round) else {
+            return Ok(None);
+        };
+        let records = header.records(&self.contents[self.place.position as usize..]);
+        let Some(records) = records else { return Ok(None) };
+        if records.iter().any(|record| record.payload.is_none()) && !self.has_later_round() {
+            return Ok(None);
+        }
+        self.replayed_bytes += header.round_bytes();
+        self.place = self.place.after(header.round_bytes());
+        if let [Record { entry: Entry::Continue(next), .. }] = records[..] {
+            self.enter(Place::at_start(next, self.place.round))?;
+        }
+        Ok(Some(records))
+    }
+
+    pub fn ending(&self) -> Ending {
+        let identity = self.files.get(&self.place.file.id).and_then(|found| found.identity);
+        let is_whole = identity == Some(self.place.file) && !self.has_later_round();
+        if is_whole { Ending::Whole } else { Ending::Lossy }
+    }
+
+    /// The sound files outside the chain.
+    pub fn spare(&self) -> Vec<JournalFile> {
+        let sound = self.files.values().filter_map(|found| found.identity);
+        sound.filter(|file| !self.chain.contains(file)).collect()
+    }
+
+    fn enter(&mut self, place: Place) -> io::Result<()> {
+        self.contents = Bytes::new();
+        if let Some(found) = self.files.get(&place.file.id) {
+            self.contents = read(&*found.file, 0, place.file.bytes)?;
+        }
+        self.chain.push(place.file);
+        self.place = place;
+        Ok(())
+    }
+
+    /// A later round would be further on in this file, or would have opened another.
+    fn has_later_round(&self) -> bool {
+        let positions = (self.place.position..self.place.file.bytes).step_by(BLOCK_BYTES);
+        let here = positions.filter_map(|position| Some(self.header_at(position)?.round));
+        let elsewhere = self.files.values().filter_map(|found| found.first_round);
+        elsewhere.chain(here).any(|round| round > self.place.round)
+    }
+
+    fn header_at(&self, position: u64) -> Option<Header> {
+        let salt = self.folder.salt(self.place.file.id);
+        Header::decode(salt, position, self.contents.get(position as usize..)?)
+    }
+}
+
+fn read(file: &dyn File, position: u64, bytes: u64) -> io::Result<Bytes> {
+    let mut buffer = AlignedBuffer::default();
+    let read = file.read_at(position, buffer.get(bytes as usize))?;
+    Ok(buffer.freeze(read))
+}

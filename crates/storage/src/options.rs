@@ -1,0 +1,100 @@
+//! Sizes and rates.
+
+use std::time::Duration;
+
+use crate::fs::BLOCK_BYTES;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// None of these bears on a promise, and each may differ from one opening to the next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// The size of the first journal file. Later ones double the journal, as traffic demands.
+    pub first_journal_file_bytes: u64,
+    /// The most that the journal grows to. Writes wait for a checkpoint when it is used up.
+    pub journal_bytes: u64,
+    /// How much is journaled before a checkpoint begins. This bounds recovery.
+    pub checkpoint_bytes: u64,
+    /// A checkpoint also begins this long after the last, if anything has been journaled.
+    pub checkpoint_interval: Duration,
+    /// How much committed data gathers in memory before it is written to segments.
+    pub flush_bytes: u64,
+    /// Writes wait while this much is yet to be written to segments.
+    pub backlog_bytes: u64,
+    /// The most that a segment holds, whatever its topic allows.
+    pub segment_bytes: u64,
+    /// How much of a segment one index entry stands for. Fixed when the disk is labelled.
+    pub index_interval_bytes: u64,
+    /// The most files that are held open while they wait for a sync.
+    pub open_files: usize,
+    /// The disk is full when it has less room than this, and until it has twice as much.
+    pub reserve_bytes: u64,
+    /// How often room, retention and sizes are looked at.
+    pub tick: Duration,
+    /// Zero turns the scrub off.
+    pub scrub_bytes_per_second: u64,
+    /// The rest between one pass of the scrub and the next.
+    pub scrub_pause: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            first_journal_file_bytes: 128 * KIB,
+            journal_bytes: 256 * MIB,
+            checkpoint_bytes: 96 * MIB,
+            checkpoint_interval: Duration::from_secs(30),
+            flush_bytes: 4 * MIB,
+            backlog_bytes: 32 * MIB,
+            segment_bytes: 1024 * MIB,
+            index_interval_bytes: 64 * KIB,
+            open_files: 256,
+            reserve_bytes: 128 * MIB,
+            tick: Duration::from_secs(1),
+            scrub_bytes_per_second: 2 * MIB,
+            scrub_pause: Duration::from_secs(20),
+        }
+    }
+}
+
+impl Options {
+    /// For simulations: so small that rolls, checkpoints and recycling happen all the time.
+    pub fn tiny() -> Self {
+        Self {
+            first_journal_file_bytes: 32 * KIB,
+            journal_bytes: 256 * KIB,
+            checkpoint_bytes: 80 * KIB,
+            checkpoint_interval: Duration::from_secs(3),
+            flush_bytes: KIB,
+            backlog_bytes: 16 * KIB,
+            segment_bytes: 4 * KIB,
+            index_interval_bytes: 512,
+            open_files: 4,
+            reserve_bytes: 16 * KIB,
+            tick: Duration::from_millis(200),
+            scrub_bytes_per_second: 64 * KIB,
+            scrub_pause: Duration::from_secs(2),
+        }
+    }
+
+    /// Cut down in proportion, where these sizes would crowd a small disk.
+    pub(crate) fn fitted_to(&self, disk_bytes: u64) -> Self {
+        let least_journal = 4 * self.least_journal_file_bytes();
+        let journal_bytes = self.journal_bytes.min(disk_bytes / 8).max(least_journal);
+        Self {
+            journal_bytes,
+            checkpoint_bytes: self.checkpoint_bytes.min(journal_bytes / 2),
+            backlog_bytes: self.backlog_bytes.max(self.flush_bytes).max(1),
+            segment_bytes: self.segment_bytes.min(disk_bytes / 16),
+            reserve_bytes: self.reserve_bytes.min(disk_bytes / 32),
+            tick: self.tick.max(Duration::from_millis(1)),
+            ..self.clone()
+        }
+    }
+
+    /// A file needs a block for its header, one for a round and one to name its successor.
+    pub(crate) fn least_journal_file_bytes(&self) -> u64 {
+        self.first_journal_file_bytes.max(3 * BLOCK_BYTES as u64)
+    }
+}

@@ -1,0 +1,123 @@
+//! What the journal holds: small entries, some with a payload.
+//!
+//! # Invariant
+//!
+//! An entry is understood without its payload. So a rotted payload costs that one batch or saved
+//! state, and all that follows it can still be replayed.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use hawser_model::metadata::Witness;
+use hawser_model::{CopyId, Incarnation, LeaderEpoch, Offset, PartitionId};
+use hawser_protocol::batch::BatchHeader;
+use serde::{Deserialize, Serialize};
+
+use crate::journal::JournalFile;
+use crate::segment::Segment;
+use crate::{Change, SavedState};
+
+/// No entry takes more than this in the journal, with its payload's size and checksum.
+const MOST_ENTRY_BYTES: usize = 160;
+
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub entry: Entry,
+    /// Empty if the entry has none, and `None` if it has rotted.
+    pub payload: Option<Bytes>,
+}
+
+/// Variants are stored by number: add new ones at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    /// Opens each of the broker's writes.
+    Write(Witness),
+    Close(Incarnation),
+    Create(CopyId, PartitionId),
+    Delete(CopyId),
+    Log(CopyId, LogEntry),
+    /// Recovery found the uncommitted batch at this offset damaged, and ended the log there.
+    LostTail(CopyId, Offset),
+    /// A synced segment now holds this range, in place of whatever did.
+    Stored(Life, Segment, Range<Offset>),
+    /// Says nothing, but proves that the round before it was not torn.
+    Seal,
+    /// The journal goes on in another file.
+    Continue(JournalFile),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LogEntry {
+    /// Its payload is the batch's body.
+    Batch(BatchHeader),
+    Commit(Offset),
+    Truncate(Offset),
+    Adopt(LeaderEpoch),
+    /// Its payload is the state.
+    SaveFull(Offset),
+    /// Its payload is the delta.
+    SaveDelta(Offset),
+    /// Moves the end up. A full save follows.
+    Skip(Offset),
+    Trim(Offset),
+}
+
+/// A copy from its creation to its deletion. Work begun for one life never touches the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life {
+    pub copy: CopyId,
+    /// The disk's position at the creation.
+    pub since: u64,
+}
+
+impl Record {
+    pub fn bare(entry: Entry) -> Self {
+        Self { entry, payload: Some(Bytes::new()) }
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        self.payload.as_deref().unwrap_or_default()
+    }
+
+    /// An upper bound on the room that it takes in a round.
+    pub fn most_bytes(&self) -> usize {
+        MOST_ENTRY_BYTES + self.payload().len()
+    }
+
+    pub fn of_write(witness: Witness, changes: Vec<Change>) -> Vec<Self> {
+        let mut records = Vec::with_capacity(1 + 2 * changes.len());
+        records.push(Self::bare(Entry::Write(witness)));
+        changes.into_iter().for_each(|change| Self::of_change(change, &mut records));
+        records
+    }
+
+    fn of_change(change: Change, out: &mut Vec<Self>) {
+        let with =
+            |copy, entry, bytes| Self { entry: Entry::Log(copy, entry), payload: Some(bytes) };
+        let log = |copy, entry| Self::bare(Entry::Log(copy, entry));
+        let last = match change {
+            Change::Create { copy, partition } => Self::bare(Entry::Create(copy, partition)),
+            Change::Append { copy, batches, committed } => {
+                for batch in batches {
+                    out.push(with(copy, LogEntry::Batch(batch.header), batch.body));
+                }
+                log(copy, LogEntry::Commit(committed))
+            }
+            Change::Truncate { copy, end } => log(copy, LogEntry::Truncate(end)),
+            Change::Adopt { copy, epoch } => log(copy, LogEntry::Adopt(epoch)),
+            Change::Save { copy, at, state } => match state {
+                SavedState::Full(state) => with(copy, LogEntry::SaveFull(at), state),
+                SavedState::Delta(delta) => with(copy, LogEntry::SaveDelta(at), delta),
+            },
+            Change::Jump { copy, at, start, state } => {
+                out.push(log(copy, LogEntry::Skip(at)));
+                out.push(with(copy, LogEntry::SaveFull(at), state));
+                log(copy, LogEntry::Trim(start))
+            }
+            Change::Trim { copy, start } => log(copy, LogEntry::Trim(start)),
+            Change::Delete { copy } => Self::bare(Entry::Delete(copy)),
+            Change::Close { incarnation } => Self::bare(Entry::Close(incarnation)),
+        };
+        out.push(last);
+    }
+}

@@ -1,0 +1,224 @@
+//! Opens a disk: the newer checkpoint, and then the journal after it.
+//!
+//! # Invariant
+//!
+//! Recovery overwrites nothing that a second recovery would need, so a crash during it is safe.
+//! Its work is bounded by the journal's size and by what each copy has logged since its last save,
+//! whatever the logs' size. It needs no room, unless the disk is new or has lost rounds.
+
+mod report;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use hawser_model::{DiskId, Now};
+
+use crate::catalog::Catalog;
+use crate::checkpoint::{Label, Loaded, Twins};
+use crate::commit::Committer;
+use crate::folder::{Folder, if_found};
+use crate::fs::{Access, Claim, FileSystem, is_full};
+use crate::journal::{Ending, JournalFile, Place, Pool, Replay, RoundWriter};
+use crate::name::{FileId, Name};
+use crate::record::{Entry, Record};
+use crate::shared::{Purpose, Shared};
+use crate::upkeep::{Flusher, Retainer, Upkeep, check_whole_segment};
+use crate::{OpenError, Options, Owner, Recovered};
+
+/// More rounds, and more writes, than any journal holds.
+const LEAP: u64 = 1 << 32;
+
+pub struct Opened {
+    pub shared: Shared,
+    pub committer: Committer,
+    pub upkeep: Upkeep,
+    pub recovered: Recovered,
+}
+
+/// Whether the owner may open the disk, as far as can be told without writing to it.
+pub fn check_owner(fs: &dyn FileSystem, owner: &Owner) -> Result<(), OpenError> {
+    if if_found(fs.list())?.is_some() {
+        let _claim = claim(fs)?;
+        load(fs, owner)?;
+    }
+    Ok(())
+}
+
+pub fn claim(fs: &dyn FileSystem) -> Result<Claim, OpenError> {
+    fs.lock().map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => OpenError::Refused(
+            "it is in use; stop the node that has it, or list it only once".into(),
+        ),
+        _ => error.into(),
+    })
+}
+
+pub fn open(
+    fs: Arc<dyn FileSystem>,
+    owner: &Owner,
+    fresh_id: DiskId,
+    options: &Options,
+    now: Now,
+) -> Result<Opened, OpenError> {
+    let options = options.fitted_to(fs.space()?.total_bytes);
+    let loaded = match load(&*fs, owner)? {
+        Some(loaded) => loaded,
+        None => label(&fs, owner, fresh_id, &options)?,
+    };
+    let folder = Folder::new(fs, loaded.label.clone());
+    let (mut twins, catalog) = loaded.settle(&*folder.fs)?;
+    let shared = Shared::new(folder, options, catalog);
+    let mut flusher = Flusher::default();
+
+    audit(&shared)?;
+    if replay(&shared, &mut flusher)? == Ending::Lossy {
+        abandon_journal(&shared, &mut flusher, &mut twins)?;
+    }
+    audit(&shared)?;
+    sweep_up(&shared)?;
+    cut_lost_tails(&shared);
+    let recovered = report::report(&shared)?;
+    shared.inbox.lock().damage.clear();
+
+    let place = shared.catalog.lock().journal;
+    let committer = Committer::new(RoundWriter::open(&shared.folder, place)?);
+    let upkeep = Upkeep::new(&shared, flusher, twins, now);
+    Ok(Opened { shared, committer, upkeep, recovered })
+}
+
+fn load(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<Loaded>, OpenError> {
+    let loaded = Twins::load(fs)?;
+    match loaded.as_ref().map(|loaded| &loaded.label.owner) {
+        Some(other) if other != owner => Err(OpenError::Refused(format!(
+            "it belongs to node {} of cluster {:?}, and this is node {} of cluster {:?}; \
+             give this node a disk of its own",
+            other.node, other.cluster, owner.node, owner.cluster
+        ))),
+        _ => Ok(loaded),
+    }
+}
+
+fn label(
+    fs: &Arc<dyn FileSystem>,
+    owner: &Owner,
+    disk: DiskId,
+    options: &Options,
+) -> Result<Loaded, OpenError> {
+    let index_interval_bytes = options.index_interval_bytes.max(1);
+    let folder =
+        Folder::new(fs.clone(), Label { disk, owner: owner.clone(), index_interval_bytes });
+    // An earlier attempt may have come as far as the first journal file.
+    if folder.list()?.iter().any(|name| *name != Name::Journal(FileId(0))) {
+        let advice = "it holds data but no checkpoint; empty it to use it as a new disk";
+        return Err(OpenError::Failed(advice.into()));
+    }
+    let journal = JournalFile::create(&folder, options.least_journal_file_bytes())?;
+    Twins::create(&**fs, &folder.label, &Catalog::new(Place::at_start(journal, 0)))?;
+    Twins::load(&**fs)?.ok_or_else(|| OpenError::Failed("its new label has vanished".into()))
+}
+
+/// Stops believing segments that are gone or too short. Only each copy's newest few are measured.
+fn audit(shared: &Shared) -> io::Result<()> {
+    const MEASURED_SEGMENTS: usize = 4;
+    let listed = shared.folder.list()?;
+    let mut to_measure = Vec::new();
+    let mut catalog = shared.catalog.lock();
+    let mut gone = Vec::new();
+    for (&copy, log) in catalog.logs() {
+        let segments = log.history.segments().values().rev().map(|&segment| (copy, segment));
+        gone.extend(segments.clone().filter(|(_, it)| !listed.contains(&it.name(copy))));
+        to_measure.extend(segments.take(MEASURED_SEGMENTS));
+    }
+    for (copy, segment) in gone {
+        catalog.update(copy, |log| log.history.cut(segment.range(), |it| it.id == segment.id));
+    }
+    let known = files(&catalog).chain([catalog.journal.file.name()]).chain(listed);
+    known.for_each(|name| shared.folder.retire_file_id(name.file()));
+    drop(catalog);
+
+    for (copy, segment) in to_measure {
+        if let Some(file) = shared.folder.open(segment.name(copy), Access::Buffered)?
+            && file.size()? < segment.bytes
+        {
+            check_whole_segment(shared, copy, segment)?;
+        }
+    }
+    Ok(())
+}
+
+fn files(catalog: &Catalog) -> impl Iterator<Item = Name> {
+    catalog.logs().values().flat_map(|log| log.files())
+}
+
+fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
+    let place = shared.catalog.lock().journal;
+    let mut replay = Replay::open(&shared.folder, place)?;
+    let mut has_room = true;
+    while let Some(records) = replay.next_round()? {
+        let mut catalog = shared.catalog.lock();
+        if let Err(illegal) = records.into_iter().try_for_each(|record| catalog.apply(record)) {
+            tracing::error!(disk = %shared.folder.label.disk, "journal abandoned: {illegal}");
+            return Ok(Ending::Lossy);
+        }
+        catalog.journal = replay.place;
+        let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
+        drop(catalog);
+        if is_flush_due && has_room {
+            match flusher.flush(shared, &Retainer::default()) {
+                Err(error) if is_full(&error) => has_room = false,
+                flushed => flushed?,
+            }
+        }
+    }
+    *shared.pool.lock() = Pool::new(replay.chain.clone(), replay.spare(), replay.replayed_bytes);
+    Ok(replay.ending())
+}
+
+/// Starts a new journal, numbered so that no round of the old one can pass for one of its own.
+fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) -> io::Result<()> {
+    let folder = &shared.folder;
+    tracing::warn!(disk = %folder.label.disk, "the journal is damaged, and durable writes are lost");
+    let file = JournalFile::create(folder, shared.options.least_journal_file_bytes())?;
+    *shared.pool.lock() = Pool::new(vec![file], Vec::new(), 0);
+    let mut names = flusher.unsynced.names();
+    while !names.is_empty() {
+        flusher.unsynced.sync_some(&mut names)?;
+    }
+    folder.fs.sync_folder()?;
+    let mut catalog = shared.catalog.lock();
+    catalog.journal = Place::at_start(file, catalog.journal.round + LEAP);
+    catalog.position += LEAP;
+    catalog.closed_by = None;
+    catalog.lossy = true;
+    let encoded = twins.encode(&folder.label, &catalog);
+    drop(catalog);
+    twins.write(&*folder.fs, &encoded)
+}
+
+/// Leaves it to upkeep to remove the files that nothing refers to.
+fn sweep_up(shared: &Shared) -> io::Result<()> {
+    let listed = shared.folder.list()?;
+    let mut needed: BTreeSet<Name> = shared.pool.lock().files().map(|file| file.name()).collect();
+    let mut catalog = shared.catalog.lock();
+    needed.extend(files(&catalog));
+    catalog.garbage = listed.difference(&needed).copied().collect();
+    Ok(())
+}
+
+/// Ends each log before its first rotted uncommitted batch. The journal is told so before any
+/// write, by a round that also proves that the last one replayed was whole.
+fn cut_lost_tails(shared: &Shared) {
+    let mut catalog = shared.catalog.lock();
+    let mut records = vec![Record::bare(Entry::Seal)];
+    for (&copy, log) in catalog.logs() {
+        let end = log.uncommitted().last().map_or(log.committed, |batch| batch.header.end());
+        records.extend((end < log.end()).then(|| Record::bare(Entry::LostTail(copy, end))));
+    }
+    for record in &records {
+        catalog.apply(record.clone()).expect("any tail may be cut");
+    }
+    drop(catalog);
+    let purpose = if records.len() > 1 { Purpose::Recovery } else { Purpose::Seal };
+    shared.note(records, purpose);
+}

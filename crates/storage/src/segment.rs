@@ -1,0 +1,112 @@
+//! A file of one copy's committed batches, in order, and its index.
+//!
+//! # Invariant
+//!
+//! A segment only grows, and its first [`Segment::bytes`] bytes are frames that hold every batch
+//! which the log has in its range. Whatever lies beyond is left from before a crash.
+
+mod frame;
+mod index;
+mod scanner;
+
+use std::io;
+use std::ops::Range;
+
+use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_protocol::batch::{Batch, BatchHeader};
+use serde::{Deserialize, Serialize};
+
+pub use self::index::{Index, Slots};
+pub use self::scanner::{Cursor, Scanner, Step};
+use crate::folder::Folder;
+use crate::fs::File;
+use crate::name::{FileId, Name};
+
+pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub id: FileId,
+    pub origin: Origin,
+    pub start: Offset,
+    pub end: Offset,
+    pub bytes: u64,
+    /// Of any record.
+    pub greatest_time: Timestamp,
+    /// By the broker's clock.
+    pub first_appended_at: Timestamp,
+    pub last_appended_at: Timestamp,
+}
+
+/// A segment is only ever continued in the way that it was begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    Journal,
+    Fill,
+    Compaction,
+}
+
+impl Segment {
+    pub fn empty(id: FileId, origin: Origin, start: Offset) -> Self {
+        Self {
+            id,
+            origin,
+            start,
+            end: start,
+            bytes: 0,
+            greatest_time: BEFORE_ALL_TIME,
+            first_appended_at: BEFORE_ALL_TIME,
+            last_appended_at: BEFORE_ALL_TIME,
+        }
+    }
+
+    pub fn range(&self) -> Range<Offset> {
+        self.start..self.end
+    }
+
+    pub fn name(&self, copy: CopyId) -> Name {
+        Name::Segment(copy, self.id)
+    }
+
+    pub fn names(&self, copy: CopyId) -> [Name; 2] {
+        [self.name(copy), Name::Index(copy, self.id)]
+    }
+
+    /// What retention counts its age from: its records' time, or the broker's if they have none.
+    pub fn retention_time(&self) -> Timestamp {
+        if self.greatest_time.get() >= 0 { self.greatest_time } else { self.last_appended_at }
+    }
+
+    /// Writes batches at the end of the file, and returns the segment that this makes.
+    pub fn append(
+        mut self,
+        folder: &Folder,
+        copy: CopyId,
+        file: &dyn File,
+        batches: &[Batch],
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Self> {
+        let (salt, position) = (folder.salt(self.id), self.bytes);
+        let mut slots = Slots::new(folder, self.id, position);
+        buffer.clear();
+        for batch in batches {
+            let cursor = Cursor::at_batch(self.bytes, &batch.header, self.greatest_time);
+            frame::encode(salt, self.bytes, batch, buffer);
+            self.note(&batch.header, position + buffer.len() as u64);
+            slots.add(cursor, self.bytes);
+        }
+        file.write_at(position, buffer)?;
+        slots.write(folder, copy)?;
+        Ok(self)
+    }
+
+    fn note(&mut self, header: &BatchHeader, bytes: u64) {
+        if self.bytes == 0 {
+            self.first_appended_at = header.appended_at;
+        }
+        self.bytes = bytes;
+        self.end = header.end();
+        self.greatest_time = self.greatest_time.max(header.contents.max_timestamp);
+        self.last_appended_at = self.last_appended_at.max(header.appended_at);
+    }
+}

@@ -1,0 +1,156 @@
+//! Reads a segment's frames in order, and steps over damage.
+//!
+//! # Invariant
+//!
+//! Every offset of the segment from where the scan began is in a frame that it yields, in a range
+//! that it reports as damaged, or in a gap that the log really has. A file that is short or gone
+//! is damaged like any other.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_protocol::batch::BatchHeader;
+
+use super::frame::{self, Frame, MOST_HEADER_BYTES};
+use super::{BEFORE_ALL_TIME, Index, Segment};
+use crate::checksum::{Salt, checksum};
+use crate::folder::Folder;
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
+
+/// A place between two frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    pub position: u64,
+    /// Batches before the cursor end by this offset, and those after it begin at or beyond it.
+    pub offset: Offset,
+    /// Of the batches before the cursor.
+    pub greatest_time: Timestamp,
+}
+
+impl Cursor {
+    pub fn at_start(segment: &Segment) -> Self {
+        Self { position: 0, offset: segment.start, greatest_time: BEFORE_ALL_TIME }
+    }
+
+    pub fn at_batch(position: u64, header: &BatchHeader, greatest_time: Timestamp) -> Self {
+        Self { position, offset: header.base, greatest_time }
+    }
+}
+
+pub enum Step {
+    /// Its header is sound. Its body has not been looked at.
+    Frame(Frame),
+    Damage(Range<Offset>),
+    End,
+}
+
+pub struct Scanner {
+    file: Option<Arc<dyn File>>,
+    salt: Salt,
+    segment: Segment,
+    pub cursor: Cursor,
+    /// The least that is read at a time.
+    pub read_ahead_bytes: u64,
+    window: Bytes,
+    /// What the window stands for. It holds less if the file is short.
+    window_positions: Range<u64>,
+}
+
+impl Scanner {
+    pub fn open(
+        folder: &Folder,
+        copy: CopyId,
+        segment: Segment,
+        access: Access,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            file: folder.open(segment.name(copy), access)?,
+            salt: folder.salt(segment.id),
+            segment,
+            cursor: Cursor::at_start(&segment),
+            read_ahead_bytes: 0,
+            window: Bytes::new(),
+            window_positions: 0..0,
+        })
+    }
+
+    /// Skips as far as the index allows, to a frame that is really there.
+    pub fn seek(
+        &mut self,
+        index: &mut Index,
+        may_skip_to: impl Fn(&Cursor) -> bool,
+    ) -> io::Result<()> {
+        while let Some(cursor) = index.search(&may_skip_to)? {
+            if self.frame_at(cursor.position)?.is_some_and(|it| it.header.base == cursor.offset) {
+                self.cursor = cursor;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn step(&mut self) -> io::Result<Step> {
+        if self.cursor.position >= self.segment.bytes {
+            return Ok(Step::End);
+        }
+        let Some(frame) = self.frame_at(self.cursor.position)? else { return self.skip_damage() };
+        self.cursor = Cursor {
+            position: frame.end_position(),
+            offset: frame.header.end(),
+            greatest_time: self.cursor.greatest_time.max(frame.header.contents.max_timestamp),
+        };
+        Ok(Step::Frame(frame))
+    }
+
+    /// `None` if it has rotted.
+    pub fn body(&mut self, frame: &Frame) -> io::Result<Option<Bytes>> {
+        let within = self.load(frame.body_position..frame.end_position())?;
+        let body = self.window.slice(within);
+        let is_whole = body.len() == frame.body_bytes as usize;
+        Ok((is_whole && checksum(&body) == frame.body_checksum).then_some(body))
+    }
+
+    fn skip_damage(&mut self) -> io::Result<Step> {
+        let from = self.cursor;
+        (self.cursor.position, self.cursor.offset) = (self.segment.bytes, self.segment.end);
+        let file_bytes = self.file.as_ref().map_or(Ok(0), |file| file.size())?;
+        for position in from.position + 1..self.segment.bytes.min(file_bytes) {
+            if let Some(frame) = self.frame_at(position)? {
+                self.cursor = Cursor::at_batch(position, &frame.header, from.greatest_time);
+                break;
+            }
+        }
+        Ok(Step::Damage(from.offset..self.cursor.offset))
+    }
+
+    fn frame_at(&mut self, position: u64) -> io::Result<Option<Frame>> {
+        let within = self.load(position..position + MOST_HEADER_BYTES as u64)?;
+        Ok(frame::decode(self.salt, position, &self.window[within]))
+    }
+
+    /// Moves the window over these positions, and says where in it lies as much as exists of them.
+    fn load(&mut self, positions: Range<u64>) -> io::Result<Range<usize>> {
+        let end = positions.end.min(self.segment.bytes).max(positions.start);
+        if positions.start < self.window_positions.start || end > self.window_positions.end {
+            let ahead = positions.start.saturating_add(self.read_ahead_bytes);
+            self.read_window(positions.start, end.max(ahead.min(self.segment.bytes)))?;
+        }
+        let within =
+            |position| self.window.len().min((position - self.window_positions.start) as _);
+        Ok(within(positions.start)..within(end))
+    }
+
+    fn read_window(&mut self, start: u64, end: u64) -> io::Result<()> {
+        let block = BLOCK_BYTES as u64;
+        let positions = start / block * block..end.next_multiple_of(block);
+        let mut buffer = AlignedBuffer::default();
+        let room = buffer.get((positions.end - positions.start) as usize);
+        let read = self.file.as_ref().map_or(Ok(0), |file| file.read_at(positions.start, room))?;
+        self.window = buffer.freeze(read);
+        self.window_positions = positions;
+        Ok(())
+    }
+}

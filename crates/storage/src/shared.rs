@@ -1,0 +1,201 @@
+//! Where the lanes meet.
+//!
+//! # Invariant
+//!
+//! No lock here is held across I/O, and none is taken while another is held.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::metadata::Witness;
+use hawser_model::{CopyId, Offset, Retention};
+use hawser_protocol::peer::backfill::Chunk;
+use parking_lot::{Condvar, Mutex};
+
+use crate::catalog::Catalog;
+use crate::folder::Folder;
+use crate::journal::Pool;
+use crate::name::FileId;
+use crate::record::Record;
+use crate::{Change, Command, Lane, Options, Priority, ReadId, Ticket, TimeQuery};
+
+pub struct Shared {
+    pub folder: Folder,
+    pub options: Options,
+    pub catalog: Mutex<Catalog>,
+    pub pool: Mutex<Pool>,
+    pub inbox: Mutex<Inbox>,
+    bells: [Bell; Lane::ALL.len()],
+}
+
+/// What waits for each lane.
+#[derive(Default)]
+pub struct Inbox {
+    pub writes: Vec<(Ticket, Witness, Vec<Change>)>,
+    /// Storage's own records. They go ahead of the broker's.
+    pub notes: Vec<Request>,
+    /// Reported by the journal's lane, so as to keep its order with the fills that mend it.
+    pub damage: Vec<(CopyId, Range<Offset>)>,
+
+    pub client_reads: VecDeque<Read>,
+    pub bulk_reads: VecDeque<Read>,
+
+    pub fills: VecDeque<(CopyId, Chunk)>,
+    /// `None` when the copy is deleted.
+    pub retentions: Vec<(CopyId, Option<Retention>)>,
+    pub damaged_indexes: BTreeSet<(CopyId, FileId)>,
+    /// The segments that a note on its way to the journal is about.
+    pub growing: Vec<FileId>,
+    /// What the writes that are not yet durable will let go of: all before this offset.
+    pub releases: VecDeque<(Ticket, CopyId, Offset)>,
+    pub journal: JournalStatus,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct JournalStatus {
+    /// Writes are waiting for upkeep.
+    pub is_blocked: bool,
+    /// Even overwriting took room that there was not, as on a copy-on-write file system.
+    pub is_starved: bool,
+    /// The last round holds something that rot must not be able to pass off as a torn tail.
+    pub needs_seal: bool,
+}
+
+/// Records that go into one round together.
+pub struct Request {
+    pub records: Vec<Record>,
+    pub most_bytes: u64,
+    pub purpose: Purpose,
+}
+
+pub enum Purpose {
+    Write(Ticket),
+    Fill(CopyId, Range<Offset>),
+    Recovery,
+    Seal,
+}
+
+pub struct Read {
+    pub id: ReadId,
+    pub copy: CopyId,
+    pub range: Range<Offset>,
+    pub question: Question,
+}
+
+pub enum Question {
+    Batches { max_bytes: u32, priority: Priority },
+    Time(TimeQuery),
+}
+
+#[derive(Default)]
+struct Bell {
+    has_rung: Mutex<bool>,
+    rung: Condvar,
+}
+
+impl Request {
+    pub fn new(records: Vec<Record>, purpose: Purpose) -> Self {
+        let most_bytes = records.iter().map(Record::most_bytes).sum::<usize>() as u64;
+        Self { records, most_bytes, purpose }
+    }
+}
+
+impl Shared {
+    pub fn new(folder: Folder, options: Options, catalog: Catalog) -> Self {
+        let (pool, inbox, bells) = Default::default();
+        Self { folder, options, catalog: Mutex::new(catalog), pool, inbox, bells }
+    }
+
+    pub fn submit(&self, command: Command) {
+        let lane = self.inbox.lock().accept(command);
+        self.wake(lane);
+    }
+
+    pub fn note(&self, records: Vec<Record>, purpose: Purpose) {
+        self.inbox.lock().notes.push(Request::new(records, purpose));
+        self.wake(Lane::Journal);
+    }
+
+    /// Stops believing a segment within a range, and says so if that is news.
+    pub fn report_damage(&self, copy: CopyId, segment: FileId, range: Range<Offset>) {
+        let cut = self.catalog.lock().update(copy, |log| {
+            let mut lost = log.history.cut(range, |holder| holder.id == segment);
+            lost.retain(|range| range.end > log.start);
+            lost
+        });
+        for range in cut.unwrap_or_default() {
+            let disk = self.folder.label.disk;
+            tracing::warn!(%disk, %copy, from = %range.start, to = %range.end, "found damage");
+            self.inbox.lock().damage.push((copy, range));
+            self.wake(Lane::Journal);
+        }
+    }
+
+    pub fn wake(&self, lane: Lane) {
+        let bell = &self.bells[lane as usize];
+        *bell.has_rung.lock() = true;
+        bell.rung.notify_one();
+    }
+
+    pub fn wait(&self, lane: Lane, timeout: Option<Duration>) {
+        let bell = &self.bells[lane as usize];
+        let mut has_rung = bell.has_rung.lock();
+        match timeout {
+            _ if *has_rung => {}
+            Some(timeout) => _ = bell.rung.wait_for(&mut has_rung, timeout),
+            None => bell.rung.wait(&mut has_rung),
+        }
+        *has_rung = false;
+    }
+}
+
+impl Inbox {
+    fn accept(&mut self, command: Command) -> Lane {
+        match command {
+            Command::Write { ticket, witness, changes } => {
+                changes.iter().for_each(|change| self.preview(ticket, change));
+                self.writes.push((ticket, witness, changes));
+                Lane::Journal
+            }
+            Command::Read { id, copy, range, max_bytes, priority } => {
+                let queue = match priority {
+                    Priority::Client => &mut self.client_reads,
+                    Priority::Bulk => &mut self.bulk_reads,
+                };
+                let question = Question::Batches { max_bytes, priority };
+                queue.push_back(Read { id, copy, range, question });
+                Lane::Reads
+            }
+            Command::FindTime { id, copy, range, query } => {
+                self.client_reads.push_back(Read {
+                    id,
+                    copy,
+                    range,
+                    question: Question::Time(query),
+                });
+                Lane::Reads
+            }
+            Command::Fill { copy, chunk } => {
+                self.fills.push_back((copy, chunk));
+                Lane::Upkeep
+            }
+            Command::Retain { copy, retention } => {
+                self.retentions.push((copy, Some(retention)));
+                Lane::Upkeep
+            }
+        }
+    }
+
+    /// Tells upkeep what it cannot wait to learn from the journal.
+    fn preview(&mut self, ticket: Ticket, change: &Change) {
+        match *change {
+            Change::Trim { copy, start } => self.releases.push_back((ticket, copy, start)),
+            Change::Delete { copy } => {
+                self.releases.push_back((ticket, copy, Offset::new(u64::MAX)));
+                self.retentions.push((copy, None));
+            }
+            _ => {}
+        }
+    }
+}

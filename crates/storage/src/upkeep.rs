@@ -1,0 +1,200 @@
+//! The lane that does all that no write is waiting for.
+//!
+//! # Invariant
+//!
+//! Only this lane creates and removes files, and only this lane writes any but the journal. Its
+//! jobs take turns, so none starves another. One that runs out of room is left as it was before,
+//! and tried again on the next tick.
+
+mod checkpointer;
+mod fill;
+mod flush;
+mod retention;
+mod room;
+mod scrub;
+mod unsynced;
+
+use std::io;
+use std::mem::take;
+
+use hawser_model::{CopyId, Instant, Now};
+
+use self::checkpointer::Checkpointer;
+pub use self::flush::Flusher;
+pub use self::retention::Retainer;
+use self::room::Room;
+use self::scrub::Scrub;
+pub use self::scrub::check_whole_segment;
+use crate::checkpoint::Twins;
+use crate::fs::is_full;
+use crate::journal::JournalFile;
+use crate::name::FileId;
+use crate::record::{Entry, Record};
+use crate::shared::{Purpose, Shared};
+use crate::{Completion, Lane};
+
+#[derive(Clone, Copy)]
+enum Job {
+    Remove,
+    GrowJournal,
+    Flush,
+    Checkpoint,
+    Fill,
+    Scrub,
+}
+
+const JOBS: [Job; 6] =
+    [Job::Remove, Job::GrowJournal, Job::Flush, Job::Checkpoint, Job::Fill, Job::Scrub];
+
+pub struct Upkeep {
+    pub next_tick: Instant,
+    next_job: usize,
+    flusher: Flusher,
+    /// Each tick flushes even a little, so that an idle disk holds nothing in memory.
+    is_flush_due: bool,
+    checkpointer: Checkpointer,
+    retainer: Retainer,
+    room: Room,
+    scrub: Scrub,
+    /// Lower numbers are from before the disk was opened.
+    first_file: FileId,
+    journaled_bytes_at_last_tick: u64,
+}
+
+impl Upkeep {
+    pub fn new(shared: &Shared, flusher: Flusher, twins: Twins, now: Now) -> Self {
+        Self {
+            next_tick: now.instant,
+            next_job: 0,
+            flusher,
+            is_flush_due: false,
+            checkpointer: Checkpointer::new(twins, now.instant),
+            retainer: Retainer::default(),
+            room: Room::default(),
+            scrub: Scrub::new(now.instant + shared.options.tick),
+            first_file: shared.folder.new_file_id(),
+            journaled_bytes_at_last_tick: 0,
+        }
+    }
+
+    pub fn work(
+        &mut self,
+        shared: &Shared,
+        now: Now,
+        out: &mut Vec<Completion>,
+    ) -> io::Result<bool> {
+        let retentions = take(&mut shared.inbox.lock().retentions);
+        retentions.into_iter().for_each(|(copy, retention)| self.retainer.set(copy, retention));
+        if now.instant >= self.next_tick {
+            self.next_tick = now.instant + shared.options.tick;
+            self.tick(shared, now, out)?;
+            return Ok(true);
+        }
+        for _ in JOBS {
+            let job = JOBS[self.next_job];
+            self.next_job = (self.next_job + 1) % JOBS.len();
+            match self.run(job, shared, now, out) {
+                Ok(false) => continue,
+                Ok(true) => {}
+                Err(error) if is_full(&error) => self.room.note_starved(out),
+                Err(error) => return Err(error),
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    fn run(
+        &mut self,
+        job: Job,
+        shared: &Shared,
+        now: Now,
+        out: &mut Vec<Completion>,
+    ) -> io::Result<bool> {
+        match job {
+            Job::Remove => self.remove_garbage(shared),
+            Job::Fill => fill::store_next(shared, self, out),
+            Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),
+            _ if self.room.is_starved => Ok(false),
+            Job::GrowJournal => self.grow_journal(shared),
+            Job::Flush => self.flush(shared),
+            Job::Checkpoint => {
+                self.checkpointer.work(shared, now, &mut self.flusher, &self.retainer)
+            }
+        }
+    }
+
+    fn tick(&mut self, shared: &Shared, now: Now, out: &mut Vec<Completion>) -> io::Result<()> {
+        let space = shared.folder.inspect()?;
+        self.room.review(shared, space, out);
+        let sizes = self.prune(shared);
+        self.retainer.review(shared, sizes.iter().map(|(copy, _)| *copy), now.wall, out);
+        self.room.report_usage(sizes, space, out);
+        self.is_flush_due = true;
+        self.scrub.earn(&shared.options);
+        self.seal_if_idle(shared);
+        Ok(())
+    }
+
+    /// Lets go of what the changed copies no longer need, and returns their sizes.
+    fn prune(&self, shared: &Shared) -> Vec<(CopyId, u64)> {
+        let growing = shared.inbox.lock().growing.clone();
+        let mut catalog = shared.catalog.lock();
+        let changed = take(&mut catalog.changed);
+        let size = |copy| {
+            catalog.prune(copy, |log| log.release(log.floor(), &growing));
+            Some((copy, catalog.logs().get(&copy)?.bytes()))
+        };
+        changed.into_iter().filter_map(size).collect()
+    }
+
+    /// Rot in the last round looks like a torn write, so an idle journal ends in an empty round.
+    fn seal_if_idle(&mut self, shared: &Shared) {
+        let journaled_bytes = shared.pool.lock().written_bytes;
+        if journaled_bytes == self.journaled_bytes_at_last_tick {
+            self.flusher.rest();
+            if take(&mut shared.inbox.lock().journal.needs_seal) {
+                shared.note(vec![Record::bare(Entry::Seal)], Purpose::Seal);
+            }
+        }
+        self.journaled_bytes_at_last_tick = journaled_bytes;
+    }
+
+    fn remove_garbage(&mut self, shared: &Shared) -> io::Result<bool> {
+        /// Removing a large file can take a while.
+        const FILES_PER_TURN: usize = 4;
+        for removed in 0..FILES_PER_TURN {
+            let Some(name) = shared.catalog.lock().garbage.pop() else { return Ok(removed > 0) };
+            self.flusher.unsynced.forget(name);
+            shared.folder.remove(name)?;
+            self.room.is_starved = false;
+        }
+        Ok(true)
+    }
+
+    fn grow_journal(&mut self, shared: &Shared) -> io::Result<bool> {
+        let mut pool = shared.pool.lock();
+        let surplus = pool.shed(&shared.options);
+        let growth =
+            pool.growth(&shared.options).filter(|_| !self.room.is_full || pool.awaits_growth());
+        drop(pool);
+        if let Some(file) = surplus {
+            shared.folder.remove(file.name())?;
+        }
+        if let Some(bytes) = growth {
+            let file = JournalFile::create(&shared.folder, bytes)?;
+            shared.pool.lock().add(file);
+            shared.wake(Lane::Journal);
+        }
+        Ok(surplus.is_some() || growth.is_some())
+    }
+
+    fn flush(&mut self, shared: &Shared) -> io::Result<bool> {
+        let least_bytes = if take(&mut self.is_flush_due) { 1 } else { shared.options.flush_bytes };
+        if shared.catalog.lock().backlog_bytes() < least_bytes.max(1) {
+            return Ok(false);
+        }
+        self.flusher.flush(shared, &self.retainer)?;
+        Ok(true)
+    }
+}

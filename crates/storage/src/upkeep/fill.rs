@@ -1,0 +1,112 @@
+//! Stores missing history straight into segments.
+//!
+//! # Invariant
+//!
+//! The segment and its name are synced before the journal is told of it, and the catalog learns
+//! of it only from the journal. One fill is on its way at a time, so each sees the last one's work.
+
+use std::io;
+use std::ops::Range;
+
+use hawser_model::{CopyId, Offset};
+use hawser_protocol::batch::Batch;
+use hawser_protocol::peer::backfill::Chunk;
+
+use super::Upkeep;
+use crate::Completion;
+use crate::fs::{Access, is_full};
+use crate::record::{Entry, Life, Record};
+use crate::segment::{Origin, Segment};
+use crate::shared::{Purpose, Shared};
+
+/// A missing range, and the segment that it continues unless it begins one.
+struct Part {
+    life: Life,
+    range: Range<Offset>,
+    segment: Option<Segment>,
+}
+
+pub fn store_next(
+    shared: &Shared,
+    upkeep: &mut Upkeep,
+    out: &mut Vec<Completion>,
+) -> io::Result<bool> {
+    let mut inbox = shared.inbox.lock();
+    let is_free = inbox.growing.is_empty() || upkeep.room.is_full;
+    let Some((copy, chunk)) = inbox.fills.pop_front_if(|_| is_free) else { return Ok(false) };
+    drop(inbox);
+    let refusal = Completion::Filled { copy, range: chunk.range.clone(), stored: false };
+    if upkeep.room.is_full {
+        out.push(refusal);
+        return Ok(true);
+    }
+    let parts = plan(shared, upkeep, copy, &chunk);
+    let mut begun = Vec::new();
+    let written = parts.iter().map(|part| write(shared, upkeep, part, &chunk, &mut begun));
+    match written.collect::<io::Result<Vec<Segment>>>() {
+        Ok(segments) => {
+            shared.inbox.lock().growing = segments.iter().map(|segment| segment.id).collect();
+            let stored = parts.into_iter().zip(segments);
+            let entries =
+                stored.map(|(part, segment)| Entry::Stored(part.life, segment, part.range));
+            shared.note(entries.map(Record::bare).collect(), Purpose::Fill(copy, chunk.range));
+            Ok(true)
+        }
+        Err(error) => {
+            shared.catalog.lock().garbage.extend(begun.iter().flat_map(|it| it.names(copy)));
+            out.extend(is_full(&error).then_some(refusal));
+            Err(error)
+        }
+    }
+}
+
+fn plan(shared: &Shared, upkeep: &Upkeep, copy: CopyId, chunk: &Chunk) -> Vec<Part> {
+    let limits = upkeep.retainer.limits(copy, &shared.options);
+    let catalog = shared.catalog.lock();
+    let Some(log) = catalog.logs().get(&copy) else { return Vec::new() };
+    let part = |range: Range<Offset>| {
+        let first = batches_within(chunk, &range).first();
+        // One from before the opening may have an index that tells of a fill which was lost.
+        let segment = log.history.ending_at(range.start).copied().filter(|segment| {
+            segment.origin == Origin::Fill
+                && segment.id > upkeep.first_file
+                && first.is_none_or(|it| limits.admit(segment.bytes, segment.first_appended_at, it))
+        });
+        Part { life: log.life, range, segment }
+    };
+    log.missing(chunk.range.clone()).into_iter().map(part).collect()
+}
+
+fn batches_within<'a>(chunk: &'a Chunk, range: &Range<Offset>) -> &'a [Batch] {
+    let first = chunk.batches.partition_point(|batch| batch.header.end() <= range.start);
+    let after = chunk.batches.partition_point(|batch| batch.header.base < range.end);
+    &chunk.batches[first..after]
+}
+
+fn write(
+    shared: &Shared,
+    upkeep: &mut Upkeep,
+    part: &Part,
+    chunk: &Chunk,
+    begun: &mut Vec<Segment>,
+) -> io::Result<Segment> {
+    let (folder, copy) = (&shared.folder, part.life.copy);
+    let existing = part.segment.map(|segment| folder.open(segment.name(copy), Access::Buffered));
+    let (segment, file) = match part.segment.zip(existing.transpose()?.flatten()) {
+        Some(continued) => continued,
+        None => {
+            let segment =
+                Segment::empty(folder.new_journaled_file_id(), Origin::Fill, part.range.start);
+            begun.push(segment);
+            (segment, folder.create(segment.name(copy), Access::Buffered)?)
+        }
+    };
+    let batches = batches_within(chunk, &part.range);
+    let grown = segment.append(folder, copy, &*file, batches, &mut upkeep.flusher.buffer)?;
+    file.sync()?;
+    file.release(segment.bytes..grown.bytes);
+    if segment.start == part.range.start {
+        folder.fs.sync_folder()?;
+    }
+    Ok(Segment { end: part.range.end, ..grown })
+}

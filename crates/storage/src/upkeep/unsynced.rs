@@ -1,0 +1,91 @@
+//! The files that have been written since their last sync.
+//!
+//! # Invariant
+//!
+//! Each stays open until it is synced, so that an error in writing it back cannot go unseen.
+//! Their number is bounded, and their data is sent to the device a little at a time, so that the
+//! journal never queues behind much of it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use crate::fs::{Access, BLOCK_BYTES, File};
+use crate::name::Name;
+use crate::shared::Shared;
+
+/// Writing back starts once a file has this much waiting.
+const WRITE_BACK_BYTES: u64 = 1 << 20;
+const BYTES_PER_TURN: u64 = 4 << 20;
+const FILES_PER_TURN: usize = 16;
+
+#[derive(Default)]
+pub struct Unsynced {
+    files: BTreeMap<Name, Dirty>,
+}
+
+struct Dirty {
+    file: Arc<dyn File>,
+    /// Writing back has been started up to here.
+    released: u64,
+    end: u64,
+}
+
+impl Unsynced {
+    /// A file to be written at `position`: a new one if that is zero. `None` if it is gone.
+    pub fn open(
+        &mut self,
+        shared: &Shared,
+        name: Name,
+        position: u64,
+    ) -> io::Result<Option<Arc<dyn File>>> {
+        if let Some(dirty) = self.files.get(&name) {
+            return Ok(Some(dirty.file.clone()));
+        }
+        if self.files.len() >= shared.options.open_files
+            && let Some((_, dirty)) = self.files.pop_first()
+        {
+            dirty.file.sync()?;
+        }
+        let file = match position {
+            0 => Some(shared.folder.create(name, Access::Buffered)?),
+            _ => shared.folder.open(name, Access::Buffered)?,
+        };
+        let dirty = file.clone().map(|file| Dirty { file, released: position, end: position });
+        self.files.extend(dirty.map(|dirty| (name, dirty)));
+        Ok(file)
+    }
+
+    pub fn note_written(&mut self, name: Name, end: u64) {
+        let Some(dirty) = self.files.get_mut(&name) else { return };
+        dirty.end = end;
+        let whole_blocks = end - end % BLOCK_BYTES as u64;
+        if whole_blocks >= dirty.released + WRITE_BACK_BYTES {
+            dirty.file.release(dirty.released..whole_blocks);
+            dirty.released = whole_blocks;
+        }
+    }
+
+    pub fn forget(&mut self, name: Name) {
+        self.files.remove(&name);
+    }
+
+    pub fn names(&self) -> Vec<Name> {
+        self.files.keys().copied().collect()
+    }
+
+    /// Syncs a few of these, and takes them off the list. All of their data is sent first, so
+    /// that one commit of the file system's own journal serves for them all.
+    pub fn sync_some(&mut self, names: &mut Vec<Name>) -> io::Result<()> {
+        let (mut group, mut bytes) = (Vec::new(), 0);
+        while bytes < BYTES_PER_TURN && group.len() < FILES_PER_TURN {
+            let Some(name) = names.pop() else { break };
+            if let Some(dirty) = self.files.remove(&name) {
+                dirty.file.release(dirty.released..dirty.end);
+                bytes += dirty.end - dirty.released;
+                group.push(dirty.file);
+            }
+        }
+        group.iter().try_for_each(|file| file.sync())
+    }
+}

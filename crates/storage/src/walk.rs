@@ -1,0 +1,199 @@
+//! Goes through a range of one copy's batches, wherever they lie.
+//!
+//! # Invariant
+//!
+//! A batch is handed over only once its header and body have passed their checksums, and none is
+//! passed over in silence: a walk that meets damage reports it, and stops there. Files are read
+//! without a lock, so one may vanish meanwhile; the catalog then says what became of its range.
+
+use std::io;
+use std::ops::{ControlFlow, Range};
+
+use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
+
+use crate::catalog::Location;
+use crate::fs::Access;
+use crate::segment::{BEFORE_ALL_TIME, Index, Scanner, Segment, Step};
+use crate::shared::Shared;
+use crate::{Lane, ReadError};
+
+const MOST_READ_AHEAD_BYTES: u64 = 4 << 20;
+
+pub struct Walk<'a> {
+    shared: &'a Shared,
+    copy: CopyId,
+    /// What is left to go through.
+    pub range: Range<Offset>,
+    pub access: Access,
+    /// It stops before exceeding this, but hands over at least one batch.
+    pub max_bytes: u64,
+    /// Batches with no record this late are passed over.
+    pub earliest: Timestamp,
+    /// Whether to go by what is still there, rather than by the log's start.
+    pub includes_trimmed: bool,
+    bytes: u64,
+}
+
+/// Breaks when the walk is over.
+type Flow = ControlFlow<()>;
+
+impl<'a> Walk<'a> {
+    pub fn new(shared: &'a Shared, copy: CopyId, range: Range<Offset>) -> Self {
+        Self {
+            shared,
+            copy,
+            range,
+            access: Access::Buffered,
+            max_bytes: u64::MAX,
+            earliest: BEFORE_ALL_TIME,
+            includes_trimmed: false,
+            bytes: 0,
+        }
+    }
+
+    /// Afterwards, all before the start of `range` has been gone through, even on an error.
+    pub fn run(
+        &mut self,
+        mut visit: impl FnMut(Batch) -> Flow,
+    ) -> io::Result<Result<(), ReadError>> {
+        while !self.range.is_empty() {
+            let flow = match self.locate() {
+                Ok(Location::Memory(batches)) => self.walk_memory(batches, &mut visit),
+                Ok(Location::Segment { segment, end }) => {
+                    self.walk_segment(segment, end, &mut visit)?
+                }
+                Err(error) => return Ok(Err(error)),
+            };
+            if flow.is_break() {
+                break;
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn locate(&self) -> Result<Location, ReadError> {
+        let catalog = self.shared.catalog.lock();
+        let log = catalog.logs().get(&self.copy);
+        let log = log.filter(|log| self.includes_trimmed || self.range.start >= log.start);
+        let log = log.ok_or(ReadError::Gone)?;
+        log.locate(self.range.start, self.wanted_bytes()).ok_or(ReadError::Missing)
+    }
+
+    fn wanted_bytes(&self) -> u64 {
+        self.max_bytes.saturating_sub(self.bytes).min(MOST_READ_AHEAD_BYTES)
+    }
+
+    fn walk_memory(&mut self, batches: Vec<Batch>, visit: &mut impl FnMut(Batch) -> Flow) -> Flow {
+        for batch in batches {
+            if self.wants(&batch.header, batch.size())? {
+                self.hand_over(batch, visit)?;
+            }
+        }
+        Flow::Continue(())
+    }
+
+    fn walk_segment(
+        &mut self,
+        segment: Segment,
+        extent_end: Offset,
+        visit: &mut impl FnMut(Batch) -> Flow,
+    ) -> io::Result<Flow> {
+        if segment.greatest_time < self.earliest {
+            self.pass(extent_end);
+            return Ok(Flow::Continue(()));
+        }
+        let mut scanner = self.open(segment)?;
+        while self.range.start < extent_end.min(self.range.end) {
+            scanner.read_ahead_bytes = self.read_ahead_bytes();
+            match self.step(&mut scanner, extent_end, visit)? {
+                Stride::Taken(Flow::Continue(())) => {}
+                Stride::Taken(over) => return Ok(over),
+                Stride::Damage(range) => {
+                    self.shared.report_damage(self.copy, segment.id, range.clone());
+                    if range.end > self.range.start {
+                        self.pass(range.start.min(extent_end));
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(Flow::Continue(()))
+    }
+
+    fn open(&self, segment: Segment) -> io::Result<Scanner> {
+        let folder = &self.shared.folder;
+        let mut scanner = Scanner::open(folder, self.copy, segment, self.access)?;
+        scanner.read_ahead_bytes = self.read_ahead_bytes();
+        let mut index = Index::open(folder, self.copy, &segment)?;
+        scanner.seek(&mut index, |to| {
+            to.offset <= self.range.start || to.greatest_time < self.earliest
+        })?;
+        if index.is_damaged {
+            self.shared.inbox.lock().damaged_indexes.insert((self.copy, segment.id));
+            self.shared.wake(Lane::Upkeep);
+        }
+        Ok(scanner)
+    }
+
+    /// Allows for framing, and for beginning an index interval too early.
+    fn read_ahead_bytes(&self) -> u64 {
+        let wanted = if self.earliest == BEFORE_ALL_TIME { self.wanted_bytes() } else { 0 };
+        wanted + wanted / 16 + self.shared.folder.label.index_interval_bytes
+    }
+
+    fn step(
+        &mut self,
+        scanner: &mut Scanner,
+        extent_end: Offset,
+        visit: &mut impl FnMut(Batch) -> Flow,
+    ) -> io::Result<Stride> {
+        let frame = match scanner.step()? {
+            Step::Damage(range) => return Ok(Stride::Damage(range)),
+            Step::Frame(frame) if frame.header.base < extent_end => frame,
+            Step::Frame(_) | Step::End => {
+                self.pass(extent_end);
+                return Ok(Stride::Taken(Flow::Continue(())));
+            }
+        };
+        let header = frame.header;
+        let wanted = self.wants(&header, PREFIX_BYTES + frame.body_bytes as usize);
+        if wanted != ControlFlow::Continue(true) {
+            return Ok(Stride::Taken(wanted.map_continue(drop)));
+        }
+        Ok(match scanner.body(&frame)? {
+            Some(body) => Stride::Taken(self.hand_over(Batch { header, body }, visit)),
+            None => Stride::Damage(header.base..header.end()),
+        })
+    }
+
+    /// Whether to hand over the next batch, to pass over it, or to stop before it.
+    fn wants(&mut self, header: &BatchHeader, size: usize) -> ControlFlow<(), bool> {
+        self.pass(header.base);
+        if header.base >= self.range.end
+            || self.bytes > 0 && self.bytes + size as u64 > self.max_bytes
+        {
+            return ControlFlow::Break(());
+        }
+        if header.contents.max_timestamp < self.earliest {
+            self.pass(header.end());
+        }
+        ControlFlow::Continue(header.end() > self.range.start && !self.range.is_empty())
+    }
+
+    fn hand_over(&mut self, batch: Batch, visit: &mut impl FnMut(Batch) -> Flow) -> Flow {
+        self.bytes += batch.size() as u64;
+        self.range.start = batch.header.end();
+        visit(batch)
+    }
+
+    /// Notes that there is nothing more to hand over before this offset.
+    fn pass(&mut self, offset: Offset) {
+        self.range.start = self.range.start.max(offset.min(self.range.end));
+    }
+}
+
+enum Stride {
+    Taken(Flow),
+    Damage(Range<Offset>),
+}
