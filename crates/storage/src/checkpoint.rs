@@ -111,13 +111,13 @@ impl Loaded {
     /// Makes both twins equal and durable. What was read may have been only in the page cache,
     /// and after a failed sync not even on its way to the device, so it is written again.
     pub fn settle(self, fs: &dyn FileSystem) -> io::Result<(Twins, Catalog)> {
+        fs.sync_folder()?;
         for twin in [self.twins.sound, 1 - self.twins.sound] {
             match overwrite(fs, twin, &self.bytes) {
                 Err(error) if is_full(&error) => {}
                 written => written?,
             }
         }
-        fs.sync_folder()?;
         Ok((self.twins, self.catalog.restored()))
     }
 }
