@@ -257,6 +257,12 @@ impl Broker {
                     log.damaged(range);
                 }
             }
+            Completion::SaveNeeded { copy } => {
+                tracing::warn!(path = disk.path, %copy, "found rot in saved state; saving it anew");
+                if let Some(log) = self.log_on(slot, copy) {
+                    log.save_in_full();
+                }
+            }
             Completion::Expired { copy, before } => {
                 if let Some(held) = self.copies.edit(copy) {
                     held.expired = before;
