@@ -96,7 +96,7 @@ impl Stalls {
         let mut rig = Rig::start(system, &load, &self.rig, dir.path())?;
         trap.arm(&mut rig)?;
         let mut generator =
-            traffic::generator(&rig, &load, traffic::SHORT_RETENTION, SHORT_TIMEOUT)?;
+            traffic::generator(&rig, &load, traffic::LONG_RETENTION, SHORT_TIMEOUT)?;
         let start_probe = |settings, name| {
             let log = out.join(format!("probe-{name}.log"));
             Probe::start(&rig.bootstrap(), generator.shared(), settings, &log)

@@ -52,6 +52,10 @@ impl Trap {
             Fault::Cut => sandbox().map(|_| None)?,
             _ => Some(Volumes::mount(&sandbox()?, vec![disk.clone()])?),
         };
+        if volume.is_some() {
+            // Kafka will not start beside it.
+            std::fs::remove_dir(disk.join("lost+found"))?;
+        }
         Ok(Self { fault, disk, volume })
     }
 
