@@ -102,13 +102,10 @@ impl Disks {
     }
 
     fn recover(self: &Arc<Self>, slot: DiskSlot, path: &Path) -> Result<(), OpenError> {
-        let (start, fresh_id) = (clock::now(), DiskId::new(rand::random()));
+        let (now, fresh_id) = (clock::now(), DiskId::new(rand::random()));
         let folder = self.folders.disk(path);
         let (disk, recovered) =
-            Disk::open(folder, &self.owner, fresh_id, self.options.clone(), start)?;
-        let (id, copies) = (recovered.disk, recovered.copies.len());
-        let took = clock::now().instant - start.instant;
-        tracing::info!(path = %path.display(), %id, copies, ?took, "opened a disk");
+            Disk::open(folder, &self.owner, fresh_id, self.options.clone(), now)?;
 
         let disk = Arc::new(disk);
         let opening =
@@ -147,10 +144,8 @@ impl Disks {
     }
 
     fn note_failure(&self, slot: DiskSlot, reason: &str) {
-        let opening = &mut self.openings.lock()[slot.0 as usize];
-        opening.phase = DiskPhase::Failed(reason.to_owned());
+        self.openings.lock()[slot.0 as usize].phase = DiskPhase::Failed(reason.to_owned());
         self.metrics.disk_failures.inc();
-        tracing::error!(path = %opening.path.display(), "a disk is out of service: {reason}");
     }
 
     fn report(&self, slot: DiskSlot, event: DiskEvent) {

@@ -70,6 +70,19 @@ keys! {
     controller.moves_per_broker,
     controller.copyset_peers,
     controller.snapshot_bytes,
+    storage.first_journal_file_bytes,
+    storage.journal_bytes,
+    storage.checkpoint_bytes,
+    storage.checkpoint_interval,
+    storage.flush_bytes,
+    storage.backlog_bytes,
+    storage.segment_bytes,
+    storage.index_interval_bytes,
+    storage.open_files,
+    storage.reserve_bytes,
+    storage.tick,
+    storage.scrub_bytes_per_second,
+    storage.scrub_pause,
 }
 
 pub fn assign(config: &mut Config, name: &str, value: &toml::Value) -> Result<(), BadSetting> {

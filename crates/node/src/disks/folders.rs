@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem, RealFileSystem};
-use hawser_storage::{OpenError, Owner};
+use hawser_storage::{OpenError, Owner, check_owner};
 use parking_lot::Mutex;
 
 use crate::config::{Config, Role, Testing};
@@ -95,10 +95,6 @@ impl Folders {
             .collect();
         Ok(outcomes.into_iter().collect::<std::io::Result<()>>()?)
     }
-}
-
-fn check_owner(_files: &dyn FileSystem, _owner: &Owner) -> Result<(), OpenError> {
-    Ok(())
 }
 
 pub fn refusal(path: &Path, reason: &str) -> String {
