@@ -1,0 +1,102 @@
+//! Runs many seeds on all cores, and gathers what they found.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::panic;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::coverage::Coverage;
+use crate::log;
+use crate::run::{Outcome, run};
+
+/// One seed in this many is run twice, to show that it replays exactly.
+const REPLAYED_ONE_IN: u64 = 50;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+thread_local! {
+    static LAST_PANIC: RefCell<String> = const { RefCell::new(String::new()) };
+}
+
+pub struct Campaign {
+    pub seeds: Range<u64>,
+    /// No seed is begun after this long.
+    pub time_limit: Duration,
+    /// Nor after this many have failed.
+    pub most_failures: usize,
+    pub threads: usize,
+}
+
+#[derive(Default)]
+pub struct Findings {
+    pub passed: u64,
+    pub simulated: Duration,
+    pub coverage: Coverage,
+    /// In order of seed, each with its reason.
+    pub failures: Vec<(u64, String)>,
+}
+
+impl Campaign {
+    /// Takes over the process's panic hook.
+    pub fn wage(&self) -> Findings {
+        panic::set_hook(Box::new(|panic| {
+            LAST_PANIC.set(format!("{} {panic}", log::scene().trim()))
+        }));
+        let (next, findings) = (AtomicU64::new(self.seeds.start), Mutex::new(Findings::default()));
+        let began = Instant::now();
+        thread::scope(|scope| {
+            for worker in 0..self.threads {
+                let (next, findings) = (&next, &findings);
+                scope.spawn(move || self.work(worker == 0, next, findings, began));
+            }
+        });
+        drop(panic::take_hook());
+        let mut findings = findings.into_inner().expect("no seed runs under the lock");
+        findings.failures.sort();
+        findings
+    }
+
+    fn work(&self, reports: bool, next: &AtomicU64, findings: &Mutex<Findings>, began: Instant) {
+        let mut reported = began;
+        loop {
+            let seed = next.fetch_add(1, Ordering::Relaxed);
+            if seed >= self.seeds.end || began.elapsed() > self.time_limit {
+                return;
+            }
+            let result =
+                panic::catch_unwind(|| run_and_replay(seed)).map_err(|_| LAST_PANIC.take());
+            let mut findings = findings.lock().expect("no seed runs under the lock");
+            findings.add(seed, result);
+            if findings.failures.len() >= self.most_failures {
+                return;
+            }
+            if reports && reported.elapsed() > PROGRESS_INTERVAL {
+                reported = Instant::now();
+                eprintln!("{} seeds passed, {} failed", findings.passed, findings.failures.len());
+            }
+        }
+    }
+}
+
+impl Findings {
+    fn add(&mut self, seed: u64, result: Result<Outcome, String>) {
+        match result {
+            Ok(outcome) => {
+                self.passed += 1;
+                self.simulated += outcome.simulated;
+                self.coverage.add(&outcome.coverage);
+            }
+            Err(reason) => self.failures.push((seed, reason)),
+        }
+    }
+}
+
+fn run_and_replay(seed: u64) -> Outcome {
+    let outcome = run(seed);
+    if seed.is_multiple_of(REPLAYED_ONE_IN) {
+        assert_eq!(run(seed).trace, outcome.trace, "a second run of the seed went differently");
+    }
+    outcome
+}

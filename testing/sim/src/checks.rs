@@ -1,0 +1,73 @@
+//! Watches everything that crosses a wire or goes to a disk, and panics at the first broken promise.
+//!
+//! # Invariant
+//!
+//! The checks never look inside a broker or a controller, and share none of their reasoning. They
+//! know only what an observer with a tap on every link and every disk could know.
+
+mod answers;
+pub mod audit;
+mod disks;
+mod history;
+mod metadata;
+
+use std::collections::BTreeMap;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{CopyId, DiskId, Map, PartitionId, ProducerId, Set};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::{FromBroker, FromController};
+use hawser_protocol::peer::pull::{Feed, Step};
+
+pub use self::answers::Question;
+pub use self::history::{Entry, Fingerprint, History};
+use crate::coverage::Coverage;
+
+#[derive(Default)]
+pub struct Checks {
+    pub coverage: Coverage,
+    metadata: metadata::Metadata,
+    histories: BTreeMap<PartitionId, History>,
+    /// What has become of each batch that a client has sent.
+    fates: Map<Fingerprint, history::Fate>,
+    disks: Map<DiskId, disks::Shadow>,
+    reaches: Map<CopyId, disks::Reach>,
+    producer_ids: Set<ProducerId>,
+}
+
+impl Checks {
+    pub fn cluster(&self) -> &Cluster {
+        &self.metadata.cluster
+    }
+
+    /// `None` until something has been written to the partition.
+    pub fn history(&self, partition: PartitionId) -> Option<&History> {
+        self.histories.get(&partition)
+    }
+
+    pub(crate) fn message_sent(&mut self, message: &Message) {
+        match message {
+            Message::ToBroker(FromController::Changes { after, changes }) => {
+                self.changes_published(*after, changes);
+            }
+            Message::ToBroker(FromController::Snapshot(cluster)) => {
+                self.snapshot_published(cluster)
+            }
+            Message::ToController(FromBroker::Heartbeat(heartbeat)) => {
+                self.heartbeat_sent(heartbeat);
+            }
+            Message::Feed(Feed::Reset(_)) => self.coverage.count("stream: session reset"),
+            Message::Feed(Feed::Items { items, .. }) => {
+                for item in items {
+                    let conflict = matches!(item.step, Step::Conflict);
+                    assert!(
+                        !conflict,
+                        "copy {} has committed records that its leader lacks",
+                        item.copy
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! What brokers tell clients, read from the bytes on the wire, whoever the client is.
+//!
+//! # Invariant
+//!
+//! All that is acknowledged or served is committed. A batch that is refused as not written was not
+//! written. An end offset is no lower than any that a client had been told when it asked.
+
+use bytes::Bytes;
+use hawser_model::{Offset, PartitionId, ProducerId, Timestamp, TopicId};
+use hawser_protocol::batch::{Batch, PREFIX_BYTES};
+use hawser_protocol::kafka::client::{self, Call};
+use hawser_protocol::kafka::messages::{
+    ApiKey, FetchRequest, FetchResponse, InitProducerIdRequest, InitProducerIdResponse,
+    ListOffsetsRequest, ListOffsetsResponse, ProduceRequest, ProduceResponse,
+};
+use hawser_protocol::kafka::{ErrorCode, Header};
+use kafka_protocol::protocol::decode_request_header_from_buffer;
+use uuid::Uuid;
+
+use super::{Checks, Entry, Fingerprint};
+use crate::agenda::Time;
+use crate::clients::{EARLIEST, LATEST};
+
+/// The only errors that leave it open whether a batch was written.
+const MAYBE_WRITTEN: [ErrorCode; 2] =
+    [ErrorCode::RequestTimedOut, ErrorCode::NotEnoughReplicasAfterAppend];
+
+/// What must be remembered of a request, to judge its answer.
+pub struct Question {
+    pub asked_at: Time,
+    subject: Subject,
+}
+
+enum Subject {
+    /// In the order of the request, which is that of the answer.
+    Produce(Vec<Fingerprint>),
+    Fetch,
+    Offsets(Vec<OffsetQuery>),
+    NewProducer,
+    Other,
+}
+
+struct OffsetQuery {
+    partition: PartitionId,
+    timestamp: i64,
+    /// What some client had been told by then.
+    known_end: Offset,
+}
+
+fn request<C: Call>(header: &Header, mut frame: Bytes) -> C {
+    decode_request_header_from_buffer(&mut frame).expect("a valid header");
+    C::decode(&mut frame, header.version).expect("a valid request")
+}
+
+fn response<C: Call>(header: &Header, frame: Bytes) -> C::Response {
+    client::decode_response::<C>(frame, header.version).expect("a client can decode an answer").1
+}
+
+fn offset(wire: i64) -> Offset {
+    Offset::from_wire(wire).expect("a success comes with an offset")
+}
+
+impl Checks {
+    /// `None` if it is gone, or if its name may have meant another topic to the broker.
+    pub fn partition_of(&self, name: &str, id: Uuid, index: i32) -> Option<PartitionId> {
+        let cluster = self.cluster();
+        let topic = match name {
+            "" => TopicId::from_uuid(id, cluster.lineage()?)?,
+            name => cluster.topic_named(name).filter(|_| !self.was_deleted(name))?.id,
+        };
+        let id = PartitionId { topic, index: index.try_into().ok()? };
+        cluster.partition(id).map(|_| id)
+    }
+
+    pub(crate) fn request_admitted(
+        &mut self,
+        header: &Header,
+        frame: Bytes,
+        now: Time,
+    ) -> Question {
+        let subject = match header.key {
+            ApiKey::Produce => self.produce_asked(&request(header, frame)),
+            ApiKey::Fetch => Subject::Fetch,
+            ApiKey::ListOffsets => self.offsets_asked(&request(header, frame)),
+            ApiKey::InitProducerId => {
+                let asked: InitProducerIdRequest = request(header, frame);
+                let is_new = asked.transactional_id.is_none() && *asked.producer_id < 0;
+                if is_new { Subject::NewProducer } else { Subject::Other }
+            }
+            _ => Subject::Other,
+        };
+        Question { asked_at: now, subject }
+    }
+
+    pub(crate) fn request_answered(&mut self, header: &Header, question: Question, frame: Bytes) {
+        match question.subject {
+            Subject::Produce(batches) => {
+                self.produce_answered(&batches, &response::<ProduceRequest>(header, frame));
+            }
+            Subject::Fetch => self.fetch_answered(response::<FetchRequest>(header, frame)),
+            Subject::Offsets(queries) => {
+                self.offsets_answered(&queries, &response::<ListOffsetsRequest>(header, frame));
+            }
+            Subject::NewProducer => {
+                self.producer_named(&response::<InitProducerIdRequest>(header, frame));
+            }
+            Subject::Other => {}
+        }
+    }
+
+    fn produce_asked(&mut self, request: &ProduceRequest) -> Subject {
+        let partitions = request.topic_data.iter().flat_map(|topic| &topic.partition_data);
+        let batches = partitions.map(|data| data.records.as_ref().expect("a batch"));
+        let batches: Vec<_> =
+            batches.map(|bytes| Fingerprint::of(&bytes[PREFIX_BYTES..])).collect();
+        batches.iter().for_each(|batch| self.fates.entry(*batch).or_default().chances += 1);
+        Subject::Produce(batches)
+    }
+
+    fn produce_answered(&mut self, batches: &[Fingerprint], response: &ProduceResponse) {
+        let topics = response.responses.iter();
+        let results: Vec<_> = topics
+            .flat_map(|topic| topic.partition_responses.iter().map(move |result| (topic, result)))
+            .collect();
+        assert_eq!(results.len(), batches.len(), "each batch gets one result");
+        for ((topic, result), &batch) in results.into_iter().zip(batches) {
+            let partition = self.partition_of(&topic.name, topic.topic_id, result.index);
+            match (ErrorCode::try_from_code(result.error_code), partition) {
+                (None, Some(id)) => self.acknowledged(id, offset(result.base_offset), batch),
+                (None, None) => {}
+                (Some(code), _) => {
+                    assert_eq!(result.base_offset, -1, "a refusal names no offset");
+                    self.refused(batch, code);
+                }
+            }
+        }
+    }
+
+    fn acknowledged(&mut self, partition: PartitionId, base: Offset, batch: Fingerprint) {
+        let entry = self.history(partition).and_then(|history| history.appended_at(base, batch));
+        let entry = entry.unwrap_or_else(|| {
+            panic!("{batch:?} was acknowledged at {base} of {partition}, where it never was")
+        });
+        self.coverage.count_if(self.fates[&batch].chances > 1, "produce: a retry was acknowledged");
+        self.served(partition, entry);
+    }
+
+    fn refused(&mut self, batch: Fingerprint, code: ErrorCode) {
+        self.coverage.count_code("produce:", code.code());
+        let fate = self.fates.entry(batch).or_default();
+        if !MAYBE_WRITTEN.contains(&code) {
+            fate.chances -= 1;
+            let lied = fate.appended && fate.chances == 0;
+            assert!(!lied, "{batch:?} was appended, and then refused as not written: {code:?}");
+        }
+    }
+
+    fn served(&mut self, partition: PartitionId, entry: Entry) {
+        self.committed(partition, entry);
+        self.told(partition, entry.end());
+    }
+
+    fn told(&mut self, partition: PartitionId, end: Offset) {
+        let history = self.histories.entry(partition).or_default();
+        history.told_end = history.told_end.max(end);
+    }
+
+    fn fetch_answered(&mut self, response: FetchResponse) {
+        for topic in response.responses {
+            for result in topic.partitions {
+                let records = result.records.expect("null records break librdkafka");
+                if result.error_code != 0 {
+                    self.coverage.count_code("fetch:", result.error_code);
+                    continue;
+                }
+                let id = self.partition_of(&topic.topic, topic.topic_id, result.partition_index);
+                let Some(id) = id else { continue };
+                let high_watermark = offset(result.high_watermark);
+                for batch in Batch::parse_all(records).expect("only intact batches are served") {
+                    assert!(
+                        batch.header.end() <= high_watermark,
+                        "{id} served beyond its watermark"
+                    );
+                    self.served(id, Entry::of(&batch));
+                }
+                self.told(id, high_watermark);
+            }
+        }
+    }
+
+    fn offsets_asked(&self, request: &ListOffsetsRequest) -> Subject {
+        // The last stable offset may trail what has been acknowledged.
+        if request.isolation_level != 0 {
+            return Subject::Other;
+        }
+        let asked = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |p| (it, p)));
+        let queries = asked.filter_map(|(topic, asked)| {
+            let partition = self.partition_of(&topic.name, Uuid::nil(), asked.partition_index)?;
+            let known_end = self.history(partition).map_or(Offset::ZERO, |it| it.told_end);
+            Some(OffsetQuery { partition, timestamp: asked.timestamp, known_end })
+        });
+        Subject::Offsets(queries.collect())
+    }
+
+    fn offsets_answered(&mut self, queries: &[OffsetQuery], response: &ListOffsetsResponse) {
+        for topic in &response.topics {
+            for result in &topic.partitions {
+                self.coverage.count_code("list offsets:", result.error_code);
+                let id = self.partition_of(&topic.name, Uuid::nil(), result.partition_index);
+                let query = queries.iter().find(|query| Some(query.partition) == id);
+                if let Some(query) = query.filter(|_| result.error_code == 0) {
+                    self.check_offset(query, Offset::from_wire(result.offset));
+                }
+            }
+        }
+    }
+
+    fn check_offset(&mut self, query: &OffsetQuery, answer: Option<Offset>) {
+        let OffsetQuery { partition, timestamp, known_end } = *query;
+        let history = self.histories.entry(partition).or_default();
+        match (timestamp, answer) {
+            (LATEST, Some(end)) => {
+                assert!(
+                    end >= known_end,
+                    "{partition} ends at {end}, after a client saw {known_end}"
+                );
+                self.told(partition, end);
+            }
+            (EARLIEST, Some(start)) => {
+                assert!(start <= history.expired_end, "{partition} starts too late, at {start}");
+            }
+            (LATEST | EARLIEST, None) => panic!("{partition} has no bounds"),
+            (..0, _) => {}
+            (_, found) => {
+                let before =
+                    history.from(history.expired_end).filter(|it| it.base >= history.expired_end);
+                let mut before = before.take_while(|it| it.end() <= found.unwrap_or(known_end));
+                let missed =
+                    before.find(|it| it.contents.max_timestamp >= Timestamp::new(timestamp));
+                assert!(missed.is_none(), "seeking {timestamp} found {found:?} and not {missed:?}");
+            }
+        }
+    }
+
+    fn producer_named(&mut self, response: &InitProducerIdResponse) {
+        if let Some(id) = ProducerId::from_wire(*response.producer_id) {
+            assert!(self.producer_ids.insert(id), "producer id {id} was issued twice");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! What must come to hold once faults have stopped.
+//!
+//! Each function says what does not hold yet. Whatever could never come right panics at once.
+
+use std::sync::Arc;
+
+use hawser_model::metadata::{BrokerState, Member, Standing};
+use hawser_model::{DiskId, NodeId, Offset, PartitionId};
+use hawser_storage::fs::MemoryFileSystem;
+use hawser_storage::{Command, Completion, Disk, Lane, Priority, ReadId, RecoveredCopy};
+
+use super::metadata::describe;
+use super::{Entry, History};
+use crate::world::{Bay, Sim, owner};
+
+/// Every broker is live, no move is under way, and every copy is in sync under a leader.
+pub fn is_settled(sim: &Sim) -> Result<(), String> {
+    for id in sim.setup.brokers().filter(|id| sim.is_running(*id)) {
+        let state = sim.cluster().broker(id).map(|broker| broker.state);
+        if state != Some(BrokerState::Live) || !sim.is_ready(id) {
+            return Err(format!("broker {id} is not serving, and is known as {state:?}"));
+        }
+    }
+    for (id, partition) in sim.cluster().partitions() {
+        let is_sound = |member: &Member| {
+            member.standing == Standing::InSync
+                && sim.is_ready(member.node)
+                && sim.bay_of(member.node, member.disk).is_some_and(|bay| sim.is_in_use(bay))
+        };
+        if partition.leader.is_none()
+            || partition.moving.is_some()
+            || !partition.members.iter().all(is_sound)
+        {
+            return Err(format!("{id} is still {}", describe(partition)));
+        }
+    }
+    Ok(())
+}
+
+/// If the power failed now, each disk would hold its members and nothing else, and each member
+/// exactly its partition's history.
+pub fn copies_agree(sim: &mut Sim) -> Result<(), String> {
+    for node in sim.setup.brokers() {
+        for bay in sim.bays(node) {
+            if sim.is_in_use(bay) {
+                audit_disk(sim, bay).map_err(|lack| format!("on {bay:?}, {lack}"))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn audit_disk(sim: &mut Sim, bay: Bay) -> Result<(), String> {
+    let (node, files) = (bay.node(), MemoryFileSystem::new());
+    files.restore(&sim.drive(bay).files.image());
+    let (options, now) = (sim.setup.storage.clone(), sim.clocks(node));
+    let opened = Disk::open(Arc::new(files), &owner(node), DiskId::new(0), options, now);
+    let (disk, recovered) = opened.map_err(|error| format!("the disk would not open: {error}"))?;
+
+    let mut copies = recovered.copies;
+    for (id, partition) in sim.cluster().partitions() {
+        let here = |member: &&Member| (member.node, member.disk) == (node, recovered.disk);
+        for member in partition.members.iter().filter(here) {
+            let place = copies.iter().position(|found| found.copy == member.copy);
+            let place = place.ok_or_else(|| format!("copy {} does not exist", member.copy))?;
+            compare(sim, id, node, &disk, &copies.swap_remove(place))?;
+        }
+    }
+    copies.first().map_or(Ok(()), |orphan| Err(format!("copy {} is an orphan", orphan.copy)))
+}
+
+fn compare(
+    sim: &Sim,
+    partition: PartitionId,
+    node: NodeId,
+    disk: &Disk,
+    found: &RecoveredCopy,
+) -> Result<(), String> {
+    let (copy, empty) = (found.copy, History::default());
+    let history = sim.checks.history(partition).unwrap_or(&empty);
+    if !found.missing.is_empty() || found.state.is_none() {
+        return Err(format!("copy {copy} has lost its state or lacks {:?}", found.missing));
+    }
+    let end = found.uncommitted.last().map_or(found.committed, |last| last.header.end());
+    if end != history.end() || end < history.told_end || !history.is_gapless() {
+        return Err(format!("copy {copy} ends at {end}, and {partition} at {}", history.end()));
+    }
+    let mut entries = read_committed(sim, node, disk, found)?;
+    entries.extend(found.uncommitted.iter().map(Entry::of));
+    assert!(found.start <= history.expired_end, "copy {copy} starts too late: {found:?}");
+    assert!(entries.iter().eq(history.from(found.start)), "copy {copy} differs: {entries:?}");
+    Ok(())
+}
+
+fn read_committed(
+    sim: &Sim,
+    node: NodeId,
+    disk: &Disk,
+    found: &RecoveredCopy,
+) -> Result<Vec<Entry>, String> {
+    let (copy, mut entries) = (found.copy, Vec::new());
+    let mut next: Offset = found.start;
+    while next < found.committed {
+        let (range, priority) = (next..found.committed, Priority::Client);
+        disk.submit(Command::Read {
+            id: ReadId(next.get()),
+            copy,
+            range,
+            max_bytes: 1 << 20,
+            priority,
+        });
+        let mut completions = Vec::new();
+        while disk.work(Lane::Reads, sim.clocks(node), &mut completions) {}
+        let chunk = completions.into_iter().find_map(|completion| match completion {
+            Completion::Read { result, .. } => result.ok(),
+            _ => None,
+        });
+        let chunk = chunk.ok_or_else(|| format!("copy {copy} cannot be read at {next}"))?;
+        entries.extend(chunk.batches.iter().map(Entry::of));
+        next = chunk.range.end;
+    }
+    Ok(entries)
+}

@@ -1,0 +1,331 @@
+//! A shadow of each disk, kept from the commands that it is given and what it reports.
+//!
+//! # Invariant
+//!
+//! A broker asks only for changes that keep its logs whole and its committed records in place. A
+//! disk that has not been tampered with reopens with all that it had called durable, followed by
+//! a prefix of the rest, and serves exactly the committed history.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use hawser_model::{CopyId, DiskId, NodeId, Nonce, Offset, PartitionId};
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_storage::{Change, Command, Completion, ReadId, Recovered, RecoveredCopy, Ticket};
+
+use super::{Checks, Entry};
+
+#[derive(Default)]
+pub struct Shadow {
+    node: NodeId,
+    openings: Vec<Nonce>,
+    /// With every change that the disk has been given.
+    given: BTreeMap<CopyId, Log>,
+    durable: BTreeMap<CopyId, Log>,
+    writing: VecDeque<(Ticket, Vec<Change>)>,
+    reading: BTreeMap<ReadId, PartitionId>,
+    /// It has rotted or been put back, so it may hold less than it said.
+    tampered_with: bool,
+}
+
+/// How far a copy has ever come, whatever has befallen it since.
+#[derive(Clone, Copy, Default)]
+pub struct Reach {
+    /// What its disk has durably noted as committed.
+    pub committed: Offset,
+    /// The end of its durable log when that lacked none of its history.
+    pub whole: Offset,
+}
+
+#[derive(Clone, Debug)]
+struct Log {
+    partition: PartitionId,
+    start: Offset,
+    committed: Offset,
+    uncommitted: VecDeque<Entry>,
+    missing: Vec<Range<Offset>>,
+}
+
+impl Log {
+    fn recovered(copy: &RecoveredCopy) -> Self {
+        let RecoveredCopy { partition, start, committed, .. } = *copy;
+        let uncommitted = copy.uncommitted.iter().map(Entry::of).collect();
+        Self { partition, start, committed, uncommitted, missing: copy.missing.clone() }
+    }
+
+    fn end(&self) -> Offset {
+        self.uncommitted.back().map_or(self.committed, Entry::end)
+    }
+
+    /// Returns the batches that are newly committed.
+    fn commit(&mut self, up_to: Offset) -> Vec<Entry> {
+        self.committed = self.committed.max(up_to);
+        let count = self.uncommitted.partition_point(|entry| entry.base < up_to);
+        self.uncommitted.drain(..count).collect()
+    }
+
+    fn fill(&mut self, range: Range<Offset>) {
+        let around = |gap: Range<Offset>| {
+            [gap.start..gap.end.min(range.start), gap.start.max(range.end)..gap.end]
+        };
+        let left = std::mem::take(&mut self.missing).into_iter().flat_map(around);
+        self.missing = left.filter(|gap| !gap.is_empty()).collect();
+    }
+
+    fn trim(&mut self, start: Offset) {
+        self.start = self.start.max(start);
+        self.fill(Offset::ZERO..self.start);
+    }
+
+    /// A disk may note a commit point late, but never early.
+    fn may_reopen_as(&self, found: &Self) -> bool {
+        let skipped = found.uncommitted.len().checked_sub(self.uncommitted.len());
+        found.end() == self.end()
+            && skipped.is_some_and(|skip| found.uncommitted.range(skip..).eq(&self.uncommitted))
+    }
+}
+
+fn copy_of(change: &Change) -> Option<CopyId> {
+    match *change {
+        Change::Create { copy, .. }
+        | Change::Append { copy, .. }
+        | Change::Truncate { copy, .. }
+        | Change::Adopt { copy, .. }
+        | Change::Save { copy, .. }
+        | Change::Jump { copy, .. }
+        | Change::Trim { copy, .. }
+        | Change::Delete { copy } => Some(copy),
+        Change::Close { .. } => None,
+    }
+}
+
+/// Returns the batches that the change says are committed.
+fn apply(logs: &mut BTreeMap<CopyId, Log>, change: &Change) -> Vec<Entry> {
+    let Some(copy) = copy_of(change) else { return Vec::new() };
+    if let Change::Create { partition, .. } = *change {
+        let (start, committed, uncommitted, missing) = Default::default();
+        let earlier = logs.insert(copy, Log { partition, start, committed, uncommitted, missing });
+        assert!(earlier.is_none(), "copy {copy} was created over {earlier:?}");
+    }
+    let log = logs.get_mut(&copy).unwrap_or_else(|| panic!("{change:?} is for no known copy"));
+    match *change {
+        Change::Append { ref batches, committed, .. } => {
+            for entry in batches.iter().map(Entry::of) {
+                assert!(entry.base == log.end(), "{entry:?} does not continue {log:?}");
+                log.uncommitted.push_back(entry);
+            }
+            assert!(committed <= log.end(), "{log:?} cannot be committed up to {committed}");
+            return log.commit(committed);
+        }
+        Change::Save { at, .. } => return log.commit(at),
+        Change::Jump { at, start, .. } => {
+            log.missing.push(log.end()..at);
+            log.trim(start);
+            return log.commit(at).into_iter().filter(|entry| entry.end() > start).collect();
+        }
+        Change::Truncate { end, .. } => {
+            assert!(end >= log.committed, "{log:?} was truncated to {end}");
+            log.uncommitted.retain(|entry| entry.base < end);
+        }
+        Change::Trim { start, .. } => log.trim(start),
+        Change::Delete { .. } => drop(logs.remove(&copy)),
+        Change::Create { .. } | Change::Adopt { .. } | Change::Close { .. } => {}
+    }
+    Vec::new()
+}
+
+impl Shadow {
+    fn check_reopening(&self, found: &BTreeMap<CopyId, Log>) {
+        let mut logs = self.durable.clone();
+        let fits = |logs: &BTreeMap<CopyId, Log>, copy| match (logs.get(copy), found.get(copy)) {
+            (Some(log), Some(found)) => log.may_reopen_as(found),
+            (log, found) => log.is_none() && found.is_none(),
+        };
+        let mut unexplained: Vec<&CopyId> = self.durable.keys().chain(found.keys()).collect();
+        unexplained.retain(|copy| !fits(&logs, copy));
+        for change in self.writing.iter().flat_map(|(_, changes)| changes) {
+            apply(&mut logs, change);
+            unexplained.retain(|copy| !fits(&logs, copy));
+        }
+        if let Some(copy) = unexplained.first() {
+            let (was, is) = (self.durable.get(copy), found.get(copy));
+            panic!("a disk had called copy {copy} durable as {was:?}, but reopened it as {is:?}");
+        }
+    }
+}
+
+impl Checks {
+    pub fn expect_losses_on(&mut self, disk: DiskId) {
+        self.disks.entry(disk).or_default().tampered_with = true;
+    }
+
+    /// Every opening of a disk so far.
+    pub fn openings(&self, disk: DiskId) -> &[Nonce] {
+        self.disks.get(&disk).map_or(&[], |shadow| &shadow.openings)
+    }
+
+    /// The end of what a copy's disk has reported durable.
+    pub fn durable_end(&self, disk: DiskId, copy: CopyId) -> Option<Offset> {
+        Some(self.disks.get(&disk)?.durable.get(&copy)?.end())
+    }
+
+    pub(crate) fn disk_opened(&mut self, node: NodeId, opening: Nonce, recovered: &Recovered) {
+        let found = recovered.copies.iter().map(|copy| (copy.copy, Log::recovered(copy)));
+        let found: BTreeMap<CopyId, Log> = found.collect();
+        let shadow = self.disks.entry(recovered.disk).or_default();
+        let is_hurt = |copy: &RecoveredCopy| copy.lost_tail || copy.state.is_none();
+        let hurt = recovered.lossy || recovered.copies.iter().any(is_hurt);
+        if !shadow.tampered_with {
+            assert!(!hurt, "a crash alone damaged {recovered:?}");
+            shadow.check_reopening(&found);
+        }
+        self.coverage.count_if(hurt, "disk: reopened with damage");
+        self.coverage.count_if(!shadow.writing.is_empty(), "disk: reopened with writes in doubt");
+        shadow.node = node;
+        shadow.openings.push(opening);
+        (shadow.given, shadow.durable) = (found.clone(), found.clone());
+        (shadow.writing, shadow.reading) = Default::default();
+        for (copy, log) in found {
+            let history = self.histories.entry(log.partition).or_default();
+            log.uncommitted.iter().for_each(|entry| history.keepers(entry).push((node, copy)));
+            self.note_reach(recovered.disk, copy);
+        }
+    }
+
+    pub(crate) fn disk_given(&mut self, disk: DiskId, command: &Command) {
+        let shadow = self.disks.entry(disk).or_default();
+        match command {
+            Command::Write { ticket, changes, .. } => {
+                shadow.writing.push_back((*ticket, changes.clone()));
+                changes.iter().for_each(|change| self.change_given(disk, change));
+            }
+            Command::Read { id, copy, .. } => {
+                shadow.reading.extend(shadow.given.get(copy).map(|log| (*id, log.partition)));
+            }
+            Command::Fill { copy, chunk } => {
+                if let Some(partition) = shadow.given.get(copy).map(|log| log.partition) {
+                    self.check_chunk(partition, chunk);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn change_given(&mut self, disk: DiskId, change: &Change) {
+        let logs = &mut self.disks.entry(disk).or_default().given;
+        let Some(copy) = copy_of(change) else { return };
+        let cut = logs.get(&copy).map(|log| (log.partition, log.uncommitted.clone()));
+        let cut = cut.filter(|_| matches!(change, Change::Truncate { .. }));
+        let committed = apply(logs, change);
+        let Some(partition) = logs.get(&copy).map(|log| log.partition) else {
+            let is_member = self.cluster().partitions().any(|(_, it)| it.member(copy).is_some());
+            assert!(!is_member, "copy {copy} was deleted while a member");
+            return self.coverage.count("log: copy deleted");
+        };
+        match *change {
+            Change::Append { ref batches, .. } => {
+                batches.iter().for_each(|batch| self.appended(partition, Entry::of(batch)));
+            }
+            Change::Truncate { end, .. } => {
+                let cut = cut.into_iter().flat_map(|(_, entries)| entries);
+                self.truncated(partition, copy, cut.filter(|entry| entry.base >= end));
+            }
+            Change::Jump { start, .. } => self.trimmed(partition, start, "log: jumped"),
+            Change::Trim { start, .. } => self.trimmed(partition, start, "log: trimmed"),
+            _ => {}
+        }
+        committed.into_iter().for_each(|entry| self.committed(partition, entry));
+    }
+
+    fn truncated(&mut self, id: PartitionId, copy: CopyId, cut: impl Iterator<Item = Entry>) {
+        self.coverage.count("log: truncated");
+        let member = self.metadata.cluster.partition(id).and_then(|it| it.member(copy));
+        let history = self.histories.entry(id).or_default();
+        for entry in cut.filter(|_| member.is_some_and(|it| it.standing.is_holder())) {
+            let is_kept = entry.end() > history.expired_end;
+            let lost = is_kept && history.from(entry.base).next() == Some(&entry);
+            assert!(!lost, "{member:?} of {id} truncated {entry:?}, which is committed");
+        }
+    }
+
+    fn trimmed(&mut self, partition: PartitionId, start: Offset, event: &'static str) {
+        self.coverage.count(event);
+        let expired = self.histories.entry(partition).or_default().expired_end;
+        assert!(
+            start <= expired,
+            "{partition} was trimmed to {start}, but had expired to {expired}"
+        );
+    }
+
+    pub(crate) fn disk_completed(&mut self, disk: DiskId, completion: &Completion) {
+        let shadow = self.disks.entry(disk).or_default();
+        match completion {
+            Completion::Durable { ticket, .. } => self.became_durable(disk, *ticket),
+            Completion::Read { id, result } => {
+                if let (Some(partition), Ok(chunk)) = (shadow.reading.remove(id), result) {
+                    self.coverage.count("disk: history read");
+                    self.check_chunk(partition, chunk);
+                }
+            }
+            Completion::Filled { copy, range, stored: true } => {
+                let logs = [&mut shadow.given, &mut shadow.durable].map(|it| it.get_mut(copy));
+                logs.into_iter().flatten().for_each(|log| log.fill(range.clone()));
+                self.note_reach(disk, *copy);
+                self.coverage.count("log: backfilled a chunk");
+            }
+            Completion::Damaged { copy, range } => {
+                assert!(shadow.tampered_with, "{range:?} of copy {copy} is damaged without cause");
+                self.coverage.count("disk: found rot");
+            }
+            Completion::Expired { copy, before } => {
+                let Some(log) = shadow.given.get(copy) else { return };
+                let history = self.histories.entry(log.partition).or_default();
+                history.expired_end = history.expired_end.max(*before);
+            }
+            Completion::Full(true) => self.coverage.count("disk: reported full"),
+            Completion::Failed { .. } => self.coverage.count("disk: retired"),
+            _ => {}
+        }
+    }
+
+    fn became_durable(&mut self, disk: DiskId, through: Ticket) {
+        let shadow = self.disks.entry(disk).or_default();
+        let mut changed = Vec::new();
+        while let Some((_, changes)) = shadow.writing.pop_front_if(|(it, _)| *it <= through) {
+            for change in &changes {
+                apply(&mut shadow.durable, change);
+                changed.extend(copy_of(change));
+                if let Change::Append { copy, batches, .. } = change {
+                    let history = self.histories.entry(shadow.durable[copy].partition).or_default();
+                    for batch in batches {
+                        history.keepers(&Entry::of(batch)).push((shadow.node, *copy));
+                    }
+                }
+            }
+        }
+        changed.into_iter().for_each(|copy| self.note_reach(disk, copy));
+    }
+
+    fn note_reach(&mut self, disk: DiskId, copy: CopyId) {
+        let shadow = &self.disks[&disk];
+        let (Some(log), Some(given)) = (shadow.durable.get(&copy), shadow.given.get(&copy)) else {
+            return;
+        };
+        let reach = self.reaches.entry(copy).or_default();
+        reach.committed = reach.committed.max(log.committed);
+        if log.missing.iter().all(|gap| gap.is_empty() || gap.end <= given.start) {
+            reach.whole = reach.whole.max(log.end());
+        }
+    }
+
+    /// A chunk claims to be all that is committed in its range.
+    fn check_chunk(&mut self, partition: PartitionId, chunk: &Chunk) {
+        let entries: Vec<Entry> = chunk.batches.iter().map(Entry::of).collect();
+        entries.iter().for_each(|entry| self.committed(partition, *entry));
+        let history = self.histories.entry(partition).or_default();
+        let due = history.from(chunk.range.start.max(history.expired_end));
+        let skipped =
+            due.take_while(|it| it.base < chunk.range.end).find(|it| !entries.contains(it));
+        assert!(skipped.is_none(), "{:?} of {partition} came without {skipped:?}", chunk.range);
+    }
+}

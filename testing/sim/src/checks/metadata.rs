@@ -1,0 +1,192 @@
+//! The metadata, as the controllers publish it to brokers.
+//!
+//! # Invariant
+//!
+//! All that is ever published is one log, which never forks, and no broker goes back along it.
+//! A partition has one leader in each epoch, and gains no holder that lacks committed records.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hawser_model::metadata::{Change, Cluster, Member, Partition, Position, Record, Standing};
+use hawser_model::{Incarnation, Map, Offset, PartitionId};
+use hawser_protocol::peer::control::{Heartbeat, Proposal};
+use tracing::info;
+
+use super::Checks;
+
+#[derive(Default)]
+pub struct Metadata {
+    pub cluster: Cluster,
+    /// By index. Those that only ever travelled within a snapshot are not here.
+    changes: BTreeMap<u64, Arc<Change>>,
+    /// The cluster after each change, by index.
+    states: BTreeMap<u64, Cluster>,
+    applied: Map<Incarnation, Position>,
+    /// The least `min_in_sync` that each partition has had.
+    minimums: Map<PartitionId, u8>,
+    /// The latest for each partition.
+    proposals: Map<PartitionId, Proposal>,
+    deleted_names: Vec<String>,
+}
+
+impl Metadata {
+    pub fn least_required(&self, partition: PartitionId) -> usize {
+        self.minimums[&partition].into()
+    }
+}
+
+impl Checks {
+    /// Whether a topic of this name has ever been deleted.
+    pub fn was_deleted(&self, name: &str) -> bool {
+        self.metadata.deleted_names.iter().any(|deleted| deleted == name)
+    }
+
+    /// The holders that no proposal on its way to the controller could release.
+    pub fn firm_holders(&self, id: PartitionId) -> impl Iterator<Item = &Member> {
+        let partition = self.cluster().partition(id).expect("a known partition");
+        let open = self.metadata.proposals.get(&id).filter(|it| it.version >= partition.version);
+        partition.members.iter().filter(move |member| {
+            member.standing.is_holder() && open.is_none_or(|it| it.keep.contains(&member.copy))
+        })
+    }
+
+    pub(super) fn heartbeat_sent(&mut self, heartbeat: &Heartbeat) {
+        let (now, metadata) = (heartbeat.applied, &mut self.metadata);
+        if let Some(before) = metadata.applied.insert(heartbeat.incarnation, now) {
+            assert!(now.index >= before.index, "a broker went back from {before:?} to {now:?}");
+        }
+        for proposal in &heartbeat.proposals {
+            let latest = metadata.proposals.entry(proposal.partition).or_insert(proposal.clone());
+            if proposal.version > latest.version {
+                latest.clone_from(proposal);
+            }
+        }
+    }
+
+    pub(super) fn changes_published(&mut self, mut after: u64, changes: &[Arc<Change>]) {
+        for change in changes {
+            let index = change.position.index;
+            let skipped = self.metadata.changes.range(after + 1..index).next();
+            assert!(skipped.is_none(), "the metadata log forked: it no longer has {skipped:?}");
+            let first = self.metadata.changes.entry(index).or_insert_with(|| change.clone());
+            assert!(first == change, "the metadata log forked: {first:?} or {change:?}");
+            let latest = self.cluster().position.index;
+            if (after..index).contains(&latest) {
+                let mut next = self.cluster().clone();
+                change.records.iter().for_each(|record| next.apply(record));
+                next.position = change.position;
+                self.advance(next);
+                change.records.iter().for_each(log);
+            }
+            after = index;
+        }
+    }
+
+    pub(super) fn snapshot_published(&mut self, snapshot: &Cluster) {
+        self.coverage.count("metadata: snapshot sent");
+        let index = snapshot.position.index;
+        if let Some(known) = self.metadata.states.get(&index) {
+            assert!(known == snapshot, "the metadata forked: {known:?} or {snapshot:?}");
+        } else if index > self.cluster().position.index {
+            info!("metadata: {snapshot:?}");
+            self.advance(snapshot.clone());
+        }
+    }
+
+    fn advance(&mut self, next: Cluster) {
+        self.metadata.states.insert(next.position.index, next.clone());
+        let before = std::mem::replace(&mut self.metadata.cluster, next.clone());
+        assert!(next.position.term >= before.position.term, "the metadata's term went back");
+        assert!(
+            before.lineage().is_none_or(|it| Some(it) == next.lineage()),
+            "a new lineage began"
+        );
+        self.coverage.count_if(next.position.term > before.position.term, "metadata: new term");
+        for topic in before.topics().filter(|topic| next.topic(topic.id).is_none()) {
+            self.coverage.count("metadata: topic deleted");
+            self.metadata.deleted_names.push(topic.name.clone());
+        }
+        for (id, partition) in next.partitions() {
+            let minimum = self.metadata.minimums.entry(id).or_insert(partition.min_in_sync);
+            *minimum = partition.min_in_sync.min(*minimum);
+            if let Some(before) = before.partition(id).filter(|before| *before != partition) {
+                self.check_partition(id, before, partition);
+                self.count_partition(before, partition);
+            }
+        }
+    }
+
+    fn check_partition(&self, id: PartitionId, before: &Partition, after: &Partition) {
+        let change = || format!("{id} went from {before:?} to {after:?}");
+        assert!(after.version > before.version, "the version did not rise: {}", change());
+        let least_epoch =
+            if after.leader == before.leader { before.epoch } else { before.epoch.next() };
+        assert!(after.epoch >= least_epoch, "two leaders share an epoch: {}", change());
+        let standing = after.leading_member().map(|leader| leader.standing);
+        assert!(standing == after.leader.map(|_| Standing::InSync), "a bad leader: {}", change());
+
+        let committed = self.history(id).map_or(Offset::ZERO, super::History::end);
+        for member in after.members.iter().filter(|member| member.standing.is_holder()) {
+            let was_holder = before.member(member.copy).is_some_and(|it| it.standing.is_holder());
+            let whole = self.reaches.get(&member.copy).map_or(Offset::ZERO, |reach| reach.whole);
+            assert!(
+                was_holder || whole >= committed,
+                "{member:?} became a holder with {whole} of {committed} offsets: {}",
+                change()
+            );
+        }
+    }
+
+    fn count_partition(&mut self, before: &Partition, after: &Partition) {
+        let coverage = &mut self.coverage;
+        let was = |member: &Member| before.member(member.copy).map(|it| it.standing);
+        match after.leading_member().filter(|_| after.epoch != before.epoch).map(was) {
+            Some(Some(Standing::Doubtful)) => coverage.count("election: by comparison"),
+            Some(Some(Standing::Eligible)) => coverage.count("election: of an eligible copy"),
+            Some(_) => coverage.count("election: of an in-sync copy"),
+            None => coverage.count_if(after.leader != before.leader, "election: left no leader"),
+        }
+        for member in &after.members {
+            match (was(member).map(Standing::is_holder), member.standing.is_holder()) {
+                (Some(true), false) => coverage.count("in-sync set: holder released"),
+                (Some(false), true) => coverage.count("in-sync set: copy joined"),
+                _ => {}
+            }
+        }
+        let fell_short = before.has_enough_in_sync() && !after.has_enough_in_sync();
+        coverage.count_if(fell_short, "in-sync set: fell below the minimum");
+        match (&before.moving, &after.moving) {
+            (None, Some(_)) => coverage.count("move: begun"),
+            (Some(old), Some(new)) => {
+                coverage.count_if(old.target != new.target, "move: redirected")
+            }
+            (Some(old), None) if old.target == old.original => coverage.count("move: cancelled"),
+            (Some(_), None) => coverage.count("move: ended"),
+            (None, None) => {}
+        }
+    }
+}
+
+fn log(record: &Record) {
+    match record {
+        Record::Partition(id, partition) => info!("metadata: {id} {}", describe(partition)),
+        Record::Broker(broker) => {
+            let disks = broker.disks.iter().map(|(id, disk)| format!(" {id}:{:?}", disk.state));
+            let (id, incarnation, state) = (broker.id, broker.incarnation, broker.state);
+            info!("metadata: broker {id} #{incarnation} {state:?}{}", disks.collect::<String>());
+        }
+        record => info!("metadata: {record:?}"),
+    }
+}
+
+/// As in `v7 e3 [*4@1 InSync, 5@2 Behind]`, where copy 4, on broker 1, leads.
+pub fn describe(partition: &Partition) -> String {
+    let members = partition.members.iter().map(|Member { copy, node, standing, .. }| {
+        let mark = if partition.leader == Some(*copy) { "*" } else { "" };
+        format!("{mark}{copy}@{node} {standing:?}")
+    });
+    let members = members.collect::<Vec<_>>().join(", ");
+    let moving = partition.moving.as_ref().map_or(String::new(), |it| format!(" {it:?}"));
+    format!("v{} e{} [{members}]{moving}", partition.version, partition.epoch)
+}

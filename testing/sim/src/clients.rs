@@ -1,0 +1,121 @@
+//! Simulated Kafka clients. They reach brokers only through encoded requests on connections.
+//!
+//! What can be judged from the wire is left to [`crate::checks`]. A client checks what only it
+//! can know, such as that a batch which was refused as out of order was in fact the next.
+
+mod admin;
+mod consumer;
+mod operator;
+mod prober;
+mod producer;
+pub mod requests;
+mod routes;
+
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use hawser_protocol::kafka::client::Call;
+
+pub use self::admin::{Admin, TopicPlan};
+pub use self::consumer::Consumer;
+pub use self::operator::Operator;
+pub use self::prober::Prober;
+pub use self::producer::Producer;
+pub use self::requests::{EARLIEST, LATEST};
+pub use self::routes::{Route, Routes, Target};
+use crate::agenda::seconds;
+use crate::world::{CallId, Reply, Sim};
+
+/// How long a client waits for an answer, unless it says otherwise.
+const TIMEOUT: Duration = seconds(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientId(pub usize);
+
+pub trait Client {
+    /// Acts of its own accord. Returns how long until it next does.
+    fn tick(&mut self, port: &mut Port) -> Duration;
+
+    fn receive(&mut self, port: &mut Port, reply: Reply);
+
+    /// Says what it has yet to do, once the clients have been told to finish.
+    fn is_done(&self, _sim: &Sim) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+/// A client's way to the world, for one turn.
+pub struct Port<'a> {
+    pub sim: &'a mut Sim,
+    pub id: ClientId,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    /// A client is taken out for its turn.
+    all: Vec<Option<Box<dyn Client>>>,
+    finishing: bool,
+}
+
+impl Port<'_> {
+    pub fn call<C: Call>(&mut self, node: NodeId, request: &C, version: i16) -> CallId {
+        self.call_within(node, request, version, TIMEOUT)
+    }
+
+    pub fn call_within<C: Call>(
+        &mut self,
+        node: NodeId,
+        request: &C,
+        version: i16,
+        timeout: Duration,
+    ) -> CallId {
+        self.sim.call((self.id, node), request, version, timeout)
+    }
+
+    /// Up or not.
+    pub fn any_broker(&mut self) -> NodeId {
+        self.sim.dice.pick(self.sim.setup.brokers()).expect("there is a broker")
+    }
+
+    /// The run is ending: begin nothing new, but see through what is begun.
+    pub fn is_finishing(&self) -> bool {
+        self.sim.clients.finishing
+    }
+}
+
+impl Sim {
+    pub fn add_client(&mut self, client: impl Client + 'static) -> ClientId {
+        let id = ClientId(self.clients.all.len());
+        self.clients.all.push(Some(Box::new(client)));
+        self.after(Duration::ZERO, move |sim| sim.tick_client(id));
+        id
+    }
+
+    pub fn tell_clients_to_finish(&mut self) {
+        self.clients.finishing = true;
+    }
+
+    pub fn clients_are_done(&self) -> Result<(), String> {
+        self.clients.all.iter().flatten().try_for_each(|client| client.is_done(self))
+    }
+
+    pub(crate) fn give_reply(&mut self, id: ClientId, reply: Reply) {
+        self.take_turn(id, |client, port| client.receive(port, reply));
+    }
+
+    fn tick_client(&mut self, id: ClientId) {
+        let pause = self.take_turn(id, |client, port| client.tick(port));
+        self.after(pause, move |sim| sim.tick_client(id));
+    }
+
+    fn take_turn<T>(
+        &mut self,
+        id: ClientId,
+        turn: impl FnOnce(&mut dyn Client, &mut Port) -> T,
+    ) -> T {
+        let mut client = self.clients.all[id.0].take().expect("turns do not nest");
+        let outcome = turn(&mut *client, &mut Port { sim: self, id });
+        self.clients.all[id.0] = Some(client);
+        outcome
+    }
+}

@@ -1,0 +1,76 @@
+//! Moves copies all day, with no regard for what else is going on.
+
+use std::time::Duration;
+
+use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::peer::admin::{Operation, Place, Request};
+
+use super::{Client, Port};
+use crate::world::{Reply, Sim};
+
+pub struct Operator {
+    /// The mean time between its commands.
+    pause: Duration,
+    /// Whether it changes how many copies a partition has. It never goes below two.
+    resizes: bool,
+}
+
+impl Operator {
+    pub fn new(pause: Duration, resizes: bool) -> Self {
+        Self { pause, resizes }
+    }
+
+    fn choose(&self, sim: &mut Sim) -> Option<Operation> {
+        let cluster = sim.cluster().clone();
+        let (id, partition) = sim.dice.pick(cluster.partitions())?;
+        let member = *sim.dice.pick(&partition.members)?;
+        let broker = member.node;
+        let disk = *sim.dice.pick(cluster.broker(broker)?.disks.keys())?;
+        let copies =
+            partition.moving.as_ref().map_or(partition.members.len(), |it| it.target.len());
+        Some(match sim.dice.number(0..=15) {
+            0..=5 => self.reassignment(sim, id, copies),
+            6..=8 => Operation::MoveToDisk { partition: id, to: Place { broker, disk } },
+            9..=11 => {
+                let moving = cluster.partitions().filter(|(_, it)| it.moving.is_some());
+                Operation::Cancel(sim.dice.pick(moving)?.0)
+            }
+            12 => Operation::ElectPreferred(id),
+            13 => Operation::Rebalance,
+            _ => drain(sim, broker, disk),
+        })
+    }
+
+    fn reassignment(&self, sim: &mut Sim, partition: PartitionId, copies: usize) -> Operation {
+        let mut brokers = sim.dice.shuffled(sim.setup.brokers());
+        let resizes = self.resizes && copies > 1 && sim.dice.chance(0.3);
+        brokers.truncate(if resizes { sim.dice.number(2..=4) } else { copies });
+        Operation::Reassign { partition, brokers, may_change_copies: resizes }
+    }
+}
+
+/// Each drain is lifted a little later, finished or not.
+fn drain(sim: &mut Sim, broker: NodeId, disk: hawser_model::DiskId) -> Operation {
+    let disk = sim.dice.chance(0.5).then_some(disk);
+    let lasts = sim.dice.time(Duration::from_millis(200)..Duration::from_secs(6));
+    sim.after(lasts, move |sim| operate(sim, Operation::Undrain { broker, disk }));
+    Operation::Drain { broker, disk }
+}
+
+fn operate(sim: &mut Sim, operation: Operation) {
+    let ready: Vec<NodeId> = sim.setup.brokers().filter(|node| sim.is_ready(*node)).collect();
+    if let Some(node) = sim.dice.pick(ready) {
+        sim.ask(node, Request::Operate { operations: vec![operation], dry_run: false });
+    }
+}
+
+impl Client for Operator {
+    fn tick(&mut self, port: &mut Port) -> Duration {
+        if let Some(operation) = self.choose(port.sim).filter(|_| !port.is_finishing()) {
+            operate(port.sim, operation);
+        }
+        port.sim.dice.time(self.pause / 16..self.pause * 4)
+    }
+
+    fn receive(&mut self, _port: &mut Port, _reply: Reply) {}
+}

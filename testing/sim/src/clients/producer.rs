@@ -1,0 +1,281 @@
+//! A producer that pipelines and retries as stock clients do.
+//!
+//! # Invariant
+//!
+//! An idempotent one has at most five batches of a partition unsettled, and after any failure
+//! sends them again from the oldest. So its batches are always correct, and any refusal that a
+//! stock client would not simply retry is a broken promise.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hawser_model::{NodeId, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_protocol::batch::{Builder, Compression, Stamp, Submitted};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::produce_response::PartitionProduceResponse;
+use hawser_protocol::kafka::messages::{InitProducerIdRequest, ProduceRequest};
+
+use super::{Client, Port, Routes, Target, requests};
+use crate::agenda::{Time, millis, seconds};
+use crate::dice::Dice;
+use crate::world::{CallId, Reply, Sim};
+
+const IN_FLIGHT: usize = 5;
+
+const RETRIABLE: [ErrorCode; 7] = [
+    ErrorCode::RequestTimedOut,
+    ErrorCode::NotEnoughReplicasAfterAppend,
+    ErrorCode::NotEnoughReplicas,
+    ErrorCode::NotLeaderOrFollower,
+    ErrorCode::KafkaStorageError,
+    ErrorCode::UnknownTopicOrPartition,
+    ErrorCode::UnknownTopicId,
+];
+
+pub struct Producer {
+    habits: Habits,
+    routes: Routes,
+    identity: Option<(ProducerId, ProducerEpoch)>,
+    queues: BTreeMap<Target, Queue>,
+    calls: BTreeMap<CallId, Purpose>,
+    batches_made: u64,
+}
+
+struct Habits {
+    /// One that is not never sends a batch twice.
+    idempotent: bool,
+    version: i16,
+    /// The mean time between its bursts.
+    pause: Duration,
+    /// How long it waits for an answer, and how long it lets the broker take.
+    timeouts: (Duration, Duration),
+    max_value_bytes: u64,
+    /// The chance, at each burst, that it gives up on its batches and begins a new epoch.
+    bumps: f64,
+}
+
+enum Purpose {
+    Identify,
+    /// Each batch by its partition and serial number.
+    Send(Vec<(Target, u64)>),
+    Haunt,
+}
+
+#[derive(Default)]
+struct Queue {
+    next_sequence: Sequence,
+    /// From the oldest batch that is not settled.
+    batches: VecDeque<Pending>,
+    /// Where those in flight went.
+    node: NodeId,
+    /// After a failure nothing is sent until all in flight are back, and this has passed.
+    resume_at: Option<Time>,
+    /// The batch that the last epoch would have sent next.
+    zombie: Option<Submitted>,
+}
+
+struct Pending {
+    serial: u64,
+    batch: Submitted,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Unsent,
+    InFlight,
+    Settled,
+}
+
+impl Queue {
+    /// The batch that may go to `leader` now.
+    fn next(&mut self, leader: NodeId, now: Time) -> Option<&mut Pending> {
+        if self.batches.iter().all(|pending| pending.state != State::InFlight) {
+            self.resume_at.take_if(|at| *at <= now);
+            self.node = leader;
+        }
+        let may_send = self.resume_at.is_none() && self.node == leader;
+        let mut window = self.batches.iter_mut().take(IN_FLIGHT);
+        window.find(|pending| may_send && pending.state == State::Unsent)
+    }
+}
+
+impl Producer {
+    /// `pause` is the mean time between its bursts.
+    pub fn new(idempotent: bool, pause: Duration, dice: &mut Dice) -> Self {
+        let habits = Habits {
+            idempotent,
+            version: dice.one_of([3, 7, 9, 10, 12, 13]),
+            pause,
+            timeouts: (dice.time(millis(300)..seconds(8)), dice.time(millis(200)..seconds(5))),
+            max_value_bytes: dice.size(16..=6000),
+            bumps: dice.one_of([0.0, 0.0, 0.01, 0.05]),
+        };
+        let (identity, queues, calls) = Default::default();
+        Self {
+            habits,
+            routes: Routes::new(dice.chance(0.6)),
+            identity,
+            queues,
+            calls,
+            batches_made: 0,
+        }
+    }
+
+    fn make_batch(&mut self, port: &mut Port, target: &Target) -> Submitted {
+        let (now, dice) = (port.sim.true_wall_time(), &mut port.sim.dice);
+        let count = dice.size(1..=4);
+        let queue = self.queues.entry(target.clone()).or_default();
+        let mut builder = Builder::new();
+        if let Some((id, epoch)) = self.identity {
+            builder = builder.producer(Stamp { id, epoch, sequence: Some(queue.next_sequence) });
+            queue.next_sequence = queue.next_sequence.plus(count as u32);
+        }
+        if dice.chance(0.05) {
+            builder = builder.compression(Compression::Snappy);
+        }
+        self.batches_made += 1;
+        for record in 0..count {
+            let mut value = format!("{}-{}-{record}", port.id.0, self.batches_made).into_bytes();
+            value.resize(dice.size(16..=self.habits.max_value_bytes) as usize, b'.');
+            builder.push(Timestamp::new(now.get() - dice.number(0..=500)), None, Some(&value));
+        }
+        builder.finish()
+    }
+
+    fn make_burst(&mut self, port: &mut Port) {
+        let Some(target) = port.sim.dice.pick(self.routes.targets()).cloned() else { return };
+        for _ in 0..port.sim.dice.size(1..=6) {
+            if self.queues.get(&target).is_none_or(|queue| queue.batches.len() <= IN_FLIGHT) {
+                let batch = self.make_batch(port, &target);
+                let pending = Pending { serial: self.batches_made, batch, state: State::Unsent };
+                self.queues.entry(target.clone()).or_default().batches.push_back(pending);
+            }
+        }
+    }
+
+    /// As the Java client does when its delivery timeout runs out.
+    fn bump_epoch(&mut self, port: &mut Port) {
+        let Some((id, epoch)) = self.identity else { return };
+        port.sim.coverage().count("client: bumped its epoch");
+        for target in self.queues.keys().cloned().collect::<Vec<_>>() {
+            let zombie = Some(self.make_batch(port, &target));
+            self.queues.insert(target, Queue { zombie, ..Queue::default() });
+        }
+        self.identity = Some((id, ProducerEpoch::new(epoch.get() + 1)));
+    }
+
+    fn send(&mut self, port: &mut Port) {
+        let Habits { version, timeouts: (own_timeout, brokers_timeout), .. } = self.habits;
+        for node in port.sim.setup.brokers() {
+            loop {
+                let (mut batches, mut serials) = (Vec::new(), Vec::new());
+                for (target, queue) in &mut self.queues {
+                    if self.routes.get(target).is_some_and(|route| route.leader == node)
+                        && let Some(pending) = queue.next(node, port.sim.now())
+                    {
+                        pending.state = State::InFlight;
+                        serials.push((target.clone(), pending.serial));
+                        batches.push((target, &pending.batch));
+                    }
+                }
+                if batches.is_empty() {
+                    break;
+                }
+                let request = requests::produce(&batches, brokers_timeout);
+                let call = port.call_within(node, &request, version, own_timeout);
+                self.calls.insert(call, Purpose::Send(serials));
+            }
+        }
+    }
+
+    /// `result` is `None` if no answer came.
+    fn settle(
+        &mut self,
+        port: &mut Port,
+        (target, serial): &(Target, u64),
+        result: Option<&PartitionProduceResponse>,
+    ) {
+        let Some(queue) = self.queues.get_mut(target) else { return };
+        let Some(place) = queue.batches.iter().position(|it| it.serial == *serial) else { return };
+        let code = result.map_or(Some(ErrorCode::RequestTimedOut), |result| {
+            self.routes.learn(
+                target,
+                *result.current_leader.leader_id,
+                result.current_leader.leader_epoch,
+            );
+            ErrorCode::try_from_code(result.error_code)
+        });
+        let pending = &mut queue.batches[place];
+        let retries = code.is_some() && self.habits.idempotent;
+        pending.state = if retries { State::Unsent } else { State::Settled };
+        if let Some(code) = code {
+            let follows_a_failure = place > 0 && code == ErrorCode::OutOfOrderSequenceNumber;
+            assert!(
+                RETRIABLE.contains(&code) || follows_a_failure,
+                "a correct batch for {target:?} was refused with {code:?}: {:?}",
+                pending.batch.contents
+            );
+            queue.resume_at = Some(port.sim.now() + port.sim.dice.time(millis(10)..millis(200)));
+            self.routes.doubt(port);
+        } else if let Some(zombie) = queue.zombie.take() {
+            let request = requests::produce(&[(target, &zombie)], self.habits.timeouts.1);
+            let (node, version) = (queue.node, self.habits.version);
+            let node = if port.sim.dice.chance(0.7) { node } else { port.any_broker() };
+            self.calls.insert(port.call(node, &request, version), Purpose::Haunt);
+        }
+        while queue.batches.pop_front_if(|oldest| oldest.state == State::Settled).is_some() {}
+    }
+}
+
+impl Client for Producer {
+    fn tick(&mut self, port: &mut Port) -> Duration {
+        self.routes.tick(port);
+        self.queues.retain(|target, _| target.id(port.sim).is_some());
+        if self.habits.idempotent && self.identity.is_none() {
+            if self.calls.is_empty() {
+                let (node, version) = (port.any_broker(), port.sim.dice.number(0..=5));
+                let call = port.call(node, &requests::new_producer(), version);
+                self.calls.insert(call, Purpose::Identify);
+            }
+        } else if !port.is_finishing() {
+            if port.sim.dice.chance(self.habits.bumps) {
+                self.bump_epoch(port);
+            }
+            self.make_burst(port);
+        }
+        self.send(port);
+        port.sim.dice.time(self.habits.pause / 16..self.habits.pause * 4)
+    }
+
+    fn receive(&mut self, port: &mut Port, reply: Reply) {
+        if self.routes.receive(port, &reply) {
+            return;
+        }
+        match self.calls.remove(&reply.call).expect("a reply has its call") {
+            Purpose::Identify => {
+                self.identity = reply.to::<InitProducerIdRequest>().and_then(|response| {
+                    let id = ProducerId::from_wire(*response.producer_id)?;
+                    Some((id, ProducerEpoch::from_wire(response.producer_epoch)?))
+                });
+            }
+            Purpose::Send(batches) => {
+                let topics =
+                    reply.to::<ProduceRequest>().map(|it| it.responses).unwrap_or_default();
+                let mut results = topics.iter().flat_map(|topic| &topic.partition_responses);
+                batches.iter().for_each(|batch| self.settle(port, batch, results.next()));
+                self.send(port);
+            }
+            Purpose::Haunt => {
+                let response = reply.to::<ProduceRequest>();
+                let code = response.map(|it| it.responses[0].partition_responses[0].error_code);
+                assert_ne!(code, Some(0), "a batch of a fenced epoch was acknowledged");
+            }
+        }
+    }
+
+    fn is_done(&self, _sim: &Sim) -> Result<(), String> {
+        let stuck = self.queues.iter().find(|(_, queue)| !queue.batches.is_empty());
+        stuck.map_or(Ok(()), |(target, _)| Err(format!("a producer cannot write to {target:?}")))
+    }
+}

@@ -1,0 +1,183 @@
+//! Breaks things at random while a run is stormy, and mends them afterwards.
+//!
+//! # Invariant
+//!
+//! Every fault is undone after a while, and all at once when the storm ends. What cannot be undone
+//! stays within the [`budget`].
+
+pub mod budget;
+mod disk;
+mod network;
+mod process;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use hawser_storage::fs::Image;
+use tracing::info;
+
+use self::budget::Budget;
+use crate::agenda::{micros, millis, seconds};
+use crate::world::{Bay, Sim, Weather};
+
+/// The moments at which a fault is most likely to find a bug, by their names in the coverage.
+const DELICATE_MOMENTS: [&str; 12] = [
+    "election: of an in-sync copy",
+    "election: of an eligible copy",
+    "election: by comparison",
+    "in-sync set: holder released",
+    "in-sync set: copy joined",
+    "log: truncated",
+    "log: jumped",
+    "log: trimmed",
+    "log: backfilled a chunk",
+    "metadata: new term",
+    "move: begun",
+    "move: ended",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    PowerLoss,
+    Blackout,
+    Pause,
+    Stop,
+    RollingRestart,
+    ClockJump,
+    Isolation,
+    Split,
+    LinkCut,
+    DiskFailure,
+    DiskHang,
+    DiskSlow,
+    DiskFull,
+    Rot,
+    Wipe,
+    PutBack,
+}
+
+impl Fault {
+    /// Those that leave every disk working.
+    pub const OF_MACHINES: [Self; 10] = [
+        Self::Crash,
+        Self::PowerLoss,
+        Self::Blackout,
+        Self::Pause,
+        Self::Stop,
+        Self::RollingRestart,
+        Self::ClockJump,
+        Self::Isolation,
+        Self::Split,
+        Self::LinkCut,
+    ];
+    /// Those that leave every disk's contents alone.
+    pub const OF_DISKS: [Self; 4] =
+        [Self::DiskFailure, Self::DiskHang, Self::DiskSlow, Self::DiskFull];
+    pub const DESTRUCTIVE: [Self; 3] = [Self::Rot, Self::Wipe, Self::PutBack];
+}
+
+/// What is to go wrong in one run.
+#[derive(Clone, Debug)]
+pub struct Forecast {
+    pub faults: Vec<Fault>,
+    pub weather: Weather,
+    /// The mean time between faults.
+    pub pause: Duration,
+    /// The most that one lasts.
+    pub longest: Duration,
+    /// See [`Budget::spend`].
+    pub wipes_overlap: bool,
+}
+
+pub struct Storm {
+    forecast: Forecast,
+    budget: Budget,
+    /// Older states of disks, to be put back.
+    images: BTreeMap<Bay, Image>,
+    rotten: Vec<Bay>,
+}
+
+impl Storm {
+    /// Strikes again and again for `duration`, and then mends everything.
+    pub fn rage(sim: &mut Sim, forecast: Forecast, duration: Duration) -> Self {
+        sim.weather = forecast.weather;
+        let (budget, images, rotten) = Default::default();
+        let mut storm = Self { forecast, budget, images, rotten };
+        let end = sim.now() + duration;
+        while sim.now() < end {
+            storm.wait(sim);
+            if let Some(fault) = sim.dice.pick(&storm.forecast.faults).copied() {
+                storm.strike(sim, fault);
+            }
+        }
+        info!("the storm is over");
+        sim.weather = Weather::CALM;
+        sim.clear_all();
+        storm.mend(sim);
+        storm
+    }
+
+    /// Does what an operator would: starts whatever is down, and replaces disks that will not open.
+    pub fn mend(&mut self, sim: &mut Sim) {
+        for node in sim.setup.nodes() {
+            sim.resume(node);
+            sim.bays(node).for_each(|bay| self.mend_disk(sim, bay));
+            sim.start(node);
+        }
+    }
+
+    /// Faults come singly, in clusters, or just as something delicate happens.
+    fn wait(&self, sim: &mut Sim) {
+        let pause = sim.dice.time(self.forecast.pause / 4..self.forecast.pause * 4);
+        match sim.dice.number(0..=3) {
+            0 => sim.run_for(pause),
+            1 => {
+                let moment = sim.dice.time(micros(100)..millis(300));
+                sim.run_for(moment);
+            }
+            _ => {
+                let moment = sim.dice.one_of(DELICATE_MOMENTS);
+                let seen = sim.checks.coverage.times(moment);
+                sim.run_at_most(pause, |sim| sim.checks.coverage.times(moment) > seen);
+                let moment = sim.dice.time(micros(10)..millis(10));
+                sim.run_for(moment);
+            }
+        }
+    }
+
+    fn strike(&mut self, sim: &mut Sim, fault: Fault) {
+        let lasts = sim.dice.time(millis(30)..self.forecast.longest.max(seconds(1)));
+        let node = victim(sim);
+        let bay = sim.dice.pick(sim.bays(node)).expect("every node has a disk");
+        match fault {
+            Fault::Crash | Fault::PowerLoss | Fault::Blackout => {
+                process::kill(sim, bay, fault, lasts)
+            }
+            Fault::Pause => process::pause(sim, node, lasts),
+            Fault::Stop => process::restart(sim, vec![node], lasts),
+            Fault::RollingRestart => process::restart(sim, sim.setup.nodes().collect(), millis(50)),
+            Fault::ClockJump => process::jump_clock(sim, node),
+            Fault::Isolation => network::isolate(sim, node, lasts),
+            Fault::Split => network::split(sim, lasts),
+            Fault::LinkCut => network::cut_link(sim, node, lasts),
+            Fault::DiskFailure => self.fail(sim, bay, lasts),
+            Fault::DiskHang => disk::hang(sim, bay, lasts),
+            Fault::DiskSlow => disk::slow(sim, bay, lasts),
+            Fault::DiskFull => disk::fill(sim, bay, lasts),
+            Fault::Rot => self.rot(sim, bay, lasts),
+            Fault::Wipe => self.wipe(sim, bay, lasts),
+            Fault::PutBack => self.put_back(sim, bay, lasts),
+        }
+    }
+}
+
+/// Any node, but more often one that leads something.
+fn victim(sim: &mut Sim) -> NodeId {
+    let partitions = sim.cluster().partitions();
+    let leaders: Vec<NodeId> =
+        partitions.filter_map(|(_, it)| Some(it.leading_member()?.node)).collect();
+    let leader = sim.dice.pick(leaders).filter(|_| sim.dice.chance(0.3));
+    leader.or_else(|| sim.dice.pick(sim.setup.nodes())).expect("there is a node")
+}

@@ -1,0 +1,113 @@
+//! How much may be destroyed before the promises no longer apply.
+//!
+//! Crashes, power losses, pauses, hangs, full disks and network faults are free, in any number at
+//! once. Faults that may cost a disk its contents are rationed, partition by partition:
+//!
+//! - Every partition keeps a holder that is unharmed, or whose disk has merely failed and will
+//!   come back intact. During a move it keeps one among the old copies and one among the new.
+//! - A *silent* harm (an older disk put back, or rot) can pass for a sound copy, and only a
+//!   comparison shows it up. So while one is outstanding, the copies on other brokers are spared,
+//!   and it is done only when they are all unharmed.
+//! - Of three or more controllers, one and the same may lose its disk, as often as chance has it.
+//!
+//! A failure or an older disk is forgiven once the copy is in sync again. Rot may lie undiscovered
+//! for any time, so it is held against a copy for as long as that is a member.
+
+use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::{CopyId, DiskId, NodeId, PartitionId};
+
+use crate::checks::Checks;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    Failure,
+    Wipe,
+    PutBack,
+    Rot,
+}
+
+#[derive(Default)]
+pub struct Budget {
+    debts: Vec<Debt>,
+    /// The controller that has lost its disk.
+    scapegoat: Option<NodeId>,
+}
+
+struct Debt {
+    harm: Harm,
+    disk: DiskId,
+    /// Later copies on the disk are unharmed, if it opens at all.
+    next_copy: CopyId,
+    /// How often the disk had been opened before.
+    openings: usize,
+}
+
+impl Harm {
+    fn is_silent(self) -> bool {
+        matches!(self, Self::PutBack | Self::Rot)
+    }
+}
+
+impl Debt {
+    fn weighs_on(&self, member: &Member, checks: &Checks) -> bool {
+        let disk = checks.cluster().broker(member.node).and_then(|it| it.disks.get(&self.disk));
+        let later_openings = &checks.openings(self.disk)[self.openings..];
+        let has_reopened = disk.is_some_and(|disk| later_openings.contains(&disk.opening));
+        let is_sound_again = has_reopened && member.standing == Standing::InSync;
+        member.disk == self.disk
+            && match self.harm {
+                Harm::Failure | Harm::PutBack => !is_sound_again,
+                Harm::Rot => member.copy < self.next_copy || !is_sound_again,
+                Harm::Wipe => true,
+            }
+    }
+}
+
+impl Budget {
+    /// Books the harm, if it can be afforded. `overlaps` allows wipes on several of a partition's
+    /// brokers, which is safe only if nobody reduces its number of copies meanwhile.
+    pub fn spend(&mut self, checks: &Checks, disk: DiskId, harm: Harm, overlaps: bool) -> bool {
+        let cluster = checks.cluster();
+        let (next_copy, openings) = (cluster.next_copy(), checks.openings(disk).len());
+        self.debts.push(Debt { harm, disk, next_copy, openings });
+        let mut partitions = cluster.partitions();
+        let affordable = partitions.all(|(id, it)| self.covers(checks, id, it, overlaps));
+        if !affordable {
+            self.debts.pop();
+        }
+        affordable
+    }
+
+    pub fn spend_controller(&mut self, node: NodeId, controllers: u32) -> bool {
+        controllers >= 3 && *self.scapegoat.get_or_insert(node) == node
+    }
+
+    fn covers(
+        &self,
+        checks: &Checks,
+        id: PartitionId,
+        partition: &Partition,
+        overlaps: bool,
+    ) -> bool {
+        let harms = |member: Member| {
+            let debts = self.debts.iter().filter(move |debt| debt.weighs_on(&member, checks));
+            debts.map(move |debt| (member.node, debt.harm))
+        };
+        let all: Vec<(NodeId, Harm)> = partition.members.iter().copied().flat_map(harms).collect();
+        let clashes = |&(node, harm): &(NodeId, Harm)| {
+            let mut elsewhere = all.iter().filter(|(other, _)| *other != node);
+            elsewhere.any(|&(_, other)| {
+                harm.is_silent() || !overlaps && (harm, other) == (Harm::Wipe, Harm::Wipe)
+            })
+        };
+        let is_intact = |member: &&Member| harms(**member).all(|(_, harm)| harm == Harm::Failure);
+        let survivors: Vec<CopyId> =
+            checks.firm_holders(id).filter(is_intact).map(|it| it.copy).collect();
+        let has_survivor = |copies: &[CopyId]| survivors.iter().any(|it| copies.contains(it));
+        let survives = match &partition.moving {
+            Some(moving) => has_survivor(&moving.original) && has_survivor(&moving.target),
+            None => !survivors.is_empty(),
+        };
+        !all.iter().any(clashes) && (survives || all.iter().all(|(_, it)| *it == Harm::Failure))
+    }
+}

@@ -1,0 +1,71 @@
+//! Faults of processes and machines.
+
+use std::time::Duration;
+
+use hawser_model::NodeId;
+
+use super::Fault;
+use crate::agenda::{millis, seconds};
+use crate::world::{Bay, Death, Sim};
+
+/// Well within the time for which producers are remembered.
+const MOST_SKEW_MILLIS: u64 = 3_600_000;
+
+/// At once or in the middle of disk work, and sometimes again while it recovers.
+pub fn kill(sim: &mut Sim, bay: Bay, fault: Fault, lasts: Duration) {
+    let (death, event) = match fault {
+        Fault::Blackout => (Death::Blackout, "fault: blackout"),
+        Fault::PowerLoss => (Death::PowerLoss, "fault: power loss"),
+        _ => (Death::Crash, "fault: crash"),
+    };
+    sim.coverage().count(event);
+    die(sim, bay, death, 8);
+    let everyone = sim.setup.nodes();
+    for node in everyone.filter(|node| death == Death::Blackout || *node == bay.node()) {
+        let down = sim.dice.time(lasts / 4..lasts);
+        sim.after(down, move |sim| {
+            sim.start(node);
+            if sim.dice.chance(0.15) {
+                let death = sim.dice.one_of([Death::Crash, Death::PowerLoss]);
+                let bay = sim.dice.pick(sim.bays(node)).expect("every node has a disk");
+                let operations = sim.dice.size(1..=100);
+                sim.doom(bay, operations, death);
+            }
+        });
+        // In case it died later than that.
+        sim.after(down + millis(1100), move |sim| sim.start(node));
+    }
+}
+
+fn die(sim: &mut Sim, bay: Bay, death: Death, within_operations: u64) {
+    if sim.dice.chance(0.5) {
+        sim.kill(bay.node(), death);
+    } else {
+        let operations = sim.dice.number(0..=within_operations);
+        sim.doom(bay, operations, death);
+    }
+}
+
+pub fn pause(sim: &mut Sim, node: NodeId, lasts: Duration) {
+    sim.coverage().count("fault: pause");
+    sim.pause(node);
+    sim.after(lasts, move |sim| sim.resume(node));
+}
+
+/// Stops each node in turn, and starts it again once it has been down for `lasts`.
+pub fn restart(sim: &mut Sim, mut nodes: Vec<NodeId>, lasts: Duration) {
+    let Some(node) = nodes.pop() else { return };
+    sim.coverage().count("fault: stop");
+    sim.stop(node);
+    sim.once_down(node, move |sim| {
+        sim.after(lasts, move |sim| sim.start(node));
+        let gap = sim.dice.time(millis(100)..seconds(1));
+        sim.after(lasts + gap, move |sim| restart(sim, nodes, lasts));
+    });
+}
+
+pub fn jump_clock(sim: &mut Sim, node: NodeId) {
+    sim.coverage().count("fault: clock jump");
+    let skew = sim.dice.size(1..=MOST_SKEW_MILLIS) as i64 * sim.dice.one_of([-1, 1]);
+    sim.skew_clock(node, skew);
+}

@@ -1,0 +1,28 @@
+//! A deterministic simulator. It runs the real brokers, controllers and storage in one thread, over
+//! simulated clocks, wires and disks, and checks Hawser's promises as it goes.
+//!
+//! - [`world`] stands in for the shell, and [`clients`] for Kafka's.
+//! - [`checks`] watch every wire and disk, and panic at the first broken promise.
+//! - [`run`] draws a cluster, a workload and [`faults`] from a seed; a [`Campaign`] runs many.
+//! - [`story`] is for scenarios written by hand.
+
+pub mod agenda;
+mod campaign;
+pub mod checks;
+pub mod clients;
+mod coverage;
+mod dice;
+pub mod faults;
+pub mod log;
+mod plan;
+mod run;
+mod setup;
+pub mod story;
+pub mod world;
+
+pub use campaign::{Campaign, Findings};
+pub use coverage::Coverage;
+pub use dice::Dice;
+pub use run::{Outcome, run};
+pub use setup::Setup;
+pub use world::Sim;

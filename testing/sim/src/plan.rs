@@ -1,0 +1,156 @@
+//! Draws a whole run from its seed: the cluster, its settings, the workload and the faults.
+//!
+//! Each run turns most features off and shrinks some limits to almost nothing. A bug that hides
+//! behind one feature, or needs a limit to be reached, then shows in the runs that suit it.
+
+use std::time::Duration;
+
+use hawser_storage::Options;
+
+use crate::agenda::{micros, millis, seconds};
+use crate::clients::TopicPlan;
+use crate::dice::Dice;
+use crate::faults::{Fault, Forecast};
+use crate::setup::Setup;
+use crate::world::Weather;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub setup: Setup,
+    pub workload: Workload,
+    pub forecast: Forecast,
+    pub storm: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub topics: Vec<TopicPlan>,
+    pub churns_topics: bool,
+    pub idempotent_producers: u32,
+    pub plain_producers: u32,
+    /// The mean time between one producer's bursts.
+    pub producer_pause: Duration,
+    pub consumers: u32,
+    /// The mean time between an operator's commands, if there is one.
+    pub operator_pause: Option<Duration>,
+    pub resizes: bool,
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let setup = setup(dice);
+        let forecast = forecast(dice);
+        let workload = workload(dice, &setup, &forecast);
+        Self { setup, workload, forecast, storm: millis(dice.number(5_000..=25_000)) }
+    }
+}
+
+fn setup(dice: &mut Dice) -> Setup {
+    let wire_time = dice.time(micros(50)..millis(4));
+    let disk_time = dice.time(micros(200)..millis(10));
+    Setup {
+        brokers: dice.one_of([3, 3, 3, 4, 4, 5]),
+        disks_per_broker: dice.one_of([1, 2, 2, 3]),
+        controllers: dice.one_of([1, 3, 3, 3]),
+        combined: dice.chance(0.25),
+        racks: dice.one_of([0, 0, 2, 3]),
+        broker: broker_settings(dice),
+        controller: controller_settings(dice),
+        storage: storage_options(dice),
+        wire_time: wire_time..wire_time * 4,
+        disk_time: disk_time / 4..disk_time * 4,
+    }
+}
+
+fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
+    let mut settings = Setup::default().broker;
+    settings.tail_bytes = dice.size(1..=1 << 20) as usize;
+    settings.replay_bytes = dice.size(1..=1 << 17);
+    settings.backfill_chunk_bytes = dice.size(256..=1 << 16) as u32;
+    if dice.chance(0.3) {
+        settings.follower_timeout = dice.time(millis(300)..seconds(2));
+        settings.disk_timeout = dice.time(millis(400)..seconds(2));
+    }
+    settings
+}
+
+fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
+    hawser_controller::Settings {
+        comparison_wait: dice.time(millis(200)..seconds(30)),
+        repair_grace: dice.time(millis(500)..seconds(300)),
+        auto_balance: dice.chance(0.3),
+        balance_delay: dice.time(millis(500)..seconds(60)),
+        return_leadership: dice.chance(0.7),
+        leadership_return_delay: dice.time(millis(200)..seconds(10)),
+        moves_per_disk: dice.number(1..=3),
+        snapshot_bytes: dice.size(100..=1 << 16),
+        ..Default::default()
+    }
+}
+
+fn storage_options(dice: &mut Dice) -> Options {
+    Options {
+        checkpoint_interval_ms: dice.size(200..=30_000),
+        flush_bytes: dice.size(1..=8 << 10),
+        segment_bytes: dice.size(1 << 10..=1 << 17),
+        index_interval_bytes: dice.size(128..=4096),
+        scrub_bytes_per_second: 256 << 10,
+        scrub_pause_ms: dice.size(2000..=10_000),
+        ..Options::tiny()
+    }
+}
+
+fn forecast(dice: &mut Dice) -> Forecast {
+    let mut faults = Vec::new();
+    for family in [&Fault::OF_MACHINES[..], &Fault::OF_DISKS, &Fault::DESTRUCTIVE] {
+        let share = dice.one_of([0.0, 0.3, 0.5, 0.8]);
+        faults.extend(family.iter().filter(|_| dice.chance(share)));
+    }
+    if faults.is_empty() {
+        faults.push(dice.one_of(Fault::OF_MACHINES));
+    }
+    let mut odds = || dice.one_of([0.0, 0.0, 0.001, 0.01]);
+    Forecast {
+        faults,
+        weather: Weather { breaks: odds(), stalls: odds(), straggles: odds() },
+        pause: dice.time(millis(300)..seconds(3)),
+        longest: dice.time(seconds(2)..seconds(12)),
+        wipes_overlap: dice.chance(0.5),
+    }
+}
+
+fn workload(dice: &mut Dice, setup: &Setup, forecast: &Forecast) -> Workload {
+    let loses_disks = forecast.faults.iter().any(|fault| Fault::DESTRUCTIVE.contains(fault));
+    let topics = (0..dice.number(1..=2)).map(|number| topic(dice, number, setup, loses_disks));
+    Workload {
+        topics: topics.collect(),
+        churns_topics: dice.chance(0.25),
+        idempotent_producers: dice.number(1..=4),
+        plain_producers: dice.number(0..=1),
+        producer_pause: dice.time(millis(40)..millis(500)),
+        consumers: dice.number(1..=2),
+        operator_pause: dice.chance(0.6).then(|| dice.time(millis(300)..seconds(3))),
+        resizes: !forecast.wipes_overlap,
+    }
+}
+
+fn topic(dice: &mut Dice, number: u32, setup: &Setup, loses_disks: bool) -> TopicPlan {
+    // An unprotected topic has no promise to keep when a disk is lost.
+    let (copies, min_in_sync) = if !loses_disks && dice.chance(0.15) {
+        (dice.number(1..=3), 1)
+    } else {
+        dice.one_of([(3, 2), (3, 2), (3, 2), (3, 2), (3, 2), (2, 2), (3, 3), (setup.brokers, 2)])
+    };
+    let mut settings = vec![("min.insync.replicas", min_in_sync.to_string())];
+    match dice.number(0..=5) {
+        0 => settings.push(("retention.bytes", dice.size(1..=100_000).to_string())),
+        1 => {
+            settings.push(("retention.ms", dice.size(500..=10_000).to_string()));
+            settings.push(("segment.ms", dice.size(200..=5_000).to_string()));
+        }
+        2 => settings.push(("message.timestamp.type", "LogAppendTime".to_owned())),
+        _ => {}
+    }
+    let (name, partitions) = (format!("lasting-{number}"), dice.number(1..=3));
+    TopicPlan { name, partitions, copies: copies as i16, brokers: Vec::new(), settings }
+}

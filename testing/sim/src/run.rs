@@ -1,0 +1,86 @@
+//! One random run: a workload, a storm, and then the proof that the cluster came through.
+
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use tracing::info;
+
+use crate::agenda::{millis, seconds};
+use crate::checks::audit;
+use crate::clients::{Admin, Consumer, Operator, Prober, Producer};
+use crate::coverage::Coverage;
+use crate::dice::Dice;
+use crate::faults::Storm;
+use crate::plan::{Plan, Workload};
+use crate::world::Sim;
+
+/// How long each stage of recovery may take, once faults have stopped.
+const RECOVERY_BOUND: Duration = seconds(90);
+
+pub struct Outcome {
+    pub trace: u64,
+    pub coverage: Coverage,
+    pub simulated: Duration,
+}
+
+/// Panics if a promise is broken.
+pub fn run(seed: u64) -> Outcome {
+    let mut dice = Dice::new(seed);
+    let plan = Plan::draw(&mut dice);
+    info!("{plan:?}");
+    let mut sim = Sim::new(plan.setup, dice);
+    add_clients(&mut sim, plan.workload);
+    // Mostly the storm meets a working cluster, but sometimes one that has not yet formed.
+    if sim.dice.chance(0.9) {
+        sim.run_at_most(RECOVERY_BOUND, |sim| {
+            sim.checks.coverage.times("log: batch committed") > 0
+        });
+    }
+    let mut storm = Storm::rage(&mut sim, plan.forecast, plan.storm);
+
+    sim.tell_clients_to_finish();
+    let calm_since = sim.now();
+    recover(&mut sim, &mut storm, |sim| audit::is_settled(sim).and(sim.clients_are_done()));
+    sim.write_to_every_partition();
+    recover(&mut sim, &mut storm, |sim| {
+        audit::is_settled(sim)?;
+        sim.clients_are_done()?;
+        answers_are_in(sim, calm_since)?;
+        audit::copies_agree(sim)
+    });
+    Outcome { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage }
+}
+
+fn add_clients(sim: &mut Sim, workload: Workload) {
+    sim.add_client(Admin::new(workload.topics, workload.churns_topics));
+    for number in 0..workload.idempotent_producers + workload.plain_producers {
+        let idempotent = number < workload.idempotent_producers;
+        let producer = Producer::new(idempotent, workload.producer_pause, &mut sim.dice);
+        sim.add_client(producer);
+    }
+    for _ in 0..workload.consumers {
+        let consumer = Consumer::new(&mut sim.dice);
+        sim.add_client(consumer);
+    }
+    sim.add_client(Prober::default());
+    if let Some(pause) = workload.operator_pause {
+        sim.add_client(Operator::new(pause, workload.resizes));
+    }
+}
+
+fn recover(sim: &mut Sim, storm: &mut Storm, goal: impl Fn(&mut Sim) -> Result<(), String>) {
+    let (began, mut pause) = (sim.now(), millis(250));
+    loop {
+        sim.run_for(pause);
+        storm.mend(sim);
+        let Err(lack) = goal(sim) else { return };
+        info!("waiting, since {lack}");
+        assert!(sim.now() - began < RECOVERY_BOUND, "the cluster did not recover: {lack}");
+        pause += pause / 4;
+    }
+}
+
+fn answers_are_in(sim: &Sim, before: Duration) -> Result<(), String> {
+    let unanswered: Vec<(NodeId, _)> = sim.unanswered_since(before);
+    unanswered.first().map_or(Ok(()), |request| Err(format!("{request:?} has no answer")))
+}

@@ -1,0 +1,62 @@
+//! The machines of a simulated cluster, and their settings.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::NodeId;
+
+use crate::agenda::{micros, millis};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub brokers: u32,
+    pub disks_per_broker: usize,
+    pub controllers: u32,
+    /// The first brokers are the controllers too.
+    pub combined: bool,
+    /// 0 leaves the brokers without racks.
+    pub racks: u32,
+    pub broker: hawser_broker::Settings,
+    pub controller: hawser_controller::Settings,
+    pub storage: hawser_storage::Options,
+    pub wire_time: Range<Duration>,
+    /// For one piece of a disk's work.
+    pub disk_time: Range<Duration>,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            brokers: 3,
+            disks_per_broker: 2,
+            controllers: 3,
+            combined: false,
+            racks: 0,
+            broker: hawser_broker::Settings { auto_create_topics: false, ..Default::default() },
+            controller: hawser_controller::Settings {
+                auto_balance: false,
+                return_leadership: false,
+                ..Default::default()
+            },
+            storage: hawser_storage::Options::tiny(),
+            wire_time: micros(100)..micros(500),
+            disk_time: micros(300)..millis(2),
+        }
+    }
+}
+
+impl Setup {
+    pub fn brokers(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (1..=self.brokers).map(NodeId::new)
+    }
+
+    pub fn controllers(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let first = if self.combined { 1 } else { 1001 };
+        (first..first + self.controllers).map(NodeId::new)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let separate = if self.combined { 0 } else { usize::MAX };
+        self.brokers().chain(self.controllers().take(separate))
+    }
+}

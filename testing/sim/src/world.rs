@@ -1,0 +1,116 @@
+//! Stands in for everything around the state machines: processes, clocks, wires and disks.
+//!
+//! # Invariant
+//!
+//! All that happens is an action on the one agenda, and all chance comes from the one pair of dice.
+//! So a seed decides everything.
+
+mod broker;
+mod connection;
+mod controller;
+mod drive;
+mod network;
+mod node;
+mod tampering;
+
+use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use hawser_model::metadata::Cluster;
+use rustc_hash::FxHasher;
+
+pub use self::connection::{CallId, Reply};
+pub use self::drive::{Bay, Drive, Pace};
+pub use self::network::{ObstacleId, Packet, Weather};
+pub use self::node::{Death, FIRST_WALL_MILLIS, owner};
+use crate::agenda::{Agenda, Time};
+use crate::checks::Checks;
+use crate::clients::Clients;
+use crate::coverage::Coverage;
+use crate::dice::Dice;
+use crate::log;
+use crate::setup::Setup;
+
+type Action = Box<dyn FnOnce(&mut Sim)>;
+
+/// A cluster, its clients, and the checks that watch both.
+pub struct Sim {
+    pub dice: Dice,
+    pub checks: Checks,
+    pub weather: Weather,
+    pub(crate) setup: Setup,
+    pub(crate) clients: Clients,
+    agenda: Agenda<Action>,
+    nodes: BTreeMap<NodeId, node::Node>,
+    network: network::Network,
+    connections: connection::Connections,
+    trace: FxHasher,
+}
+
+impl Sim {
+    /// Starts every node. No time has passed yet.
+    pub fn new(setup: Setup, mut dice: Dice) -> Self {
+        let nodes = setup.nodes().map(|id| (id, node::Node::new(id, &setup, &mut dice))).collect();
+        let mut sim = Self {
+            dice,
+            checks: Checks::default(),
+            weather: Weather::CALM,
+            setup,
+            clients: Clients::default(),
+            agenda: Agenda::default(),
+            nodes,
+            network: network::Network::default(),
+            connections: connection::Connections::default(),
+            trace: FxHasher::default(),
+        };
+        for node in sim.setup.nodes() {
+            sim.start(node);
+        }
+        sim
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    /// The latest metadata that any controller has made known.
+    pub fn cluster(&self) -> &Cluster {
+        self.checks.cluster()
+    }
+
+    pub fn coverage(&mut self) -> &mut Coverage {
+        &mut self.checks.coverage
+    }
+
+    /// A hash of every byte that has crossed a wire, and of when it did.
+    pub fn trace(&self) -> u64 {
+        self.trace.finish()
+    }
+
+    pub fn after(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
+        self.agenda.schedule(self.now() + delay, Box::new(action));
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_at_most(duration, |_| false);
+    }
+
+    /// Asks after every action whether to stop. False if the time ran out first.
+    pub fn run_at_most(&mut self, duration: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let limit = self.now() + duration;
+        while !done(self) {
+            let action = self.agenda.next(limit);
+            log::set_scene(self.now(), None);
+            let Some(action) = action else { return done(self) };
+            action(self);
+            log::set_scene(self.now(), None);
+        }
+        true
+    }
+
+    fn add_to_trace(&mut self, bytes: &[u8]) {
+        (self.now(), bytes).hash(&mut self.trace);
+    }
+}

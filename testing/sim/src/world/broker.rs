@@ -1,0 +1,104 @@
+//! The shell around a broker: feeds it events, and carries out its effects.
+
+use std::collections::BTreeMap;
+
+use hawser_broker::{Broker, Config, DiskSlot, Effect, Event};
+use hawser_model::metadata::Address;
+use hawser_model::{Instant, NodeId, Nonce, Now};
+use tracing::info;
+
+use super::drive::OpenDisk;
+use super::node::CLUSTER_NAME;
+use super::{Bay, Sim};
+
+pub struct BrokerRole {
+    machine: Broker,
+    inbox: Vec<Event>,
+    /// Clients are let in.
+    pub ready: bool,
+    exited: bool,
+    pub disks: BTreeMap<DiskSlot, OpenDisk>,
+    /// The drives that are open or being opened.
+    pub claimed: Vec<Bay>,
+    pub openings: u32,
+}
+
+impl Sim {
+    pub fn is_ready(&self, node: NodeId) -> bool {
+        self.broker_if_running(node).is_some_and(|role| role.ready && !role.exited)
+    }
+
+    pub(super) fn broker(&mut self, node: NodeId) -> &mut BrokerRole {
+        self.process(node).broker.as_mut().expect("the node is a broker")
+    }
+
+    pub(super) fn broker_if_running(&self, node: NodeId) -> Option<&BrokerRole> {
+        self.nodes.get(&node)?.process.as_ref()?.broker.as_ref()
+    }
+
+    pub(super) fn start_broker(&mut self, id: NodeId) {
+        let address = |port| Address { host: format!("node-{id}"), port };
+        let config = Config {
+            cluster: CLUSTER_NAME.to_owned(),
+            id,
+            boot: Nonce::new(self.dice.seed()),
+            rack: id.get().checked_rem(self.setup.racks).map(|rack| format!("rack-{rack}")),
+            kafka: address(9092),
+            peer: address(9093),
+            controllers: self.setup.controllers().collect(),
+            settings: self.setup.broker.clone(),
+        };
+        self.process(id).broker = Some(BrokerRole {
+            machine: Broker::new(config, self.clocks(id)),
+            inbox: Vec::new(),
+            ready: false,
+            exited: false,
+            disks: BTreeMap::new(),
+            claimed: Vec::new(),
+            openings: 0,
+        });
+        for bay in self.bays(id).filter(|bay| matches!(bay, Bay::Data(..))) {
+            self.open_disk(bay);
+        }
+    }
+
+    pub(super) fn tell_broker(&mut self, node: NodeId, event: Event) {
+        if let Some(role) = self.process(node).broker.as_mut().filter(|role| !role.exited) {
+            role.inbox.push(event);
+            self.wake(node);
+        }
+    }
+
+    pub(super) fn step_broker(&mut self, node: NodeId, now: Now) -> Option<Instant> {
+        let role = self.process(node).broker.as_mut().filter(|role| !role.exited)?;
+        let mut effects = Vec::new();
+        let deadline = role.machine.step(now, role.inbox.drain(..), &mut effects);
+        for effect in effects {
+            self.carry_out(node, effect);
+        }
+        Some(deadline)
+    }
+
+    fn carry_out(&mut self, node: NodeId, effect: Effect) {
+        match effect {
+            Effect::Respond { id, response } => self.respond(id, response),
+            Effect::Answer { id, reply } => self.hear_answer(id, reply),
+            Effect::Send { to, message } => self.send_message(node, to, message),
+            Effect::Locate { node: peer, .. } => {
+                self.process(node).located.insert(peer);
+            }
+            Effect::Disk { slot, command } => self.submit(node, slot, command),
+            Effect::Ready => {
+                info!("ready");
+                let was_ready = std::mem::replace(&mut self.broker(node).ready, true);
+                assert!(!was_ready, "a broker became ready twice");
+            }
+            Effect::Exit(result) => {
+                assert!(result.is_ok(), "a broker gave up: {result:?}");
+                self.coverage().count("node: stopped cleanly");
+                self.broker(node).exited = true;
+                self.finish_stopping(node);
+            }
+        }
+    }
+}

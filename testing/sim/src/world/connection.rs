@@ -1,0 +1,302 @@
+//! Clients' connections to brokers, and the questions that operators put to them.
+//!
+//! # Invariant
+//!
+//! Every call ends in exactly one [`Reply`], in the order of its connection. Requests that were
+//! on their way when a client gave up may still reach the broker, long after.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use hawser_broker::{ConnectionId, Event, RequestId};
+use hawser_model::{Map, NodeId};
+use hawser_protocol::kafka::client::{self, Call};
+use hawser_protocol::kafka::{self, Header, Request, Response};
+use hawser_protocol::peer::admin;
+use tracing::debug;
+
+use super::Sim;
+use crate::agenda::{Time, millis, seconds};
+use crate::checks::Question;
+use crate::clients::ClientId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(i32);
+
+/// How a call ended.
+#[derive(Clone, Debug)]
+pub struct Reply {
+    pub call: CallId,
+    pub node: NodeId,
+    version: i16,
+    /// `None` if the connection was refused, broke or timed out.
+    frame: Option<Bytes>,
+}
+
+impl Reply {
+    /// `None` if no answer came, in which case the request may have been carried out or not.
+    pub fn to<C: Call>(&self) -> Option<C::Response> {
+        let decoded = client::decode_response::<C>(self.frame.clone()?, self.version);
+        let (correlation, response) = decoded.expect("a client can decode every answer");
+        assert_eq!(CallId(correlation), self.call, "answers came out of order");
+        Some(response)
+    }
+}
+
+#[derive(Default)]
+pub struct Connections {
+    calls_made: i32,
+    connections_made: u64,
+    /// The clients' ends.
+    sockets: BTreeMap<(ClientId, NodeId), Socket>,
+    /// The brokers' ends. Each is forgotten once it is closed and owed nothing.
+    sessions: BTreeMap<ConnectionId, Session>,
+    /// By the id of an operator's question. The inner `None` means that no controller answered.
+    answers: Map<u64, Option<admin::Reply>>,
+}
+
+struct Socket {
+    id: ConnectionId,
+    life: u64,
+    awaited: VecDeque<(CallId, i16)>,
+    last_arrival: Time,
+}
+
+struct Session {
+    client: ClientId,
+    node: NodeId,
+    life: u64,
+    closed: bool,
+    admitted: u64,
+    /// The latest of the requests admitted, back to the oldest whose answer has not been sent.
+    exchanges: VecDeque<Exchange>,
+    last_arrival: Time,
+}
+
+enum Exchange {
+    Open(Box<(Header, Question)>),
+    Answered(Bytes),
+    Silence,
+    HangUp,
+}
+
+/// The clients' side.
+impl Sim {
+    /// Sends a request, connecting if need be. Without an answer in time the client hangs up.
+    pub(crate) fn call<C: Call>(
+        &mut self,
+        (client, node): (ClientId, NodeId),
+        request: &C,
+        version: i16,
+        timeout: Duration,
+    ) -> CallId {
+        self.connections.calls_made += 1;
+        let call = CallId(self.connections.calls_made);
+        let mut bytes = BytesMut::new();
+        client::encode_request(request, version, call.0, &mut bytes).expect("a valid request");
+        self.add_to_trace(&bytes);
+        if !self.connections.sockets.contains_key(&(client, node)) {
+            self.connect(client, node);
+        }
+        let socket = self.connections.sockets.get_mut(&(client, node)).expect("just connected");
+        socket.awaited.push_back((call, version));
+        let id = socket.id;
+        self.send_to_broker(client, node, move |sim| sim.admit(id, bytes));
+        self.after(timeout, move |sim| {
+            let socket = sim.connections.sockets.get(&(client, node));
+            if socket.is_some_and(|socket| socket.awaited.contains(&(call, version))) {
+                sim.coverage().count("client: timed out");
+                sim.hang_up(client, node, id);
+            }
+        });
+        if self.dice.chance(self.weather.breaks) {
+            let delay = self.dice.time(self.setup.wire_time.start..millis(20));
+            self.after(delay, move |sim| sim.hang_up(client, node, id));
+        }
+        call
+    }
+
+    fn connect(&mut self, client: ClientId, node: NodeId) {
+        self.connections.connections_made += 1;
+        let id = ConnectionId(self.connections.connections_made);
+        let life = self.node(node).life;
+        let socket = Socket { id, life, awaited: VecDeque::new(), last_arrival: Time::ZERO };
+        self.connections.sockets.insert((client, node), socket);
+        if !self.is_ready(node) {
+            if self.node(node).powered {
+                self.after(millis(1), move |sim| sim.hang_up(client, node, id));
+            }
+            return;
+        }
+        self.send_to_broker(client, node, move |sim| {
+            let (exchanges, last_arrival) = Default::default();
+            let session =
+                Session { client, node, life, closed: false, admitted: 0, exchanges, last_arrival };
+            sim.connections.sessions.insert(id, session);
+            let client = Ipv4Addr::LOCALHOST.into();
+            sim.tell_broker(node, Event::Connected { connection: id, client });
+        });
+    }
+
+    fn send_to_broker(
+        &mut self,
+        client: ClientId,
+        node: NodeId,
+        arrive: impl FnOnce(&mut Self) + 'static,
+    ) {
+        let (now, arrival) = (self.now(), self.arrival_time());
+        let socket = self.connections.sockets.get_mut(&(client, node)).expect("an open socket");
+        socket.last_arrival = socket.last_arrival.max(arrival);
+        let (life, delay) = (socket.life, socket.last_arrival - now);
+        self.after(delay, move |sim| sim.run_in_process(node, life, arrive));
+    }
+
+    fn arrival_time(&mut self) -> Time {
+        let held_up = self.dice.chance(self.weather.stalls);
+        let time = if held_up { millis(5)..seconds(4) } else { self.setup.wire_time.clone() };
+        self.now() + self.dice.time(time)
+    }
+
+    /// Closes the client's end, unless it has been already, and fails its calls.
+    fn hang_up(&mut self, client: ClientId, node: NodeId, id: ConnectionId) {
+        if self.connections.sockets.get(&(client, node)).is_none_or(|socket| socket.id != id) {
+            return;
+        }
+        self.send_to_broker(client, node, move |sim| sim.close_session(id));
+        let socket = self.connections.sockets.remove(&(client, node)).expect("just seen");
+        for (call, version) in socket.awaited {
+            self.give_reply(client, Reply { call, node, version, frame: None });
+        }
+    }
+
+    fn receive_answer(&mut self, client: ClientId, node: NodeId, id: ConnectionId, frame: Bytes) {
+        let socket = self.connections.sockets.get_mut(&(client, node));
+        if let Some(socket) = socket.filter(|socket| socket.id == id) {
+            let (call, version) = socket.awaited.pop_front().expect("an answer has a request");
+            self.give_reply(client, Reply { call, node, version, frame: Some(frame) });
+        }
+    }
+
+    pub(super) fn reset_connections_of(&mut self, dead: NodeId) {
+        let sockets = self.connections.sockets.iter().filter(|((_, node), _)| *node == dead);
+        let open: Vec<_> = sockets.map(|(&(client, _), socket)| (client, socket.id)).collect();
+        for (client, id) in open {
+            let delay = self.arrival_time() - self.now();
+            self.after(delay, move |sim| sim.hang_up(client, dead, id));
+        }
+    }
+}
+
+/// The brokers' side.
+impl Sim {
+    /// How many requests, if they came before `time`, a running broker has yet to answer.
+    pub fn unanswered_since(&self, time: Time) -> Vec<(NodeId, Header)> {
+        let is_alive = |session: &&Session| {
+            self.is_ready(session.node) && self.nodes[&session.node].life == session.life
+        };
+        let sessions = self.connections.sessions.values().filter(is_alive);
+        let exchanges = sessions.flat_map(|it| it.exchanges.iter().map(|open| (it.node, open)));
+        let overdue = exchanges.filter_map(|(node, exchange)| match exchange {
+            Exchange::Open(open) if open.1.asked_at < time => Some((node, open.0.clone())),
+            _ => None,
+        });
+        overdue.collect()
+    }
+
+    fn admit(&mut self, connection: ConnectionId, mut bytes: BytesMut) {
+        let now = self.now();
+        let session = self.connections.sessions.get_mut(&connection);
+        let Some(session) = session.filter(|session| !session.closed) else { return };
+        let frame = kafka::split_request(&mut bytes).ok().flatten().expect("a whole frame");
+        let request = Request::decode(frame.clone()).expect("a broker decodes a valid request");
+        let id = RequestId { connection, serial: session.admitted };
+        debug!("{id:?} from client {}: {request:?}", session.client.0);
+        let question = self.checks.request_admitted(&request.header, frame, now);
+        session.admitted += 1;
+        session.exchanges.push_back(Exchange::Open(Box::new((request.header.clone(), question))));
+        let node = session.node;
+        self.tell_broker(node, Event::Request { id, request });
+    }
+
+    pub(super) fn respond(&mut self, id: RequestId, response: Response) {
+        debug!("{id:?} gets {response:?}");
+        let exchange = self.connections.sessions.get_mut(&id.connection).and_then(|session| {
+            let first = session.admitted - session.exchanges.len() as u64;
+            session.exchanges.get_mut(id.serial.checked_sub(first)? as usize)
+        });
+        let Some(exchange @ Exchange::Open(_)) = exchange else {
+            panic!("{id:?} was answered twice, or never asked");
+        };
+        let Exchange::Open(open) = std::mem::replace(exchange, Exchange::Silence) else { return };
+        let (header, question) = *open;
+        let mut bytes = BytesMut::new();
+        response.encode(&header, &mut bytes).expect("an answer fits its request's version");
+        if let Some(frame) = client::split_response(&mut bytes) {
+            self.checks.request_answered(&header, question, frame.clone());
+            *exchange = Exchange::Answered(frame);
+        } else if matches!(response, Response::HangUp) {
+            *exchange = Exchange::HangUp;
+        }
+        self.send_answers(id.connection);
+    }
+
+    fn send_answers(&mut self, id: ConnectionId) {
+        let (now, arrival) = (self.now(), self.arrival_time());
+        let Some(session) = self.connections.sessions.get_mut(&id) else { return };
+        let ready = session.exchanges.iter().take_while(|it| !matches!(it, Exchange::Open(_)));
+        let answers: Vec<Exchange> = session.exchanges.drain(..ready.count()).collect();
+        session.last_arrival = session.last_arrival.max(arrival);
+        let (client, node, delay) = (session.client, session.node, session.last_arrival - now);
+        if session.closed && session.exchanges.is_empty() {
+            self.connections.sessions.remove(&id);
+        }
+        for answer in answers {
+            match answer {
+                Exchange::Answered(frame) => {
+                    self.add_to_trace(&frame);
+                    self.after(delay, move |sim| sim.receive_answer(client, node, id, frame));
+                }
+                Exchange::HangUp => {
+                    self.after(delay, move |sim| sim.hang_up(client, node, id));
+                    self.close_session(id);
+                }
+                Exchange::Open(_) | Exchange::Silence => {}
+            }
+        }
+    }
+
+    fn close_session(&mut self, id: ConnectionId) {
+        if let Some(session) = self.connections.sessions.get_mut(&id).filter(|it| !it.closed) {
+            session.closed = true;
+            let node = session.node;
+            self.tell_broker(node, Event::Disconnected(id));
+            self.send_answers(id);
+        }
+    }
+}
+
+/// The operators' side, which on a real node is HTTP.
+impl Sim {
+    /// Has a broker put a question to the controller. One that is down never answers.
+    pub fn ask(&mut self, node: NodeId, request: admin::Request) -> u64 {
+        tracing::info!("ask node {node}: {request:?}");
+        let id = self.dice.seed();
+        if self.is_ready(node) {
+            let tell = move |sim: &mut Self| sim.tell_broker(node, Event::Ask { id, request });
+            self.in_process(node, millis(1), tell);
+        }
+        id
+    }
+
+    pub fn answer_to(&self, id: u64) -> Option<&Option<admin::Reply>> {
+        self.connections.answers.get(&id)
+    }
+
+    pub(super) fn hear_answer(&mut self, id: u64, reply: Option<admin::Reply>) {
+        tracing::info!("answers: {reply:?}");
+        let earlier = self.connections.answers.insert(id, reply);
+        assert!(earlier.is_none(), "an operator's question was answered twice");
+    }
+}

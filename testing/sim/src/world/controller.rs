@@ -1,0 +1,107 @@
+//! The shell around a controller: feeds it events, and persists what it asks to, in order.
+
+use std::collections::VecDeque;
+
+use hawser_controller::{Controller, Effect, Event, Store, Write};
+use hawser_model::{Instant, NodeId, Now};
+use hawser_storage::Lane;
+use tracing::info;
+
+use super::node::owner;
+use super::{Bay, Sim};
+use crate::agenda::{micros, millis};
+
+pub struct ControllerRole {
+    machine: Controller,
+    inbox: Vec<Event>,
+    store: Store,
+    unwritten: VecDeque<Write>,
+    writing: bool,
+}
+
+impl Sim {
+    pub(super) fn start_controller(&mut self, node: NodeId) {
+        self.use_drive(Bay::Store(node), Lane::Journal, move |sim| sim.open_store(node));
+    }
+
+    fn open_store(&mut self, node: NodeId) {
+        let result = Store::open(self.drive(Bay::Store(node)).mount(), &owner(node));
+        if self.met_its_doom(Bay::Store(node)) {
+            return self.coverage().count("node: died during recovery");
+        }
+        self.drive(Bay::Store(node)).note_opening(result.is_ok());
+        let (store, stored) = match result {
+            Ok(opened) => opened,
+            Err(error) => {
+                info!("the controller's store does not open: {error}");
+                self.process(node).lost_its_store = true;
+                return self.coverage().count("controller: store would not open");
+            }
+        };
+        let voters: Vec<NodeId> = self.setup.controllers().collect();
+        let (settings, seed) = (self.setup.controller.clone(), self.dice.seed());
+        let machine = Controller::new(node, &voters, settings, stored, seed, self.clocks(node));
+        let (inbox, unwritten) = Default::default();
+        self.process(node).controller =
+            Some(ControllerRole { machine, inbox, store, unwritten, writing: false });
+        self.wake(node);
+    }
+
+    pub(super) fn tell_controller(&mut self, node: NodeId, event: Event) {
+        if let Some(role) = &mut self.process(node).controller {
+            role.inbox.push(event);
+            self.wake(node);
+        }
+    }
+
+    pub(super) fn step_controller(&mut self, node: NodeId, now: Now) -> Option<Instant> {
+        let role = self.process(node).controller.as_mut()?;
+        let mut effects = Vec::new();
+        let deadline = role.machine.step(now, role.inbox.drain(..), &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message } => self.send_message(node, to, message),
+                Effect::Locate { node: peer, .. } => {
+                    self.process(node).located.insert(peer);
+                }
+                Effect::Persist(write) => self.controller(node).unwritten.push_back(write),
+            }
+        }
+        self.write_on(node);
+        Some(deadline)
+    }
+
+    fn controller(&mut self, node: NodeId) -> &mut ControllerRole {
+        self.process(node).controller.as_mut().expect("the controller is running")
+    }
+
+    fn write_on(&mut self, node: NodeId) {
+        let role = self.controller(node);
+        if !role.writing
+            && let Some(write) = role.unwritten.pop_front()
+        {
+            role.writing = true;
+            self.use_drive(Bay::Store(node), Lane::Journal, move |sim| sim.persist(node, write));
+        }
+    }
+
+    fn persist(&mut self, node: NodeId, write: Write) {
+        let result = self.controller(node).store.persist(write);
+        if self.met_its_doom(Bay::Store(node)) {
+            return;
+        }
+        if let Err(error) = result {
+            info!("the controller's store has failed: {error}");
+            self.coverage().count("controller: store failed");
+            self.process(node).controller = None;
+            self.process(node).lost_its_store = true;
+            return;
+        }
+        let delay = self.dice.time(micros(8)..millis(1));
+        self.in_process(node, delay, move |sim| {
+            sim.controller(node).writing = false;
+            sim.tell_controller(node, Event::Persisted);
+            sim.write_on(node);
+        });
+    }
+}

@@ -1,0 +1,259 @@
+//! A simulated device, and the threads that work on a broker's disk.
+//!
+//! # Invariant
+//!
+//! Each lane does one piece of work at a time and reports it later, in order. Lanes overtake one
+//! another freely, and a process may die between a piece of work and its report.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_broker::{DiskEvent, DiskSlot, Event};
+use hawser_model::{DiskId, NodeId, Nonce};
+use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem};
+use hawser_storage::{Command, Completion, Disk, Lane};
+use tracing::{debug, info};
+
+use super::Sim;
+use super::node::owner;
+use crate::agenda::{micros, millis};
+
+/// How often idle lanes look for work that has come due, and hung ones for their release.
+const POLL_INTERVAL: Duration = millis(200);
+
+/// A disk with this much room cannot blame a lack of it.
+const AMPLE_BYTES: u64 = 1 << 30;
+
+/// The place of a drive in a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Bay {
+    /// One of a broker's disks.
+    Data(NodeId, usize),
+    /// A controller's disk.
+    Store(NodeId),
+}
+
+pub struct Drive {
+    pub files: MemoryFileSystem,
+    /// What the process sees of `files`.
+    pub faults: FaultyFileSystem,
+    pub pace: Pace,
+    /// Its identity when it was last opened.
+    pub id: Option<DiskId>,
+    /// It would not open when that was last tried, although it answered.
+    pub is_unreadable: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Normal,
+    /// Each piece of work takes up to this much longer.
+    Slow(Duration),
+    Hung,
+    /// One thread is stuck, and the others carry on.
+    LaneHung(Lane),
+}
+
+/// A disk that a broker has opened.
+pub struct OpenDisk {
+    id: DiskId,
+    disk: Disk,
+    bay: Bay,
+    busy: Vec<Lane>,
+}
+
+impl Bay {
+    pub fn node(self) -> NodeId {
+        let (Self::Data(node, _) | Self::Store(node)) = self;
+        node
+    }
+
+    pub fn path(self) -> String {
+        match self {
+            Self::Data(_, index) => format!("/disk-{index}"),
+            Self::Store(_) => "/metadata".to_owned(),
+        }
+    }
+}
+
+impl Drive {
+    pub(super) fn new() -> Self {
+        let files = MemoryFileSystem::new();
+        let faults = FaultyFileSystem::new(Arc::new(files.clone()));
+        Self { files, faults, pace: Pace::Normal, id: None, is_unreadable: false }
+    }
+
+    pub(super) fn note_opening(&mut self, opened: bool) {
+        let has_room = self.files.space().is_ok_and(|space| space.free_bytes > AMPLE_BYTES);
+        self.is_unreadable = !opened && has_room && self.faults.fault() == Fault::Heal;
+    }
+
+    pub(super) fn mount(&self) -> Arc<dyn FileSystem> {
+        Arc::new(self.faults.clone())
+    }
+}
+
+impl Sim {
+    pub fn drive(&mut self, bay: Bay) -> &mut Drive {
+        match bay {
+            Bay::Data(node, index) => &mut self.node(node).drives[index],
+            Bay::Store(node) => self.node(node).store.as_mut().expect("a controller"),
+        }
+    }
+
+    pub fn bays(&self, node: NodeId) -> impl Iterator<Item = Bay> + use<> {
+        let machine = &self.nodes[&node];
+        let data = (0..machine.drives.len()).map(move |index| Bay::Data(node, index));
+        data.chain(machine.store.is_some().then_some(Bay::Store(node)))
+    }
+
+    /// Where a disk is, unless it has been wiped.
+    pub fn bay_of(&self, node: NodeId, disk: DiskId) -> Option<Bay> {
+        let index = self.nodes[&node].drives.iter().position(|drive| drive.id == Some(disk))?;
+        Some(Bay::Data(node, index))
+    }
+
+    /// Whether a running broker has this disk open, or is opening it.
+    pub fn is_in_use(&self, bay: Bay) -> bool {
+        self.broker_if_running(bay.node()).is_some_and(|role| role.claimed.contains(&bay))
+    }
+
+    /// Has a running broker open a disk that it is not using.
+    pub(super) fn open_disk(&mut self, bay: Bay) {
+        let node = bay.node();
+        if self.broker_if_running(node).is_none() || self.is_in_use(bay) {
+            return;
+        }
+        let opening = Nonce::new(self.dice.seed());
+        let role = self.broker(node);
+        role.claimed.push(bay);
+        role.openings += 1;
+        let slot = DiskSlot(role.openings);
+        self.report(node, slot, DiskEvent::Opening { path: bay.path(), opening });
+        let queueing = self.dice.time(millis(1)..millis(100));
+        self.in_process(node, queueing, move |sim| {
+            sim.use_drive(bay, Lane::Upkeep, move |sim| sim.recover(bay, slot, opening));
+        });
+    }
+
+    /// Does `work` once the drive gets round to it.
+    pub(super) fn use_drive<F: FnOnce(&mut Self) + 'static>(
+        &mut self,
+        bay: Bay,
+        lane: Lane,
+        work: F,
+    ) {
+        let mut delay = self.dice.time(self.setup.disk_time.clone());
+        if let Pace::Slow(most) = self.drive(bay).pace {
+            delay += self.dice.time(most / 4..most);
+        }
+        self.in_process(bay.node(), delay, move |sim| {
+            if [Pace::Hung, Pace::LaneHung(lane)].contains(&sim.drive(bay).pace) {
+                sim.in_process(bay.node(), POLL_INTERVAL, move |sim| {
+                    sim.use_drive(bay, lane, work)
+                });
+            } else {
+                work(sim);
+            }
+        });
+    }
+
+    fn recover(&mut self, bay: Bay, slot: DiskSlot, opening: Nonce) {
+        let node = bay.node();
+        let (fresh_id, options) = (DiskId::new(self.dice.seed()), self.setup.storage.clone());
+        let now = self.clocks(node);
+        let result = Disk::open(self.drive(bay).mount(), &owner(node), fresh_id, options, now);
+        if self.met_its_doom(bay) {
+            return self.coverage().count("node: died during recovery");
+        }
+        self.drive(bay).note_opening(result.is_ok());
+        match result {
+            Ok((disk, recovered)) => {
+                info!(
+                    "{} opens as {} at position {}",
+                    bay.path(),
+                    recovered.disk,
+                    recovered.position
+                );
+                let id = recovered.disk;
+                self.drive(bay).id = Some(id);
+                self.checks.disk_opened(node, opening, &recovered);
+                self.broker(node).disks.insert(slot, OpenDisk { id, disk, bay, busy: Vec::new() });
+                self.report(node, slot, DiskEvent::Opened(Box::new(recovered)));
+                self.poll(node, slot);
+            }
+            Err(error) => {
+                info!("{} does not open: {error}", bay.path());
+                self.coverage().count("disk: would not open");
+                self.broker(node).claimed.retain(|claimed| *claimed != bay);
+                self.report(node, slot, DiskEvent::Unreadable { reason: error.to_string() });
+            }
+        }
+    }
+
+    pub(super) fn submit(&mut self, node: NodeId, slot: DiskSlot, command: Command) {
+        let Some(id) = self.broker(node).disks.get(&slot).map(|open| open.id) else { return };
+        debug!("to disk {id}: {command:?}");
+        self.checks.disk_given(id, &command);
+        let lane = match command {
+            Command::Write { .. } => Lane::Journal,
+            Command::Read { .. } | Command::FindTime { .. } => Lane::Reads,
+            _ => Lane::Upkeep,
+        };
+        self.broker(node).disks[&slot].disk.submit(command);
+        self.rouse(node, slot, lane);
+        self.rouse(node, slot, Lane::Upkeep);
+    }
+
+    fn poll(&mut self, node: NodeId, slot: DiskSlot) {
+        if self.broker(node).disks.contains_key(&slot) {
+            Lane::ALL.into_iter().for_each(|lane| self.rouse(node, slot, lane));
+            self.in_process(node, POLL_INTERVAL, move |sim| sim.poll(node, slot));
+        }
+    }
+
+    fn rouse(&mut self, node: NodeId, slot: DiskSlot, lane: Lane) {
+        let open = self.broker(node).disks.get_mut(&slot);
+        let Some(open) = open.filter(|open| !open.busy.contains(&lane)) else { return };
+        open.busy.push(lane);
+        let bay = open.bay;
+        self.use_drive(bay, lane, move |sim| sim.work(bay, slot, lane));
+    }
+
+    fn work(&mut self, bay: Bay, slot: DiskSlot, lane: Lane) {
+        let (node, now) = (bay.node(), self.clocks(bay.node()));
+        let Some(open) = self.broker(node).disks.get_mut(&slot) else { return };
+        let (id, mut completions) = (open.id, Vec::new());
+        if !open.disk.work(lane, now, &mut completions) && completions.is_empty() {
+            return open.busy.retain(|busy| *busy != lane);
+        }
+        if self.met_its_doom(bay) {
+            return;
+        }
+        for completion in &completions {
+            debug!("from disk {id}: {completion:?}");
+            self.checks.disk_completed(id, completion);
+        }
+        let delay = self.dice.time(micros(8)..millis(1));
+        self.in_process(node, delay, move |sim| sim.finish_work(bay, slot, lane, completions));
+    }
+
+    fn finish_work(&mut self, bay: Bay, slot: DiskSlot, lane: Lane, completions: Vec<Completion>) {
+        let node = bay.node();
+        let role = self.broker(node);
+        let Some(open) = role.disks.get_mut(&slot) else { return };
+        open.busy.retain(|busy| *busy != lane);
+        if completions.iter().any(|completion| matches!(completion, Completion::Failed { .. })) {
+            role.disks.remove(&slot);
+            role.claimed.retain(|claimed| *claimed != bay);
+        }
+        for completion in completions {
+            self.report(node, slot, DiskEvent::Completed(completion));
+        }
+        Lane::ALL.into_iter().for_each(|lane| self.rouse(node, slot, lane));
+    }
+
+    fn report(&mut self, node: NodeId, slot: DiskSlot, event: DiskEvent) {
+        self.tell_broker(node, Event::Disk { slot, event });
+    }
+}

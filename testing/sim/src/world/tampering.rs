@@ -1,0 +1,63 @@
+//! What can be done to a disk from outside its process.
+
+use hawser_storage::fs::{Fault, FileSystem, Image};
+use tracing::info;
+
+use super::{Bay, Death, Sim};
+
+impl Sim {
+    pub fn break_disk(&mut self, bay: Bay, fault: Fault) {
+        info!("{bay:?}: {fault:?}");
+        self.drive(bay).faults.inject(fault).expect("these faults need no I/O");
+    }
+
+    /// Puts a disk back to work, if its process has given up on it.
+    pub fn reopen(&mut self, bay: Bay) {
+        match bay {
+            Bay::Data(..) => self.open_disk(bay),
+            Bay::Store(node) if self.is_running(node) && self.process(node).lost_its_store => {
+                self.kill(node, Death::Crash);
+                self.start(node);
+            }
+            Bay::Store(_) => {}
+        }
+    }
+
+    /// The disk must not be in use.
+    pub fn wipe(&mut self, bay: Bay) {
+        info!("wipe {bay:?}");
+        let drive = self.drive(bay);
+        drive.files.wipe();
+        (drive.id, drive.is_unreadable) = (None, false);
+    }
+
+    /// The disk must not be in use.
+    pub fn put_back(&mut self, bay: Bay, image: &Image) {
+        info!("put back the image of {bay:?}");
+        self.drive(bay).files.restore(image);
+        self.expect_losses(bay);
+    }
+
+    /// Flips a bit of some file whose name contains `kind`. False if there is none.
+    pub fn rot(&mut self, bay: Bay, kind: &str) -> bool {
+        let files = self.drive(bay).files.clone();
+        let named =
+            files.files().into_iter().filter(|(name, size)| name.contains(kind) && *size > 0);
+        let Some((name, _)) = self.dice.pick(named) else { return false };
+        // Much of a journal is padding, where rot is harmless.
+        let bytes = files.read(&name).unwrap_or_default();
+        let written = bytes.iter().enumerate().filter(|(_, byte)| **byte != 0);
+        let written: Vec<usize> = written.map(|(position, _)| position).collect();
+        let Some(position) = self.dice.pick(written) else { return false };
+        info!("rot byte {position} of {name} on {bay:?}");
+        files.flip_bit(&name, position as u64 * 8 + self.dice.number(0..=7));
+        self.expect_losses(bay);
+        true
+    }
+
+    fn expect_losses(&mut self, bay: Bay) {
+        if let Some(disk) = self.drive(bay).id {
+            self.checks.expect_losses_on(disk);
+        }
+    }
+}
