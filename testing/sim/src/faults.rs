@@ -22,11 +22,12 @@ use crate::agenda::{micros, millis, seconds};
 use crate::world::{Bay, Sim, Weather};
 
 /// The moments at which a fault is most likely to find a bug, by their names in the coverage.
-const DELICATE_MOMENTS: [&str; 12] = [
+const DELICATE_MOMENTS: [&str; 13] = [
     "election: of an in-sync copy",
     "election: of an eligible copy",
     "election: by comparison",
     "in-sync set: holder released",
+    "in-sync set: join proposed",
     "in-sync set: copy joined",
     "log: truncated",
     "log: jumped",

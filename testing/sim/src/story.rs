@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use hawser_model::metadata::{Member, Partition, Standing};
-use hawser_model::{NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, Sequence};
+use hawser_model::{NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, Sequence, Timestamp};
 use hawser_protocol::batch::{Batch, Builder, Stamp, Submitted};
 use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::{ProduceRequest, TopicName};
@@ -21,7 +21,7 @@ use crate::clients::{Client, Port, Target, TopicPlan};
 use crate::dice::Dice;
 use crate::log;
 use crate::setup::Setup;
-use crate::world::{Bay, Reply, Sim};
+use crate::world::{Bay, FIRST_WALL_MILLIS, Reply, Sim};
 
 pub const A: NodeId = NodeId::new(1);
 pub const B: NodeId = NodeId::new(2);
@@ -32,6 +32,7 @@ pub const D: NodeId = NodeId::new(4);
 const PATIENCE: Duration = seconds(90);
 /// How long a broker may hold on to a write.
 const WRITE_TIMEOUT: Duration = seconds(10);
+const RECORD_AGE_MILLIS: i64 = 2 * 24 * 3_600_000;
 
 /// A request on a connection of its own, whose answer may be waited for later.
 #[derive(Clone, Default)]
@@ -71,11 +72,11 @@ impl Pending {
 }
 
 impl Sender {
-    /// Its next batch, of one record.
+    /// Its next batch, of one record. Like a scan from a truck that was out of reach, that is old.
     pub fn pack(&mut self, value: &str) -> Parcel {
         let builder = Builder::new().producer(self.stamp);
         self.stamp.sequence = self.stamp.sequence.map(|sequence| sequence.plus(1));
-        let time = hawser_model::Timestamp::new(crate::world::FIRST_WALL_MILLIS);
+        let time = Timestamp::new(FIRST_WALL_MILLIS - RECORD_AGE_MILLIS);
         Parcel {
             partition: self.partition,
             batch: builder.record(time, None, Some(value.as_bytes())).finish(),
@@ -273,7 +274,7 @@ impl Sim {
         let end = self.insist(id, |sim, node| sim.list_offset(node, id, LATEST));
         let (mut next, mut values) = (Offset::new(self.start_offset(id)), Vec::new());
         while next < end {
-            for batch in self.insist(id, |sim, node| sim.fetch_at(node, id, next)) {
+            for batch in self.insist(id, |sim, node| sim.fetch_at(node, id, next.get())) {
                 let records = batch.records().expect("well-formed records");
                 let text = |value| String::from_utf8_lossy(value).into_owned();
                 values.extend(records.iter().filter_map(|record| record.value.map(text)));
@@ -283,13 +284,8 @@ impl Sim {
         values
     }
 
-    pub fn fetch_at(
-        &mut self,
-        node: NodeId,
-        id: PartitionId,
-        offset: Offset,
-    ) -> Answer<Vec<Batch>> {
-        let want = Want { offset, leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
+    pub fn fetch_at(&mut self, node: NodeId, id: PartitionId, offset: u64) -> Answer<Vec<Batch>> {
+        let want = Want { offset: Offset::new(offset), leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
         let request = requests::fetch(&[(&self.target(id), want)], millis(100));
         let data = self.request(node, &request, 16)?.responses.remove(0).partitions.remove(0);
         outcome(data.error_code, || {

@@ -80,6 +80,10 @@ impl Sim {
         self.checks.cluster()
     }
 
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.setup.nodes()
+    }
+
     pub fn coverage(&mut self) -> &mut Coverage {
         &mut self.checks.coverage
     }

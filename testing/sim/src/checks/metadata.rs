@@ -57,6 +57,7 @@ impl Checks {
             assert!(now.index >= before.index, "a broker went back from {before:?} to {now:?}");
         }
         for proposal in &heartbeat.proposals {
+            self.coverage.count_if(!proposal.join.is_empty(), "in-sync set: join proposed");
             let latest = metadata.proposals.entry(proposal.partition).or_insert(proposal.clone());
             if proposal.version > latest.version {
                 latest.clone_from(proposal);

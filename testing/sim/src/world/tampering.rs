@@ -49,10 +49,27 @@ impl Sim {
         let written = bytes.iter().enumerate().filter(|(_, byte)| **byte != 0);
         let written: Vec<usize> = written.map(|(position, _)| position).collect();
         let Some(position) = self.dice.pick(written) else { return false };
-        info!("rot byte {position} of {name} on {bay:?}");
-        files.flip_bit(&name, position as u64 * 8 + self.dice.number(0..=7));
-        self.expect_losses(bay);
+        self.flip_bit(bay, &name, position);
         true
+    }
+
+    /// Flips a bit of `text`, where it lies in a file whose name contains `kind`.
+    pub fn rot_within(&mut self, bay: Bay, kind: &str, text: &[u8]) {
+        let files = self.drive(bay).files.clone();
+        let mut named = files.files().into_iter().filter(|(name, _)| name.contains(kind));
+        let found = named.find_map(|(name, _)| {
+            let position = files.read(&name).ok()?.windows(text.len()).position(|it| it == text)?;
+            Some((name, position))
+        });
+        let (name, position) = found.expect("some such file holds the text");
+        self.flip_bit(bay, &name, position);
+    }
+
+    fn flip_bit(&mut self, bay: Bay, name: &str, position: usize) {
+        info!("rot byte {position} of {name} on {bay:?}");
+        let bit = position as u64 * 8 + self.dice.number(0..=7);
+        self.drive(bay).files.flip_bit(name, bit);
+        self.expect_losses(bay);
     }
 
     fn expect_losses(&mut self, bay: Bay) {

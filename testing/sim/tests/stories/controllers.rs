@@ -1,0 +1,58 @@
+//! Controllers that are down, gone for good, or back with less than they had.
+
+use crate::stage::*;
+
+const CONTROLLERS: [NodeId; 3] = [NodeId::new(1001), NodeId::new(1002), NodeId::new(1003)];
+
+#[test]
+fn traffic_goes_on_while_every_controller_is_down() {
+    let (mut sim, scans, mut truck) = three_copies();
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.run_for(seconds(60));
+
+    sim.write(&truck.pack("regardless"));
+    assert_eq!(sim.consume(scans), ["regardless"]);
+}
+
+#[test]
+fn with_one_controller_gone_for_good_another_can_still_restart() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let [gone, restarted, _] = CONTROLLERS;
+    sim.kill(gone, PowerLoss);
+    sim.run_for(seconds(5));
+    sim.kill(restarted, Crash);
+    sim.start(restarted);
+
+    sim.kill(A, Crash);
+    sim.run_until_led_by_another_than(scans, A);
+    sim.write(&truck.pack("after a failover"));
+}
+
+#[test]
+fn a_controller_with_an_older_or_empty_disk_does_not_help_to_forget() {
+    for emptied in [false, true] {
+        let mut sim = Sim::with_brokers(3);
+        let [forgetful, absent, knowing] = CONTROLLERS;
+        let image = sim.drive(Bay::Store(forgetful)).files.image();
+        sim.kill(absent, Crash);
+        sim.run_for(seconds(5));
+        let scans = sim.create_partition([A, B, C]);
+
+        // The two that are up make a majority, and neither has heard of the topic.
+        sim.kill(knowing, Crash);
+        sim.kill(forgetful, Crash);
+        if emptied {
+            sim.wipe(Bay::Store(forgetful));
+        } else {
+            sim.put_back(Bay::Store(forgetful), &image);
+        }
+        sim.start(forgetful);
+        sim.start(absent);
+        sim.kill(A, Crash);
+        sim.run_for(seconds(60));
+        assert_eq!(sim.leader(scans), Some(A));
+
+        sim.start(knowing);
+        sim.run_until_led_by_another_than(scans, A);
+    }
+}

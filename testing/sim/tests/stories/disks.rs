@@ -1,0 +1,164 @@
+//! Disks that fail, hang, fill, rot, or come back without what they had.
+
+use crate::stage::*;
+
+/// Two partitions that [`A`] leads, each from its own disk.
+fn two_disks() -> (Sim, PartitionId, PartitionId) {
+    let mut sim = Sim::with_brokers(3);
+    let [hurt, spared] = [(); 2].map(|()| sim.create_partition([A, B, C]));
+    assert_ne!(sim.disk_holding(hurt, A), sim.disk_holding(spared, A));
+    (sim, hurt, spared)
+}
+
+#[test]
+fn a_failed_sync_retires_its_disk_for_good_and_no_other() {
+    let (mut sim, hurt, spared) = two_disks();
+    let (disk, mut truck) = (sim.disk_holding(hurt, A), sim.sender(hurt));
+    sim.break_disk(disk, Fault::FailSync);
+    let scan = truck.pack("once");
+    assert!(sim.write_at(A, &scan).is_err());
+
+    // A second sync would succeed now, and mean nothing.
+    sim.break_disk(disk, Fault::Heal);
+    assert_eq!(sim.write(&scan), 0);
+    assert!(!sim.is_in_use(disk));
+
+    let other = sim.sender(spared).pack("unharmed");
+    assert_eq!(sim.write_at(A, &other), Ok(0));
+    sim.audit();
+}
+
+#[test]
+fn a_hung_disk_loses_its_leaders_while_its_broker_serves_on() {
+    let (mut sim, hurt, spared) = two_disks();
+    let (disk, mut truck, mut van) =
+        (sim.disk_holding(hurt, A), sim.sender(hurt), sim.sender(spared));
+    sim.drive(disk).pace = Pace::Hung;
+    let stuck = truck.pack("stuck");
+    sim.send(A, &stuck);
+
+    assert_eq!(sim.write_at(A, &van.pack("unharmed")), Ok(0));
+    assert_eq!(sim.leader(hurt), Some(A));
+    sim.run_until_led_by_another_than(hurt, A);
+    assert_eq!(sim.write(&stuck), 0);
+    assert_eq!(sim.leader(spared), Some(A));
+
+    sim.drive(disk).pace = Pace::Normal;
+    sim.audit();
+}
+
+#[test]
+fn a_full_disk_sheds_its_leaders_and_comes_back_by_itself() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let disk = sim.disk_holding(scans, A);
+    let files = sim.drive(disk).files.clone();
+    files.set_capacity(Some(files.used_bytes()));
+    sim.run_until_led_by_another_than(scans, A);
+    let history = write_history(&mut sim, &mut truck, 30);
+
+    files.set_capacity(None);
+    sim.audit();
+    assert_eq!(sim.consume(scans), history);
+}
+
+#[test]
+fn a_rotten_journal_is_not_taken_for_a_torn_tail() {
+    let (mut sim, scans, mut truck) = three_copies();
+    lose_follower(&mut sim, scans, C);
+    let history = write_history(&mut sim, &mut truck, 10);
+    sim.kill(A, Blackout);
+
+    let disk = sim.disk_holding(scans, A);
+    sim.rot_within(disk, ".journal", history[3].as_bytes());
+    sim.nodes().filter(|node| *node != B).for_each(|node| sim.start(node));
+    sim.run_for(seconds(60));
+    assert_eq!(sim.leader(scans), None);
+
+    sim.start(B);
+    assert_eq!(sim.consume(scans), history);
+    sim.audit();
+}
+
+#[test]
+fn rot_in_any_kind_of_file_is_never_served_and_is_repaired() {
+    for kind in [".segment", ".index", ".checkpoint", ".journal"] {
+        let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+        let history = write_history(&mut sim, &mut truck, 40);
+        sim.run_for(seconds(5));
+        let disk = sim.disk_holding(scans, A);
+        assert!(sim.rot(disk, kind));
+
+        assert_eq!(sim.consume(scans), history);
+        sim.audit();
+    }
+}
+
+#[test]
+fn the_scrub_repairs_rot_that_nobody_reads() {
+    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    let history = write_history(&mut sim, &mut truck, 40);
+    sim.run_for(seconds(5));
+    let disk = sim.disk_holding(scans, B);
+    sim.rot_within(disk, ".segment", history[3].as_bytes());
+
+    sim.audit();
+    assert!(sim.coverage().times("disk: found rot") > 0);
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_disks_work_loses_nothing() {
+    for operations in 0..60 {
+        let mut sim = Sim::with(Setup { controllers: 1, ..short_memory(1) });
+        let scans = sim.create_partition([A]);
+        let (disk, mut truck) = (sim.disk_holding(scans, A), sim.sender(scans));
+        let history = write_history(&mut sim, &mut truck, 15);
+
+        // What is left to do is all segments, saved state and a checkpoint.
+        sim.run_for(millis(2200));
+        sim.doom(disk, operations, PowerLoss);
+        sim.run_until(|sim| !sim.is_running(A));
+        sim.start(A);
+
+        assert_eq!(sim.consume(scans), history);
+    }
+}
+
+#[test]
+fn what_a_crashed_process_left_unsynced_is_not_reported_until_it_is_safe() {
+    for operations in 0..4 {
+        let (mut sim, scans, mut truck) = three_copies();
+        let disk = sim.disk_holding(scans, B);
+        sim.doom(disk, operations, Crash);
+        sim.send(A, &truck.pack("in the page cache"));
+        sim.run_until(|sim| !sim.is_running(B));
+
+        let delay = sim.hold(is_feed);
+        sim.start(B);
+        sim.run_until(|sim| sim.is_ready(B));
+        let reported = sim.on_disk(scans, B);
+        sim.kill(B, PowerLoss);
+        sim.start(B);
+        sim.run_until(|sim| sim.is_ready(B));
+
+        assert_eq!(sim.on_disk(scans, B), reported);
+        sim.clear(delay);
+        sim.audit();
+    }
+}
+
+#[test]
+fn an_emptied_disk_gets_new_copies_that_must_catch_up() {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.write(&truck.pack("kept"));
+    let (old, disk) = (sim.member_on(scans, A).unwrap(), sim.disk_holding(scans, A));
+    sim.kill(A, Blackout);
+    sim.wipe(disk);
+    sim.nodes().filter(|node| ![B, C].contains(node)).for_each(|node| sim.start(node));
+    sim.run_for(seconds(60));
+    assert_eq!(sim.leader(scans), None);
+
+    start_all(&mut sim);
+    sim.audit();
+    assert_ne!(sim.member_on(scans, A).unwrap().copy, old.copy);
+    assert_eq!(sim.consume(scans), ["kept"]);
+}

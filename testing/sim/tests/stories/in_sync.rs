@@ -1,0 +1,189 @@
+//! Who counts toward commit, and who may lead.
+
+use hawser_protocol::peer::admin::{Alteration, Edit, Request};
+
+use crate::stage::*;
+
+#[test]
+fn a_copy_joins_only_with_all_that_earlier_leaders_committed() {
+    let (mut sim, scans, mut truck) = three_copies();
+    lose_follower(&mut sim, scans, C);
+    sim.write(&truck.pack("kept"));
+
+    // B takes over without knowing that anything has committed.
+    sim.kill(A, Crash);
+    sim.start(C);
+    sim.run_until(|sim| sim.standing(scans, C) == Some(InSync));
+
+    assert_eq!(sim.on_disk(scans, C), 1);
+}
+
+#[test]
+fn commit_waits_for_a_joiner_whose_admission_is_in_doubt() {
+    let (mut sim, scans, mut truck) = three_copies();
+    lose_follower(&mut sim, scans, C);
+    let proposal = sim.hold(proposes_a_joiner);
+    sim.start(C);
+    sim.run_until(|sim| !sim.held(proposal).is_empty());
+
+    // The controller admits C, and so could elect it. A does not hear of that.
+    sim.lose(|packet| packet.to == A && matches!(packet.message, Some(Message::ToBroker(_))));
+    sim.lose(|packet| packet.to == C && is_feed(packet));
+    sim.clear(proposal);
+    let pending = sim.send(A, &truck.pack("waits"));
+    sim.run_for(millis(500));
+
+    assert_eq!(sim.standing(scans, C), Some(InSync));
+    assert_eq!((sim.on_disk(scans, A), sim.on_disk(scans, B)), (1, 1));
+    assert!(!pending.is_answered());
+}
+
+#[test]
+fn a_late_proposal_does_not_admit_a_broker_that_has_since_lost_its_data() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let disk = sim.disk_holding(scans, C);
+    let empty_log = sim.drive(disk).files.image();
+    lose_follower(&mut sim, scans, C);
+    sim.write(&truck.pack("kept"));
+    let proposal = sim.hold(proposes_a_joiner);
+    sim.start(C);
+    sim.run_until(|sim| !sim.held(proposal).is_empty());
+
+    sim.kill(C, Crash);
+    sim.put_back(disk, &empty_log);
+    sim.lose(|packet| packet.to == C && is_feed(packet));
+    sim.start(C);
+    sim.run_until(|sim| sim.is_ready(C));
+    sim.clear(proposal);
+    sim.run_for(seconds(1));
+
+    assert_eq!(sim.standing(scans, C), Some(Behind));
+    sim.clear_all();
+    sim.audit();
+}
+
+#[test]
+fn a_leader_that_cannot_hear_resigns_and_evicts_nobody() {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.lose(|packet| packet.to == A && is_pull(packet));
+    sim.send(A, &truck.pack("slow"));
+
+    sim.run_until(|sim| {
+        assert_eq!([sim.standing(scans, B), sim.standing(scans, C)], [Some(InSync); 2]);
+        sim.leader(scans) != Some(A)
+    });
+    assert_eq!(sim.consume(scans), ["slow"]);
+}
+
+#[test]
+fn the_last_in_sync_copy_does_not_win_with_a_shortened_log() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let disk = sim.disk_holding(scans, A);
+    lose_follower(&mut sim, scans, C);
+    let empty_log = sim.drive(disk).files.image();
+    sim.write(&truck.pack("kept"));
+
+    // Alone, A takes no writes, so B still has everything.
+    sim.kill(B, Crash);
+    sim.run_until(|sim| sim.standing(scans, B) == Some(Eligible));
+    sim.run_for(millis(50));
+    assert_eq!(sim.write_at(A, &truck.pack("refused")), Err(ErrorCode::NotEnoughReplicas));
+
+    sim.kill(A, PowerLoss);
+    sim.put_back(disk, &empty_log);
+    sim.start(A);
+    sim.start(C);
+    sim.run_for(seconds(60));
+    assert_eq!(sim.leader(scans), None);
+
+    sim.start(B);
+    assert_eq!(sim.consume(scans), ["kept"]);
+    sim.audit();
+}
+
+#[test]
+fn lowering_the_minimum_takes_the_claim_from_a_copy_that_is_left_behind() {
+    let (mut sim, scans, mut truck) = three_copies();
+    lose_follower(&mut sim, scans, C);
+    sim.kill(B, Crash);
+    sim.run_until(|sim| sim.standing(scans, B) == Some(Eligible));
+
+    let edits = vec![("min.insync.replicas".to_owned(), Edit::Set("1".to_owned()))];
+    let topics = vec![Alteration { topic: scans.topic, replace_all: false, edits }];
+    sim.ask(A, Request::AlterTopics { topics, validate_only: false });
+    sim.write(&truck.pack("only on A"));
+
+    sim.kill(A, Crash);
+    sim.start(B);
+    sim.run_for(seconds(60));
+    assert_eq!((sim.leader(scans), sim.standing(scans, B)), (None, Some(Behind)));
+}
+
+#[test]
+fn neither_a_busy_follower_nor_an_idle_one_is_put_out() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let version = sim.partition(scans).version;
+
+    // Writes come faster than C syncs, so it is never level with the leader's end.
+    let disk = sim.disk_holding(scans, C);
+    sim.drive(disk).pace = Pace::Slow(millis(100));
+    for number in 0..300 {
+        let parcel = sim.sender(scans).pack(&number.to_string());
+        sim.send(A, &parcel);
+        sim.run_for(millis(20));
+    }
+    sim.run_for(seconds(60));
+    sim.write(&truck.pack("after a rest"));
+
+    assert_eq!(sim.partition(scans).version, version);
+}
+
+#[test]
+fn the_third_copy_wins_when_two_are_wiped() {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.write(&truck.pack("kept"));
+    sim.kill(A, Blackout);
+    for node in [A, B] {
+        let disk = sim.disk_holding(scans, node);
+        sim.wipe(disk);
+    }
+    start_all(&mut sim);
+
+    assert_eq!(sim.consume(scans), ["kept"]);
+    sim.audit();
+}
+
+#[test]
+fn a_partition_waits_rather_than_follow_a_copy_that_was_behind() {
+    let (mut sim, scans, mut truck) = three_copies();
+    lose_follower(&mut sim, scans, C);
+    sim.write(&truck.pack("on A and B"));
+    for node in [A, B] {
+        let disk = sim.disk_holding(scans, node);
+        sim.kill(node, Crash);
+        sim.wipe(disk);
+    }
+    start_all(&mut sim);
+    sim.run_for(seconds(60));
+
+    assert_eq!(sim.leader(scans), None);
+}
+
+#[test]
+fn a_cleanly_stopped_copy_leads_at_once_but_a_crashed_one_is_compared_first() {
+    for (clean, standing) in [(true, InSync), (false, Doubtful)] {
+        let (mut sim, scans, _) = three_copies();
+        lose_follower(&mut sim, scans, C);
+        if clean {
+            sim.stop(B)
+        } else {
+            sim.kill(B, Crash)
+        }
+        sim.run_until(|sim| !sim.is_running(B));
+        sim.kill(A, Crash);
+        sim.start(B);
+        sim.run_for(seconds(5));
+
+        assert_eq!(sim.standing(scans, B), Some(standing));
+    }
+}

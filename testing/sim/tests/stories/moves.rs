@@ -1,0 +1,196 @@
+//! Moves end, whatever dies on the way, and cost neither records nor in-sync copies.
+
+use hawser_protocol::peer::admin::{Place, Request};
+
+use crate::stage::*;
+
+/// A partition on [`A`], [`B`] and [`C`] with a history to move, and [`D`] standing by.
+fn ready_to_move() -> (Sim, PartitionId, Sender, Vec<String>) {
+    let (mut sim, scans, mut truck) = three_copies_in(short_memory(4));
+    let history = write_history(&mut sim, &mut truck, 30);
+    sim.run_for(seconds(1));
+    (sim, scans, truck, history)
+}
+
+#[test]
+fn a_stuck_backfill_delays_neither_writes_nor_a_returning_follower() {
+    let (mut sim, scans, mut truck, _) = ready_to_move();
+    sim.hold(|packet| [packet.from, packet.to].contains(&D) && is_backfill(packet));
+    reassign(&mut sim, scans, [A, B, D]);
+    lose_follower(&mut sim, scans, B);
+    assert_eq!(sim.write_at(A, &truck.pack("meanwhile")), Ok(30));
+
+    sim.start(B);
+    sim.run_until(|sim| sim.standing(scans, B) == Some(InSync));
+    assert_eq!(sim.standing(scans, D), Some(Behind));
+}
+
+#[test]
+fn a_move_ends_although_writes_outrun_its_backfill() {
+    let (mut sim, scans, mut truck, _) = ready_to_move();
+    reassign(&mut sim, scans, [A, B, D]);
+
+    // In each round the backfill gains at most one chunk of 1000 bytes, and the log 3000.
+    for _ in 0..100 {
+        let throttle = sim.hold(is_backfill);
+        for _ in 0..10 {
+            sim.write(&truck.pack(&"x".repeat(300)));
+        }
+        if sim.partition(scans).moving.is_none() {
+            return assert_eq!(brokers_of(&sim, scans), [A, B, D]);
+        }
+        sim.clear(throttle);
+    }
+    panic!("the move is chasing the log");
+}
+
+#[test]
+fn an_old_copy_stays_until_every_new_one_is_in_sync() {
+    let (mut sim, scans, ..) = ready_to_move();
+    lose_follower(&mut sim, scans, B);
+    reassign(&mut sim, scans, [A, B, D]);
+    sim.run_for(seconds(30));
+    assert_eq!(sim.standing(scans, C), Some(InSync));
+
+    sim.start(B);
+    sim.audit();
+    assert_eq!(brokers_of(&sim, scans), [A, B, D]);
+}
+
+#[test]
+fn cancelling_keeps_a_new_copy_for_as_long_as_it_is_needed() {
+    let (mut sim, scans, mut truck, _) = ready_to_move();
+    lose_follower(&mut sim, scans, B);
+    reassign(&mut sim, scans, [A, B, D]);
+    sim.run_until(|sim| sim.standing(scans, D) == Some(InSync));
+    lose_follower(&mut sim, scans, C);
+
+    sim.operate(Operation::Cancel(scans)).unwrap();
+    assert_eq!(sim.write_at(A, &truck.pack("needs D")), Ok(30));
+
+    start_all(&mut sim);
+    sim.audit();
+    assert_eq!(brokers_of(&sim, scans), [A, B, C]);
+}
+
+#[test]
+fn cancelling_a_redirected_move_goes_back_to_where_it_began() {
+    let (mut sim, scans, ..) = ready_to_move();
+    let stall = sim.hold(is_backfill);
+    reassign(&mut sim, scans, [A, B, D]);
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.operate(Operation::Cancel(scans)).unwrap();
+
+    sim.clear(stall);
+    sim.audit();
+    assert_eq!(brokers_of(&sim, scans), [A, B, C]);
+}
+
+#[test]
+fn late_news_of_a_removal_spares_the_copy_that_came_back() {
+    let (mut sim, scans, _, history) = ready_to_move();
+    let delay =
+        sim.hold(|packet| packet.to == C && matches!(packet.message, Some(Message::ToBroker(_))));
+    reassign(&mut sim, scans, [A, B, D]);
+    sim.run_until(|sim| sim.partition(scans).moving.is_none());
+    let stragglers = sim.take_held(delay);
+    sim.run_for(seconds(5));
+    reassign(&mut sim, scans, [C, A, B]);
+    sim.run_until_settled();
+
+    stragglers.into_iter().for_each(|packet| sim.deliver(packet));
+    sim.audit();
+    assert_eq!(sim.consume(scans), history);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Victim {
+    Source,
+    Target,
+    SourceDisk,
+    TargetDisk,
+    Leader,
+    Controllers,
+}
+
+/// Kills each victim in turn at one step of a move, both to another broker and to another disk.
+/// The step is named as it is in the coverage.
+fn survives_any_death_at(step: &'static str) {
+    use Victim::*;
+    for victim in [Source, Target, SourceDisk, TargetDisk, Leader, Controllers] {
+        for target in [D, C] {
+            println!("{victim:?} dies in a move to broker {target}");
+            survives(step, victim, target);
+        }
+    }
+}
+
+fn survives(step: &'static str, victim: Victim, target: NodeId) {
+    let (mut sim, scans, mut truck, mut history) = ready_to_move();
+    let (old, from) = (sim.member_on(scans, C).unwrap(), sim.disk_holding(scans, C));
+    let operation = if target == C {
+        let mut disks = sim.cluster().broker(C).unwrap().disks.keys();
+        let disk = *disks.find(|disk| **disk != old.disk).unwrap();
+        Operation::MoveToDisk { partition: scans, to: Place { broker: C, disk } }
+    } else {
+        Operation::Reassign { partition: scans, brokers: vec![A, B, D], may_change_copies: false }
+    };
+    sim.ask(B, Request::Operate { operations: vec![operation], dry_run: false });
+    sim.run_until(|sim| sim.partition(scans).moving.is_some());
+    let new = *sim.partition(scans).members.iter().max_by_key(|member| member.copy).unwrap();
+    let to = sim.bay_of(new.node, new.disk).unwrap();
+    sim.run_until(|sim| sim.checks.coverage.times(step) > 0);
+
+    match victim {
+        Victim::Source => sim.kill(C, PowerLoss),
+        Victim::Target => sim.kill(target, PowerLoss),
+        Victim::SourceDisk => sim.break_disk(from, Fault::Eio),
+        Victim::TargetDisk => sim.break_disk(to, Fault::Eio),
+        Victim::Leader => sim.kill(A, PowerLoss),
+        Victim::Controllers => (1001..=1003).for_each(|id| sim.kill(NodeId::new(id), PowerLoss)),
+    }
+    history.push("meanwhile".to_owned());
+    sim.write(&truck.pack("meanwhile"));
+    sim.run_for(seconds(3));
+    start_all(&mut sim);
+    for disk in [from, to] {
+        sim.break_disk(disk, Fault::Heal);
+        sim.reopen(disk);
+    }
+
+    sim.audit();
+    assert_eq!(sim.consume(scans), history);
+    assert_eq!(sim.partition(scans).members.len(), 3);
+    let was_replanned = matches!(victim, Victim::TargetDisk);
+    assert!(was_replanned || sim.partition(scans).member(new.copy).is_some());
+}
+
+#[test]
+fn a_move_survives_any_death_as_it_begins() {
+    survives_any_death_at("move: begun");
+}
+
+#[test]
+fn a_move_survives_any_death_as_the_new_copy_takes_its_snapshot() {
+    survives_any_death_at("log: jumped");
+}
+
+#[test]
+fn a_move_survives_any_death_during_the_backfill() {
+    survives_any_death_at("log: backfilled a chunk");
+}
+
+#[test]
+fn a_move_survives_any_death_as_the_new_copy_is_proposed() {
+    survives_any_death_at("in-sync set: join proposed");
+}
+
+#[test]
+fn a_move_survives_any_death_as_the_old_copy_leaves() {
+    survives_any_death_at("move: ended");
+}
+
+#[test]
+fn a_move_survives_any_death_as_the_old_copy_is_deleted() {
+    survives_any_death_at("log: copy deleted");
+}

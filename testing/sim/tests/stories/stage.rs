@@ -1,0 +1,101 @@
+//! What all the stories share.
+
+pub use hawser_model::metadata::Standing::{Behind, Doubtful, Eligible, InSync};
+pub use hawser_model::{NodeId, PartitionId};
+pub use hawser_protocol::kafka::ErrorCode;
+pub use hawser_protocol::peer::admin::Operation;
+use hawser_protocol::peer::control::FromBroker;
+pub use hawser_protocol::peer::{Channel, Message};
+pub use hawser_sim::agenda::{millis, seconds};
+pub use hawser_sim::story::{A, B, C, D, Parcel, Pending, Sender};
+pub use hawser_sim::world::Death::{Blackout, Crash, PowerLoss};
+pub use hawser_sim::world::{Bay, ObstacleId, Pace, Packet};
+pub use hawser_sim::{Setup, Sim};
+pub use hawser_storage::fs::Fault;
+
+/// Three brokers, one partition that [`A`] leads, and a producer for it.
+pub fn three_copies() -> (Sim, PartitionId, Sender) {
+    three_copies_in(Setup::default())
+}
+
+pub fn three_copies_in(setup: Setup) -> (Sim, PartitionId, Sender) {
+    let mut sim = Sim::with(setup);
+    let scans = sim.create_partition([A, B, C]);
+    let truck = sim.sender(scans);
+    (sim, scans, truck)
+}
+
+/// So little is kept in memory that history must come from disks, a few records at a time.
+pub fn short_memory(brokers: u32) -> Setup {
+    let mut setup = Setup { brokers, ..Setup::default() };
+    setup.broker.tail_bytes = 1;
+    setup.broker.replay_bytes = 1000;
+    setup.broker.backfill_chunk_bytes = 1000;
+    setup
+}
+
+/// Writes enough to fill several segments, and returns what it wrote.
+pub fn write_history(sim: &mut Sim, sender: &mut Sender, records: usize) -> Vec<String> {
+    let values: Vec<String> = (0..records).map(|number| format!("{number:.<300}")).collect();
+    for value in &values {
+        sim.write(&sender.pack(value));
+    }
+    values
+}
+
+pub fn cut_off(sim: &mut Sim, node: NodeId) -> ObstacleId {
+    sim.lose(move |packet| packet.from == node || packet.to == node)
+}
+
+/// Gets a batch onto its leader's disk, and no follower's.
+pub fn strand(sim: &mut Sim, leader: NodeId, parcel: &Parcel) -> Pending {
+    let before = sim.on_disk(parcel.partition, leader);
+    sim.lose(move |packet| packet.from == leader && is_feed(packet));
+    let pending = sim.send(leader, parcel);
+    sim.run_until(|sim| sim.on_disk(parcel.partition, leader) > before);
+    pending
+}
+
+/// Kills a broker, and waits until commit no longer needs it.
+pub fn lose_follower(sim: &mut Sim, partition: PartitionId, node: NodeId) {
+    sim.kill(node, Crash);
+    sim.run_until(|sim| sim.standing(partition, node) == Some(Behind));
+}
+
+pub fn lead_again(sim: &mut Sim, partition: PartitionId, preferred: NodeId) {
+    sim.run_until(|sim| sim.standing(partition, preferred) == Some(InSync));
+    sim.operate(Operation::ElectPreferred(partition)).unwrap();
+    sim.run_until(|sim| sim.leader(partition) == Some(preferred));
+}
+
+pub fn reassign<const N: usize>(sim: &mut Sim, partition: PartitionId, brokers: [NodeId; N]) {
+    let brokers = brokers.into();
+    sim.operate(Operation::Reassign { partition, brokers, may_change_copies: false }).unwrap();
+}
+
+pub fn brokers_of(sim: &Sim, partition: PartitionId) -> Vec<NodeId> {
+    sim.partition(partition).members.iter().map(|member| member.node).collect()
+}
+
+pub fn start_all(sim: &mut Sim) {
+    sim.nodes().for_each(|node| sim.start(node));
+}
+
+pub fn is_feed(packet: &Packet) -> bool {
+    matches!(packet.message, Some(Message::Feed(_)))
+}
+
+pub fn is_pull(packet: &Packet) -> bool {
+    matches!(packet.message, Some(Message::Pull(_)))
+}
+
+pub fn is_backfill(packet: &Packet) -> bool {
+    packet.message.as_ref().is_some_and(|message| message.channel() == Channel::Bulk)
+}
+
+pub fn proposes_a_joiner(packet: &Packet) -> bool {
+    let Some(Message::ToController(FromBroker::Heartbeat(heartbeat))) = &packet.message else {
+        return false;
+    };
+    heartbeat.proposals.iter().any(|proposal| !proposal.join.is_empty())
+}
