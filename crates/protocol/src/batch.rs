@@ -6,6 +6,7 @@
 //! they are shared by reference and never rewritten: what the leader decides (offset, epoch, time)
 //! lies beside them in the [`BatchHeader`], and is put in front of them again on the way out.
 
+mod blocks;
 mod build;
 mod check;
 mod compression;

@@ -2,18 +2,17 @@
 //!
 //! # Invariant
 //!
-//! Decompression stops at a limit, and holds only the codec's window meanwhile. Snappy has no
-//! window: it holds one block, which the format keeps within a small multiple of the input.
+//! Decompression stops at a limit, and holds only one window or one block meanwhile.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::io::{self, BufReader, Read, Write};
 
-use bytes::Buf;
-use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
+use lz4_flex::frame::{BlockSize, FrameEncoder, FrameInfo};
 use zstd::zstd_safe::{DCtx, ResetDirective};
 
 use super::Invalid;
+use super::blocks::{Blocks, Lz4, Snappy};
 
 /// In the order of Kafka's codes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -90,8 +89,11 @@ impl Compression {
         match self {
             Self::None => run(&mut &*stored),
             Self::Gzip => run(&mut flate2::bufread::MultiGzDecoder::new(stored)),
-            Self::Snappy => run(&mut Snappy::new(stored, limit)),
-            Self::Lz4 => run(&mut Lz4(FrameDecoder::new(stored))),
+            Self::Snappy => run(&mut Blocks::new(Snappy::new(stored, limit))),
+            Self::Lz4 => match Lz4::new(stored) {
+                Ok(frame) => run(&mut Blocks::new(frame)),
+                Err(invalid) => (Err(invalid), 0),
+            },
             Self::Zstd => ZSTD.with_borrow_mut(|context| {
                 context.reset(ResetDirective::SessionOnly).expect("a session can always be reset");
                 run(&mut zstd::stream::read::Decoder::with_context(stored, context))
@@ -114,67 +116,10 @@ impl Read for Metered<'_> {
         self.bytes += result.as_ref().unwrap_or(&0);
         let failure = match result {
             Ok(read) if self.bytes <= self.limit => return Ok(read),
-            Err(error) if error.kind() != io::ErrorKind::FileTooLarge => Invalid::Compression,
-            _ => Invalid::TooLarge,
+            Ok(_) => Invalid::TooLarge,
+            Err(error) => error.downcast().unwrap_or(Invalid::Compression),
         };
         self.failure = Some(failure);
         Err(io::ErrorKind::InvalidData.into())
-    }
-}
-
-/// Exactly one frame: Java's consumer reads no second one.
-struct Lz4<'a>(FrameDecoder<&'a [u8]>);
-
-impl Read for Lz4<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.0.read(buffer)? {
-            0 if !self.0.get_ref().is_empty() => Err(io::ErrorKind::InvalidData.into()),
-            read => Ok(read),
-        }
-    }
-}
-
-/// One raw block, as librdkafka sends, or Java's "xerial" list of blocks with their lengths.
-struct Snappy<'a> {
-    stored: &'a [u8],
-    has_lengths: bool,
-    block: io::Cursor<Vec<u8>>,
-    limit: usize,
-}
-
-impl<'a> Snappy<'a> {
-    const XERIAL_MAGIC: &'static [u8] = b"\x82SNAPPY\0";
-    /// The magic and two version numbers.
-    const XERIAL_HEADER_BYTES: usize = 16;
-    /// At best, 3 bytes stand for 64.
-    const MAX_RATIO: usize = 22;
-
-    fn new(stored: &'a [u8], limit: usize) -> Self {
-        let has_lengths = stored.starts_with(Self::XERIAL_MAGIC);
-        let skip = if has_lengths { Self::XERIAL_HEADER_BYTES.min(stored.len()) } else { 0 };
-        Self { stored: &stored[skip..], has_lengths, block: io::Cursor::default(), limit }
-    }
-
-    fn next_block(&mut self) -> io::Result<()> {
-        let length =
-            if self.has_lengths { self.stored.try_get_u32()? as usize } else { self.stored.len() };
-        let block = self.stored.split_off(..length).ok_or(io::ErrorKind::UnexpectedEof)?;
-        match snap::raw::decompress_len(block)? {
-            claim if claim > Self::MAX_RATIO * length => Err(io::ErrorKind::InvalidData.into()),
-            claim if claim > self.limit => Err(io::ErrorKind::FileTooLarge.into()),
-            _ => {
-                self.block = io::Cursor::new(snap::raw::Decoder::new().decompress_vec(block)?);
-                Ok(())
-            }
-        }
-    }
-}
-
-impl Read for Snappy<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while !self.block.has_remaining() && !self.stored.is_empty() {
-            self.next_block()?;
-        }
-        self.block.read(buffer)
     }
 }

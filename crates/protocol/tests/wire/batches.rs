@@ -1,7 +1,10 @@
+use std::io::Write;
+
 use bytes::{BufMut, Bytes};
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
 use hawser_protocol::batch::*;
 use kafka_protocol::records::RecordBatchDecoder;
+use lz4_flex::frame::{BlockMode, BlockSize, FrameEncoder, FrameInfo};
 
 use crate::samples::*;
 
@@ -54,6 +57,30 @@ fn snappy_is_read_in_javas_blocks_too() {
         bytes.put_slice(&block);
     }
     assert_eq!(keys(&placed(check(resealed(bytes)).unwrap())).len(), 3);
+}
+
+#[test]
+fn lz4_is_read_with_every_option_that_java_knows_in_the_memory_that_it_needs() {
+    let plain = on_the_wire(&scans(Compression::None));
+    let (head, records) = plain.split_at(at::RECORDS);
+    let compressed = |frame: FrameInfo| {
+        let mut encoder = FrameEncoder::with_frame_info(frame, head.to_vec());
+        encoder.write_all(records).unwrap();
+        let mut bytes = encoder.finish().unwrap();
+        bytes[at::ATTRIBUTES + 1] = Compression::Lz4 as u8;
+        resealed(bytes)
+    };
+    let frame = FrameInfo::new().block_size(BlockSize::Max4MB).block_checksums(true);
+    let frame = frame.content_checksum(true).content_size(Some(records.len() as u64));
+
+    let bytes = compressed(frame.clone());
+    assert!(peak_bytes(|| assert!(check(bytes.clone()).is_ok())) < 16 << 10);
+    for at in at::RECORDS..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[at] ^= 1;
+        assert!(check(resealed(damaged)).is_err(), "byte {at}");
+    }
+    assert_eq!(check(compressed(frame.block_mode(BlockMode::Linked))), Err(Invalid::Compression));
 }
 
 #[test]

@@ -18,8 +18,6 @@ use crate::samples::*;
 const CASES: u32 = 20_000;
 /// Every input here is under 2 KiB.
 const CEILING_BYTES: usize = 1 << 20;
-/// An LZ4 frame picks its block size, up to 8 MiB, and the decoder keeps a few blocks.
-const LZ4_CEILING_BYTES: usize = 25 << 20;
 
 #[derive(Clone, Debug)]
 enum Edit {
@@ -120,10 +118,9 @@ proptest! {
     #[test]
     fn a_batch_that_is_accepted_can_be_read_by_anyone(bytes in mutants(batches())) {
         let bytes = resealed(bytes);
-        let is_lz4 = bytes.get(at::ATTRIBUTES + 1).is_some_and(|byte| byte & 7 == 3);
         let mut verdict = None;
         let peak = peak_bytes(|| verdict = check(bytes.clone()).ok());
-        assert!(peak < if is_lz4 { LZ4_CEILING_BYTES } else { CEILING_BYTES }, "{peak}");
+        assert!(peak < CEILING_BYTES, "{peak}");
 
         if let Some(batch) = verdict.map(placed) {
             let contents = batch.header.contents;
