@@ -46,4 +46,4 @@ async function consume(groupId) {
   await consumer.disconnect()
 }
 
-;({ produce, consume })[command](...options)
+;({ produce, consume })[command](...options).then(() => process.exit())

@@ -66,9 +66,14 @@ impl Kafka {
         self.children.iter().map(|(&id, child)| (id, child.id()))
     }
 
+    /// `kill -9`, waiting until the process has gone.
+    pub fn kill(&mut self, id: u32) {
+        self.children.remove(&id).into_iter().for_each(end);
+    }
+
     /// Starts a node, killing it first if it still runs, with a last say over the command.
     pub fn spawn_with(&mut self, id: u32, adjust: impl FnOnce(&mut Command)) -> Result<()> {
-        self.children.remove(&id).into_iter().for_each(end);
+        self.kill(id);
         let options = if id < FIRST_CONTROLLER { BROKER_JVM } else { CONTROLLER_JVM };
         let mut java = self.java(id)?;
         java.args(options.split_whitespace())

@@ -1,0 +1,22 @@
+//! What the tests in `tests/clients` are made of. See the README beside this crate.
+
+mod admin;
+mod client;
+mod connection;
+mod fleet;
+mod ledger;
+mod program;
+mod subject;
+
+pub use admin::{Admin, name, retry};
+pub use client::{Client, tool};
+pub use connection::Connection;
+pub use fleet::Fleet;
+pub use ledger::{Ledger, scan};
+pub use program::Program;
+pub use subject::Subject;
+
+use std::time::Duration;
+
+/// Running out of it means stuck, not slow: a client may sit out a session timeout of 45 s.
+pub const PATIENCE: Duration = Duration::from_secs(180);

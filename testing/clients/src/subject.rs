@@ -1,0 +1,101 @@
+//! The cluster under test: Hawser, or with `AGAINST=kafka` the real thing, to test the tests.
+
+use anyhow::Result;
+use hawser_harness::{Cluster, Kafka, KafkaShape};
+use tempfile::TempDir;
+
+use crate::Admin;
+
+const DISKS: u16 = 2;
+
+pub enum Subject {
+    Hawser(Box<Cluster>),
+    Kafka(Box<Kafka>, TempDir),
+}
+
+impl Subject {
+    pub fn start(brokers: u16) -> Result<Self> {
+        match std::env::var("AGAINST").as_deref() {
+            Ok("kafka") => Self::kafka(brokers),
+            _ => Self::hawser(brokers),
+        }
+    }
+
+    pub fn hawser(brokers: u16) -> Result<Self> {
+        let shape = Cluster::builder().brokers(brokers).disks(DISKS);
+        Ok(Self::Hawser(Box::new(shape.controllers(brokers.min(3)).start()?)))
+    }
+
+    pub fn kafka(brokers: u16) -> Result<Self> {
+        let folder = TempDir::with_prefix("kafka-")?;
+        let settings = vec!["group.initial.rebalance.delay.ms=0".into()];
+        let shape = KafkaShape { brokers, disks: DISKS, controllers: 1, settings };
+        Ok(Self::Kafka(Box::new(Kafka::start(shape, folder.path())?), folder))
+    }
+
+    pub fn bootstrap(&self) -> String {
+        match self {
+            Self::Hawser(cluster) => cluster.bootstrap().to_owned(),
+            Self::Kafka(kafka, _) => kafka.bootstrap(),
+        }
+    }
+
+    pub fn admin(&self) -> Admin {
+        Admin::new(&self.bootstrap())
+    }
+
+    /// `kill -9`.
+    pub fn kill(&mut self, id: u32) -> Result<()> {
+        match self {
+            Self::Hawser(cluster) => cluster.kill(id)?,
+            Self::Kafka(kafka, _) => kafka.kill(id),
+        }
+        Ok(())
+    }
+
+    pub fn restart(&mut self, id: u32) -> Result<()> {
+        self.restart_together(&[id])
+    }
+
+    /// Kills a broker, and brings it back without its first disk. Kafka would have to have that
+    /// formatted first, so it is spared the loss.
+    pub fn replace_disk(&mut self, id: u32) -> Result<()> {
+        self.kill(id)?;
+        if let Self::Hawser(cluster) = self {
+            cluster.wipe_disk(id, 0)?;
+        }
+        self.restart(id)
+    }
+
+    /// `kill -9` of every broker and controller, then starts them all again.
+    pub fn blackout(&mut self) -> Result<()> {
+        let ids: Vec<u32> = match self {
+            Self::Hawser(cluster) => cluster.nodes().iter().map(|node| node.id).collect(),
+            Self::Kafka(kafka, _) => kafka.pids().map(|(id, _)| id).collect(),
+        };
+        if let Self::Hawser(cluster) = self {
+            ids.iter().try_for_each(|&id| cluster.send_kill(id))?;
+            ids.iter().try_for_each(|&id| cluster.wait_for_exit(id))?;
+        }
+        self.restart_together(&ids)
+    }
+
+    /// Fails if a node ever panicked.
+    pub fn finish(self) -> Result<()> {
+        match self {
+            Self::Hawser(cluster) => cluster.finish(),
+            Self::Kafka(..) => Ok(()),
+        }
+    }
+
+    fn restart_together(&mut self, ids: &[u32]) -> Result<()> {
+        ids.iter().try_for_each(|&id| match self {
+            Self::Hawser(cluster) => cluster.spawn(id),
+            Self::Kafka(kafka, _) => kafka.spawn_with(id, |_| {}),
+        })?;
+        ids.iter().try_for_each(|&id| match self {
+            Self::Hawser(cluster) => cluster.wait_until_ready(id),
+            Self::Kafka(kafka, _) => kafka.wait_until_ready(id),
+        })
+    }
+}

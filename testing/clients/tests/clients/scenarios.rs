@@ -1,0 +1,128 @@
+//! The stories that every client plays.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use hawser_clients::*;
+use hawser_harness::wait_for;
+use hawser_protocol::batch::Compression;
+
+const TOPIC: &str = "scans";
+const GROUP: &str = "billing";
+const PARTITIONS: i32 = 6;
+
+pub fn lines(scans: Range<usize>) -> String {
+    scans.map(|number| scan(number) + "\n").collect()
+}
+
+/// Each to a topic that is created by being written to.
+pub fn every_codec(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    for (&codec, stored_as) in client.codecs().iter().zip(Compression::ALL) {
+        let mut producer = client.producer(&cluster, codec, &[codec])?;
+        producer.write(&lines(0..500))?;
+        producer.finish()?;
+
+        Ledger::read(&cluster, codec)?.check_holds_exactly(0..500)?;
+        let batches = cluster.admin().batches(codec)?;
+        let is_used = batches.iter().any(|batch| batch.compression() == Ok(stored_as));
+        ensure!(is_used, "the client did not dare to use {codec}");
+    }
+    cluster.finish()
+}
+
+pub fn through_a_blackout(client: Client) -> Result<()> {
+    let mut cluster = Subject::start(3)?;
+    let admin = cluster.admin();
+    admin.create_topic(TOPIC, PARTITIONS)?;
+    let mut fleet = Fleet::start(client, &cluster, TOPIC)?;
+
+    let leader = admin.leader(TOPIC, 0)?;
+    cluster.kill(leader)?;
+    fleet.wait_for_progress()?;
+    cluster.restart(leader)?;
+    admin.wait_until_in_sync(TOPIC)?;
+
+    cluster.blackout()?;
+    fleet.wait_for_progress()?;
+
+    fleet.finish(&cluster)?;
+    cluster.finish()
+}
+
+pub fn eager_group(client: Client) -> Result<()> {
+    group_through_deaths_and_a_move(client, "eager")
+}
+
+pub fn cooperative_group(client: Client) -> Result<()> {
+    group_through_deaths_and_a_move(client, "cooperative")
+}
+
+pub fn broker_assigned_group(client: Client) -> Result<()> {
+    group_through_deaths_and_a_move(client, "consumer")
+}
+
+fn group_through_deaths_and_a_move(client: Client, protocol: &str) -> Result<()> {
+    let mut cluster = Subject::start(4)?;
+    let admin = cluster.admin();
+    admin.create_topic(TOPIC, PARTITIONS)?;
+    let mut fleet = Fleet::start(client, &cluster, TOPIC)?;
+
+    // The second member can read only what the first gives up.
+    let mut members = Vec::new();
+    for _ in 0..2 {
+        let member = client.consumer(&cluster, TOPIC, GROUP, protocol)?;
+        wait_for("a member to read", PATIENCE, || member.output().lines().next().map(drop))?;
+        members.push(member);
+    }
+
+    for victim in [admin.leader(TOPIC, 0)?, admin.group_coordinator(GROUP)?] {
+        cluster.kill(victim)?;
+        fleet.wait_for_progress()?;
+        cluster.restart(victim)?;
+        admin.wait_until_in_sync(TOPIC)?;
+        admin.wait_until_in_sync("__consumer_offsets")?;
+    }
+    admin.move_leaders(TOPIC)?;
+    fleet.wait_for_progress()?;
+
+    let log = fleet.finish(&cluster)?;
+    let read = || Ledger::parse(&members.iter().map(Program::output).collect::<String>());
+    retry(|| log.check_same_as(&read()?))?;
+    let ends = admin.end_offsets(TOPIC)?;
+    retry(|| {
+        let committed = admin.committed_offsets(GROUP)?;
+        ensure!(committed == ends, "the group has committed {committed:?} of {ends:?}");
+Ok(())
+    })?;
+    members.into_iter().try_for_each(|member| member.finish().map(drop))?;
+    cluster.finish()
+}
+
+/// The coordinator dies in the middle of the last one.
+pub fn transactions(client: Client) -> Result<()> {
+    let mut cluster = Subject::start(3)?;
+    let admin = cluster.admin();
+    admin.create_topic(TOPIC, PARTITIONS)?;
+    let coordinator = admin.transaction_coordinator("truck")?;
+
+    let mut producer = client.producer(&cluster, TOPIC, &["none", "truck"])?;
+    producer.write(&format!("begin\n{}commit\n", lines(0..50)))?;
+    producer.write(&format!("begin\n{}abort\n", lines(50..100)))?;
+    producer.write(&format!("begin\n{}", lines(100..150)))?;
+    retry(|| {
+        let written: i64 = admin.end_offsets(TOPIC)?.iter().sum();
+        ensure!(written >= 150, "only {written} records were written");
+Ok(())
+    })?;
+    Ledger::read(&cluster, TOPIC)?.check_holds_exactly(0..50)?;
+
+    cluster.kill(coordinator)?;
+    producer.write(&format!("{}commit\n", lines(150..200)))?;
+    producer.finish()?;
+
+    let consumer = client.consumer(&cluster, TOPIC, GROUP, "eager")?;
+    retry(|| Ledger::parse(&consumer.output())?.check_holds_exactly((0..50).chain(100..200)))?;
+    Ledger::parse(&consumer.finish()?)?.check_same_as(&Ledger::read(&cluster, TOPIC)?)?;
+    cluster.finish()
+}
