@@ -11,6 +11,13 @@ pub fn scan(number: usize) -> String {
     format!("scan-{number:0200}")
 }
 
+/// A whole topic, as kcat reads it and prints it in `format`.
+pub fn read_committed(cluster: &Subject, topic: &str, format: &str) -> Result<String> {
+    let mut kcat = hawser_stock::kcat()?;
+    kcat.args(["-C", "-b", &cluster.bootstrap(), "-t", topic, "-e", "-q", "-f", format]);
+    Program::run(kcat.args(["-X", "check.crcs=true", "-X", "fetch.wait.max.ms=10"]), "")
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
     partition: u32,
@@ -33,12 +40,8 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// A topic's committed records, as kcat reads them.
     pub fn read(cluster: &Subject, topic: &str) -> Result<Self> {
-        let mut kcat = hawser_stock::kcat()?;
-        kcat.args(["-C", "-b", &cluster.bootstrap(), "-t", topic, "-e", "-q", "-f", "%p %o %s\n"]);
-        kcat.args(["-X", "check.crcs=true", "-X", "fetch.wait.max.ms=10"]);
-        Self::parse(&Program::run(&mut kcat, "")?)
+        Self::parse(&read_committed(cluster, topic, "%p %o %s\n")?)
     }
 
     pub fn count(&self) -> usize {

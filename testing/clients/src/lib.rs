@@ -12,7 +12,7 @@ pub use admin::{Admin, name, retry};
 pub use client::{Client, tool};
 pub use connection::Connection;
 pub use fleet::Fleet;
-pub use ledger::{Ledger, scan};
+pub use ledger::{Ledger, read_committed, scan};
 pub use program::Program;
 pub use subject::Subject;
 

@@ -1,6 +1,6 @@
 //! The cluster under test: Hawser, or with `AGAINST=kafka` the real thing, to test the tests.
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use hawser_harness::{Cluster, Kafka, KafkaShape};
 use tempfile::TempDir;
 
@@ -78,6 +78,14 @@ impl Subject {
             ids.iter().try_for_each(|&id| cluster.wait_for_exit(id))?;
         }
         self.restart_together(&ids)
+    }
+
+    pub fn peak_memory_bytes(&self, id: u32) -> Result<usize> {
+        let Self::Hawser(cluster) = self else { bail!("a JVM's memory tells little") };
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node(id).pid))?;
+        let line =
+            status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no peak")?;
+        Ok(line.trim_end_matches("kB").trim().parse::<usize>()? << 10)
     }
 
     /// Fails if a node ever panicked.

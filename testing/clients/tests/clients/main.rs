@@ -1,6 +1,10 @@
 //! Which client plays which scenario. Each test has a cluster of its own.
 
+mod bad_input;
+mod requests;
 mod scenarios;
+mod streams;
+mod tools;
 
 macro_rules! plays {
     ($($module:ident($client:ident): $($scenario:ident),+;)*) => {$(

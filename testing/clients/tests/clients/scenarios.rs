@@ -93,7 +93,7 @@ fn group_through_deaths_and_a_move(client: Client, protocol: &str) -> Result<()>
     retry(|| {
         let committed = admin.committed_offsets(GROUP)?;
         ensure!(committed == ends, "the group has committed {committed:?} of {ends:?}");
-Ok(())
+        Ok(())
     })?;
     members.into_iter().try_for_each(|member| member.finish().map(drop))?;
     cluster.finish()
@@ -113,7 +113,7 @@ pub fn transactions(client: Client) -> Result<()> {
     retry(|| {
         let written: i64 = admin.end_offsets(TOPIC)?.iter().sum();
         ensure!(written >= 150, "only {written} records were written");
-Ok(())
+        Ok(())
     })?;
     Ledger::read(&cluster, TOPIC)?.check_holds_exactly(0..50)?;
 

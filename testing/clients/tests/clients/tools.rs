@@ -1,0 +1,188 @@
+//! Kafka's own command-line tools, and kcat's lookups.
+
+use std::io::Write;
+
+use anyhow::{Result, ensure};
+use hawser_clients::*;
+
+/// An operator's shell beside a cluster with the topic `scans`.
+struct Shell(Subject);
+
+impl Shell {
+    fn new(partitions: i32) -> Result<Self> {
+        let cluster = Subject::start(3)?;
+        cluster.admin().create_topic("scans", partitions)?;
+        Ok(Self(cluster))
+    }
+
+    /// With one partition that holds the records 0, 1, 2 and so on.
+    fn with_records(count: usize) -> Result<Self> {
+        let shell = Self::new(1)?;
+        shell.pipe(&numbers(0..count), "ConsoleProducer --topic scans")?;
+        Ok(shell)
+    }
+
+    /// Runs a line that begins with a tool's class, and returns its output with single spaces.
+    fn pipe(&self, input: &str, line: &str) -> Result<String> {
+        let mut words = line.split_whitespace();
+        let mut command = match words.next().unwrap_or_default() {
+            "kcat" => hawser_stock::kcat()?,
+            class => tool(&format!("org.apache.kafka.tools.{class}"))?,
+        };
+        let option = if line.starts_with("kcat") { "-b" } else { "--bootstrap-server" };
+        let output = Program::run(command.args([option, &self.0.bootstrap()]).args(words), input)?;
+        Ok(output.split_whitespace().collect::<Vec<_>>().join(" "))
+    }
+
+    fn run(&self, line: &str) -> Result<String> {
+        self.pipe("", line)
+    }
+
+    /// Runs it once, and looks for `wanted` in its output.
+    fn expect(&self, line: &str, wanted: &str) -> Result<()> {
+        let output = self.run(line)?;
+        ensure!(output.contains(wanted), "`{line}` printed `{output}`, without `{wanted}`");
+        Ok(())
+    }
+
+    /// For a question that may reach a broker before the news does.
+    fn eventually(&self, line: &str, wanted: &str) -> Result<()> {
+        retry(|| self.expect(line, wanted))
+    }
+}
+
+fn numbers(range: std::ops::Range<usize>) -> String {
+    range.map(|number| format!("{number}\n")).collect()
+}
+
+#[test]
+fn topics() -> Result<()> {
+    let shell = Shell::new(1)?;
+    let topics = |options: &str| format!("TopicCommand {options}");
+    let create = "--create --topic trucks --partitions 2 --config retention.ms=86400000";
+    shell.expect(&topics(create), "Created topic trucks.")?;
+    shell.eventually(&topics("--describe --topic trucks"), "retention.ms=86400000")?;
+    assert!(shell.run(&topics(create)).is_err_and(|it| it.to_string().contains("already exists")));
+
+    shell.run(&topics("--alter --topic trucks --partitions 5"))?;
+    shell.eventually(&topics("--describe --topic trucks"), "Count: 5 ReplicationFactor: 3")?;
+    shell.eventually(&topics("--list"), "scans trucks")?;
+
+    shell.run(&topics("--delete --topic trucks"))?;
+    retry(|| {
+        ensure!(shell.run(&topics("--list --exclude-internal"))? == "scans");
+        Ok(())
+    })?;
+    shell.0.finish()
+}
+
+#[test]
+fn configs() -> Result<()> {
+    let shell = Shell::new(1)?;
+    let configs = |options: &str| format!("ConfigCommand {options}");
+    shell.run(&configs("--topic scans --alter --add-config max.message.bytes=2000"))?;
+    shell.eventually(&configs("--topic scans --describe"), "max.message.bytes=2000")?;
+    retry(|| {
+        ensure!(shell.pipe(&"x".repeat(3000), "kcat -P -t scans").is_err(), "it is not honoured");
+        Ok(())
+    })?;
+
+    shell.run(&configs("--topic scans --alter --delete-config max.message.bytes"))?;
+    retry(|| shell.pipe(&"x".repeat(3000), "kcat -P -t scans"))?;
+    assert!(shell.run(&configs("--topic scans --alter --add-config retention.ms=soon")).is_err());
+    shell.expect(&configs("--broker 1 --describe --all"), "min.insync.replicas=2")?;
+    shell.0.finish()
+}
+
+#[test]
+fn reading_by_offset_and_by_time() -> Result<()> {
+    let shell = Shell::with_records(10)?;
+    shell.pipe(&numbers(10..20), "kcat -P -t scans")?;
+    let time = shell.run("kcat -C -t scans -o 10 -c 1 -f %T")?;
+
+    assert_eq!(shell.run("kcat -C -t scans -o 17 -e")?, "17 18 19");
+    assert_eq!(shell.run("kcat -C -t scans -o -2 -e")?, "18 19");
+    assert_eq!(shell.run(&format!("kcat -C -t scans -o s@{time} -c 2"))?, "10 11");
+    let console = "consumer.ConsoleConsumer --topic scans --partition 0 --max-messages 3";
+    assert_eq!(shell.run(&format!("{console} --offset 8"))?, "8 9 10");
+    for (time, offset) in [("earliest", 0), (&time, 10), ("latest", 20)] {
+        let found = shell.run(&format!("GetOffsetShell --topic scans --time {time}"))?;
+        assert_eq!(found, format!("scans:0:{offset}"));
+    }
+    shell.0.finish()
+}
+
+#[test]
+fn delete_records() -> Result<()> {
+    let shell = Shell::with_records(10)?;
+    let mut file = tempfile::NamedTempFile::new()?;
+    file.write_all(br#"{"version":1,"partitions":[{"topic":"scans","partition":0,"offset":7}]}"#)?;
+
+    let delete = format!("DeleteRecordsCommand --offset-json-file {}", file.path().display());
+    shell.expect(&delete, "low_watermark: 7")?;
+    assert_eq!(shell.run("kcat -C -t scans -e")?, "7 8 9");
+    shell.0.finish()
+}
+
+#[test]
+fn consumer_groups() -> Result<()> {
+    let shell = Shell::with_records(10)?;
+    let groups = |options: &str| format!("consumer.group.ConsumerGroupCommand {options}");
+    for protocol in ["classic", "consumer"] {
+        let consume = format!(
+            "consumer.ConsoleConsumer --topic scans --from-beginning --max-messages 3 \
+             --group {protocol} --command-property group.protocol={protocol}"
+        );
+        let group = |options: &str| groups(&format!("--group {protocol} {options}"));
+        assert_eq!(shell.run(&consume)?, "0 1 2");
+        shell.expect(&groups("--list --state"), &format!("{protocol} Empty"))?;
+        shell.expect(&group("--describe"), "scans 0 3 10 7")?;
+
+        shell.run(&group("--reset-offsets --topic scans --to-offset 6 --execute"))?;
+        assert_eq!(shell.run(&consume)?, "6 7 8");
+        shell.expect(&group("--delete-offsets --topic scans"), "Successful")?;
+        assert_eq!(shell.run(&consume)?, "0 1 2");
+        shell.expect(&group("--delete"), "was successful")?;
+
+        let _member = Client::Java.consumer(&shell.0, "scans", protocol, protocol)?;
+        shell.eventually(&group("--describe --members --verbose"), "scans:0")?;
+        shell.expect(&group("--describe --state"), "Stable 1")?;
+    }
+    shell.0.finish()
+}
+
+#[test]
+fn transactions() -> Result<()> {
+    let shell = Shell::new(1)?;
+    let mut producer = Client::Java.producer(&shell.0, "scans", &["none", "truck"])?;
+    producer.write("begin\nparcel\n")?;
+    hawser_harness::wait_for("a write", PATIENCE, || producer.output().lines().next().map(drop))?;
+
+    let transactions = |options: &str| format!("TransactionsCommand {options}");
+    shell.expect(&transactions("list"), "Ongoing")?;
+    shell.expect(&transactions("describe --transactional-id truck"), "scans-0")?;
+    let producers = shell.run(&transactions("describe-producers --topic scans --partition 0"))?;
+    assert!(producers.ends_with(" 0"), "the transaction began at offset 0: {producers}");
+    let hanging = shell.run(&transactions("find-hanging --broker-id 1"))?;
+    assert!(!hanging.contains("scans"), "{hanging}");
+
+    shell.run(&transactions("forceTerminateTransaction --transactionalId truck"))?;
+    producer.write("commit\n")?;
+    assert!(producer.finish().is_err(), "the producer was not fenced");
+    assert_eq!(shell.run("kcat -C -t scans -e")?, "");
+    shell.0.finish()
+}
+
+#[test]
+fn performance_tests() -> Result<()> {
+    let shell = Shell::new(6)?;
+    let produce = "ProducerPerformance --topic scans --record-size 500 --throughput -1";
+    shell.expect(&format!("{produce} --num-records 20000"), "20000 records sent")?;
+    let transactional = format!("{produce} --num-records 5000 --transaction-duration-ms 100");
+    shell.expect(&transactional, "5000 records sent")?;
+    let consume = "ConsumerPerformance --topic scans --num-records 25000 --timeout 120000";
+    shell.expect(consume, ", 25000,")?;
+    let latency = "EndToEndLatency --topic scans --num-records 20 --producer-acks all";
+    shell.expect(&format!("{latency} --record-size 100"), "Avg latency")?;
+    shell.0.finish()
+}
