@@ -7,6 +7,7 @@ mod fleet;
 mod ledger;
 mod program;
 mod subject;
+mod transcript;
 
 pub use admin::{Admin, name, retry};
 pub use client::{Client, tool};
@@ -15,6 +16,7 @@ pub use fleet::Fleet;
 pub use ledger::{Ledger, read_committed, scan};
 pub use program::Program;
 pub use subject::Subject;
+pub use transcript::{Transcript, compare};
 
 use std::time::Duration;
 

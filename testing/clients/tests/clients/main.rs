@@ -1,6 +1,7 @@
 //! Which client plays which scenario. Each test has a cluster of its own.
 
 mod bad_input;
+mod beside_kafka;
 mod requests;
 mod scenarios;
 mod streams;

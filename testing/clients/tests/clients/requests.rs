@@ -1,9 +1,13 @@
-//! Batches and Produce requests made by hand.
+//! Batches and requests made by hand, all for a topic's first partition.
 
+use hawser_clients::name;
 use hawser_model::{LeaderEpoch, ProducerEpoch, ProducerId, Timestamp};
 use hawser_protocol::batch::{Builder, Outcome, Submitted};
 use hawser_protocol::kafka::client;
-use hawser_protocol::kafka::messages::ProduceRequest;
+use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
+use hawser_protocol::kafka::messages::list_offsets_request::*;
+use hawser_protocol::kafka::messages::offset_fetch_request::OffsetFetchRequestTopic;
+use hawser_protocol::kafka::messages::*;
 
 /// Long ago, so that the same bytes can be sent to two brokers.
 pub const FIRST_TIME: i64 = 1_700_000_000_000;
@@ -23,6 +27,25 @@ pub fn produce_bytes(topic: &str, records: Vec<u8>) -> ProduceRequest {
     let mut request = produce(topic, &batch(1).finish());
     request.topic_data[0].partition_data[0].records = Some(records.into());
     request
+}
+
+pub fn fetch(topic: &str, offset: i64) -> FetchRequest {
+    let wanted = FetchPartition::default().with_fetch_offset(offset).with_partition_max_bytes(9999);
+    let wanted = FetchTopic::default().with_topic(name(topic)).with_partitions(vec![wanted]);
+    FetchRequest::default().with_topics(vec![wanted])
+}
+
+pub fn list_offset(topic: &str, time: i64) -> ListOffsetsRequest {
+    let query = ListOffsetsPartition::default().with_timestamp(time);
+    let query = ListOffsetsTopic::default().with_name(name(topic)).with_partitions(vec![query]);
+    ListOffsetsRequest::default().with_replica_id(BrokerId(-1)).with_topics(vec![query])
+}
+
+/// The offset of the group `billing` in the topic `scans`.
+pub fn offset_fetch() -> OffsetFetchRequest {
+    let wanted = OffsetFetchRequestTopic::default().with_name(name("scans"));
+    let request = OffsetFetchRequest::default().with_group_id(name("billing"));
+    request.with_topics(Some(vec![wanted.with_partition_indexes(vec![0])]))
 }
 
 /// Each but the first has a correct CRC.
