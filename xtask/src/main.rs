@@ -22,7 +22,7 @@ enum Chore {
 }
 
 /// The packages whose tests start real clusters. They run last, on the release build.
-const CLUSTER_PACKAGES: &[&str] = &["hawser"];
+const CLUSTER_PACKAGES: &[&str] = &["hawser", "hawser-clients"];
 
 fn main() -> Result<()> {
     let started = Instant::now();

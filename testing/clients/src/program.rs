@@ -64,7 +64,7 @@ impl Program {
         self.take_input();
         let status = wait_for(&self.description, PATIENCE, || self.child.try_wait().transpose())??;
         ensure!(status.success(), "{} failed: {status}\n{}", self.description, self.tail("output"));
-        Ok(self.output())
+        Ok(self.read("output"))
     }
 
     fn read(&self, file: &str) -> String {
