@@ -5,14 +5,21 @@
 //! All that must outlive a controller is in the records and notes. The rest (who was heard when,
 //! sizes, candidacies) brokers repeat to each new controller.
 
+mod balance;
 mod brokers;
 mod copies;
 mod disks;
 mod draft;
 mod index;
+mod leadership;
 mod liveness;
+mod mover;
+mod operations;
 mod placement;
+mod repair;
+mod status;
 mod topics;
+mod unclean;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,15 +30,22 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Place, Rejection, Reply, Request};
 use hawser_protocol::peer::control::{AskId, CopyReport};
 
+use self::balance::Balancer;
 pub use self::brokers::Admission;
 use self::draft::Draft;
 use self::liveness::Contact;
+use self::repair::Repair;
 use crate::Settings;
 use crate::ledger::{Decisions, Ledger};
 use crate::notes::Note;
 
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(50);
 const POSITION_INTERVAL: Duration = Duration::from_secs(2);
+const REPAIR_INTERVAL: Duration = Duration::from_millis(200);
+const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(250);
+const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// By then every running broker has told a new controller the size of its copies and disks.
+const FIGURES_WAIT: Duration = Duration::from_millis(1500);
 /// A longer answer is not worth a place in the log.
 const LONGEST_REMEMBERED_ANSWER_BYTES: usize = 16 << 10;
 
@@ -48,6 +62,11 @@ pub struct Decider {
     progress: BTreeMap<CopyId, CopyReport>,
     liveness_check: Chore,
     position_noting: Chore,
+    repair_round: Chore,
+    leadership_round: Chore,
+    balance_round: Chore,
+    repair: Repair,
+    balancer: Balancer,
 }
 
 /// Something to do every so often.
@@ -66,8 +85,13 @@ impl Decider {
             contacts: ledger.cluster.brokers().map(|broker| contact(broker.id)).collect(),
             positions: BTreeMap::new(),
             progress: BTreeMap::new(),
-            liveness_check: Chore::every(LIVENESS_INTERVAL, now),
-            position_noting: Chore::every(POSITION_INTERVAL, now),
+            liveness_check: Chore { interval: LIVENESS_INTERVAL, due: now },
+            position_noting: Chore { interval: POSITION_INTERVAL, due: now },
+            repair_round: Chore { interval: REPAIR_INTERVAL, due: now + FIGURES_WAIT },
+            leadership_round: Chore { interval: LEADERSHIP_INTERVAL, due: now },
+            balance_round: Chore { interval: BALANCE_INTERVAL, due: now + FIGURES_WAIT },
+            repair: Repair::default(),
+            balancer: Balancer::default(),
             settings,
         };
         if ledger.cluster.lineage().is_none() {
@@ -85,6 +109,15 @@ impl Decider {
         }
         if self.position_noting.is_due(now) {
             self.note_positions();
+        }
+        if self.repair_round.is_due(now) {
+            self.repair();
+        }
+        if self.leadership_round.is_due(now) {
+            self.return_leadership();
+        }
+        if self.balance_round.is_due(now) {
+            self.balance();
         }
         self.draft.take_decisions()
     }
@@ -122,16 +155,15 @@ impl Decider {
             Request::AlterTopics { topics, validate_only } => {
                 Reply::Each(topics.iter().map(|it| self.alter_topic(it, validate_only)).collect())
             }
-            Request::Operate { .. } | Request::Status => Reply::Done,
+            Request::Operate { operations, dry_run } => {
+                Reply::Plans(self.operate(&operations, dry_run))
+            }
+            Request::Status => Reply::Status(Box::new(self.status())),
         }
     }
 }
 
 impl Chore {
-    fn every(interval: Duration, now: Instant) -> Self {
-        Self { interval, due: now + interval }
-    }
-
     fn is_due(&mut self, now: Instant) -> bool {
         let is_due = now >= self.due;
         if is_due {

@@ -26,6 +26,7 @@ pub struct Draft {
     pending: Decisions,
     pub index: Index,
     pub now: Instant,
+    pub brokers_changed_at: Instant,
     comparison_wait: Duration,
     pub vacancies: BTreeMap<PartitionId, Vacancy>,
     /// Since when each partition's preferred member has been able to lead, and has not.
@@ -57,6 +58,7 @@ impl Draft {
             pending: Decisions::default(),
             index: Index::default(),
             now,
+            brokers_changed_at: now,
             comparison_wait,
             vacancies: BTreeMap::new(),
             displaced: BTreeMap::new(),
@@ -139,7 +141,8 @@ impl Draft {
                     self.watch(id, None);
                 }
             }
-            _ => {}
+            Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
+            Record::Genesis(_) | Record::Topic { .. } => {}
         }
         self.cluster.apply(&record);
         self.notes.follow(&record);

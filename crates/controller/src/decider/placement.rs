@@ -46,9 +46,9 @@ impl Placer {
         let has_disks = |broker: &&Broker| listed_disks(draft, broker).next().is_some();
         let ranks: Map<_, _> = draft.cluster().brokers().filter(has_disks).map(rank).collect();
         let well = ranks.iter().filter(|(_, rank)| !rank.is_unwell).map(|(&id, _)| id);
-        let limit = copyset_peers as usize;
+
         Self {
-            peer_limit: (limit > 0 && ranks.len() > limit + 1).then_some(limit),
+            peer_limit: peer_limit(copyset_peers, ranks.len()),
             order: ranks.iter().map(|(&id, &rank)| (rank, id)).collect(),
             racks: count_racks(draft, well),
             ranks,
@@ -145,6 +145,11 @@ impl Placer {
     }
 }
 
+/// `None` if there is no bound, or the cluster is too small to reach it.
+pub fn peer_limit(copyset_peers: u32, brokers: usize) -> Option<usize> {
+    Some(copyset_peers as usize).filter(|&limit| limit > 0 && brokers > limit + 1)
+}
+
 /// The disks that may be given copies, even if they cannot take them just now.
 pub fn listed_disks<'a>(draft: &'a Draft, broker: &'a Broker) -> impl Iterator<Item = Place> + 'a {
     let present = broker.disks.iter().filter(|(_, disk)| disk.state != DiskState::Replaced);
@@ -165,7 +170,7 @@ pub fn expected_brokers(draft: &Draft) -> usize {
     brokers.filter(|it| is_starting(it) || listed_disks(draft, it).next().is_some()).count()
 }
 
-pub fn used_percent(draft: &Draft, place: Place) -> u64 {
+fn used_percent(draft: &Draft, place: Place) -> u64 {
     let space = draft.spaces.get(&place).filter(|space| space.total_bytes > 0);
     space
         .map_or(0, |it| it.total_bytes.saturating_sub(it.free_bytes) / it.total_bytes.div_ceil(100))

@@ -12,8 +12,10 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Alteration, CreatedTopic, Edit, Growth, Layout, NewTopic};
 use hawser_protocol::peer::admin::{Place, Rejection};
 
+use super::draft::Draft;
 use super::placement::{Placer, expected_brokers, listed_disks};
 use super::{Decider, Outcome, reject};
+use crate::notes::Note;
 use crate::rules;
 
 const LONGEST_NAME: usize = 249;
@@ -100,6 +102,9 @@ impl Decider {
         let Some(topic) = self.draft.cluster().topic(id) else {
             return reject(ErrorCode::UnknownTopicId, "the topic does not exist");
         };
+        if topic.is_internal() {
+            return reject(ErrorCode::InvalidRequest, "the brokers' own topics cannot be deleted");
+        }
         tracing::info!(topic.name, "topic deleted");
         self.draft.record(Record::RemoveTopic(id));
         Ok(())
@@ -166,7 +171,7 @@ impl Decider {
             return reject(ErrorCode::InvalidPartitions, "a topic needs at least one partition");
         }
         for brokers in assigned.unwrap_or_default() {
-            self.check_brokers(brokers, |_| false)?;
+            check_brokers(&self.draft, brokers, |_| false)?;
             if brokers.len() != copies {
                 let why =
                     format!("every partition must have {copies} copies, not {}", brokers.len());
@@ -187,27 +192,6 @@ impl Decider {
         Ok(placer)
     }
 
-    /// Checks an operator's list. A broker that `has_copy` already needs no disk for a new one.
-    pub(super) fn check_brokers(
-        &self,
-        brokers: &[NodeId],
-        has_copy: impl Fn(NodeId) -> bool,
-    ) -> Outcome {
-        let fault = |&id: &NodeId| match self.draft.cluster().broker(id) {
-            None => Some(format!("there is no broker {id}")),
-            Some(broker) if !has_copy(id) && listed_disks(&self.draft, broker).next().is_none() => {
-                Some(format!("broker {id} is being drained, or has no disk"))
-            }
-            Some(_) => None,
-        };
-        let why = match repeated(brokers.iter()).first() {
-            Some(id) => Some(format!("broker {id} is named twice")),
-            None if brokers.is_empty() => Some("a partition needs at least one broker".to_owned()),
-            None => brokers.iter().find_map(fault),
-        };
-        why.map_or(Ok(()), |why| reject(ErrorCode::InvalidReplicaAssignment, why))
-    }
-
     fn add_partitions(&mut self, topic: TopicId, shape: &Shape, mut placer: Placer) {
         let first = self.draft.cluster().topic(topic).map_or(0, |topic| topic.partitions.len());
         for offset in 0..shape.partitions {
@@ -222,7 +206,7 @@ impl Decider {
             self.draft.settle(id, &mut partition);
             self.draft.record(Record::Partition(id, partition));
             if shape.assigned.is_some() {
-                self.draft.note(crate::notes::Note::Pinned(id));
+                self.draft.note(Note::Pinned(id));
             }
         }
     }
@@ -236,6 +220,10 @@ impl<'a> Shape<'a> {
 
     fn of_growth(topic: &Topic, growth: &'a Growth) -> Outcome<Self> {
         let (have, total) = (topic.partitions.len(), growth.total as usize);
+        if topic.is_internal() {
+            let why = "more partitions would hide groups and transactions from their coordinators";
+            return reject(ErrorCode::InvalidRequest, why);
+        }
         if total <= have {
             let why = format!("the topic has {have} partitions already, and can only gain more");
             return reject(ErrorCode::InvalidPartitions, why);
@@ -265,6 +253,27 @@ fn empty_partition(first_copy: CopyId, places: &[Place]) -> Partition {
         min_in_sync: 1,
         moving: None,
     }
+}
+
+/// Checks an operator's list. A broker that `has_copy` already needs no disk for a new one.
+pub fn check_brokers(
+    draft: &Draft,
+    brokers: &[NodeId],
+    has_copy: impl Fn(NodeId) -> bool,
+) -> Outcome {
+    let fault = |&id: &NodeId| match draft.cluster().broker(id) {
+        None => Some(format!("there is no broker {id}")),
+        Some(broker) if !has_copy(id) && listed_disks(draft, broker).next().is_none() => {
+            Some(format!("broker {id} is being drained, or has no disk"))
+        }
+        Some(_) => None,
+    };
+    let why = match repeated(brokers.iter()).first() {
+        Some(id) => Some(format!("broker {id} is named twice")),
+        None if brokers.is_empty() => Some("a partition needs at least one broker".to_owned()),
+        None => brokers.iter().find_map(fault),
+    };
+    why.map_or(Ok(()), |why| reject(ErrorCode::InvalidReplicaAssignment, why))
 }
 
 fn check_name(name: &str) -> Outcome {

@@ -76,7 +76,10 @@ fn is_needless_repair(partition: &Partition, moving: &Move) -> bool {
     let is_in_sync = |&copy: &CopyId| partition.in_sync().any(|member| member.copy == copy);
     let mut replaced = moving.original.iter().filter(|copy| !moving.target.contains(copy));
     let mut newcomers = moving.target.iter().filter(|copy| !moving.original.contains(copy));
-    moving.reason == MoveReason::Repair && replaced.all(is_in_sync) && !newcomers.any(is_in_sync)
+    moving.reason == MoveReason::Repair
+        && moving.target.len() == moving.original.len()
+        && replaced.all(is_in_sync)
+        && !newcomers.any(is_in_sync)
 }
 
 fn may_finish(partition: &Partition, moving: &Move, staying: &[Member]) -> bool {

@@ -1,6 +1,8 @@
 //! Real controllers and their stores, among stand-in brokers, on a seeded network.
 
 mod failover;
+mod healing;
+mod moves;
 mod quorum;
 mod topics;
 mod world;

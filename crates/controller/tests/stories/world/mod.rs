@@ -15,8 +15,8 @@ use hawser_protocol::peer::admin::Reply;
 use hawser_protocol::peer::control::{AskId, FromController};
 use hawser_storage::Owner;
 use hawser_storage::fs::MemoryFileSystem;
+use rand::Rng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 
 use self::broker::{Broker, Data};
 pub use self::script::*;

@@ -8,6 +8,7 @@ use hawser_model::metadata::{Cluster, DiskState, Partition, Standing};
 use hawser_model::{DiskId, Instant, NodeId, Nonce, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Reply, Request};
+use hawser_protocol::peer::admin::{Operation, Plan, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker};
 use hawser_storage::fs::MemoryFileSystem;
 use rand::rngs::StdRng;
@@ -176,6 +177,28 @@ impl World {
             self.wait_for(millis(200), |world| world.answers.contains_key(&id));
         }
         self.answers.remove(&id)
+    }
+
+    pub fn operate(&mut self, operation: Operation) -> Result<Plan, Rejection> {
+        let request = Request::Operate { operations: vec![operation], dry_run: false };
+        let Reply::Plans(mut plans) = self.ask(request) else { panic!() };
+        plans.remove(0)
+    }
+
+    pub fn status(&mut self) -> Status {
+        let Reply::Status(status) = self.ask(Request::Status) else { panic!() };
+        *status
+    }
+
+    /// Gives anything that is due time to start, and waits for all of it to end.
+    pub fn settle(&mut self) {
+        loop {
+            let before = self.cluster().position;
+            self.run_for(seconds(3));
+            if self.cluster().position == before {
+                return assert!(self.is_at_rest(), "stuck: {:#?}", self.status());
+            }
+        }
     }
 
     pub fn try_create(&mut self, name: &str, layout: Layout) -> Result<CreatedTopic, Rejection> {

@@ -1,0 +1,249 @@
+//! Finds a new home for a copy, and starts moves within the limits on each disk and broker.
+
+use hawser_model::metadata::{Member, MoveReason, Partition, Standing};
+use hawser_model::{CopyId, Map, NodeId, PartitionId};
+use hawser_protocol::peer::admin::{Place, PlannedMove};
+
+use super::draft::Draft;
+use super::index::place;
+use super::placement::{healthy_disks, peer_limit, rack_clashes};
+use crate::Settings;
+use crate::rules::{self, Fitness};
+
+/// A copy smaller than this fills in a moment, and takes one slot.
+const SMALL_COPY_BYTES: u64 = 32 << 20;
+/// Any other takes this many.
+const SLOTS_PER_MOVE: u32 = 16;
+/// Beside the peers of a partition's other copies, this many of the emptiest brokers are tried.
+const LIGHT_BROKERS_CONSIDERED: usize = 16;
+/// A move leaves a twentieth of a disk free, or this much if that is less.
+const RESERVE_BYTES: u64 = 1 << 30;
+
+pub struct Mover<'a> {
+    pub draft: &'a mut Draft,
+    slots_per_disk: u32,
+    slots_per_broker: u32,
+    peer_limit: Option<usize>,
+    disks: Map<Place, DiskTraffic>,
+    broker_slots: Map<NodeId, u32>,
+    light_brokers: Vec<NodeId>,
+    pub started: Vec<PartitionId>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct DiskTraffic {
+    slots: u32,
+    arriving_bytes: u64,
+    leaving_bytes: u64,
+}
+
+/// Why a move cannot start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// The places that would do are filling as many copies as they may.
+    Busy,
+    Nowhere,
+}
+
+/// Which moves under way a new one waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Queue {
+    /// None: it was asked for by name, or is only a forecast.
+    Jump,
+    /// All but the balancer's, which are the less urgent.
+    Urgent,
+    Last,
+}
+
+impl<'a> Mover<'a> {
+    pub fn new(draft: &'a mut Draft, settings: &Settings, queue: Queue) -> Self {
+        let mut brokers: Vec<_> = (draft.cluster().brokers())
+            .filter_map(|broker| Some((load_per_disk(draft, broker.id)?, broker.id)))
+            .collect();
+        brokers.sort();
+        let slots = |moves: u32| match queue {
+            Queue::Jump => u32::MAX,
+            Queue::Urgent | Queue::Last => moves.saturating_mul(SLOTS_PER_MOVE),
+        };
+        let mut mover = Self {
+            slots_per_disk: slots(settings.moves_per_disk),
+            slots_per_broker: slots(settings.moves_per_broker),
+            peer_limit: peer_limit(settings.copyset_peers, brokers.len()),
+            disks: Map::default(),
+            broker_slots: Map::default(),
+            light_brokers: brokers.iter().take(LIGHT_BROKERS_CONSIDERED).map(|it| it.1).collect(),
+            started: Vec::new(),
+            draft,
+        };
+        for id in mover.draft.index.moving.clone() {
+            let plan = describe_move(mover.draft, id).expect("it is moving");
+            // One that waits for a leader is using nothing.
+            let takes_slots = mover.draft.partition(id).leader.is_some()
+                && (queue == Queue::Last || plan.reason != MoveReason::Balance);
+            mover.book(&plan, takes_slots);
+        }
+        mover
+    }
+
+    fn book(&mut self, plan: &PlannedMove, takes_slots: bool) {
+        let slots = if plan.bytes < SMALL_COPY_BYTES { 1 } else { SLOTS_PER_MOVE };
+        let slots = if takes_slots { slots } else { 0 };
+        for place in &plan.joining {
+            let disk = self.disks.entry(*place).or_default();
+            disk.slots += slots;
+            disk.arriving_bytes += plan.bytes;
+            *self.broker_slots.entry(place.broker).or_default() += slots;
+        }
+        for place in &plan.leaving {
+            self.disks.entry(*place).or_default().leaving_bytes += plan.bytes;
+        }
+    }
+
+    /// Gives a partition a target on these disks. A member that is on one of them already stays.
+    pub fn start(&mut self, id: PartitionId, places: &[Place], reason: MoveReason) {
+        let (partition, mut copy) = (self.draft.partition(id), self.draft.cluster().next_copy());
+        let joining_before = describe_move(self.draft, id).map(|plan| plan.joining);
+        let member = |&at: &Place| {
+            partition.members.iter().copied().find(|it| place(it) == at).unwrap_or_else(|| {
+                let new =
+                    Member { copy, node: at.broker, disk: at.disk, standing: Standing::Behind };
+                copy = CopyId::new(copy.get() + 1);
+                new
+            })
+        };
+        let target: Vec<_> = places.iter().map(member).collect();
+        self.draft.revise(id, |partition, _| rules::retarget(partition, &target, reason));
+        if let Some(mut plan) = describe_move(self.draft, id) {
+            if let Some(before) = joining_before {
+                plan.joining.retain(|place| !before.contains(place));
+                plan.leaving.clear();
+            }
+            self.book(&plan, true);
+        }
+        self.started.push(id);
+    }
+
+    /// Where a copy should go that joins those `staying`, perhaps in place of one `leaving`.
+    pub fn find_home(
+        &self,
+        id: PartitionId,
+        staying: &[NodeId],
+        leaving: Option<Place>,
+        suits: impl Fn(Place) -> bool,
+    ) -> Result<Place, Obstacle> {
+        let suits = |it: Place| Some(it) != leaving && !staying.contains(&it.broker) && suits(it);
+        let is_fit = |it: Place| {
+            self.draft.fitness(it) == Fitness::Healthy && !self.draft.notes().is_draining(it)
+        };
+        let mut members = self.draft.partition(id).members.iter().map(place);
+        if let Some(former) = members.find(|&it| suits(it) && is_fit(it)) {
+            return Ok(former);
+        }
+        // Staying on the broker keeps the racks, the copysets and an operator's choice.
+        match leaving.map(|leaving| self.find_disk(id, leaving.broker, suits)) {
+            None | Some(Err(Obstacle::Nowhere)) => self.find_broker(id, staying, suits),
+            Some(found) => found,
+        }
+    }
+
+    fn find_broker(
+        &self,
+        id: PartitionId,
+        staying: &[NodeId],
+        suits: impl Fn(Place) -> bool + Copy,
+    ) -> Result<Place, Obstacle> {
+        let peers = staying.iter().flat_map(|&node| self.draft.index.broker(node).peers.keys());
+        let mut brokers: Vec<_> = peers.chain(&self.light_brokers).copied().collect();
+        brokers.sort();
+        brokers.dedup();
+        let offer = |broker| {
+            let found = self.find_disk(id, broker, suits);
+            let fit =
+                (rack_clashes(self.draft, broker, staying), self.is_crowding(broker, staying));
+            let ease = (found.is_err(), load_per_disk(self.draft, broker));
+            (found != Err(Obstacle::Nowhere)).then_some((fit, ease, found))
+        };
+        let best = brokers.into_iter().filter_map(offer).min_by_key(|&(fit, ease, _)| (fit, ease));
+        best.map_or(Err(Obstacle::Nowhere), |(.., found)| found)
+    }
+
+    /// Whether joining `others` would give a broker that has enough peers only strangers.
+    fn is_crowding(&self, broker: NodeId, others: &[NodeId]) -> bool {
+        let peers = &self.draft.index.broker(broker).peers;
+        self.peer_limit.is_some_and(|limit| peers.len() >= limit)
+            && !others.iter().any(|other| peers.contains_key(other))
+    }
+
+    /// The least loaded of a broker's disks that can take a copy of the partition now.
+    pub fn find_disk(
+        &self,
+        id: PartitionId,
+        broker: NodeId,
+        suits: impl Fn(Place) -> bool,
+    ) -> Result<Place, Obstacle> {
+        let broker = self.draft.cluster().broker(broker).ok_or(Obstacle::Nowhere)?;
+        let disks =
+            healthy_disks(self.draft, broker).filter(|&it| suits(it) && self.has_room(id, it));
+        match disks.min_by_key(|&it| (self.is_busy(it), self.draft.index.disk(it).load)) {
+            Some(disk) if self.is_busy(disk) => Err(Obstacle::Busy),
+            disk => disk.ok_or(Obstacle::Nowhere),
+        }
+    }
+
+    fn is_busy(&self, place: Place) -> bool {
+        self.traffic(place).slots >= self.slots_per_disk
+            || self.broker_slots.get(&place.broker).is_some_and(|&it| it >= self.slots_per_broker)
+    }
+
+    pub fn has_room(&self, id: PartitionId, place: Place) -> bool {
+        self.draft.spaces.get(&place).filter(|space| space.total_bytes > 0).is_none_or(|space| {
+            let needed = self.draft.index.size(id).bytes + self.traffic(place).arriving_bytes;
+            space.free_bytes >= needed + RESERVE_BYTES.min(space.total_bytes / 20)
+        })
+    }
+
+    /// How full a disk will be once the moves under way are done and it has taken `more_bytes`.
+    pub fn projected_percent(&self, place: Place, more_bytes: u64) -> u64 {
+        let DiskTraffic { arriving_bytes, leaving_bytes, .. } = self.traffic(place);
+        self.draft.spaces.get(&place).filter(|space| space.total_bytes > 0).map_or(0, |space| {
+            let used = space.total_bytes.saturating_sub(space.free_bytes);
+            let projected = (used + arriving_bytes + more_bytes).saturating_sub(leaving_bytes);
+            projected / space.total_bytes.div_ceil(100)
+        })
+    }
+
+    fn traffic(&self, place: Place) -> DiskTraffic {
+        self.disks.get(&place).copied().unwrap_or_default()
+    }
+}
+
+/// `None` if the broker has no disk that can take copies.
+fn load_per_disk(draft: &Draft, broker: NodeId) -> Option<u64> {
+    let disks = healthy_disks(draft, draft.cluster().broker(broker)?).count() as u64;
+    draft.index.broker(broker).load.checked_div(disks)
+}
+
+pub fn target_places(partition: &Partition) -> Vec<Place> {
+    rules::target(partition).iter().map(place).collect()
+}
+
+/// The brokers of `places`, but for that of the one `leaving`.
+pub fn staying_brokers(places: &[Place], leaving: Place) -> Vec<NodeId> {
+    places.iter().filter(|&&it| it != leaving).map(|it| it.broker).collect()
+}
+
+pub fn describe_move(draft: &Draft, id: PartitionId) -> Option<PlannedMove> {
+    let partition = draft.partition(id);
+    let moving = partition.moving.as_ref()?;
+    let (staying, leaving): (Vec<&Member>, Vec<_>) =
+        partition.members.iter().partition(|member| moving.target.contains(&member.copy));
+    let joining = staying.into_iter().filter(|member| !moving.original.contains(&member.copy));
+    Some(PlannedMove {
+        topic: draft.topic_name(id).to_owned(),
+        partition: id.index,
+        reason: moving.reason,
+        leaving: leaving.into_iter().map(place).collect(),
+        joining: joining.map(place).collect(),
+        bytes: draft.index.size(id).bytes,
+    })
+}

@@ -1,0 +1,325 @@
+//! An operator's commands.
+//!
+//! # Invariant
+//!
+//! A rejected operation changes nothing. A dry run is the same code, run on a copy of the draft.
+
+use hawser_model::metadata::{BrokerState, MoveReason, Record, Standing};
+use hawser_model::{DiskId, NodeId, PartitionId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{Operation, Place, Plan};
+
+use super::balance::{Tolerance, plan_balance};
+use super::draft::Draft;
+use super::index::place;
+use super::leadership::elect_preferred;
+use super::mover::{Mover, Queue, describe_move, target_places};
+use super::placement::listed_disks;
+use super::repair::{evacuate, places_of};
+use super::topics::check_brokers;
+use super::{Decider, Outcome, reject};
+use crate::notes::Note;
+use crate::rules::{self, Fitness};
+
+/// A forecast of a rebalance stops here, so that it does not hold up a failover.
+const LONGEST_FORECAST: usize = 2000;
+
+impl Decider {
+    pub(super) fn operate(
+        &mut self,
+        operations: &[Operation],
+        dry_run: bool,
+    ) -> Vec<Outcome<Plan>> {
+        let real = dry_run.then(|| self.draft.clone());
+        let mut plans = Vec::new();
+        // Reassignments come by the thousand, and share one account of the room on each disk.
+        let is_reassignment =
+            |operation: &Operation| matches!(operation, Operation::Reassign { .. });
+        for run in operations.chunk_by(|a, b| is_reassignment(a) && is_reassignment(b)) {
+            match run {
+                [operation] if !is_reassignment(operation) => plans.push(self.carry_out(operation)),
+                _ => plans.extend(self.reassign_all(run)),
+            }
+        }
+        match real {
+            Some(real) => self.draft = real,
+            None => log_outcomes(operations, &plans),
+        }
+        plans
+    }
+
+    fn reassign_all(&mut self, operations: &[Operation]) -> Vec<Outcome<Plan>> {
+        let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
+        let reassign = |operation: &Operation| match *operation {
+            Operation::Reassign { partition, ref brokers, may_change_copies } => {
+                Some(reassign(&mut mover, partition, brokers, may_change_copies))
+            }
+            _ => None,
+        };
+        operations.iter().filter_map(reassign).collect()
+    }
+
+    fn carry_out(&mut self, operation: &Operation) -> Outcome<Plan> {
+        match *operation {
+            Operation::Reassign { .. } => {
+                self.reassign_all(std::slice::from_ref(operation)).remove(0)
+            }
+            Operation::Cancel(id) => self.cancel(known(&self.draft, id)?),
+            Operation::MoveToDisk { partition, to } => {
+                self.move_to_disk(known(&self.draft, partition)?, to)
+            }
+            Operation::ElectPreferred(id) => self.prefer(known(&self.draft, id)?),
+            Operation::ElectUnclean(id) => self.elect_unclean(known(&self.draft, id)?).map(remark),
+            Operation::Drain { broker, disk } => self.drain(broker, disk),
+            Operation::Undrain { broker, disk } => self.undrain(broker, disk),
+            Operation::RemoveBroker(broker) => self.remove_broker(broker),
+            Operation::Rebalance => Ok(self.rebalance()),
+        }
+    }
+
+    fn cancel(&mut self, id: PartitionId) -> Outcome<Plan> {
+        if self.draft.partition(id).moving.is_none() {
+            let why = format!("{} is not being moved", self.draft.name(id));
+            return reject(ErrorCode::NoReassignmentInProgress, why);
+        }
+        call_off(&mut self.draft, id);
+        let mut plan = plan_of(&self.draft, &[id]);
+        if !plan.moves.is_empty() {
+            plan.remarks.push("the new copies stay until the old ones are back in sync".to_owned());
+        }
+        Ok(plan)
+    }
+
+    fn move_to_disk(&mut self, id: PartitionId, to: Place) -> Outcome<Plan> {
+        self.known_places(to.broker, Some(to.disk))?;
+        let mut places = target_places(self.draft.partition(id));
+        let Some(slot) = places.iter().position(|place| place.broker == to.broker) else {
+            let why = format!("broker {} has no copy of {}", to.broker, self.draft.name(id));
+            return reject(ErrorCode::ReplicaNotAvailable, why);
+        };
+        let is_usable =
+            self.draft.fitness(to) != Fitness::Gone && !self.draft.notes().is_draining(to);
+        let is_there = self.draft.partition(id).members.iter().any(|member| place(member) == to);
+        let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
+        if !is_usable || !(is_there || mover.has_room(id, to)) {
+            let why = "that disk has failed, is being drained, or has no room";
+            return reject(ErrorCode::KafkaStorageError, why);
+        }
+        places[slot] = to;
+        Ok(request_move(&mut mover, id, &places))
+    }
+
+    fn prefer(&mut self, id: PartitionId) -> Outcome<Plan> {
+        let (partition, name) = (self.draft.partition(id), self.draft.name(id));
+        let preferred = rules::target(partition)[0];
+        let who = format!("broker {}, the preferred leader of {name},", preferred.node);
+        if partition.leader == Some(preferred.copy) {
+            return reject(ErrorCode::ElectionNotNeeded, format!("{who} leads already"));
+        }
+        if preferred.standing != Standing::InSync {
+            return reject(ErrorCode::PreferredLeaderNotAvailable, format!("{who} is not in sync"));
+        }
+        elect_preferred(&mut self.draft, id);
+        Ok(remark(format!("{who} takes over")))
+    }
+
+    fn drain(&mut self, broker: NodeId, disk: Option<DiskId>) -> Outcome<Plan> {
+        let places = self.known_places(broker, disk)?;
+        let mut forecast = self.draft.clone();
+        forecast.note(Note::Draining { broker, disk, draining: true });
+        let (plan, homeless) = self.forecast_evacuation(forecast, &places, MoveReason::Drain);
+        if let Some(&first) = homeless.first() {
+            let (count, name) = (homeless.len(), self.draft.name(first));
+            let why = format!(
+                "{count} copies, such as that of {name}, have no other healthy place with room; \
+                 add a broker or disk, or lower their replication factor"
+            );
+            return reject(ErrorCode::InvalidReplicaAssignment, why);
+        }
+        self.draft.note(Note::Draining { broker, disk, draining: true });
+        Ok(plan)
+    }
+
+    fn undrain(&mut self, broker: NodeId, disk: Option<DiskId>) -> Outcome<Plan> {
+        let places = self.known_places(broker, disk)?;
+        if disk.is_some() && self.draft.notes().is_broker_draining(broker) {
+            let why = format!("all of broker {broker} is being drained; undrain the broker");
+            return reject(ErrorCode::InvalidRequest, why);
+        }
+        for disk in places.iter().map(|place| Some(place.disk)).chain([None]) {
+            self.draft.note(Note::Draining { broker, disk, draining: false });
+        }
+        let is_needless = |&id: &PartitionId| {
+            describe_move(&self.draft, id).is_some_and(|plan| {
+                plan.reason == MoveReason::Drain
+                    && plan.leaving.iter().all(|it| places.contains(it))
+            })
+        };
+        let needless: Vec<_> =
+            self.draft.index.moving.iter().copied().filter(is_needless).collect();
+        needless.iter().for_each(|&id| call_off(&mut self.draft, id));
+        Ok(remark(format!("{} moves are called off", needless.len())))
+    }
+
+    fn remove_broker(&mut self, broker: NodeId) -> Outcome<Plan> {
+        let places = self.known_places(broker, None)?;
+        if self.broker(broker).state != BrokerState::Fenced {
+            let why = format!("broker {broker} is running; drain it, then stop it");
+            return reject(ErrorCode::InvalidRequest, why);
+        }
+        let holds_the_last = |&id: &PartitionId| {
+            let members = self.draft.partition(id).members.iter();
+            let mut holders = members
+                .filter(|it| it.standing.is_holder())
+                .filter(|it| it.node == broker || self.draft.fitness(place(it)) != Fitness::Gone);
+            holders.clone().next().is_some() && holders.all(|holder| holder.node == broker)
+        };
+        if let Some(id) = self.draft.index.partitions_on(broker).into_iter().find(holds_the_last) {
+            let why = format!(
+                "broker {broker} has the only complete copy of {}; start it, or give the records \
+                 up with an unclean election",
+                self.draft.name(id)
+            );
+            return reject(ErrorCode::InvalidRequest, why);
+        }
+        self.draft.record(Record::RemoveBroker(broker));
+        for &place in &places {
+            self.positions.remove(&place);
+            self.draft.note(Note::ForgetDisk(place));
+        }
+        self.draft.review_broker(broker);
+        let (mut plan, homeless) =
+            self.forecast_evacuation(self.draft.clone(), &places, MoveReason::Repair);
+        let waits =
+            |&id| format!("{} is a copy short until a broker is added", self.draft.name(id));
+        plan.remarks.extend(homeless.iter().map(waits));
+        Ok(plan)
+    }
+
+    /// Also returns the partitions that have nowhere to go.
+    fn forecast_evacuation(
+        &self,
+        mut draft: Draft,
+        places: &[Place],
+        reason: MoveReason,
+    ) -> (Plan, Vec<PartitionId>) {
+        let mut mover = Mover::new(&mut draft, &self.settings, Queue::Jump);
+        let mut homeless = Vec::new();
+        for &place in places {
+            let partitions = self.draft.index.disk(place).partitions.iter().copied();
+            let doomed = [(place, reason)].into();
+            homeless.extend(partitions.filter(|&id| evacuate(&mut mover, id, &doomed).is_err()));
+        }
+        (plan_of(mover.draft, &mover.started), homeless)
+    }
+
+    fn rebalance(&mut self) -> Plan {
+        self.draft.note(Note::Rebalancing(true));
+        let mut forecast = self.draft.clone();
+        let mut mover = Mover::new(&mut forecast, &self.settings, Queue::Jump);
+        plan_balance(&mut mover, Tolerance::AT_WORK, LONGEST_FORECAST);
+        let mut plan = plan_of(mover.draft, &mover.started);
+        if plan.moves.len() >= LONGEST_FORECAST {
+            plan.remarks.push("these are only the first of the moves".to_owned());
+        }
+        plan
+    }
+
+    fn known_places(&self, broker: NodeId, disk: Option<DiskId>) -> Outcome<Vec<Place>> {
+        let Some(known) = self.draft.cluster().broker(broker) else {
+            return reject(
+                ErrorCode::BrokerIdNotRegistered,
+                format!("there is no broker {broker}"),
+            );
+        };
+        match disk {
+            Some(disk) if known.disks.contains_key(&disk) => Ok(vec![Place { broker, disk }]),
+            Some(disk) => {
+                reject(ErrorCode::LogDirNotFound, format!("broker {broker} has no disk {disk}"))
+            }
+            None => Ok(places_of(known).collect()),
+        }
+    }
+}
+
+fn reassign(
+    mover: &mut Mover,
+    id: PartitionId,
+    brokers: &[NodeId],
+    may_resize: bool,
+) -> Outcome<Plan> {
+    let partition = mover.draft.partition(known(mover.draft, id)?);
+    let target = rules::target(partition);
+    let present = |broker| target.iter().chain(&partition.members).find(|it| it.node == broker);
+    check_brokers(mover.draft, brokers, |broker| present(broker).is_some())?;
+    if !may_resize && brokers.len() != target.len() {
+        let why = format!("this would change {} copies to {}", target.len(), brokers.len());
+        return reject(ErrorCode::InvalidReplicationFactor, why);
+    }
+    let disk = |&broker: &NodeId| match present(broker) {
+        Some(member) => Ok(place(member)),
+        None => disk_for_new_copy(mover, id, broker),
+    };
+    let places = brokers.iter().map(disk).collect::<Outcome<Vec<_>>>()?;
+    Ok(request_move(mover, id, &places))
+}
+
+/// A broker that is down for now may be named. The move waits for it.
+fn disk_for_new_copy(mover: &Mover, id: PartitionId, broker: NodeId) -> Outcome<Place> {
+    let draft = &*mover.draft;
+    let disks = draft.cluster().broker(broker).into_iter().flat_map(|it| listed_disks(draft, it));
+    let usable = disks.filter(|&it| draft.fitness(it) != Fitness::Gone && mover.has_room(id, it));
+    match usable
+        .min_by_key(|&it| (draft.fitness(it) != Fitness::Healthy, draft.index.disk(it).load))
+    {
+        Some(disk) => Ok(disk),
+        None => {
+            let bytes = draft.index.size(id).bytes;
+            let why = format!("broker {broker} has no working disk with room for {bytes} bytes");
+            reject(ErrorCode::InvalidReplicaAssignment, why)
+        }
+    }
+}
+
+fn request_move(mover: &mut Mover, id: PartitionId, places: &[Place]) -> Plan {
+    let before = mover.draft.partition(id).members.clone();
+    mover.start(id, places, MoveReason::Requested);
+    if !mover.draft.notes().is_pinned(id) {
+        mover.draft.note(Note::Pinned(id));
+    }
+    let mut plan = plan_of(mover.draft, &[id]);
+    let after = mover.draft.partition(id);
+    let dropped = before.iter().filter(|member| after.member(member.copy).is_none());
+    plan.remarks.extend(dropped.map(|it| format!("the copy on broker {} is dropped", it.node)));
+    plan
+}
+
+fn call_off(draft: &mut Draft, id: PartitionId) {
+    draft.revise(id, |partition, _| {
+        partition.moving.iter_mut().for_each(|moving| moving.target = moving.original.clone());
+    });
+}
+
+fn known(draft: &Draft, id: PartitionId) -> Outcome<PartitionId> {
+    match draft.cluster().partition(id) {
+        Some(_) => Ok(id),
+        None => reject(ErrorCode::UnknownTopicOrPartition, "the partition does not exist"),
+    }
+}
+
+fn plan_of(draft: &Draft, partitions: &[PartitionId]) -> Plan {
+    let moves = partitions.iter().filter_map(|&id| describe_move(draft, id)).collect();
+    Plan { moves, remarks: Vec::new() }
+}
+
+fn remark(words: String) -> Plan {
+    Plan { moves: Vec::new(), remarks: vec![words] }
+}
+
+fn log_outcomes(operations: &[Operation], plans: &[Outcome<Plan>]) {
+    for (operation, plan) in operations.iter().zip(plans) {
+        if let Ok(Plan { moves, remarks }) = plan {
+            tracing::info!(?operation, moves = moves.len(), ?remarks, "operation carried out");
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Tells an operator what is wrong, and what each thing is waiting for.
+
+use hawser_model::metadata::{Broker, BrokerState, DiskState, Member, Partition, Standing};
+use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::peer::admin::{BrokerStatus, DiskStatus, EndangeredPartition, MoveStatus};
+use hawser_protocol::peer::admin::{Place, Status, Totals};
+
+use super::Decider;
+use super::index::{place, wanted_copies};
+use super::mover::describe_move;
+use super::repair::{Fate, places_of};
+use crate::rules::{self, Comparison, Fitness};
+
+const LONGEST_LIST: usize = 1000;
+
+impl Decider {
+    /// What only the quorum knows is left for the caller to fill in.
+    pub(super) fn status(&self) -> Status {
+        let (draft, index) = (&self.draft, &self.draft.index);
+        let mut endangered: Vec<_> = index.endangered.iter().copied().collect();
+        endangered
+            .sort_by_cached_key(|&id| rules::brokers_in_sync(draft.partition(id).members.iter()));
+        let is_unwritable = |id: &&PartitionId| {
+            draft.partition(**id).leader.is_some() && !draft.partition(**id).has_enough_in_sync()
+        };
+        let totals = Totals {
+            topics: draft.cluster().topics().count() as u32,
+            partitions: index.partitions,
+            leaderless: draft.vacancies.len() as u32,
+            unwritable: endangered.iter().filter(is_unwritable).count() as u32,
+            endangered: endangered.len() as u32,
+            unprotected: index.unprotected,
+            moving: index.moving.len() as u32,
+        };
+        Status {
+            active_controller: NodeId::default(),
+            missing_controllers: Vec::new(),
+            totals,
+            brokers: draft.cluster().brokers().map(|broker| self.broker_status(broker)).collect(),
+            endangered: endangered.iter().take(LONGEST_LIST).map(|&id| self.danger(id)).collect(),
+            moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
+            rebalancing: draft.notes().is_rebalancing(),
+        }
+    }
+
+    fn broker_status(&self, broker: &Broker) -> BrokerStatus {
+        let disk_status = |place: Place| {
+            let (disk, tally) = (&broker.disks[&place.disk], self.draft.index.disk(place));
+            let space = self.draft.spaces.get(&place);
+            DiskStatus {
+                id: place.disk,
+                path: disk.path.clone(),
+                state: disk.state,
+                draining: self.draft.notes().is_draining(place),
+                copies: tally.partitions.len() as u32,
+                log_bytes: tally.bytes,
+                total_bytes: space.map_or(0, |space| space.total_bytes),
+                free_bytes: space.map_or(0, |space| space.free_bytes),
+            }
+        };
+        let mut disks: Vec<_> = places_of(broker).map(disk_status).collect();
+        disks.sort_by(|a, b| a.path.cmp(&b.path));
+        BrokerStatus {
+            id: broker.id,
+            state: broker.state,
+            address: broker.kafka.to_string(),
+            rack: broker.rack.clone(),
+            draining: self.draft.notes().is_broker_draining(broker.id),
+            copies: disks.iter().map(|disk| disk.copies).sum(),
+            leaders: self.draft.index.broker(broker.id).leaders,
+            disks,
+        }
+    }
+
+    fn danger(&self, id: PartitionId) -> EndangeredPartition {
+        let partition = self.draft.partition(id);
+        let target = rules::target(partition);
+        let missing = target.iter().filter(|member| member.standing != Standing::InSync);
+        EndangeredPartition {
+            topic: self.draft.topic_name(id).to_owned(),
+            partition: id.index,
+            leader: partition.leading_member().map(|leader| leader.node),
+            in_sync: rules::brokers_in_sync(partition.members.iter()) as u32,
+            copies: wanted_copies(partition) as u32,
+            writable: partition.has_enough_in_sync(),
+            waiting_for: match partition.leader {
+                Some(_) => missing.map(|member| self.outlook(member)).collect(),
+                None => self.awaited_for_election(id, partition),
+            },
+        }
+    }
+
+    fn awaited_for_election(&self, id: PartitionId, partition: &Partition) -> Vec<String> {
+        let describe = |member: &Member| match self.ailment(member) {
+            Some(ailment) => format!("a copy that may hold acknowledged records: {ailment}"),
+            None => format!("broker {} to say how far its copy has come", member.node),
+        };
+        match rules::compare(partition, &self.draft.view(id)) {
+            Comparison::Awaiting(holders) if holders.is_empty() => {
+                let advice = "a lost disk to be brought back, or an unclean election: no other \
+                              copy is known to hold every acknowledged record";
+                vec![advice.to_owned()]
+            }
+            Comparison::Awaiting(holders) => holders.iter().map(describe).collect(),
+            Comparison::Winner(_) => vec!["an election, which is due".to_owned()],
+        }
+    }
+
+    /// What will bring a member, or its replacement, into sync.
+    fn outlook(&self, member: &Member) -> String {
+        let Some(ailment) = self.ailment(member) else {
+            return format!("the copy on broker {} to catch up", member.node);
+        };
+        match self.fate(place(member)) {
+            Fate::Stay => ailment,
+            Fate::Leave(_) => format!("a free place to rebuild a copy: {ailment}"),
+            Fate::Grace(left) => format!("{ailment}; its copy is rebuilt in {} s", left.as_secs()),
+            Fate::SelfHealingIsOff => format!("{ailment}; self-healing is off, so drain it"),
+            Fate::MassOutage => format!("{ailment}; too many brokers are away to rebuild unasked"),
+        }
+    }
+
+    fn ailment(&self, member: &Member) -> Option<String> {
+        let node = member.node;
+        let Some(broker) = self.draft.cluster().broker(node) else {
+            return Some(format!("broker {node} was removed"));
+        };
+        let path = broker.disks.get(&member.disk).map_or("a disk", |disk| &disk.path);
+        let disk = |trouble| Some(format!("{path} on broker {node} {trouble}"));
+        match (broker.state, self.draft.disk_state(place(member))) {
+            (_, None | Some(DiskState::Replaced)) => disk("was replaced"),
+            (_, Some(DiskState::Failed)) => disk("has failed"),
+            (BrokerState::Fenced, _) => Some(format!("broker {node} is down")),
+            (BrokerState::Stopping, _) => Some(format!("broker {node} is stopping")),
+            (_, Some(DiskState::Absent)) => disk("has not been opened"),
+            (_, Some(DiskState::Stalled)) => disk("is stalled"),
+            (_, Some(DiskState::Full)) => disk("is full"),
+            (_, Some(DiskState::Online)) => {
+                let is_stopped = self.progress.get(&member.copy).is_some_and(|it| it.in_conflict);
+                let alarm = "holds committed records that its leader lacks, and has stopped";
+                is_stopped.then(|| format!("the copy on broker {node} {alarm}"))
+            }
+        }
+    }
+
+    fn move_status(&self, id: PartitionId) -> MoveStatus {
+        let plan = describe_move(&self.draft, id).expect("it is moving");
+        let partition = self.draft.partition(id);
+        let (mut done_bytes, mut remaining_bytes, mut bytes_per_second) = (0, 0, 0);
+        for member in partition.members.iter().filter(|it| plan.joining.contains(&place(it))) {
+            match self.progress.get(&member.copy).and_then(|report| report.backfill) {
+                _ if member.standing == Standing::InSync => done_bytes += plan.bytes,
+                Some(backfill) => {
+                    done_bytes += backfill.done_bytes;
+                    remaining_bytes += backfill.remaining_bytes;
+                    bytes_per_second += backfill.bytes_per_second;
+                }
+                None => remaining_bytes += plan.bytes,
+            }
+        }
+        let stalled = self.hindrance(partition);
+        let eta_seconds = (stalled.is_none() && bytes_per_second > 0)
+            .then(|| remaining_bytes.div_ceil(bytes_per_second));
+        MoveStatus { plan, done_bytes, remaining_bytes, bytes_per_second, eta_seconds, stalled }
+    }
+
+    /// Why a move is making no progress. While any new copy is filling, it is.
+    fn hindrance(&self, partition: &Partition) -> Option<String> {
+        if partition.leader.is_none() {
+            return Some("the partition has no leader".to_owned());
+        }
+        let hindrance = |member: &Member| {
+            let backfill = self.progress.get(&member.copy).and_then(|report| report.backfill);
+            let lacks_source = backfill.is_some_and(|backfill| backfill.lacks_source)
+                && self.draft.fitness(place(member)) == Fitness::Healthy;
+            let starved = || format!("no copy can supply what broker {} still lacks", member.node);
+            lacks_source.then(starved).or_else(|| self.ailment(member))
+        };
+        let target = rules::target(partition);
+        let awaited = target.iter().filter(|member| member.standing != Standing::InSync);
+        Some(awaited.map(hindrance).collect::<Option<Vec<_>>>()?.join("; "))
+    }
+}

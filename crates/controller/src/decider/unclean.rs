@@ -1,0 +1,71 @@
+//! The one way in which acknowledged records are given up: an operator says so.
+//!
+//! # Invariant
+//!
+//! No other copy survives an unclean election. Each is replaced by a fresh one, since it may hold
+//! committed records at offsets that the new leader is about to fill differently.
+
+use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::{CopyId, PartitionId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::Place;
+
+use super::index::place;
+use super::mover::{Mover, Queue, staying_brokers, target_places};
+use super::{Decider, Outcome, reject};
+use crate::rules::{self, Fitness, Surroundings};
+
+impl Decider {
+    /// Returns what is lost, in words.
+    pub(super) fn elect_unclean(&mut self, id: PartitionId) -> Outcome<String> {
+        let (partition, name) = (self.draft.partition(id), self.draft.name(id));
+        if partition.leader.is_some() {
+            return reject(ErrorCode::ElectionNotNeeded, format!("{name} has a leader"));
+        }
+        let view = self.draft.view(id);
+        let mut reports = Vec::new();
+        for member in partition.members.iter().filter(|it| view.fitness(it) >= Fitness::Ailing) {
+            let Some(report) = view.report(member) else {
+                let why = format!("broker {} has not said what it holds; try again", member.node);
+                return reject(ErrorCode::EligibleLeadersNotAvailable, why);
+            };
+            // A leader with holes in its history could never bring another copy into sync.
+            reports.push(((report.complete, report.position), *member));
+        }
+        let (home, survivor, loss) = match reports.into_iter().max_by_key(|&(claim, _)| claim) {
+            Some(((_, at), best)) => {
+                let loss = format!("any acknowledged records from offset {} on are lost", at.end);
+                (place(&best), Some(best.copy), loss)
+            }
+            None => (self.home_for_empty_copy(id)?, None, "ALL of its records are lost".to_owned()),
+        };
+        let first_fresh = self.draft.cluster().next_copy();
+        self.draft.revise(id, |partition, _| start_again(partition, home, survivor, first_fresh));
+        Ok(format!("{name} is led by broker {}, and {loss}", home.broker))
+    }
+
+    fn home_for_empty_copy(&mut self, id: PartitionId) -> Outcome<Place> {
+        let places = target_places(self.draft.partition(id));
+        let mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
+        let home =
+            |&it: &Place| mover.find_home(id, &staying_brokers(&places, it), Some(it), |_| true);
+        let nowhere = || reject(ErrorCode::EligibleLeadersNotAvailable, "no disk can take a copy");
+        places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
+    }
+}
+
+fn start_again(partition: &mut Partition, home: Place, survivor: Option<CopyId>, fresh: CopyId) {
+    let mut places = target_places(partition);
+    let slot = places.iter().position(|place| place.broker == home.broker).unwrap_or(0);
+    places[slot] = home;
+    let member = |(copy, at): (u64, Place)| {
+        let (copy, standing) = match at == home {
+            true => (survivor.unwrap_or(CopyId::new(copy)), Standing::InSync),
+            false => (CopyId::new(copy), Standing::Behind),
+        };
+        Member { copy, node: at.broker, disk: at.disk, standing }
+    };
+    partition.members = (fresh.get()..).zip(places).map(member).collect();
+    partition.moving = None;
+    rules::set_leader(partition, Some(partition.members[slot].copy));
+}

@@ -1,0 +1,193 @@
+//! With nobody watching, lost copies are rebuilt, leaders go home and the load evens out.
+
+use hawser_controller::Settings;
+use hawser_model::metadata::{DiskState, Topic};
+use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::peer::admin::Operation;
+
+use crate::world::*;
+
+fn moving(world: &World) -> Vec<PartitionId> {
+    world.cluster().partitions().filter(|(_, it)| it.moving.is_some()).map(|(id, _)| id).collect()
+}
+
+fn impatient(brokers: u32) -> World {
+    World::new(0, 1, brokers, Settings { repair_grace: seconds(20), ..Settings::default() })
+}
+
+#[test]
+fn a_failed_disks_copies_are_rebuilt_at_once_on_the_same_broker() {
+    let mut world = World::with_brokers(3);
+    world.create_topic("scans", 20);
+
+    world.broker(A).disks[0].state = DiskState::Failed;
+    world.settle();
+
+    let disks = world.status().brokers.remove(0).disks;
+    assert_eq!([disks[0].copies, disks[1].copies], [0, 20]);
+}
+
+#[test]
+fn a_wiped_broker_is_refilled_and_its_old_disks_are_forgotten() {
+    let mut world = World::with_brokers(3);
+    world.create_topic("scans", 100);
+
+    world.kill(A);
+    world.wipe(A);
+    world.start(A);
+    world.settle();
+
+    assert_eq!(world.cluster().broker(A).unwrap().disks.len(), 2);
+    assert_eq!(world.copies_on(A), 100);
+}
+
+#[test]
+fn the_most_endangered_are_rebuilt_first_and_only_a_few_at_a_time() {
+    let mut world = World::with_brokers(4);
+    let spare = world.broker(A).disks[1].id;
+    world.operate(Operation::Drain { broker: A, disk: Some(spare) }).unwrap();
+    let layouts = [[A, B, C], [A, B, C], [A, B, D], [A, B, C], [A, B, D], [A, B, C]];
+    let partitions = layouts.map(|brokers| world.create_partition(&brokers));
+    world.operate(Operation::Undrain { broker: A, disk: Some(spare) }).unwrap();
+    world.sizes.extend(partitions.map(|id| (id, GIB)));
+    world.kill(D);
+    world.broker(A).lagging = true;
+    world.run_for(seconds(2));
+
+    world.broker(A).disks[0].state = DiskState::Failed;
+    world.run_for(seconds(5));
+
+    assert_eq!(moving(&world), [partitions[2], partitions[4]]);
+}
+
+#[test]
+fn an_absent_brokers_copies_are_rebuilt_only_after_its_grace() {
+    let mut world = impatient(5);
+    world.create_topic("scans", 20);
+
+    world.kill(A);
+    world.run_for(seconds(19));
+    assert_eq!(world.copies_on(A), 12);
+    assert!(world.status().endangered[0].waiting_for[0].contains("is rebuilt in 1 s"));
+
+    world.settle();
+    assert_eq!(world.copies_on(A), 0);
+}
+
+#[test]
+fn a_repair_is_called_off_if_the_original_is_back_first() {
+    let mut world = impatient(4);
+    let scans = world.create_partition(&[A, B, C]);
+    world.broker(D).lagging = true;
+    world.kill(A);
+    world.run_for(seconds(25));
+    assert_eq!(world.nodes(scans), [A, B, C, D]);
+
+    world.start(A);
+    world.settle();
+
+    assert_eq!(world.nodes(scans), [A, B, C]);
+}
+
+#[test]
+fn a_repair_whose_target_dies_is_planned_again() {
+    let mut world = impatient(7);
+    let scans = world.create_partition(&[A, B, C]);
+    world.broker(D).lagging = true;
+    world.kill(A);
+    world.run_for(seconds(25));
+    assert_eq!(world.nodes(scans), [A, B, C, D]);
+
+    world.kill(D);
+    world.run_for(seconds(25));
+
+    assert_eq!(world.nodes(scans), [NodeId::new(5), B, C]);
+}
+
+#[test]
+fn a_mass_outage_starts_no_storm() {
+    let mut world = impatient(7);
+    world.create_topic("scans", 30);
+
+    [A, B, C].into_iter().for_each(|id| world.kill(id));
+    world.run_for(seconds(100));
+
+    assert_eq!([A, B, C].map(|id| world.copies_on(id) >= 12), [true; 3]);
+    assert_eq!(moving(&world), []);
+}
+
+#[test]
+fn the_brokers_own_topics_gain_copies_as_brokers_arrive() {
+    let mut world = World::with_brokers(1);
+    let groups = world.create_topic(Topic::GROUPS, 4);
+
+    (0..3).for_each(|_| world.add_broker(None));
+    world.settle();
+
+    assert!(groups.iter().all(|&id| world.nodes(id).len() == 3));
+}
+
+#[test]
+fn leadership_goes_back_gradually_and_only_after_a_while() {
+    let mut world = World::with_brokers(3);
+    world.create_topic("scans", 300);
+    world.kill(A);
+    world.start(A);
+
+    world.run_for(seconds(10));
+    assert_eq!(world.leaders_on(A), 0);
+    world.run_for(seconds(2));
+    assert!((1..100).contains(&world.leaders_on(A)));
+    world.settle();
+    assert_eq!(world.leaders_on(A), 100);
+}
+
+#[test]
+fn the_balancer_fills_a_new_broker_spares_what_an_operator_placed_and_comes_to_rest() {
+    let mut world = World::with_brokers(3);
+    let pinned = world.create_partition(&[A, B, C]);
+    let partitions = world.create_topic("scans", 60);
+    world.sizes.extend(partitions.iter().map(|&id| (id, u64::from(id.index % 4) * GIB)));
+    world.sizes.insert(pinned, 4 * GIB);
+
+    world.add_broker(None);
+    world.run_for(seconds(120));
+
+    let bytes = |it: &hawser_protocol::peer::admin::BrokerStatus| -> u64 {
+        it.disks.iter().map(|disk| disk.log_bytes / GIB).sum()
+    };
+    let gibibytes: Vec<_> = world.status().brokers.iter().map(bytes).collect();
+    assert!(gibibytes.iter().all(|it| (63..=78).contains(it)), "{gibibytes:?}");
+    assert_eq!(world.nodes(pinned), [A, B, C]);
+
+    let rested = world.cluster().position;
+    world.run_for(seconds(300));
+    assert_eq!(world.cluster().position, rested);
+}
+
+#[test]
+fn a_rebalance_is_carried_out_even_if_the_balancer_is_off() {
+    let mut world = World::new(0, 1, 3, Settings { auto_balance: false, ..Settings::default() });
+    world.create_topic("scans", 40);
+    world.add_broker(None);
+    world.run_for(seconds(100));
+    assert_eq!(world.copies_on(D), 0);
+
+    let plan = world.operate(Operation::Rebalance).unwrap();
+    world.settle();
+
+    assert!(plan.moves.len() >= 28 && (28..=30).contains(&world.copies_on(D)));
+    assert!(!world.status().rebalancing);
+}
+
+#[test]
+fn a_filling_disk_is_relieved() {
+    let mut world = World::with_brokers(3);
+    world.broker(A).disks[0].total_bytes = 11 * GIB;
+    let partitions = world.create_topic("scans", 20);
+    world.sizes.extend(partitions.iter().map(|&id| (id, GIB)));
+
+    world.run_for(seconds(200));
+
+    assert_eq!(world.status().brokers[0].disks[0].copies, 9);
+}
