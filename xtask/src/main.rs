@@ -2,6 +2,8 @@
 
 mod tidy;
 
+use std::env;
+use std::path::Path;
 use std::process::Command;
 use std::time::Instant;
 
@@ -21,8 +23,9 @@ enum Chore {
     Install,
 }
 
-/// The packages whose tests start real clusters. They run last, on the release build.
+/// The packages whose tests start real clusters.
 const CLUSTER_PACKAGES: &[&str] = &["hawser", "hawser-clients"];
+const SIMULATOR_SEEDS: &str = "2000";
 
 fn main() -> Result<()> {
     let started = Instant::now();
@@ -31,13 +34,12 @@ fn main() -> Result<()> {
         Chore::Install => install()?,
         Chore::Quick => {
             lint()?;
-            unit_tests()?;
+            tests_without_a_cluster()?;
         }
         Chore::Test => {
             install()?;
             lint()?;
-            unit_tests()?;
-            cluster_tests()?;
+            all_tests()?;
         }
     }
     eprintln!("==> all done in {:.0?}", started.elapsed());
@@ -49,30 +51,43 @@ fn install() -> Result<()> {
 }
 
 fn lint() -> Result<()> {
-    cargo("fmt --all --check")?;
+    run(&mut cargo("fmt --all --check"))?;
     step("tidy", tidy::check)?;
-    cargo("clippy --locked --workspace --all-targets -- -D warnings")
+    run(&mut cargo("clippy --locked --workspace --all-targets -- -D warnings"))
 }
 
-fn unit_tests() -> Result<()> {
-    cargo(&format!("test --workspace --exclude {}", CLUSTER_PACKAGES.join(" --exclude ")))
+fn tests_without_a_cluster() -> Result<()> {
+    let excluded = CLUSTER_PACKAGES.join(" --exclude ");
+    run(&mut cargo(&format!("test --workspace --exclude {excluded}")))
 }
 
-fn cluster_tests() -> Result<()> {
-    cargo(&format!("test --release --package {}", CLUSTER_PACKAGES.join(" --package ")))
+/// Every step selects the whole workspace, so that it is compiled only once.
+fn all_tests() -> Result<()> {
+    let binaries = env::current_exe()?.ancestors().nth(2).context("no target")?.join("release");
+    run(&mut cargo("build --release --workspace --all-targets"))?;
+    run(Command::new(binaries.join("hawser-sim")).args(["run", "--seeds", SIMULATOR_SEEDS]))?;
+    let mut tests = cargo("test --release --workspace --no-fail-fast");
+    run(tests.env("HAWSER_BIN", binaries.join("hawser")))
 }
 
-fn cargo(arguments: &str) -> Result<()> {
-    let name = format!("cargo {arguments}");
-    step(&name, || {
-        let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-        // Build scripts watch these, so passing on our own would rebuild their crates each time.
-        for (variable, _) in std::env::vars() {
-            if variable.starts_with("CARGO_PKG_") || variable.starts_with("CARGO_MANIFEST_") {
-                cargo.env_remove(variable);
-            }
+fn cargo(arguments: &str) -> Command {
+    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    // Build scripts watch these, so passing on our own would rebuild their crates each time.
+    for (variable, _) in env::vars() {
+        if variable.starts_with("CARGO_PKG_") || variable.starts_with("CARGO_MANIFEST_") {
+            cargo.env_remove(variable);
         }
-        let status = cargo.current_dir(hawser_stock::root()).args(arguments.split(' ')).status()?;
+    }
+    cargo.args(arguments.split(' '));
+    cargo
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let program = Path::new(command.get_program()).file_name().unwrap_or_default();
+    let words: Vec<_> = [program].into_iter().chain(command.get_args()).collect();
+    let name = words.join(" ".as_ref()).display().to_string();
+    step(&name, || {
+        let status = command.current_dir(hawser_stock::root()).status()?;
         ensure!(status.success(), "{status}");
         Ok(())
     })

@@ -1,9 +1,11 @@
 //! DeleteTopics, by name or by id.
 
-use hawser_protocol::kafka::TopicRef;
+use std::collections::BTreeMap;
+
 use hawser_protocol::kafka::messages::delete_topics_response::DeletableTopicResult;
 use hawser_protocol::kafka::messages::{DeleteTopicsRequest, DeleteTopicsResponse, TopicName};
-use hawser_protocol::peer::admin::Request;
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+use hawser_protocol::peer::admin::{Rejection, Request};
 
 use super::admin::{self, Checked};
 use crate::{Broker, RequestId};
@@ -14,9 +16,18 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) 
         Some(name) => TopicRef::Name(name.0),
         None => TopicRef::Id(topic.topic_id),
     });
-    let asked: Vec<_> = by_name.chain(either_way).collect();
+    let (mut asked, mut mentions) = (Vec::new(), BTreeMap::new());
+    for topic in by_name.chain(either_way) {
+        if *mentions.entry(topic.clone()).and_modify(|count| *count += 1).or_insert(1) == 1 {
+            asked.push(topic);
+        }
+    }
     admin::with_fresh_metadata(broker, move |broker| {
-        let topics = asked.iter().map(|topic| admin::topic_id(broker, topic)).collect();
+        let resolve = |topic| match mentions[topic] {
+            1 => admin::topic_id(broker, topic),
+            _ => Err(Rejection::new(ErrorCode::InvalidRequest, "name each topic only once")),
+        };
+        let topics = asked.iter().map(resolve).collect();
         admin::forward(
             broker,
             topics,

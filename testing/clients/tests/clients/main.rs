@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod beside_kafka;
+mod franz_suite;
 mod requests;
 mod scenarios;
 mod streams;

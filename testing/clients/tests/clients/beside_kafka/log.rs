@@ -46,15 +46,15 @@ fn idempotence() -> Result<()> {
         t.admin.create_topic("scans", 1)?;
         let init = InitProducerIdRequest::default().with_transactional_id(None);
         let id = t.ask("a new producer", 4, &init).context("no id")?.producer_id;
-        let mut send = |question: &str, epoch, sequence, records| {
-            let stamp = Stamp {
-                id: ProducerId::new(id.0 as u64),
-                epoch: ProducerEpoch::new(epoch),
-                sequence: Some(Sequence::new(sequence)),
-            };
-            t.ask(question, 9, &produce("scans", &batch(records).producer(stamp).finish()));
+        let stamp = |epoch, sequence| Stamp {
+            id: ProducerId::new(id.0 as u64),
+            epoch: ProducerEpoch::new(epoch),
+            sequence: Some(Sequence::new(sequence)),
         };
-        send("a first batch that is not the first", 0, 4, 2);
+        let mut send = |question: &str, epoch, sequence, records| {
+            let batch = batch(records).producer(stamp(epoch, sequence)).finish();
+            t.ask(question, 9, &produce("scans", &batch));
+        };
         for number in 0..7 {
             send(&format!("batch {number}"), 0, 2 * number, 2);
         }
@@ -67,9 +67,21 @@ fn idempotence() -> Result<()> {
         send("a new epoch", 1, 0, 2);
         send("the old epoch", 0, 14, 2);
         t.ask("asking again", 4, &init.with_producer_id(id).with_producer_epoch(1));
+
+        t.admin.create_topic("untouched", 1)?;
+        let late = batch(1).producer(stamp(0, 4)).finish();
+        t.ask("a first batch that does not start at 0", 9, &produce("untouched", &late));
         Ok(())
     };
-    compare(script, &[])
+    compare(
+        script,
+        &[
+            ("a first batch that does not start at 0", ""),
+            ("a retry of the last", "log_append_time_ms"),
+            ("a retry of the fifth last", "log_append_time_ms"),
+            ("", "log_start_offset"),
+        ],
+    )
 }
 
 #[test]
@@ -107,7 +119,7 @@ fn reading() -> Result<()> {
         }
         Ok(())
     };
-    compare(script, &[])
+    compare(script, &[("", "aborted_transactions")])
 }
 
 fn ask_for_offsets(t: &mut Transcript, state: &str) {

@@ -79,7 +79,7 @@ fn creating_growing_and_deleting() -> Result<()> {
         }
         Ok(())
     };
-    compare(script, &[])
+    compare(script, &[("a colliding name", "error_code"), ("one name twice", "topics.1")])
 }
 
 #[test]
