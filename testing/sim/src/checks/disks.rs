@@ -235,6 +235,7 @@ impl Checks {
             _ => {}
         }
         committed.into_iter().for_each(|entry| self.committed(partition, entry));
+        self.note_reach(disk, copy);
     }
 
     fn truncated(&mut self, id: PartitionId, copy: CopyId, cut: impl Iterator<Item = Entry>) {
