@@ -128,6 +128,10 @@ impl Broker {
     pub(crate) fn reconcile(&mut self, id: PartitionId, copy: CopyId) {
         self.fetches.wake(id);
         let Some(member) = self.cluster.partition(id).and_then(|p| p.member(copy)) else {
+            // It may have been created in this very step, and its disk not told yet.
+            if let Some(held) = self.copies.get_mut(copy) {
+                self.disks.stage_changes_of(held.slot, copy, &mut held.replica.log);
+            }
             if let Some(slot) = self.drop_copy(copy) {
                 self.disks.stage(slot, Change::Delete { copy });
             }

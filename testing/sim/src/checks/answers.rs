@@ -6,7 +6,7 @@
 //! written. An end offset is no lower than any that a client had been told when it asked.
 
 use bytes::Bytes;
-use hawser_model::{Offset, PartitionId, ProducerId, Timestamp, TopicId};
+use hawser_model::{NodeId, Offset, PartitionId, ProducerId, Timestamp, TopicId};
 use hawser_protocol::batch::{Batch, PREFIX_BYTES};
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::messages::{
@@ -27,6 +27,7 @@ const MAYBE_WRITTEN: [ErrorCode; 2] =
 
 /// What must be remembered of a request, to judge its answer.
 pub struct Question {
+    pub node: NodeId,
     pub asked_at: Time,
     subject: Subject,
 }
@@ -74,6 +75,7 @@ impl Checks {
 
     pub(crate) fn request_admitted(
         &mut self,
+        node: NodeId,
         header: &Header,
         frame: Bytes,
         now: Time,
@@ -89,13 +91,17 @@ impl Checks {
             }
             _ => Subject::Other,
         };
-        Question { asked_at: now, subject }
+        Question { node, asked_at: now, subject }
     }
 
     pub(crate) fn request_answered(&mut self, header: &Header, question: Question, frame: Bytes) {
         match question.subject {
             Subject::Produce(batches) => {
-                self.produce_answered(&batches, &response::<ProduceRequest>(header, frame));
+                self.produce_answered(
+                    question.node,
+                    &batches,
+                    &response::<ProduceRequest>(header, frame),
+                );
             }
             Subject::Fetch => self.fetch_answered(response::<FetchRequest>(header, frame)),
             Subject::Offsets(queries) => {
@@ -117,7 +123,12 @@ impl Checks {
         Subject::Produce(batches)
     }
 
-    fn produce_answered(&mut self, batches: &[Fingerprint], response: &ProduceResponse) {
+    fn produce_answered(
+        &mut self,
+        node: NodeId,
+        batches: &[Fingerprint],
+        response: &ProduceResponse,
+    ) {
         let topics = response.responses.iter();
         let results: Vec<_> = topics
             .flat_map(|topic| topic.partition_responses.iter().map(move |result| (topic, result)))
@@ -126,7 +137,7 @@ impl Checks {
         for ((topic, result), &batch) in results.into_iter().zip(batches) {
             let partition = self.partition_of(&topic.name, topic.topic_id, result.index);
             match (ErrorCode::try_from_code(result.error_code), partition) {
-                (None, Some(id)) => self.acknowledged(id, offset(result.base_offset), batch),
+                (None, Some(id)) => self.acknowledged(node, id, offset(result.base_offset), batch),
                 (None, None) => {}
                 (Some(code), _) => {
                     assert_eq!(result.base_offset, -1, "a refusal names no offset");
@@ -136,10 +147,17 @@ impl Checks {
         }
     }
 
-    fn acknowledged(&mut self, partition: PartitionId, base: Offset, batch: Fingerprint) {
-        let entry = self.history(partition).and_then(|history| history.appended_at(base, batch));
+    fn acknowledged(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        base: Offset,
+        batch: Fingerprint,
+    ) {
+        let mut there = self.batches_at(node, partition, base).into_iter();
+        let entry = there.find(|entry| entry.fingerprint == batch);
         let entry = entry.unwrap_or_else(|| {
-            panic!("{batch:?} was acknowledged at {base} of {partition}, where it never was")
+            panic!("{batch:?} was acknowledged at {base} of {partition}, where it is not")
         });
         self.coverage.count_if(self.fates[&batch].chances > 1, "produce: a retry was acknowledged");
         self.served(partition, entry);

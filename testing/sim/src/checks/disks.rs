@@ -169,6 +169,21 @@ impl Checks {
         Some(self.disks.get(&disk)?.durable.get(&copy)?.end())
     }
 
+    /// What a broker has at an offset: the committed batch, or else those in its own logs.
+    pub(super) fn batches_at(&self, node: NodeId, id: PartitionId, base: Offset) -> Vec<Entry> {
+        let committed = self.history(id).and_then(|history| history.from(base).next());
+        let members = self.cluster().partition(id).into_iter().flat_map(|it| &it.members);
+        // A copy that has left may still be acknowledging its last writes.
+        let mut own: Vec<(&CopyId, &Log)> = (self.disks.values().filter(|it| it.node == node))
+            .flat_map(|shadow| shadow.given.iter().filter(|(_, log)| log.partition == id))
+            .collect();
+        own.sort_by_key(|(copy, _)| {
+            !members.clone().any(|it| it.copy == **copy && it.standing.is_holder())
+        });
+        let uncommitted = own.into_iter().flat_map(|(_, log)| &log.uncommitted);
+        committed.into_iter().chain(uncommitted).filter(|it| it.base == base).copied().collect()
+    }
+
     pub(crate) fn disk_opened(&mut self, node: NodeId, opening: Nonce, recovered: &Recovered) {
         let found = recovered.copies.iter().map(|copy| (copy.copy, Log::recovered(copy)));
         let found: BTreeMap<CopyId, Log> = found.collect();

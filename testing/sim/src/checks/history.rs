@@ -90,13 +90,6 @@ impl History {
         self.gapless_end == self.end()
     }
 
-    /// The latest leader's batch at `base` that has these records.
-    pub(super) fn appended_at(&self, base: Offset, fingerprint: Fingerprint) -> Option<Entry> {
-        let there =
-            self.appended.range((base, LeaderEpoch::new(0))..(base + 1, LeaderEpoch::new(0)));
-        there.rev().map(|(_, (entry, _))| *entry).find(|entry| entry.fingerprint == fingerprint)
-    }
-
     pub(super) fn keepers(&mut self, entry: &Entry) -> &mut Vec<(NodeId, CopyId)> {
         let known = self.appended.get_mut(&(entry.base, entry.epoch));
         let known = known.filter(|(appended, _)| appended == entry);

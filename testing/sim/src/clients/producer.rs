@@ -144,7 +144,8 @@ impl Producer {
     }
 
     fn make_burst(&mut self, port: &mut Port) {
-        let Some(target) = port.sim.dice.pick(self.routes.targets()).cloned() else { return };
+        let target = port.sim.dice.pick(self.routes.targets()).cloned();
+        let Some(target) = target.filter(|it| it.id(port.sim).is_some()) else { return };
         for _ in 0..port.sim.dice.size(1..=6) {
             if self.queues.get(&target).is_none_or(|queue| queue.batches.len() <= IN_FLIGHT) {
                 let batch = self.make_batch(port, &target);

@@ -213,7 +213,7 @@ impl Sim {
         let request = Request::decode(frame.clone()).expect("a broker decodes a valid request");
         let id = RequestId { connection, serial: session.admitted };
         debug!("{id:?} from client {}: {request:?}", session.client.0);
-        let question = self.checks.request_admitted(&request.header, frame, now);
+        let question = self.checks.request_admitted(session.node, &request.header, frame, now);
         session.admitted += 1;
         session.exchanges.push_back(Exchange::Open(Box::new((request.header.clone(), question))));
         let node = session.node;
