@@ -8,6 +8,7 @@
 //! what is missing. The disk's own list of gaps is the only state that must survive a crash.
 
 mod pacer;
+mod throttle;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -23,6 +24,7 @@ use hawser_storage::{Command, Priority};
 use crate::stream::is_up;
 use crate::{Broker, DiskSlot};
 use pacer::Pacer;
+use throttle::Meters;
 
 const CHUNKS_PER_DISK: usize = 3;
 const READS_AT_ONCE: usize = 8;
@@ -34,6 +36,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct Backfills {
     pub pacer: Pacer,
+    meters: Meters,
     jobs: BTreeMap<CopyId, Job>,
     /// The jobs that are ready for their next chunk, in turn.
     queue: VecDeque<CopyId>,
@@ -173,7 +176,15 @@ impl Broker {
             job.stage = Stage::Resting { until: now + RETRY_AFTER };
             return false;
         };
-        let max_bytes = self.config.settings.backfill_chunk_bytes;
+        let own = self.config.id;
+        let caps = throttle::caps(&self.cluster, id, source.node, (own, copy));
+        if let Some(until) = self.backfills.meters.blocked_until(&caps, own).filter(|&at| at > now)
+        {
+            job.stage = Stage::Resting { until };
+            return false;
+        }
+        let max_bytes = throttle::chunk_bytes(&caps, self.config.settings.backfill_chunk_bytes);
+        self.backfills.meters.spend(&caps, own, max_bytes, now);
         let request = RangeRequest { source: source.copy, target: copy, range, max_bytes };
         let deadline = now + REPLY_TIMEOUT;
         job.stage = Stage::Asked { node: source.node, request: request.clone(), deadline };
@@ -224,7 +235,7 @@ impl Broker {
         }
         while self.backfills.reading < READS_AT_ONCE
             && self.backfills.pacer.may_serve()
-            && let Some((node, request, _)) = self.backfills.requests.pop_front()
+            && let Some((node, request)) = self.next_to_serve()
         {
             self.backfills.reading += 1;
             let RangeRequest { source, range, max_bytes, .. } = request.clone();
@@ -234,6 +245,24 @@ impl Broker {
                 broker.reply_with_range(node, request, read.ok());
             });
         }
+    }
+
+    /// The oldest request that no throttle holds back.
+    fn next_to_serve(&mut self) -> Option<(NodeId, RangeRequest)> {
+        let (own, now) = (self.config.id, self.clock.now());
+        let Backfills { requests, meters, .. } = &mut self.backfills;
+        let place = requests.iter().position(|(node, request, _)| {
+            // A move between two disks here has been metered already, as it was fetched.
+            let held = self.copies.get(request.source).filter(|_| *node != own);
+            let Some(partition) = held.map(|held| held.replica.partition) else { return true };
+            let caps = throttle::caps(&self.cluster, partition, own, (*node, request.target));
+            let may_go = meters.blocked_until(&caps, own) <= Some(now);
+            if may_go {
+                meters.spend(&caps, own, request.max_bytes, now);
+            }
+            may_go
+        });
+        requests.remove(place?).map(|(node, request, _)| (node, request))
     }
 
     fn reply_with_range(&mut self, to: NodeId, request: RangeRequest, chunk: Option<Chunk>) {

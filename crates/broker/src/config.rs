@@ -16,6 +16,8 @@ pub struct Config {
     pub kafka: Address,
     /// As advertised to other nodes.
     pub peer: Address,
+    /// Where the command line finds the HTTP interface.
+    pub http_port: u16,
     pub controllers: Vec<NodeId>,
     pub settings: Settings,
 }

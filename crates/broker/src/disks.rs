@@ -133,6 +133,11 @@ impl Disks {
         self.disks.values().filter_map(Disk::report).collect()
     }
 
+    /// Each disk's path, and its report if it was ever opened.
+    pub fn by_path(&self) -> impl Iterator<Item = (&str, Option<DiskReport>)> {
+        self.disks.values().map(|disk| (disk.path.as_str(), disk.report()))
+    }
+
     pub fn unreadable(&self) -> Vec<String> {
         let never_worked = |it: &&Disk| matches!(it.stage, Stage::Failed { was_attached: false });
         self.disks.values().filter(never_worked).map(|disk| disk.path.clone()).collect()

@@ -1,17 +1,28 @@
 //! Kafka's requests, a file to each. They translate; the copies and the controller decide.
 
 mod admin;
+mod alter_configs;
+mod alter_partition_reassignments;
+mod alter_replica_log_dirs;
+mod broker_settings;
 mod create_partitions;
 mod create_topics;
+mod delete_records;
 mod delete_topics;
 mod describe_cluster;
+mod describe_configs;
+mod describe_log_dirs;
+mod elect_leaders;
 mod fetch;
 mod init_producer_id;
 mod list_offsets;
+mod list_partition_reassignments;
 mod metadata;
 mod offset_for_leader_epoch;
 mod produce;
 mod setbacks;
+
+use std::collections::BTreeMap;
 
 use hawser_protocol::kafka::{Request, RequestBody, StrBytes, api_versions};
 
@@ -20,9 +31,6 @@ pub use fetch::Fetches;
 pub use init_producer_id::ProducerIds;
 pub use metadata::MetadataCache;
 pub use setbacks::Setbacks;
-
-/// The topics that only the coordinators write to.
-const INTERNAL_TOPICS: [&str; 2] = ["__consumer_offsets", "__transaction_state"];
 
 impl Broker {
     pub(crate) fn serve(&mut self, id: RequestId, Request { header, body }: Request) {
@@ -40,6 +48,21 @@ impl Broker {
                 offset_for_leader_epoch::handle(self, id, request);
             }
             RequestBody::CreatePartitions(request) => create_partitions::handle(self, id, request),
+            RequestBody::DeleteRecords(request) => delete_records::handle(self, id, request),
+            RequestBody::DescribeConfigs(request) => describe_configs::handle(self, id, request),
+            RequestBody::AlterConfigs(request) => alter_configs::replace(self, id, request),
+            RequestBody::IncrementalAlterConfigs(request) => alter_configs::edit(self, id, request),
+            RequestBody::AlterReplicaLogDirs(request) => {
+                alter_replica_log_dirs::handle(self, id, request)
+            }
+            RequestBody::DescribeLogDirs(request) => describe_log_dirs::handle(self, id, request),
+            RequestBody::ElectLeaders(request) => elect_leaders::handle(self, id, request),
+            RequestBody::AlterPartitionReassignments(request) => {
+                alter_partition_reassignments::handle(self, id, request)
+            }
+            RequestBody::ListPartitionReassignments(request) => {
+                list_partition_reassignments::handle(self, id, request)
+            }
             RequestBody::DescribeCluster(request) => describe_cluster::handle(self, id, request),
         }
     }
@@ -47,4 +70,13 @@ impl Broker {
 
 fn text(value: impl Into<String>) -> StrBytes {
     StrBytes::from_string(value.into())
+}
+
+/// Groups a response's rows under their topics.
+fn by_topic<T>(
+    rows: impl Iterator<Item = (StrBytes, T)>,
+) -> impl Iterator<Item = (StrBytes, Vec<T>)> {
+    let mut topics = BTreeMap::<_, Vec<T>>::new();
+    rows.for_each(|(topic, row)| topics.entry(topic).or_default().push(row));
+    topics.into_iter()
 }

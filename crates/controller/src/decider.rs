@@ -159,6 +159,10 @@ impl Decider {
                 Reply::Plans(self.operate(&operations, dry_run))
             }
             Request::Status => Reply::Status(Box::new(self.status())),
+            Request::SetThrottles(throttles) => {
+                throttles.into_iter().for_each(|it| self.draft.record(Record::Throttle(it)));
+                Reply::Each(vec![Ok(())])
+            }
         }
     }
 }

@@ -9,8 +9,10 @@ mod broker;
 mod cluster;
 mod partition;
 mod record;
+mod throttles;
 
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
 pub use partition::{Member, Move, MoveReason, Partition, Standing};
 pub use record::{Change, Position, Record, Witness};
+pub use throttles::{Flow, Throttle, Throttles};

@@ -265,6 +265,7 @@ fn broker_config(config: &Config) -> hawser_broker::Config {
         rack: config.rack.clone(),
         kafka: config.advertised_kafka().clone(),
         peer: config.advertised_peer().clone(),
+        http_port: config.listen.http.port,
         controllers: config.voters(),
         settings: config.broker.clone(),
     }

@@ -145,6 +145,13 @@ impl Leader {
         log.committed() >= self.epoch_start
     }
 
+    /// The log start that every copy which could take over has on disk.
+    pub fn durable_start(&self, log: &Log) -> Offset {
+        let electable = self.peers.iter().filter(|peer| peer.is_electable());
+        let starts = electable.map(|peer| peer.progress().map_or(Offset::ZERO, |it| it.start));
+        starts.fold(log.on_disk().start, Offset::min)
+    }
+
     /// The latest epoch that is not after `epoch`, and where it ends.
     pub fn end_of_epoch(&self, log: &Log, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
         if epoch >= self.epoch() {

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use hawser_model::{NodeId, TopicId};
+use hawser_model::{NodeId, PartitionId, TopicId};
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
-use hawser_protocol::peer::admin::{Rejection, Reply, Request};
+use hawser_protocol::peer::admin::{Operation, Plan, Rejection, Reply, Request};
 
 use super::text;
 use crate::Broker;
@@ -29,6 +29,22 @@ impl Outcome for () {
     fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>> {
         if let Reply::Each(results) = reply { Some(results) } else { None }
     }
+}
+
+impl Outcome for Plan {
+    fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>> {
+        if let Reply::Plans(results) = reply { Some(results) } else { None }
+    }
+}
+
+pub fn operate(
+    broker: &mut Broker,
+    operations: Vec<Checked<Operation>>,
+    timeout_ms: i32,
+    then: impl FnOnce(&mut Broker, Vec<Checked<Plan>>) + Send + 'static,
+) {
+    let request = |operations| Request::Operate { operations, dry_run: false };
+    forward(broker, operations, timeout_ms, request, then);
 }
 
 pub fn forward<Item, T: Outcome>(
@@ -74,4 +90,9 @@ pub fn with_fresh_metadata(broker: &mut Broker, then: impl FnOnce(&mut Broker) +
 pub fn topic_id(broker: &Broker, topic: &TopicRef) -> Checked<TopicId> {
     let found = broker.find_topic(topic).map(|topic| topic.id);
     found.map_err(|code| Rejection::new(code, "there is no such topic"))
+}
+
+pub fn partition_id(broker: &Broker, topic: &StrBytes, index: i32) -> Checked<PartitionId> {
+    let found = broker.find(&TopicRef::Name(topic.clone()), index).map(|named| named.id);
+    found.map_err(|code| Rejection::new(code, format!("there is no partition {topic}-{index}")))
 }

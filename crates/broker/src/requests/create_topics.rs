@@ -1,6 +1,6 @@
 //! CreateTopics.
 
-use hawser_model::{TOPIC_SETTINGS, TopicSettings};
+use hawser_model::TopicSettings;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
 use hawser_protocol::kafka::messages::create_topics_response::{
@@ -10,11 +10,8 @@ use hawser_protocol::kafka::messages::{CreateTopicsRequest, CreateTopicsResponse
 use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Reply, Request};
 
 use super::admin::{self, Checked, Outcome};
-use super::text;
+use super::describe_configs;
 use crate::{Broker, RequestId};
-
-const SET_ON_TOPIC: i8 = 1;
-const BY_DEFAULT: i8 = 5;
 
 impl Outcome for CreatedTopic {
     fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>> {
@@ -89,12 +86,11 @@ fn row(
 }
 
 fn configs(settings: &TopicSettings) -> Vec<CreatableTopicConfigs> {
-    let configs = TOPIC_SETTINGS.iter().map(|setting| {
-        let is_set = settings.overrides.contains_key(setting.name);
+    let configs = describe_configs::of_topic(settings).map(|setting| {
         CreatableTopicConfigs::default()
-            .with_name(text(setting.name))
-            .with_value(Some(text(setting.value_in(settings))))
-            .with_config_source(if is_set { SET_ON_TOPIC } else { BY_DEFAULT })
+            .with_name(setting.name)
+            .with_value(setting.value)
+            .with_config_source(setting.config_source)
     });
     configs.collect()
 }

@@ -9,7 +9,7 @@ mod session;
 use std::time::Duration;
 
 use hawser_model::LeaderEpoch;
-use hawser_protocol::kafka::messages::FetchRequest;
+use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef, fetch};
 use uuid::Uuid;
 
@@ -21,6 +21,8 @@ use session::{Session, SessionKey, Wanted};
 
 const FIRST_VERSION_WITH_TOPIC_IDS: i16 = 13;
 const READ_COMMITTED: i8 = 1;
+/// Kafka's "debugging replica".
+const INSPECTOR: BrokerId = BrokerId(-2);
 /// Bounds the memory that one answer takes, whatever the client would accept.
 const MOST_BYTES: usize = 16 << 20;
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -40,6 +42,8 @@ pub struct Open {
 struct Reader {
     committed_only: bool,
     rack: StrBytes,
+    /// Wants this broker's copy, whether it leads or not, so as to compare it with the others.
+    is_inspector: bool,
 }
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRequest) {
@@ -60,6 +64,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
         reader: Reader {
             committed_only: request.isolation_level == READ_COMMITTED,
             rack: request.rack_id,
+            is_inspector: [request.replica_id, request.replica_state.replica_id]
+                .contains(&INSPECTOR),
         },
         timer: None,
     });

@@ -16,7 +16,7 @@ use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataRespon
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
-use super::{INTERNAL_TOPICS, text};
+use super::text;
 use crate::stream::is_up;
 use crate::{Broker, RequestId};
 
@@ -85,7 +85,7 @@ fn missing_topics(broker: &Broker, question: &Question) -> Vec<String> {
         TopicRef::Id(_) => None,
     });
     let is_missing =
-        |name: &&str| broker.cluster.topic_named(name).is_none() && !INTERNAL_TOPICS.contains(name);
+        |name: &&str| broker.cluster.topic_named(name).is_none() && !Topic::is_internal_name(name);
     names.filter(is_missing).map(str::to_owned).collect()
 }
 
@@ -150,7 +150,7 @@ fn describe_topic(cluster: &Cluster, topic: &Topic) -> MetadataResponseTopic {
     MetadataResponseTopic::default()
         .with_name(Some(TopicName(text(&topic.name))))
         .with_topic_id(topic.id.to_uuid(cluster.lineage().unwrap_or_default()))
-        .with_is_internal(INTERNAL_TOPICS.contains(&topic.name.as_str()))
+        .with_is_internal(topic.is_internal())
         .with_partitions(partitions.collect())
 }
 

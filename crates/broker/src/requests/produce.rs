@@ -11,7 +11,6 @@ use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refu
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_replication::Verdict;
 
-use super::INTERNAL_TOPICS;
 use crate::gather::Part;
 use crate::lookup::Named;
 use crate::{Broker, ConnectionId, RequestId};
@@ -125,7 +124,7 @@ fn decide(broker: &mut Broker, batch: &Submitted, reply: &Reply) -> Result<Decis
 }
 
 fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {
-    if INTERNAL_TOPICS.contains(&topic.name.as_str()) {
+    if topic.is_internal() {
         Err(ErrorCode::InvalidTopicException)
     } else if batch.size() > topic.settings.max_batch_bytes as usize {
         Err(ErrorCode::MessageTooLarge)

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Broker, BrokerState, DiskState, Member, Partition, Position, Record, Witness};
+use super::{
+    Broker, BrokerState, DiskState, Member, Partition, Position, Record, Throttles, Witness,
+};
 use crate::{CopyId, Incarnation, Lineage, NodeId, PartitionId, TopicId, TopicSettings};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +17,7 @@ pub struct Cluster {
     brokers: BTreeMap<NodeId, Broker>,
     topics: BTreeMap<TopicId, Topic>,
     topic_ids: BTreeMap<String, TopicId>,
+    throttles: Throttles,
     last_incarnation: Incarnation,
     last_topic: TopicId,
     last_copy: CopyId,
@@ -46,6 +49,7 @@ impl Cluster {
                 self.topic_ids.remove(&topic.name);
                 self.catalog_version += 1;
             }
+            Record::Throttle(throttle) => self.throttles.apply(*throttle),
             Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
         }
     }
@@ -84,6 +88,10 @@ impl Cluster {
 
     pub fn brokers(&self) -> impl Iterator<Item = &Broker> {
         self.brokers.values()
+    }
+
+    pub fn throttles(&self) -> &Throttles {
+        &self.throttles
     }
 
     pub fn topic(&self, id: TopicId) -> Option<&Topic> {

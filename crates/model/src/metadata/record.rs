@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Broker, Partition};
+use super::{Broker, Partition, Throttle};
 use crate::{Lineage, NodeId, PartitionId, TopicId, TopicSettings};
 
 /// A committed entry's place in the metadata log.
@@ -40,6 +40,7 @@ pub enum Record {
         settings: Box<TopicSettings>,
     },
     RemoveTopic(TopicId),
+    Throttle(Throttle),
     /// Replaces a partition, or adds its topic's next one.
     Partition(PartitionId, Partition),
 }

@@ -96,5 +96,17 @@ served! {
     InitProducerId 0..=5, m::InitProducerIdRequest => m::InitProducerIdResponse;
     OffsetForLeaderEpoch 2..=4, m::OffsetForLeaderEpochRequest => m::OffsetForLeaderEpochResponse;
     CreatePartitions 0..=3, m::CreatePartitionsRequest => m::CreatePartitionsResponse;
+    DeleteRecords 0..=2, m::DeleteRecordsRequest => m::DeleteRecordsResponse;
+    DescribeConfigs 1..=4, m::DescribeConfigsRequest => m::DescribeConfigsResponse;
+    AlterConfigs 0..=2, m::AlterConfigsRequest => m::AlterConfigsResponse;
+    IncrementalAlterConfigs 0..=1,
+        m::IncrementalAlterConfigsRequest => m::IncrementalAlterConfigsResponse;
+    AlterReplicaLogDirs 1..=2, m::AlterReplicaLogDirsRequest => m::AlterReplicaLogDirsResponse;
+    DescribeLogDirs 1..=4, m::DescribeLogDirsRequest => m::DescribeLogDirsResponse;
+    ElectLeaders 0..=2, m::ElectLeadersRequest => m::ElectLeadersResponse;
+    AlterPartitionReassignments 0..=1,
+        m::AlterPartitionReassignmentsRequest => m::AlterPartitionReassignmentsResponse;
+    ListPartitionReassignments 0..=0,
+        m::ListPartitionReassignmentsRequest => m::ListPartitionReassignmentsResponse;
     DescribeCluster 0..=2, m::DescribeClusterRequest => m::DescribeClusterResponse;
 }

@@ -5,6 +5,7 @@ mod status;
 
 use std::collections::BTreeMap;
 
+use hawser_model::metadata::Throttle;
 use hawser_model::{NodeId, TopicId, TopicSettings};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,7 @@ pub enum Request {
         topics: Vec<Alteration>,
         validate_only: bool,
     },
+    SetThrottles(Vec<Throttle>),
     /// Carries out each operation in turn, or with `dry_run` only says what it would do.
     Operate {
         operations: Vec<Operation>,

@@ -77,7 +77,7 @@ fn look_at(
     let leading = match broker.leading(named.partition) {
         Ok(leading) => leading,
         Err(code) => {
-            let (copy, log) = nearby_follower(broker, named, reader).ok_or(code)?;
+            let (copy, log) = readable_follower(broker, named, reader).ok_or(code)?;
             let has_it = (log.start()..=log.end()).contains(&offset) && log.is_complete();
             return has_it.then(|| from(offset, named, copy, log, reader)).ok_or(code);
         }
@@ -121,18 +121,19 @@ fn nearer_broker(broker: &Broker, named: Named, reader: &Reader) -> Option<NodeI
     in_sync.find(is_near).filter(|_| !is_near(&broker.config.id))
 }
 
-/// The follower here, if it is one that the leader would send this reader to.
-fn nearby_follower<'a>(
+/// The follower here, if the reader asks for it or the leader would send the reader to it.
+fn readable_follower<'a>(
     broker: &'a Broker,
     named: Named,
     reader: &Reader,
 ) -> Option<(CopyId, &'a Log)> {
     let own = broker.config.id;
-    let member = named.partition.members.iter().find(|member| member.node == own)?;
+    let here = named.partition.members.iter().filter(|member| member.node == own);
+    let member = here.max_by_key(|member| member.standing == Standing::InSync)?;
     let replica = &broker.copies.get(member.copy)?.replica;
-    let may_serve = member.standing == Standing::InSync
+    let is_nearby = member.standing == Standing::InSync
         && replica.follower().is_some_and(Follower::is_accepted)
         && is_in_readers_rack(broker, own, reader)
         && !broker.controller.is_out_of_touch(broker.clock.now());
-    may_serve.then_some((member.copy, &replica.log))
+    (is_nearby || reader.is_inspector).then_some((member.copy, &replica.log))
 }

@@ -1,0 +1,144 @@
+//! AlterConfigs and IncrementalAlterConfigs: a topic's settings, or a broker's throttles.
+
+use hawser_model::metadata::Throttle;
+use hawser_protocol::kafka::messages::{
+    AlterConfigsRequest, AlterConfigsResponse, IncrementalAlterConfigsRequest,
+    IncrementalAlterConfigsResponse, alter_configs_response, incremental_alter_configs_response,
+};
+use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
+use hawser_protocol::peer::admin::{Alteration, Edit, Rejection, Request};
+
+use super::admin::{self, Checked};
+use super::broker_settings::{self, THROTTLES};
+use super::describe_configs::{BROKER, TOPIC, unknown_resource};
+use crate::gather::Part;
+use crate::{Broker, RequestId};
+
+const SET: i8 = 0;
+const DELETE: i8 = 1;
+const APPEND: i8 = 2;
+const SUBTRACT: i8 = 3;
+
+/// One resource's part of either request.
+struct Wish {
+    kind: i8,
+    name: StrBytes,
+    replace_all: bool,
+    validate_only: bool,
+    edits: Checked<Vec<(String, Edit)>>,
+}
+
+/// The two responses have the same fields, in different types.
+macro_rules! rows {
+    ($module:ident, $request:expr, $results:expr) => {{
+        let rows = $request.resources.into_iter().zip($results).map(|(resource, result)| {
+            let (code, message) = admin::on_the_wire(&result);
+            $module::AlterConfigsResourceResponse::default()
+                .with_resource_type(resource.resource_type)
+                .with_resource_name(resource.resource_name)
+                .with_error_code(code)
+                .with_error_message(message)
+        });
+        rows.collect()
+    }};
+}
+
+pub fn replace(broker: &mut Broker, id: RequestId, request: AlterConfigsRequest) {
+    let wishes = request.resources.iter().map(|resource| Wish {
+        kind: resource.resource_type,
+        name: resource.resource_name.clone(),
+        replace_all: true,
+        validate_only: request.validate_only,
+        edits: resource.configs.iter().map(|it| parse(&it.name, SET, &it.value)).collect(),
+    });
+    grant_all(broker, wishes.collect(), move |broker, results| {
+        let rows = rows!(alter_configs_response, request, results);
+        broker.respond(id, AlterConfigsResponse::default().with_responses(rows));
+    });
+}
+
+pub fn edit(broker: &mut Broker, id: RequestId, request: IncrementalAlterConfigsRequest) {
+    let wishes = request.resources.iter().map(|resource| Wish {
+        kind: resource.resource_type,
+        name: resource.resource_name.clone(),
+        replace_all: false,
+        validate_only: request.validate_only,
+        edits: (resource.configs.iter().map(|it| parse(&it.name, it.config_operation, &it.value)))
+            .collect(),
+    });
+    grant_all(broker, wishes.collect(), move |broker, results| {
+        let rows = rows!(incremental_alter_configs_response, request, results);
+        broker.respond(id, IncrementalAlterConfigsResponse::default().with_responses(rows));
+    });
+}
+
+fn parse(name: &str, operation: i8, value: &Option<StrBytes>) -> Checked<(String, Edit)> {
+    let edit = match (operation, value.as_ref().map(StrBytes::to_string)) {
+        (DELETE, _) => Edit::Delete,
+        (SET, Some(value)) => Edit::Set(value),
+        (APPEND, Some(value)) => Edit::Append(value),
+        (SUBTRACT, Some(value)) => Edit::Subtract(value),
+        _ => {
+            let advice = format!("{name} needs a value, and an operation from 0 to 3");
+            return Err(Rejection::new(ErrorCode::InvalidRequest, advice));
+        }
+    };
+    Ok((name.to_owned(), edit))
+}
+
+fn grant_all(
+    broker: &mut Broker,
+    wishes: Vec<Wish>,
+    then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
+) {
+    admin::with_fresh_metadata(broker, |broker| broker.gather(wishes, grant, then));
+}
+
+fn grant(broker: &mut Broker, wish: Wish, part: Part<Checked<()>>) {
+    match request_for(broker, wish) {
+        Ok(request) => admin::forward(
+            broker,
+            vec![Ok(())],
+            0,
+            |_| request,
+            |broker, mut results| {
+                part.fill(broker, results.remove(0));
+            },
+        ),
+        Err(rejection) => part.fill(broker, Err(rejection)),
+    }
+}
+
+fn request_for(broker: &Broker, wish: Wish) -> Checked<Request> {
+    let Wish { kind, name, replace_all, validate_only, edits } = wish;
+    match kind {
+        TOPIC => {
+            let topic = admin::topic_id(broker, &TopicRef::Name(name))?;
+            let topics = vec![Alteration { topic, replace_all, edits: edits? }];
+            Ok(Request::AlterTopics { topics, validate_only })
+        }
+        BROKER => {
+            let lifted = THROTTLES.map(|(name, _)| (name.to_owned(), Edit::Delete));
+            let edits = lifted.into_iter().filter(|_| replace_all).chain(edits?);
+            let mut throttles: Vec<_> =
+                edits.map(|it| throttle(&name, it)).collect::<Checked<_>>()?;
+            throttles.retain(|_| !validate_only);
+            Ok(Request::SetThrottles(throttles))
+        }
+        _ => Err(unknown_resource()),
+    }
+}
+
+fn throttle(broker: &str, (name, edit): (String, Edit)) -> Checked<Throttle> {
+    let invalid = |advice| Rejection::new(ErrorCode::InvalidConfig, format!("{name} {advice}"));
+    let known = THROTTLES.iter().find(|(known, _)| *known == name);
+    let &(_, flow) = known.ok_or_else(|| {
+        invalid("cannot be changed here: a broker's settings are in its configuration file")
+    })?;
+    let bytes_per_second = match edit {
+        Edit::Delete => None,
+        Edit::Set(value) if let Ok(cap) = value.trim().parse() => Some(cap),
+        _ => return Err(invalid("must be set to a positive number of bytes a second")),
+    };
+    Ok(Throttle { broker: broker_settings::broker_named(broker)?, flow, bytes_per_second })
+}

@@ -1,0 +1,55 @@
+//! AlterPartitionReassignments: moves a partition to other brokers, or cancels its move.
+
+use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::messages::alter_partition_reassignments_request::ReassignablePartition;
+use hawser_protocol::kafka::messages::alter_partition_reassignments_response::{
+    ReassignablePartitionResponse, ReassignableTopicResponse,
+};
+use hawser_protocol::kafka::messages::{
+    AlterPartitionReassignmentsRequest as Request, AlterPartitionReassignmentsResponse as Response,
+};
+use hawser_protocol::peer::admin::{Operation, Plan};
+
+use super::admin::{self, Checked};
+use crate::{Broker, RequestId};
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
+    admin::with_fresh_metadata(broker, move |broker| {
+        let may_change_copies = request.allow_replication_factor_change;
+        let asked = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |p| (it, p)));
+        let operations =
+            asked.map(|(topic, asked)| operation(broker, &topic.name, asked, may_change_copies));
+        admin::operate(broker, operations.collect(), request.timeout_ms, move |broker, results| {
+            broker.respond(id, response(request, results));
+        });
+    });
+}
+
+fn operation(
+    broker: &Broker,
+    topic: &StrBytes,
+    asked: &ReassignablePartition,
+    may_change_copies: bool,
+) -> Checked<Operation> {
+    let partition = admin::partition_id(broker, topic, asked.partition_index)?;
+    let Some(brokers) = &asked.replicas else { return Ok(Operation::Cancel(partition)) };
+    Ok(Operation::Reassign { partition, brokers: admin::nodes(brokers)?, may_change_copies })
+}
+
+fn response(request: Request, results: Vec<Checked<Plan>>) -> Response {
+    let mut results = results.iter().map(admin::on_the_wire);
+    let topics = request.topics.into_iter().map(|topic| {
+        let rows = topic.partitions.iter().zip(&mut results).map(|(asked, (code, message))| {
+            ReassignablePartitionResponse::default()
+                .with_partition_index(asked.partition_index)
+                .with_error_code(code)
+                .with_error_message(message)
+        });
+        let rows = rows.collect();
+        ReassignableTopicResponse::default().with_name(topic.name).with_partitions(rows)
+    });
+    Response::default()
+        .with_allow_replication_factor_change(request.allow_replication_factor_change)
+        .with_error_message(None)
+        .with_responses(topics.collect())
+}

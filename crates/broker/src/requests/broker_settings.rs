@@ -1,0 +1,42 @@
+//! A broker's settings under Kafka's names.
+//!
+//! Only the throttles can be changed while it runs. The rest are there because tools read them.
+
+use hawser_model::NodeId;
+use hawser_model::metadata::Flow;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::Rejection;
+
+use super::admin::Checked;
+use crate::Broker;
+
+pub const THROTTLES: [(&str, Flow); 3] = [
+    ("follower.replication.throttled.rate", Flow::In),
+    ("leader.replication.throttled.rate", Flow::Out),
+    ("replica.alter.log.dirs.io.max.bytes.per.second", Flow::BetweenDisks),
+];
+
+/// The empty name stands for the default of all brokers.
+pub fn broker_named(name: &str) -> Checked<Option<NodeId>> {
+    let id = (!name.is_empty()).then(|| name.parse().map(NodeId::new)).transpose();
+    id.map_err(|_| Rejection::new(ErrorCode::InvalidRequest, format!("'{name}' is no broker id")))
+}
+
+pub fn fixed(broker: &Broker) -> Vec<(&'static str, String)> {
+    let (config, settings) = (&broker.config, &broker.config.settings);
+    let paths: Vec<_> = broker.disks.by_path().map(|(path, _)| path).collect();
+    vec![
+        ("advertised.listeners", format!("PLAINTEXT://{}", config.kafka)),
+        ("auto.create.topics.enable", settings.auto_create_topics.to_string()),
+        ("broker.heartbeat.interval.ms", settings.heartbeat_interval.as_millis().to_string()),
+        ("broker.id", config.id.to_string()),
+        ("broker.rack", config.rack.clone().unwrap_or_default()),
+        ("delete.topic.enable", true.to_string()),
+        ("hawser.http.port", config.http_port.to_string()),
+        ("log.dirs", paths.join(",")),
+        ("node.id", config.id.to_string()),
+        ("producer.id.expiration.ms", settings.producer_expiry.as_millis().to_string()),
+        ("replica.lag.time.max.ms", settings.follower_timeout.as_millis().to_string()),
+        ("unclean.leader.election.enable", false.to_string()),
+    ]
+}

@@ -1,0 +1,110 @@
+//! DeleteRecords: moves a partition's start up.
+//!
+//! Answered only when every copy that could take over has the new start on disk, so that no
+//! failover brings the records back.
+
+use std::time::Duration;
+
+use hawser_model::{CopyId, Instant, Offset};
+use hawser_protocol::kafka::messages::delete_records_response::{
+    DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
+};
+use hawser_protocol::kafka::messages::{DeleteRecordsRequest, DeleteRecordsResponse, TopicName};
+use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
+
+use crate::clock::TICK;
+use crate::gather::Part;
+use crate::{Broker, RequestId};
+
+/// Asks to delete all that is committed.
+const HIGH_WATERMARK: i64 = -1;
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+
+struct Deletion {
+    topic: StrBytes,
+    index: i32,
+    before: i64,
+    deadline: Instant,
+    part: Part<(StrBytes, DeleteRecordsPartitionResult)>,
+}
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteRecordsRequest) {
+    let patience = Duration::from_millis(request.timeout_ms.try_into().unwrap_or(0));
+    let deadline = broker.clock.now() + patience.max(LEAST_PATIENCE);
+    let asked = request.topics.iter().flat_map(|topic| {
+        topic.partitions.iter().map(|it| (topic.name.0.clone(), it.partition_index, it.offset))
+    });
+    broker.gather(
+        asked.collect(),
+        |broker, (topic, index, before), part| {
+            Deletion { topic, index, before, deadline, part }.begin(broker);
+        },
+        move |broker, rows| {
+            let topics = super::by_topic(rows.into_iter()).map(|(name, rows)| {
+                DeleteRecordsTopicResult::default().with_name(TopicName(name)).with_partitions(rows)
+            });
+            broker.respond(id, DeleteRecordsResponse::default().with_topics(topics.collect()));
+        },
+    );
+}
+
+impl Deletion {
+    fn begin(self, broker: &mut Broker) {
+        match self.leader(broker) {
+            Ok(copy) => broker.when_confirmed(copy, move |broker, confirmed| {
+                match self.trim(broker, copy, confirmed) {
+                    Ok(start) => self.wait(broker, copy, start),
+                    Err(code) => self.finish(broker, Err(code)),
+                }
+            }),
+            Err(code) => self.finish(broker, Err(code)),
+        }
+    }
+
+    fn leader(&self, broker: &Broker) -> Result<CopyId, ErrorCode> {
+        let named = broker.find(&TopicRef::Name(self.topic.clone()), self.index)?;
+        if named.topic.is_internal() {
+            return Err(ErrorCode::InvalidTopicException);
+        }
+        if !named.topic.settings.cleanup.delete {
+            return Err(ErrorCode::PolicyViolation);
+        }
+        Ok(broker.leading(named.partition)?.copy)
+    }
+
+    fn trim(
+        &self,
+        broker: &mut Broker,
+        copy: CopyId,
+        confirmed: bool,
+    ) -> Result<Offset, ErrorCode> {
+        let leading = broker.copies.edit_leader(copy).filter(|_| confirmed);
+        let (leader, log) = leading.ok_or(ErrorCode::NotLeaderOrFollower)?;
+        let start = match Offset::from_wire(self.before) {
+            Some(offset) if offset <= log.committed() => offset,
+            _ if !leader.knows_high_watermark(log) => return Err(ErrorCode::NotLeaderOrFollower),
+            None if self.before == HIGH_WATERMARK => log.committed(),
+            _ => return Err(ErrorCode::OffsetOutOfRange),
+        };
+        log.trim(start);
+        Ok(log.start())
+    }
+
+    fn wait(self, broker: &mut Broker, copy: CopyId, start: Offset) {
+        let now = broker.clock.now();
+        match broker.as_leading(copy).map(|it| it.leader.durable_start(it.log)) {
+            None => self.finish(broker, Err(ErrorCode::NotLeaderOrFollower)),
+            Some(durable) if durable >= start => self.finish(broker, Ok(durable)),
+            Some(_) if now >= self.deadline => self.finish(broker, Err(ErrorCode::RequestTimedOut)),
+            Some(_) => _ = broker.timers.set(now + TICK, move |b| self.wait(b, copy, start)),
+        }
+    }
+
+    fn finish(self, broker: &mut Broker, result: Result<Offset, ErrorCode>) {
+        let row = DeleteRecordsPartitionResult::default()
+            .with_partition_index(self.index)
+            .with_low_watermark(result.map_or(-1, Offset::to_wire))
+            .with_error_code(result.err().map_or(0, |code| code.code()));
+        self.part.fill(broker, (self.topic, row));
+    }
+}

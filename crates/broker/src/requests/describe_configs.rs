@@ -1,0 +1,119 @@
+//! DescribeConfigs, for topics and brokers.
+
+use hawser_model::{NodeId, SettingValue, TOPIC_SETTINGS, TopicSettings};
+use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
+use hawser_protocol::kafka::messages::describe_configs_response::{
+    DescribeConfigsResourceResult as Setting, DescribeConfigsResult, DescribeConfigsSynonym,
+};
+use hawser_protocol::kafka::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+use hawser_protocol::peer::admin::Rejection;
+
+use super::admin::{self, Checked};
+use super::broker_settings::{self, THROTTLES};
+use super::text;
+use crate::{Broker, RequestId};
+
+pub const TOPIC: i8 = 2;
+pub const BROKER: i8 = 4;
+
+/// Where a value comes from.
+#[derive(Clone, Copy)]
+enum Source {
+    Topic = 1,
+    Broker = 2,
+    AllBrokers = 3,
+    ConfigurationFile = 4,
+    Default = 5,
+}
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeConfigsRequest) {
+    admin::with_fresh_metadata(broker, move |broker| {
+        let results = request.resources.iter().map(|resource| row(broker, &request, resource));
+        broker.respond(id, DescribeConfigsResponse::default().with_results(results.collect()));
+    });
+}
+
+fn row(
+    broker: &Broker,
+    request: &DescribeConfigsRequest,
+    resource: &DescribeConfigsResource,
+) -> DescribeConfigsResult {
+    let found = settings_of(broker, resource);
+    let (code, message) = admin::on_the_wire(&found);
+    let mut settings = found.unwrap_or_default();
+    if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {
+        settings.retain(|setting| keys.contains(&setting.name));
+    }
+    for setting in &mut settings {
+        setting.documentation.take_if(|_| !request.include_documentation);
+        if request.include_synonyms {
+            let itself = DescribeConfigsSynonym::default().with_name(setting.name.clone());
+            setting.synonyms =
+                vec![itself.with_value(setting.value.clone()).with_source(setting.config_source)];
+        }
+    }
+    DescribeConfigsResult::default()
+        .with_resource_type(resource.resource_type)
+        .with_resource_name(resource.resource_name.clone())
+        .with_error_code(code)
+        .with_error_message(message)
+        .with_configs(settings)
+}
+
+fn settings_of(broker: &Broker, resource: &DescribeConfigsResource) -> Checked<Vec<Setting>> {
+    match resource.resource_type {
+        TOPIC => {
+            let id = admin::topic_id(broker, &TopicRef::Name(resource.resource_name.clone()))?;
+            Ok(broker.cluster.topic(id).into_iter().flat_map(|it| of_topic(&it.settings)).collect())
+        }
+        BROKER => of_broker(broker, broker_settings::broker_named(&resource.resource_name)?),
+        _ => Err(unknown_resource()),
+    }
+}
+
+pub fn unknown_resource() -> Rejection {
+    Rejection::new(ErrorCode::InvalidRequest, "only topics and brokers have settings")
+}
+
+pub fn of_topic(settings: &TopicSettings) -> impl Iterator<Item = Setting> {
+    TOPIC_SETTINGS.iter().map(|it| {
+        let is_set = settings.overrides.contains_key(it.name);
+        let source = if is_set { Source::Topic } else { Source::Default };
+        let remark = match it.value {
+            SettingValue::Honoured { .. } => None,
+            SettingValue::Needless { because, .. } => Some(format!("Needless: {because}.")),
+            SettingValue::Fixed { because, .. } => Some(format!("Fixed: {because}.")),
+        };
+        setting(it.name, it.value_in(settings), source).with_documentation(remark.map(text))
+    })
+}
+
+fn of_broker(broker: &Broker, id: Option<NodeId>) -> Checked<Vec<Setting>> {
+    let throttles = broker.cluster.throttles();
+    let caps = THROTTLES.iter().filter_map(|&(name, flow)| {
+        let own = id.and_then(|_| throttles.set_on(id, flow)).map(|cap| (cap, Source::Broker));
+        let (cap, source) = own.or(throttles.set_on(None, flow).zip(Some(Source::AllBrokers)))?;
+        Some(setting(name, cap.to_string(), source))
+    });
+    let fixed = match id {
+        None => Vec::new(),
+        Some(id) if id == broker.config.id => broker_settings::fixed(broker),
+        Some(id) => {
+            let advice = format!("ask broker {id} itself for its settings");
+            return Err(Rejection::new(ErrorCode::InvalidRequest, advice));
+        }
+    };
+    let fixed = fixed
+        .into_iter()
+        .map(|(name, value)| setting(name, value, Source::ConfigurationFile).with_read_only(true));
+    Ok(fixed.chain(caps).collect())
+}
+
+fn setting(name: &str, value: String, source: Source) -> Setting {
+    Setting::default()
+        .with_name(text(name))
+        .with_value(Some(text(value)))
+        .with_config_source(source as i8)
+        .with_documentation(None)
+}

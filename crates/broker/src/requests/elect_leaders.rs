@@ -1,0 +1,65 @@
+//! ElectLeaders: hands partitions to their preferred copies, or, on an operator's explicit word,
+//! to whatever copy is left.
+
+use hawser_model::PartitionId;
+use hawser_model::metadata::Partition;
+use hawser_protocol::kafka::messages::elect_leaders_response::{
+    PartitionResult, ReplicaElectionResult,
+};
+use hawser_protocol::kafka::messages::{ElectLeadersRequest, ElectLeadersResponse, TopicName};
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
+use hawser_protocol::peer::admin::{Operation, Rejection};
+
+use super::admin::{self, Checked};
+use super::text;
+use crate::{Broker, RequestId};
+
+const PREFERRED: i8 = 0;
+const UNCLEAN: i8 = 1;
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: ElectLeadersRequest) {
+    admin::with_fresh_metadata(broker, move |broker| {
+        let asked = partitions(broker, &request);
+        let operations = asked.iter().map(|(topic, index)| {
+            operation(request.election_type, admin::partition_id(broker, topic, *index)?)
+        });
+        admin::operate(broker, operations.collect(), request.timeout_ms, move |broker, results| {
+            let rows = asked.into_iter().zip(results).map(|((topic, index), result)| {
+                let (code, message) = admin::on_the_wire(&result);
+                let row = PartitionResult::default().with_partition_id(index);
+                (topic, row.with_error_code(code).with_error_message(message))
+            });
+            let topics = super::by_topic(rows).map(|(name, rows)| {
+                let topic = ReplicaElectionResult::default().with_topic(TopicName(name));
+                topic.with_partition_result(rows)
+            });
+            let response = ElectLeadersResponse::default();
+            broker.respond(id, response.with_replica_election_results(topics.collect()));
+        });
+    });
+}
+
+/// A request that names none means all that need it.
+fn partitions(broker: &Broker, request: &ElectLeadersRequest) -> Vec<(StrBytes, i32)> {
+    let needs_it = |partition: &Partition| match request.election_type {
+        PREFERRED => partition.leader != partition.members.first().map(|member| member.copy),
+        _ => partition.leader.is_none(),
+    };
+    let mut found = Vec::new();
+    for topic in request.topic_partitions.iter().flatten() {
+        found.extend(topic.partitions.iter().map(|&index| (topic.topic.0.clone(), index)));
+    }
+    for topic in broker.cluster.topics().filter(|_| request.topic_partitions.is_none()) {
+        let needy = (0..).zip(&topic.partitions).filter(|(_, partition)| needs_it(partition));
+        found.extend(needy.map(|(index, _)| (text(&topic.name), index)));
+    }
+    found
+}
+
+fn operation(kind: i8, partition: PartitionId) -> Checked<Operation> {
+    match kind {
+        PREFERRED => Ok(Operation::ElectPreferred(partition)),
+        UNCLEAN => Ok(Operation::ElectUnclean(partition)),
+        _ => Err(Rejection::new(ErrorCode::InvalidRequest, "an election is preferred or unclean")),
+    }
+}

@@ -1,0 +1,70 @@
+//! ListPartitionReassignments: the moves between brokers that are under way.
+//!
+//! A tool takes a move that is not listed for one that is done, so the answer must be up to date.
+
+use std::time::Duration;
+
+use hawser_model::CopyId;
+use hawser_model::metadata::{Partition, Topic};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::list_partition_reassignments_response::{
+    OngoingPartitionReassignment, OngoingTopicReassignment,
+};
+use hawser_protocol::kafka::messages::{
+    BrokerId, ListPartitionReassignmentsRequest as Request,
+    ListPartitionReassignmentsResponse as Response, TopicName,
+};
+use hawser_protocol::peer::admin;
+
+use super::metadata::broker_ids;
+use super::text;
+use crate::{Broker, RequestId};
+
+const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(5);
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
+    broker.ask(admin::Request::Barrier, WAIT_FOR_CONTROLLER, move |broker, reply| {
+        if reply.is_none() {
+            let refusal = Response::default().with_error_code(ErrorCode::RequestTimedOut.code());
+            return broker
+                .respond(id, refusal.with_error_message(Some(text("no controller answers"))));
+        }
+        let topics = match &request.topics {
+            None => broker.cluster.topics().filter_map(|topic| moves_in(topic, |_| true)).collect(),
+            Some(asked) => (asked.iter())
+                .filter_map(|asked| {
+                    let topic = broker.cluster.topic_named(&asked.name)?;
+                    moves_in(topic, |index| asked.partition_indexes.contains(&index))
+                })
+                .collect(),
+        };
+        broker.respond(id, Response::default().with_error_message(None).with_topics(topics));
+    });
+}
+
+fn moves_in(topic: &Topic, is_asked: impl Fn(i32) -> bool) -> Option<OngoingTopicReassignment> {
+    let moves = (0..).zip(&topic.partitions).filter_map(|(index, partition)| {
+        Some(move_of(partition).filter(|_| is_asked(index))?.with_partition_index(index))
+    });
+    let moves: Vec<_> = moves.collect();
+    let named = || OngoingTopicReassignment::default().with_name(TopicName(text(&topic.name)));
+    (!moves.is_empty()).then(|| named().with_partitions(moves))
+}
+
+/// A move between the disks of one broker is no reassignment. DescribeLogDirs shows those.
+fn move_of(partition: &Partition) -> Option<OngoingPartitionReassignment> {
+    let moving = partition.moving.as_ref()?;
+    let brokers =
+        |copies: &[CopyId]| broker_ids(copies.iter().filter_map(|&it| partition.member(it)));
+    let all = broker_ids(partition.members.iter());
+    let not_in = |some: Vec<BrokerId>| -> Vec<_> {
+        all.iter().filter(|id| !some.contains(id)).copied().collect()
+    };
+    let (adding, removing) = (not_in(brokers(&moving.original)), not_in(brokers(&moving.target)));
+    (!adding.is_empty() || !removing.is_empty()).then(|| {
+        OngoingPartitionReassignment::default()
+            .with_replicas(all)
+            .with_adding_replicas(adding)
+            .with_removing_replicas(removing)
+    })
+}
