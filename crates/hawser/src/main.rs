@@ -5,6 +5,12 @@ mod disk;
 mod fault;
 mod http;
 mod node;
+mod operate;
+mod remote;
+mod show;
+mod status;
+mod topic;
+mod verify;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -20,6 +26,14 @@ enum Command {
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Show brokers, disks, endangered partitions and moves
+    Status(status::Arguments),
+    /// Create, list, describe or delete topics
+    Topic(topic::Arguments),
+    #[command(flatten)]
+    Operate(operate::Command),
+    /// Compare the committed contents of every copy
+    Verify(verify::Arguments),
     /// Open a disk on a running broker
     #[command(subcommand)]
     Disk(disk::Command),
@@ -30,20 +44,25 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
-        Command::Node(arguments) => node::run(&arguments),
-        Command::Cluster(command) => cluster::run(command),
-        Command::Disk(command) => disk::run(command),
-        Command::Fault(arguments) => fault::run(arguments),
-        Command::Completions { shell } => print_completions(shell),
-    };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Node(arguments) => node::run(&arguments)?,
+        Command::Cluster(command) => cluster::run(command)?,
+        Command::Status(arguments) => return status::run(&arguments),
+        Command::Topic(arguments) => topic::run(arguments)?,
+        Command::Operate(command) => operate::run(command)?,
+        Command::Verify(arguments) => return verify::run(&arguments),
+        Command::Disk(command) => disk::run(command)?,
+        Command::Fault(arguments) => fault::run(arguments)?,
+        Command::Completions { shell } => print_completions(shell)?,
     }
+    Ok(ExitCode::SUCCESS)
 }
 
 fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {

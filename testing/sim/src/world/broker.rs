@@ -45,6 +45,7 @@ impl Sim {
             rack: id.get().checked_rem(self.setup.racks).map(|rack| format!("rack-{rack}")),
             kafka: address(9092),
             peer: address(9093),
+            http_port: 0,
             controllers: self.setup.controllers().collect(),
             settings: self.setup.broker.clone(),
         };

@@ -1,0 +1,125 @@
+//! A running cluster, as the command line reaches it: through any broker's Kafka address.
+
+mod connection;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, anyhow, bail};
+use hawser_model::{PartitionId, TopicId};
+use hawser_node::api;
+use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
+use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
+use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataResponse};
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
+use hawser_protocol::peer::admin::{Reply, Request, Status};
+
+use crate::http;
+pub use connection::{Connection, Resource};
+
+const METADATA_VERSION: i16 = 12;
+
+/// The options that every command which talks to a cluster takes.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The Kafka addresses of one or more brokers
+    #[arg(long, global = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    #[arg(default_value = "127.0.0.1:9092")]
+    bootstrap: Vec<String>,
+    /// Print JSON, one value to a line
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Target {
+    /// Tries each address in turn, so that a command outlives the broker that it began with.
+    fn with_any_broker<T>(&self, call: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
+        let mut outcome = Err(anyhow!("give a broker's address with --bootstrap"));
+        for address in &self.bootstrap {
+            outcome = Connection::open(address).and_then(|mut broker| call(&mut broker));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    /// Of the named topics, or of all if none is named.
+    pub fn metadata(&self, topics: &[String]) -> Result<MetadataResponse> {
+        let named = topics.iter().map(|name| {
+            MetadataRequestTopic::default().with_name(Some(StrBytes::from(name.clone()).into()))
+        });
+        let request = metadata_request((!topics.is_empty()).then(|| named.collect()));
+        let metadata = self.with_any_broker(|broker| broker.call(&request, METADATA_VERSION))?;
+        if let Some(missing) = metadata.topics.iter().find(|topic| topic.error_code != 0) {
+            bail!("there is no topic '{}'; `hawser topic list` shows them", name_of(missing));
+        }
+        Ok(metadata)
+    }
+
+    pub fn addresses(&self) -> Result<BTreeMap<BrokerId, String>> {
+        let request = metadata_request(Some(Vec::new()));
+        let brokers = self.with_any_broker(|it| it.call(&request, METADATA_VERSION))?.brokers;
+        Ok(brokers.iter().map(|it| (it.node_id, join(&it.host, &it.port.to_string()))).collect())
+    }
+
+    pub fn topic(&self, name: &str) -> Result<MetadataResponseTopic> {
+        self.metadata(&[name.to_owned()])?.topics.pop().context("the broker named no topic")
+    }
+
+    pub fn partition(&self, topic: &str, index: u32) -> Result<PartitionId> {
+        let found = self.topic(topic)?;
+        let count = found.partitions.len();
+        if index as usize >= count {
+            bail!("'{topic}' has {count} partitions, numbered from 0");
+        }
+        Ok(PartitionId { topic: id_of(&found), index })
+    }
+
+    /// Puts a request to the active controller, once.
+    pub fn ask(&self, request: &Request) -> Result<Reply> {
+        http::Client::new(&self.with_any_broker(http_address)?).post(api::ADMIN, request)
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        match self.ask(&Request::Status)? {
+            Reply::Status(status) => Ok(*status),
+            other => bail!("the controller gave an unexpected answer: {other:?}"),
+        }
+    }
+
+    /// Prints `value` as JSON if that was asked for, and otherwise as `show` words it.
+    pub fn print<T: serde::Serialize>(&self, value: &T, show: impl FnOnce(&T) -> String) {
+        match self.json {
+            true => println!("{}", serde_json::to_string(value).expect("plain data encodes")),
+            false => println!("{}", show(value).trim_end()),
+        }
+    }
+}
+
+pub fn name_of(topic: &MetadataResponseTopic) -> &str {
+    topic.name.as_ref().map_or("", |name| name.as_str())
+}
+
+pub fn id_of(topic: &MetadataResponseTopic) -> TopicId {
+    TopicId::new(topic.topic_id.as_u64_pair().1 as u32)
+}
+
+/// Fails unless `code` means success.
+pub fn check(code: i16) -> Result<()> {
+    ErrorCode::try_from_code(code).map_or(Ok(()), |error| Err(anyhow!("{error}")))
+}
+
+fn join(host: &str, port: &str) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+fn metadata_request(topics: Option<Vec<MetadataRequestTopic>>) -> MetadataRequest {
+    MetadataRequest::default().with_topics(topics).with_allow_auto_topic_creation(false)
+}
+
+/// A broker names itself as the controller, and lists its HTTP port among its settings.
+fn http_address(broker: &mut Connection) -> Result<String> {
+    let id = broker.call(&metadata_request(Some(Vec::new())), METADATA_VERSION)?.controller_id;
+    let port = broker.setting(Resource::Broker, &id.to_string(), "hawser.http.port")?;
+    Ok(join(&broker.host()?.to_string(), &port.context("that broker is not Hawser")?))
+}

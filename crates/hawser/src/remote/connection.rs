@@ -1,0 +1,76 @@
+//! A blocking connection to one broker, for one request at a time.
+
+use std::io::{Read, Write};
+use std::net::{IpAddr, TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::BytesMut;
+use hawser_protocol::kafka::client::{self, Call};
+use hawser_protocol::kafka::messages::DescribeConfigsRequest;
+use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_BYTES: usize = 256 << 10;
+const DESCRIBE_CONFIGS_VERSION: i16 = 4;
+
+/// What a setting belongs to.
+pub enum Resource {
+    Topic = 2,
+    Broker = 4,
+}
+
+pub struct Connection {
+    address: String,
+    socket: TcpStream,
+}
+
+impl Connection {
+    pub fn open(address: &str) -> Result<Self> {
+        let connect = || -> Result<TcpStream> {
+            let found = address.to_socket_addrs()?.next().context("the name has no address")?;
+            let socket = TcpStream::connect_timeout(&found, CONNECT_TIMEOUT)?;
+            socket.set_read_timeout(Some(ANSWER_TIMEOUT))?;
+            socket.set_nodelay(true)?;
+            Ok(socket)
+        };
+        let advice = || format!("no broker answers at {address}; name another with --bootstrap");
+        Ok(Self { address: address.to_owned(), socket: connect().with_context(advice)? })
+    }
+
+    pub fn host(&self) -> Result<IpAddr> {
+        Ok(self.socket.peer_addr()?.ip())
+    }
+
+    pub fn call<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
+        let answer = self.exchange(request, version);
+        answer.with_context(|| format!("the broker at {} did not answer", self.address))
+    }
+
+    pub fn setting(&mut self, kind: Resource, name: &str, key: &str) -> Result<Option<String>> {
+        let resource = DescribeConfigsResource::default()
+            .with_resource_type(kind as i8)
+            .with_resource_name(name.to_owned().into())
+            .with_configuration_keys(Some(vec![key.to_owned().into()]));
+        let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+        let described = self.call(&request, DESCRIBE_CONFIGS_VERSION)?.results;
+        let value = described.into_iter().flat_map(|it| it.configs).find_map(|it| it.value);
+        Ok(value.map(|value| value.to_string()))
+    }
+
+    fn exchange<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
+        let mut buffer = BytesMut::new();
+        client::encode_request(request, version, 0, &mut buffer)?;
+        self.socket.write_all(&buffer.split())?;
+        let mut piece = vec![0; READ_BYTES];
+        loop {
+            if let Some(frame) = client::split_response(&mut buffer) {
+                return Ok(client::decode_response::<C>(frame, version)?.1);
+            }
+            let length = self.socket.read(&mut piece)?;
+            ensure!(length > 0, "it closed the connection");
+            buffer.extend_from_slice(&piece[..length]);
+        }
+    }
+}

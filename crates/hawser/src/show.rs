@@ -1,0 +1,49 @@
+//! Tables, sizes and lists, as people read them.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use comfy_table::{Table, presets};
+use hawser_protocol::peer::admin::{MoveStatus, Place, PlannedMove};
+use indicatif::{DecimalBytes, HumanDuration};
+
+pub fn table<const N: usize>(
+    headings: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(headings).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt() + "\n"
+}
+
+pub fn bytes(count: u64) -> String {
+    DecimalBytes(count).to_string()
+}
+
+pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "-".to_owned() } else { items.join(", ") }
+}
+
+pub fn partition(planned: &PlannedMove) -> String {
+    format!("{}-{}", planned.topic, planned.partition)
+}
+
+pub fn route(planned: &PlannedMove) -> String {
+    let brokers = |places: &[Place]| list(places.iter().map(|place| place.broker));
+    match (brokers(&planned.leaving), brokers(&planned.joining)) {
+        (from, to) if from == to => format!("between disks of {from}"),
+        (from, to) => format!("{from} -> {to}"),
+    }
+}
+
+pub fn pace(moving: &MoveStatus) -> String {
+    match (&moving.stalled, moving.eta_seconds.map(Duration::from_secs)) {
+        (Some(reason), _) => format!("stalled: {reason}"),
+        (None, Some(eta)) => {
+            format!("{}/s, {} left", bytes(moving.bytes_per_second), HumanDuration(eta))
+        }
+        (None, None) => "starting".to_owned(),
+    }
+}

@@ -1,0 +1,169 @@
+//! `hawser status`: brokers, disks, endangered partitions and moves, and what each waits for.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use hawser_model::metadata::{BrokerState, DiskState};
+use hawser_protocol::peer::admin::{BrokerStatus, Status};
+
+use crate::remote::Target;
+use crate::show::{self, table};
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Args)]
+#[command(after_help = "Exit code: 0 healthy, 2 degraded, 3 some partition takes no writes.")]
+pub struct Arguments {
+    #[command(flatten)]
+    target: Target,
+    /// List every disk, not only those that need attention
+    #[arg(long)]
+    disks: bool,
+    /// Show it again every second
+    #[arg(long)]
+    watch: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Health {
+    Healthy = 0,
+    Degraded = 2,
+    Unavailable = 3,
+}
+
+pub fn run(Arguments { target, disks, watch }: &Arguments) -> Result<ExitCode> {
+    if !watch {
+        let status = target.status()?;
+        target.print(&status, |status| describe(status, *disks));
+        return Ok(ExitCode::from(health(&status) as u8));
+    }
+    loop {
+        match target.status() {
+            Ok(status) => {
+                target.print(&status, |it| CLEAR_SCREEN.to_owned() + &describe(it, *disks))
+            }
+            Err(error) => eprintln!("{error:#}"),
+        }
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+}
+
+fn health(status: &Status) -> Health {
+    let is_well = |broker: &BrokerStatus| {
+        broker.state == BrokerState::Live
+            && broker.disks.iter().all(|it| !needs_attention(it.state))
+    };
+    if status.totals.leaderless + status.totals.unwritable > 0 {
+        Health::Unavailable
+    } else if status.totals.endangered > 0
+        || !status.missing_controllers.is_empty()
+        || !status.brokers.iter().all(is_well)
+    {
+        Health::Degraded
+    } else {
+        Health::Healthy
+    }
+}
+
+fn needs_attention(disk: DiskState) -> bool {
+    !matches!(disk, DiskState::Online | DiskState::Replaced)
+}
+
+fn describe(status: &Status, all_disks: bool) -> String {
+    let sections = [brokers(status), disks(status, all_disks), endangered(status), moves(status)];
+    let sections = sections.into_iter().filter(|table| table.lines().count() > 1);
+    std::iter::once(summary(status)).chain(sections).collect::<Vec<_>>().join("\n")
+}
+
+fn summary(status: &Status) -> String {
+    let totals = status.totals;
+    let verdict = match health(status) {
+        Health::Healthy => "Healthy",
+        Health::Degraded => "DEGRADED",
+        Health::Unavailable => "UNAVAILABLE",
+    };
+    let mut text = format!("{verdict}: {} topics, {} partitions", totals.topics, totals.partitions);
+    for (count, what) in [
+        (totals.leaderless, "without a leader"),
+        (totals.unwritable, "refusing writes"),
+        (totals.endangered, "short of copies"),
+        (totals.unprotected, "unprotected (one copy)"),
+        (totals.moving, "moving"),
+    ] {
+        if count > 0 {
+            text += &format!(", {count} {what}");
+        }
+    }
+    text += &format!("\nController {} is active", status.active_controller);
+    if !status.missing_controllers.is_empty() {
+        text += &format!("; missing: {}", show::list(&status.missing_controllers));
+    }
+    text + "\n"
+}
+
+fn state(state: impl std::fmt::Debug, draining: bool) -> String {
+    format!("{state:?}").to_lowercase() + if draining { ", draining" } else { "" }
+}
+
+fn brokers(status: &Status) -> String {
+    let rows = status.brokers.iter().map(|broker| {
+        let disks = broker.disks.iter().filter(|disk| disk.state != DiskState::Replaced);
+        let online = disks.clone().filter(|disk| disk.state == DiskState::Online).count();
+        [
+            broker.id.to_string(),
+            state(broker.state, broker.draining).replace("fenced", "down"),
+            broker.address.clone(),
+            show::list(&broker.rack),
+            format!("{online}/{}", disks.count()),
+            broker.copies.to_string(),
+            broker.leaders.to_string(),
+            show::bytes(broker.disks.iter().map(|disk| disk.log_bytes).sum()),
+        ]
+    });
+    table(["BROKER", "STATE", "ADDRESS", "RACK", "DISKS", "COPIES", "LEADERS", "LOG"], rows)
+}
+
+fn disks(status: &Status, all: bool) -> String {
+    let disks = status.brokers.iter().flat_map(|it| it.disks.iter().map(|disk| (it.id, disk)));
+    let listed = disks.filter(|(_, disk)| all || disk.draining || needs_attention(disk.state));
+    let rows = listed.map(|(broker, disk)| {
+        [
+            broker.to_string(),
+            disk.path.clone(),
+            state(disk.state, disk.draining),
+            disk.copies.to_string(),
+            show::bytes(disk.log_bytes),
+            show::bytes(disk.free_bytes),
+        ]
+    });
+    table(["BROKER", "DISK", "STATE", "COPIES", "LOG", "FREE"], rows)
+}
+
+fn endangered(status: &Status) -> String {
+    let rows = status.endangered.iter().map(|partition| {
+        [
+            format!("{}-{}", partition.topic, partition.partition),
+            show::list(partition.leader),
+            format!("{}/{}", partition.in_sync, partition.copies),
+            if partition.writable { "yes" } else { "NO" }.to_owned(),
+            partition.waiting_for.join("; "),
+        ]
+    });
+    table(["ENDANGERED", "LEADER", "IN SYNC", "WRITABLE", "WAITING FOR"], rows)
+}
+
+fn moves(status: &Status) -> String {
+    let rows = status.moves.iter().map(|moving| {
+        let total = show::bytes(moving.done_bytes + moving.remaining_bytes);
+        [
+            show::partition(&moving.plan),
+            state(moving.plan.reason, false),
+            show::route(&moving.plan),
+            format!("{} of {total}", show::bytes(moving.done_bytes)),
+            show::pace(moving),
+        ]
+    });
+    table(["MOVING", "WHY", "BROKERS", "COPIED", "PACE"], rows)
+}
