@@ -142,7 +142,7 @@ impl Draft {
                 }
             }
             Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
-            Record::Genesis(_) | Record::Topic { .. } => {}
+            Record::Genesis(_) | Record::Topic { .. } | Record::Throttle(_) => {}
         }
         self.cluster.apply(&record);
         self.notes.follow(&record);
