@@ -19,6 +19,7 @@ use crate::clock::Clock;
 use crate::confirmation::Confirmations;
 use crate::connections::Connections;
 use crate::controller_link::ControllerLink;
+use crate::coordinators::Coordinators;
 use crate::copies::Copies;
 use crate::disks::Disks;
 use crate::lifecycle::Phase;
@@ -52,6 +53,7 @@ pub struct Broker {
     pub(crate) fetches: Fetches,
     pub(crate) metadata_cache: MetadataCache,
     pub(crate) producer_ids: ProducerIds,
+    pub(crate) coordinators: Coordinators,
 
     /// Messages between two copies on this broker, as in a move from disk to disk.
     loopback: VecDeque<Message>,
@@ -78,6 +80,7 @@ impl Broker {
             fetches: Fetches::new(config.boot),
             metadata_cache: MetadataCache::default(),
             producer_ids: ProducerIds::default(),
+            coordinators: Coordinators::default(),
             loopback: VecDeque::new(),
             effects: Vec::new(),
             config,
@@ -132,6 +135,7 @@ impl Broker {
             Message::Feed(feed) => self.take_feed(from, feed),
             Message::RangeRequest(request) => self.take_range_request(from, request),
             Message::RangeReply(reply) => self.take_range_reply(reply),
+            Message::Transaction(message) => self.take_transaction_message(from, message),
             Message::ToController(_) | Message::Quorum(_) => {
                 tracing::warn!(%from, "a node takes this broker for a controller");
             }
@@ -144,6 +148,7 @@ impl Broker {
         self.tick_streams();
         self.tick_backfills();
         self.tick_asks();
+        self.coordinators.tick();
         self.confirmations.look_again();
     }
 
@@ -154,6 +159,7 @@ impl Broker {
             self.settle_confirmations();
             self.settle_fetches();
             self.settle_backfills();
+            self.settle_coordinators();
             if self.copies.any_touched() || !self.are_confirmations_settled() {
                 continue;
             }

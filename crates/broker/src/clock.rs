@@ -40,6 +40,10 @@ impl Clock {
         self.outside.wall
     }
 
+    pub fn both(&self) -> Now {
+        Now { instant: self.now(), wall: self.wall() }
+    }
+
     pub fn take_tick(&mut self) -> bool {
         let is_due = self.steady >= self.next_tick;
         if is_due {

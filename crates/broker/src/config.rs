@@ -38,6 +38,7 @@ pub struct Settings {
     pub replay_bytes: u64,
     /// The most that one backfill request fetches.
     pub backfill_chunk_bytes: u32,
+    pub coordinator: hawser_coordinator::Settings,
 }
 
 impl Default for Settings {
@@ -51,6 +52,7 @@ impl Default for Settings {
             producer_expiry: Duration::from_secs(24 * 3600),
             replay_bytes: 1 << 20,
             backfill_chunk_bytes: 4 << 20,
+            coordinator: hawser_coordinator::Settings::default(),
         }
     }
 }

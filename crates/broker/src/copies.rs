@@ -148,6 +148,9 @@ impl Broker {
     fn assign(&mut self, id: PartitionId, copy: CopyId) {
         let topic = self.cluster.topic(id.topic).expect("a member has a topic");
         let partition = &topic.partitions[id.index as usize];
+        if topic.is_internal() {
+            self.coordinators.review();
+        }
         if partition.leader.is_some() {
             self.copies.leaderless.remove(&copy);
         } else {

@@ -12,6 +12,7 @@ mod config;
 mod confirmation;
 mod connections;
 mod controller_link;
+mod coordinators;
 mod copies;
 mod disks;
 mod event;

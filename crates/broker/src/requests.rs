@@ -12,19 +12,27 @@ mod delete_topics;
 mod describe_cluster;
 mod describe_configs;
 mod describe_log_dirs;
+mod describe_producers;
 mod elect_leaders;
 mod fetch;
+mod find_coordinator;
+mod group_admin;
 mod init_producer_id;
 mod list_offsets;
 mod list_partition_reassignments;
+mod membership;
 mod metadata;
+mod offset_commit;
+mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
 mod setbacks;
+mod transaction_admin;
+mod transactions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_protocol::kafka::{Request, RequestBody, StrBytes, api_versions};
+use hawser_protocol::kafka::{ErrorCode, Request, RequestBody, StrBytes, api_versions};
 
 use crate::{Broker, RequestId};
 pub use fetch::Fetches;
@@ -36,14 +44,16 @@ impl Broker {
     pub(crate) fn serve(&mut self, id: RequestId, Request { header, body }: Request) {
         let version = header.version;
         match body {
-            RequestBody::Produce(request) => produce::handle(self, id, request),
+            RequestBody::Produce(request) => produce::handle(self, id, version, request),
             RequestBody::Fetch(request) => fetch::handle(self, id, version, request),
             RequestBody::ListOffsets(request) => list_offsets::handle(self, id, version, request),
             RequestBody::Metadata(request) => metadata::handle(self, id, version, request),
             RequestBody::ApiVersions(_) => self.respond(id, api_versions(version)),
             RequestBody::CreateTopics(request) => create_topics::handle(self, id, request),
             RequestBody::DeleteTopics(request) => delete_topics::handle(self, id, request),
-            RequestBody::InitProducerId(request) => init_producer_id::handle(self, id, request),
+            RequestBody::InitProducerId(request) => {
+                init_producer_id::handle(self, id, version, request)
+            }
             RequestBody::OffsetForLeaderEpoch(request) => {
                 offset_for_leader_epoch::handle(self, id, request);
             }
@@ -64,6 +74,44 @@ impl Broker {
                 list_partition_reassignments::handle(self, id, request)
             }
             RequestBody::DescribeCluster(request) => describe_cluster::handle(self, id, request),
+            RequestBody::FindCoordinator(request) => {
+                find_coordinator::handle(self, id, version, request)
+            }
+            RequestBody::JoinGroup(request) => membership::join(self, id, &header, request),
+            RequestBody::SyncGroup(request) => membership::sync(self, id, request),
+            RequestBody::Heartbeat(request) => membership::heartbeat(self, id, request),
+            RequestBody::LeaveGroup(request) => membership::leave(self, id, version, request),
+            RequestBody::ConsumerGroupHeartbeat(request) => {
+                membership::consumer_heartbeat(self, id, &header, request)
+            }
+            RequestBody::OffsetCommit(request) => offset_commit::handle(self, id, version, request),
+            RequestBody::OffsetFetch(request) => offset_fetch::handle(self, id, version, request),
+            RequestBody::OffsetDelete(request) => group_admin::delete_offsets(self, id, request),
+            RequestBody::ListGroups(request) => group_admin::list(self, id, request),
+            RequestBody::DescribeGroups(request) => {
+                group_admin::describe(self, id, version, request)
+            }
+            RequestBody::ConsumerGroupDescribe(request) => {
+                group_admin::describe_consumers(self, id, request)
+            }
+            RequestBody::DeleteGroups(request) => group_admin::delete(self, id, request),
+            RequestBody::AddPartitionsToTxn(request) => {
+                transactions::add_partitions(self, id, version, request)
+            }
+            RequestBody::AddOffsetsToTxn(request) => {
+                transactions::add_offsets(self, id, version, request)
+            }
+            RequestBody::TxnOffsetCommit(request) => {
+                offset_commit::in_transaction(self, id, version, request)
+            }
+            RequestBody::EndTxn(request) => transactions::end(self, id, version, request),
+            RequestBody::ListTransactions(request) => transaction_admin::list(self, id, request),
+            RequestBody::DescribeTransactions(request) => {
+                transaction_admin::describe(self, id, request)
+            }
+            RequestBody::DescribeProducers(request) => {
+                describe_producers::handle(self, id, request)
+            }
         }
     }
 }
@@ -79,4 +127,15 @@ fn by_topic<T>(
     let mut topics = BTreeMap::<_, Vec<T>>::new();
     rows.for_each(|(topic, row)| topics.entry(topic).or_default().push(row));
     topics.into_iter()
+}
+
+fn code_of<T>(result: &Result<T, ErrorCode>) -> i16 {
+    result.as_ref().err().map_or(0, ErrorCode::code)
+}
+
+/// Keeps the first of each key, so that a small request cannot earn one large answer many times.
+fn distinct<T, K: Ord>(mut items: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
+    let mut seen = BTreeSet::new();
+    items.retain(|item| seen.insert(key(item)));
+    items
 }

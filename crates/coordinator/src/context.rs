@@ -1,13 +1,13 @@
 //! What a coordinator is told with each request, and what it leaves behind.
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{LeaderEpoch, Now, PartitionId, ProducerId};
+use hawser_model::{LeaderEpoch, Now, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
-use hawser_protocol::peer::transaction::Marker;
+use hawser_protocol::peer::transaction::Delivery;
 
 use crate::transactions::Granted;
-use crate::{Entry, Name, Settings};
+use crate::{Entry, Settings};
 
 pub struct Context<'a> {
     pub now: Now,
@@ -25,6 +25,7 @@ pub struct Output {
     /// Each is appended as one batch, so it survives whole or not at all.
     pub entries: Vec<Entry>,
     pub replies: Vec<(Ticket, Reply)>,
+    /// Each comes again until all its partitions have committed its marker.
     pub deliveries: Vec<Delivery>,
 }
 
@@ -39,12 +40,4 @@ pub enum Reply {
     Synced(SyncGroupResponse),
     Granted(Granted),
     Refused(ErrorCode),
-}
-
-/// A marker for the leaders of these partitions. It comes again until each has committed it.
-#[derive(Debug)]
-pub struct Delivery {
-    pub transactional_id: Name,
-    pub marker: Marker,
-    pub partitions: Vec<PartitionId>,
 }

@@ -9,7 +9,7 @@
 //! edited: its successor is a new variant at the end of the enum that holds it.
 
 use bytes::Bytes;
-use hawser_model::{LeaderEpoch, ProducerIdentity, Timestamp, TransactionSerial};
+use hawser_model::{ProducerIdentity, Timestamp};
 use hawser_protocol::batch::{Batch, Builder, Kind, Stamp, Submitted};
 use hawser_protocol::peer::transaction::Marker;
 use serde::Serialize;
@@ -48,13 +48,7 @@ impl Entry {
                 (Builder::new().transactional(stamp), records)
             }
             Self::Marker(Marker { producer, serial, outcome }) => {
-                return Submitted::marker(
-                    producer.id,
-                    producer.epoch,
-                    *outcome,
-                    LeaderEpoch::new(serial.get()),
-                    time,
-                );
+                return Submitted::marker(producer.id, producer.epoch, *outcome, *serial, time);
             }
         };
         for record in records {
@@ -79,11 +73,9 @@ impl Entry {
         Ok(match contents.kind {
             Kind::Plain => Self::Records(records()?),
             Kind::Transactional => Self::Transactional(producer?, records()?),
-            Kind::Marker { outcome, coordinator_epoch } => Self::Marker(Marker {
-                producer: producer?,
-                serial: TransactionSerial::new(coordinator_epoch.get()),
-                outcome,
-            }),
+            Kind::Marker { outcome, serial } => {
+                Self::Marker(Marker { producer: producer?, serial, outcome })
+            }
         })
     }
 }

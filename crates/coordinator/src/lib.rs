@@ -18,7 +18,7 @@ pub mod groups;
 mod settings;
 pub mod transactions;
 
-pub use context::{Context, Delivery, Output, Reply, Ticket};
+pub use context::{Context, Output, Reply, Ticket};
 pub use entry::{Entry, Record, Unreadable};
 pub use groups::Groups;
 pub use settings::Settings;

@@ -18,13 +18,13 @@ use std::time::Duration;
 use hawser_model::{Instant, PartitionId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::Marker;
+use hawser_protocol::peer::transaction::{Delivery, Protocol};
 use serde::{Deserialize, Serialize};
 
 use self::state::{Phase, State, Verdict};
 use crate::alarms::Alarms;
 use crate::entry::Record;
-use crate::{Context, Delivery, Entry, Machine, Name, Reply, Ticket, Unreadable};
+use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
 
 /// How soon markers that were not acknowledged go out again.
 const REDELIVERY_INTERVAL: Duration = Duration::from_millis(200);
@@ -60,15 +60,6 @@ pub enum Call {
         outcome: Outcome,
         protocol: Protocol,
     },
-}
-
-/// The two versions of the transaction protocol (KIP-890).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Protocol {
-    /// The client lists its partitions, and keeps its epoch from one transaction to the next.
-    First,
-    /// Leaders list their partitions, and each transaction has an epoch of its own.
-    Second,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,16 +130,11 @@ impl Transactions {
     }
 
     /// The leaders of these partitions have committed a transaction's marker.
-    pub fn delivered(
-        &mut self,
-        context: &mut Context,
-        id: &str,
-        marker: Marker,
-        partitions: &[PartitionId],
-    ) {
+    pub fn delivered(&mut self, context: &mut Context, receipt: &Delivery) {
+        let Delivery { transactional_id: id, marker, partitions } = receipt;
         let Some(Transaction { state, .. }) = self.ids.get_mut(id) else { return };
         if let Phase::Ending { marker: current, unmarked, .. } = &mut state.phase
-            && *current == marker
+            && current == marker
         {
             for partition in partitions {
                 unmarked.remove(partition);

@@ -62,15 +62,15 @@ impl ProducerIdentity {
 }
 
 number! {
-    /// Counts the transactions of one transactional id, and wraps as a [`Sequence`] does. A marker
-    /// carries it where Kafka puts the coordinator's epoch.
+    /// Counts the transactions of one transactional id, from 1, and wraps as a [`Sequence`] does.
+    /// A marker carries it where Kafka puts the coordinator's epoch.
     TransactionSerial(u32), "{}"
 }
 signed_on_the_wire!(TransactionSerial, i32);
 
 impl TransactionSerial {
     pub const fn next(self) -> Self {
-        Self(Sequence(self.0).plus(1).0)
+        Self(self.0 % Sequence::MASK + 1)
     }
 
     pub const fn is_after(self, other: Self) -> bool {

@@ -19,7 +19,9 @@ pub use compression::Compression;
 pub use record::{Record, Records};
 
 use bytes::{Buf, BufMut, Bytes};
-use hawser_model::{LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_model::{
+    LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial,
+};
 use serde::{Deserialize, Serialize};
 
 use layout::Fields;
@@ -71,7 +73,7 @@ pub enum Kind {
     /// The control batch that ends its producer's transaction.
     Marker {
         outcome: Outcome,
-        coordinator_epoch: LeaderEpoch,
+        serial: TransactionSerial,
     },
 }
 

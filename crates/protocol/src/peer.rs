@@ -28,6 +28,7 @@ pub enum Message {
     Feed(pull::Feed),
     RangeRequest(backfill::RangeRequest),
     RangeReply(backfill::RangeReply),
+    Transaction(transaction::Message),
 }
 
 /// Each has its own connection, so that none queues behind another.
@@ -42,7 +43,7 @@ impl Message {
     pub fn channel(&self) -> Channel {
         match self {
             Self::ToController(_) | Self::ToBroker(_) | Self::Quorum(_) => Channel::Control,
-            Self::Pull(_) | Self::Feed(_) => Channel::Live,
+            Self::Pull(_) | Self::Feed(_) | Self::Transaction(_) => Channel::Live,
             Self::RangeRequest(_) | Self::RangeReply(_) => Channel::Bulk,
         }
     }

@@ -11,7 +11,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::{CopyId, LeaderEpoch, LogPosition, Offset, PartitionId, ProducerId};
+use hawser_model::{
+    CopyId, LeaderEpoch, LogPosition, Offset, PartitionId, ProducerId, TransactionSerial,
+};
 use hawser_protocol::batch::{Batch, Contents};
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_storage::{Change, RecoveredCopy, RecoveredState, Ticket};
@@ -200,6 +202,11 @@ impl Log {
     /// Going by the whole log, committed or not.
     pub fn in_transaction(&self, id: ProducerId) -> bool {
         self.uncommitted.in_transaction(&self.ledger, id)
+    }
+
+    /// Whether the marker of this transaction is still to come, going by the whole log.
+    pub fn awaits_marker(&self, id: ProducerId, serial: TransactionSerial) -> bool {
+        self.producer(id).and_then(Producer::last_marker).is_none_or(|last| serial.is_after(last))
     }
 
     pub fn ledger(&self) -> &Ledger {

@@ -1,33 +1,71 @@
-//! InitProducerId: a new id for an idempotent producer. No controller is needed for it.
+//! InitProducerId: a new id for an idempotent producer, which needs no controller, or the next
+//! epoch of a transactional id, from its coordinator.
 
-use hawser_model::ProducerId;
+use std::time::Duration;
+
+use hawser_coordinator::transactions::Call;
+use hawser_model::{Incarnation, ProducerEpoch, ProducerId, ProducerIdentity};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::messages::{self, InitProducerIdRequest, InitProducerIdResponse};
+use hawser_protocol::kafka::messages::{InitProducerIdRequest, InitProducerIdResponse};
 
+use super::transactions::in_older_words;
 use crate::{Broker, RequestId};
+
+/// From this version on, clients know of PRODUCER_FENCED.
+const FENCED_VERSION: i16 = 4;
+
+/// The end of a run's range is kept for transactional ids whose epochs run out, which cannot be
+/// told to go to another broker.
+const RESERVED_IDS: u32 = 1 << 24;
 
 #[derive(Default)]
 pub struct ProducerIds {
     issued: u32,
 }
 
-impl Broker {
-    /// An id that no broker has issued or ever will. `None` once this run has used up its range.
-    pub(crate) fn issue_producer_id(&mut self) -> Option<ProducerId> {
-        self.producer_ids.issued = self.producer_ids.issued.checked_add(1)?;
-        Some(ProducerId::issued_by(self.controller.incarnation()?, self.producer_ids.issued))
+impl ProducerIds {
+    /// An id that no broker has issued or ever will.
+    pub fn issue(&mut self, incarnation: Incarnation) -> ProducerId {
+        self.issued += 1;
+        ProducerId::issued_by(incarnation, self.issued)
+    }
+
+    fn has_room(&self) -> bool {
+        self.issued < u32::MAX - RESERVED_IDS
     }
 }
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: InitProducerIdRequest) {
-    let issued = match request.transactional_id {
-        Some(_) => Err(ErrorCode::NotCoordinator),
-        None => broker.issue_producer_id().ok_or(ErrorCode::CoordinatorNotAvailable),
+pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitProducerIdRequest) {
+    let Some(incarnation) =
+        broker.controller.incarnation().filter(|_| broker.producer_ids.has_room())
+    else {
+        return respond(broker, id, Err(ErrorCode::CoordinatorNotAvailable));
     };
-    let response = InitProducerIdResponse::default();
-    let response = match issued {
-        Ok(producer) => response.with_producer_id(messages::ProducerId(producer.to_wire())),
-        Err(code) => response.with_error_code(code.code()).with_producer_epoch(-1),
+    if (*request.producer_id < 0) != (request.producer_epoch < 0) {
+        return respond(broker, id, Err(ErrorCode::InvalidRequest));
+    }
+    let Some(transactional_id) = &request.transactional_id else {
+        let (issued, epoch) = (broker.producer_ids.issue(incarnation), ProducerEpoch::default());
+        return respond(broker, id, Ok(ProducerIdentity { id: issued, epoch }));
+    };
+    let init = Call::Init {
+        timeout: Duration::from_millis(request.transaction_timeout_ms.try_into().unwrap_or(0)),
+        former: ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch),
+    };
+    broker.call_transactions(transactional_id, init, move |broker, result| {
+        let result = result.map_err(|code| in_older_words(code, version < FENCED_VERSION));
+        respond(broker, id, result.map(|granted| granted.producer));
+    });
+}
+
+fn respond(broker: &mut Broker, id: RequestId, result: Result<ProducerIdentity, ErrorCode>) {
+    let response = match result {
+        Ok(producer) => InitProducerIdResponse::default()
+            .with_producer_id(producer.id.to_wire().into())
+            .with_producer_epoch(producer.epoch.to_wire()),
+        Err(code) => {
+            InitProducerIdResponse::default().with_error_code(code.code()).with_producer_epoch(-1)
+        }
     };
     broker.respond(id, response);
 }

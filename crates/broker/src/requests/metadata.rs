@@ -18,7 +18,7 @@ use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
 use super::text;
 use crate::stream::is_up;
-use crate::{Broker, RequestId};
+use crate::{Broker, ConnectionId, RequestId};
 
 const CACHE_BYTES: usize = 16 << 20;
 const CACHE_ENTRIES: usize = 256;
@@ -47,12 +47,17 @@ impl MetadataCache {
     }
 }
 
+impl Broker {
+    /// Whether a client should ask another broker who leads. No error makes it do that, but a
+    /// closed connection does.
+    pub(super) fn should_send_elsewhere(&self, connection: ConnectionId) -> bool {
+        let now = self.clock.now();
+        self.controller.is_out_of_touch(now) && self.connections.might_be_misled(connection, now)
+    }
+}
+
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: MetadataRequest) {
-    let now = broker.clock.now();
-    if broker.controller.is_out_of_touch(now)
-        && broker.connections.might_be_misled(id.connection, now)
-    {
-        // No error makes a client ask elsewhere, but a closed connection does.
+    if broker.should_send_elsewhere(id.connection) {
         return broker.respond(id, Response::HangUp);
     }
     let question: Question =

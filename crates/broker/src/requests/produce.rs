@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
-use hawser_model::{CopyId, Offset, Timestamp, TimestampKind};
+use hawser_model::{CopyId, Offset, ProducerIdentity, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
-use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
+use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
+use hawser_protocol::peer::transaction::Protocol;
 use hawser_replication::Verdict;
 
+use crate::coordinators::Writer;
 use crate::gather::Part;
 use crate::lookup::Named;
 use crate::{Broker, ConnectionId, RequestId};
@@ -18,15 +20,31 @@ use crate::{Broker, ConnectionId, RequestId};
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: produce::Request) {
-    let produce::Request { acks, timeout, partitions, .. } = request;
+/// The versions that first know of TRANSACTION_ABORTABLE, and that first leave it to the leader to
+/// list its partition in a transaction.
+const ABORTABLE_VERSION: i16 = 11;
+const SECOND_PROTOCOL_VERSION: i16 = 12;
+
+pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: produce::Request) {
+    let produce::Request { acks, timeout, partitions, transactional_id } = request;
+    let patience = timeout.max(LEAST_PATIENCE);
     let begin = |broker: &mut Broker, data: PartitionData, part| {
         let PartitionData { topic, index, batch } = data;
         let stamp = batch.as_ref().ok().and_then(|batch| batch.contents.producer);
         let reply = Reply { connection: id.connection, topic, index, stamp, part };
         match batch {
             _ if !(-1..=1).contains(&acks) => reply.refuse(broker, ErrorCode::InvalidRequiredAcks),
-            Ok(batch) => write(broker, batch, timeout.max(LEAST_PATIENCE), reply),
+            Ok(batch) if batch.contents.kind == Kind::Plain => {
+                write(broker, batch, patience, reply)
+            }
+            Ok(batch) => write_in_transaction(
+                broker,
+                transactional_id.as_ref(),
+                version,
+                batch,
+                patience,
+                reply,
+            ),
             Err(refusal) => reply.send(broker, Err(refusal)),
         }
     };
@@ -38,6 +56,43 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: produce::Request) {
             _ => produce::Response { partitions }.into(),
         };
         broker.respond(id, response);
+    });
+}
+
+fn write_in_transaction(
+    broker: &mut Broker,
+    transactional_id: Option<&StrBytes>,
+    version: i16,
+    batch: Submitted,
+    patience: Duration,
+    reply: Reply,
+) {
+    let (Some(transactional_id), Some(Stamp { id, epoch, .. })) = (transactional_id, reply.stamp)
+    else {
+        return reply.refuse(broker, ErrorCode::TransactionalIdAuthorizationFailed);
+    };
+    let named = broker.find(&reply.topic, reply.index);
+    let partition =
+        match named.and_then(|named| check_against_topic(&batch, named).and(Ok(named.id))) {
+            Ok(partition) => partition,
+            Err(code) => return reply.refuse(broker, code),
+        };
+    let writer = Writer {
+        transactional_id: transactional_id.as_str().into(),
+        producer: ProducerIdentity { id, epoch },
+        protocol: Protocol::at(version, SECOND_PROTOCOL_VERSION),
+    };
+    broker.when_enlisted(writer, partition, move |broker, admission| {
+        use ErrorCode::*;
+        let code = match admission {
+            Ok(()) => return write(broker, batch, patience, reply),
+            Err(ProducerFenced) => InvalidProducerEpoch,
+            Err(InvalidTxnState) if version >= ABORTABLE_VERSION => TransactionAbortable,
+            // A producer expects no word of coordinators here. This one it simply retries.
+            Err(CoordinatorNotAvailable) => NotEnoughReplicas,
+            Err(code) => code,
+        };
+        reply.refuse(broker, code);
     });
 }
 
@@ -117,6 +172,11 @@ fn decide(broker: &mut Broker, batch: &Submitted, reply: &Reply) -> Result<Decis
             return Err(ErrorCode::KafkaStorageError);
         }
         Verdict::OutOfOrder => Decision::Reject { copy, code: ErrorCode::OutOfOrderSequenceNumber },
+        _ if batch.contents.kind == Kind::Plain
+            && reply.stamp.is_some_and(|stamp| leading.log.in_transaction(stamp.id)) =>
+        {
+            Decision::Reject { copy, code: ErrorCode::InvalidTxnState }
+        }
         Verdict::Next | Verdict::Unverifiable => {
             Decision::Append { copy, timestamps: named.topic.settings.timestamps }
         }
@@ -130,8 +190,6 @@ fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<
         Err(ErrorCode::MessageTooLarge)
     } else if topic.settings.cleanup.compact && !batch.all_keyed {
         Err(ErrorCode::InvalidRecord)
-    } else if batch.contents.kind != Kind::Plain {
-        Err(ErrorCode::InvalidTxnState)
     } else {
         Ok(())
     }

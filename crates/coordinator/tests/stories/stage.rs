@@ -5,12 +5,13 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use hawser_coordinator::groups::Client;
-use hawser_coordinator::{Context, Delivery, Entry, Machine, Output, Reply, Settings, Ticket};
+use hawser_coordinator::{Context, Entry, Machine, Output, Reply, Settings, Ticket};
 use hawser_model::metadata::{Cluster, Partition, Record};
 use hawser_model::{
     LeaderEpoch, Lineage, Now, Offset, PartitionId, ProducerId, Timestamp, TopicId,
 };
 use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::peer::transaction::Delivery;
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const DAY: Duration = Duration::from_secs(24 * 3600);

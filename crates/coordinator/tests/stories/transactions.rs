@@ -1,12 +1,12 @@
 //! Transactional ids: fencing, retries, timeouts and markers.
 
-use hawser_coordinator::transactions::{Call, Protocol};
+use hawser_coordinator::transactions::Call;
 use hawser_coordinator::{Reply, Ticket, Transactions};
 use hawser_model::metadata::Record;
 use hawser_model::{PartitionId, ProducerIdentity};
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{self, *};
-use hawser_protocol::peer::transaction::Marker;
+use hawser_protocol::peer::transaction::{Delivery, Marker, Protocol};
 
 use crate::stage::{DAY, SECOND, Stage, at};
 
@@ -45,9 +45,9 @@ impl Stage<Transactions> {
     }
 
     fn acknowledge(&mut self, marker: Marker, partitions: &[PartitionId]) {
-        self.act(|transactions, context| {
-            transactions.delivered(context, TRUCK, marker, partitions)
-        });
+        let receipt =
+            Delivery { transactional_id: TRUCK.into(), marker, partitions: partitions.to_vec() };
+        self.act(|transactions, context| transactions.delivered(context, &receipt));
     }
 
     /// Every leader commits the latest marker.

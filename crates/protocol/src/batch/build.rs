@@ -1,6 +1,6 @@
 //! Makes batches: the coordinators' own records, transaction markers, and load for tests.
 
-use hawser_model::{LeaderEpoch, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
 
 use super::layout::{self, Fields};
 use super::{Compression, Outcome, Stamp, Submitted, record};
@@ -96,12 +96,12 @@ impl Submitted {
         id: ProducerId,
         epoch: ProducerEpoch,
         outcome: Outcome,
-        coordinator_epoch: LeaderEpoch,
+        serial: TransactionSerial,
         time: Timestamp,
     ) -> Self {
         let mut builder = Builder::new().transactional(Stamp { id, epoch, sequence: None });
         builder.fields.attributes |= layout::CONTROL;
-        let (key, value) = layout::marker_record(outcome, coordinator_epoch);
+        let (key, value) = layout::marker_record(outcome, serial);
         builder.record(time, Some(&key), Some(&value)).finish()
     }
 }

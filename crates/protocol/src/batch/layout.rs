@@ -7,7 +7,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as crc32c;
-use hawser_model::{LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
 
 use super::{Compression, Contents, Invalid, Kind, Outcome, PREFIX_BYTES, Stamp, record};
 
@@ -125,8 +125,8 @@ impl Fields {
 }
 
 /// A marker's one record: its key and its value, each led by a version of 0.
-pub fn marker_record(outcome: Outcome, coordinator_epoch: LeaderEpoch) -> ([u8; 4], [u8; 6]) {
-    let [a, b, c, d] = coordinator_epoch.get().to_be_bytes();
+pub fn marker_record(outcome: Outcome, serial: TransactionSerial) -> ([u8; 4], [u8; 6]) {
+    let [a, b, c, d] = serial.get().to_be_bytes();
     ([0, 0, 0, u8::from(outcome == Outcome::Commit)], [0, 0, a, b, c, d])
 }
 
@@ -137,8 +137,8 @@ fn read_marker(mut records: &[u8]) -> Option<Kind> {
         [0, 1] => Outcome::Commit,
         _ => return None,
     };
-    let coordinator_epoch = LeaderEpoch::new(record.value?.get(2..6)?.get_u32());
-    Some(Kind::Marker { outcome, coordinator_epoch })
+    let serial = TransactionSerial::new(record.value?.get(2..6)?.get_u32());
+    Some(Kind::Marker { outcome, serial })
 }
 
 pub fn prefix(base: Offset, epoch: i32, body: &[u8]) -> [u8; PREFIX_BYTES] {

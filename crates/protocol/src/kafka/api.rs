@@ -109,4 +109,26 @@ served! {
     ListPartitionReassignments 0..=0,
         m::ListPartitionReassignmentsRequest => m::ListPartitionReassignmentsResponse;
     DescribeCluster 0..=2, m::DescribeClusterRequest => m::DescribeClusterResponse;
+    FindCoordinator 0..=6, m::FindCoordinatorRequest => m::FindCoordinatorResponse;
+    JoinGroup 0..=9, m::JoinGroupRequest => m::JoinGroupResponse;
+    SyncGroup 0..=5, m::SyncGroupRequest => m::SyncGroupResponse;
+    Heartbeat 0..=4, m::HeartbeatRequest => m::HeartbeatResponse;
+    LeaveGroup 0..=5, m::LeaveGroupRequest => m::LeaveGroupResponse;
+    ConsumerGroupHeartbeat 0..=1,
+        m::ConsumerGroupHeartbeatRequest => m::ConsumerGroupHeartbeatResponse;
+    OffsetCommit 2..=10, m::OffsetCommitRequest => m::OffsetCommitResponse;
+    OffsetFetch 1..=10, m::OffsetFetchRequest => m::OffsetFetchResponse;
+    OffsetDelete 0..=0, m::OffsetDeleteRequest => m::OffsetDeleteResponse;
+    ListGroups 0..=5, m::ListGroupsRequest => m::ListGroupsResponse;
+    DescribeGroups 0..=6, m::DescribeGroupsRequest => m::DescribeGroupsResponse;
+    ConsumerGroupDescribe 0..=1,
+        m::ConsumerGroupDescribeRequest => m::ConsumerGroupDescribeResponse;
+    DeleteGroups 0..=3, m::DeleteGroupsRequest => m::DeleteGroupsResponse;
+    AddPartitionsToTxn 0..=3, m::AddPartitionsToTxnRequest => m::AddPartitionsToTxnResponse;
+    AddOffsetsToTxn 0..=4, m::AddOffsetsToTxnRequest => m::AddOffsetsToTxnResponse;
+    TxnOffsetCommit 0..=5, m::TxnOffsetCommitRequest => m::TxnOffsetCommitResponse;
+    EndTxn 0..=5, m::EndTxnRequest => m::EndTxnResponse;
+    ListTransactions 0..=2, m::ListTransactionsRequest => m::ListTransactionsResponse;
+    DescribeTransactions 0..=0, m::DescribeTransactionsRequest => m::DescribeTransactionsResponse;
+    DescribeProducers 0..=0, m::DescribeProducersRequest => m::DescribeProducersResponse;
 }

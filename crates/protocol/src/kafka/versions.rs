@@ -1,9 +1,14 @@
 //! ApiVersions: tells a client which requests it may send.
 
-use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::api_versions_response::{
+    ApiVersion, FinalizedFeatureKey, SupportedFeatureKey,
+};
 use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 
 use super::{ErrorCode, SERVED};
+
+/// Clients use the second transaction protocol and broker-assigned groups only if they see these.
+const FEATURES: [(&str, i16); 2] = [("group.version", 1), ("transaction.version", 2)];
 
 pub fn is_served(key: ApiKey, version: i16) -> bool {
     SERVED.iter().any(|(served, versions)| *served == key && versions.contains(&version))
@@ -21,8 +26,19 @@ pub fn api_versions(version: i16) -> ApiVersionsResponse {
             .with_min_version(min)
             .with_max_version(*versions.end())
     });
+    let supported = FEATURES.map(|(name, level)| {
+        let feature = SupportedFeatureKey::default().with_name(name.into());
+        feature.with_min_version(level).with_max_version(level)
+    });
+    let finalized = FEATURES.map(|(name, level)| {
+        let feature = FinalizedFeatureKey::default().with_name(name.into());
+        feature.with_min_version_level(level).with_max_version_level(level)
+    });
     let error = (!is_served(ApiKey::ApiVersions, version)).then_some(ErrorCode::UnsupportedVersion);
     ApiVersionsResponse::default()
         .with_error_code(error.map_or(0, |error| error.code()))
         .with_api_keys(ranges.collect())
+        .with_supported_features(supported.into())
+        .with_finalized_features(finalized.into())
+        .with_finalized_features_epoch(0)
 }

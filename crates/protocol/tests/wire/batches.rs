@@ -1,7 +1,7 @@
 use std::io::Write;
 
 use bytes::{BufMut, Bytes};
-use hawser_model::{LeaderEpoch, Offset, Timestamp};
+use hawser_model::{Offset, Timestamp, TransactionSerial};
 use hawser_protocol::batch::*;
 use kafka_protocol::records::RecordBatchDecoder;
 use lz4_flex::frame::{BlockMode, BlockSize, FrameEncoder, FrameInfo};
@@ -167,10 +167,10 @@ fn compaction_keeps_offsets_and_sequences_even_with_no_record_left() {
 #[test]
 fn a_marker_reads_back_but_no_client_may_send_one() {
     for outcome in [Outcome::Commit, Outcome::Abort] {
-        let coordinator_epoch = LeaderEpoch::new(3);
+        let serial = TransactionSerial::new(3);
         let time = Timestamp::new(1);
-        let marker = Submitted::marker(TRUCK.id, TRUCK.epoch, outcome, coordinator_epoch, time);
-        assert_eq!(marker.contents.kind, Kind::Marker { outcome, coordinator_epoch });
+        let marker = Submitted::marker(TRUCK.id, TRUCK.epoch, outcome, serial, time);
+        assert_eq!(marker.contents.kind, Kind::Marker { outcome, serial });
         assert_eq!(check(on_the_wire(&marker)), Err(Invalid::Attributes));
     }
 }

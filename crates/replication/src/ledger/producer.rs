@@ -8,7 +8,7 @@
 
 use std::cmp::Ordering;
 
-use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub struct Producer {
     pub next_sequence: Sequence,
     /// By the leader's clock: a scan may be a day old when it is sent.
     pub last_seen: Timestamp,
+    /// Of the latest transaction that has ended here, in any epoch. 0 if none has.
+    last_marker: TransactionSerial,
     /// Newest first. A span of 0 marks an unused place.
     bases: [Offset; REMEMBERED],
     spans: [u32; REMEMBERED],
@@ -52,9 +54,14 @@ impl Producer {
             epoch: stamp.epoch,
             next_sequence: Sequence::ZERO,
             last_seen: Timestamp::default(),
+            last_marker: TransactionSerial::default(),
             bases: [Offset::ZERO; REMEMBERED],
             spans: [0; REMEMBERED],
         }
+    }
+
+    pub fn last_marker(&self) -> Option<TransactionSerial> {
+        Some(self.last_marker).filter(|serial| serial.get() > 0)
     }
 
     pub fn judge(&self, stamp: Stamp, span: u32) -> Verdict {
@@ -80,7 +87,10 @@ impl Producer {
     /// Takes in a batch of the log. It judges nothing: the leader did.
     pub fn apply(&mut self, stamp: Stamp, batch: &BatchHeader) {
         if stamp.epoch > self.epoch {
-            *self = Self::new(stamp);
+            *self = Self { last_marker: self.last_marker, ..Self::new(stamp) };
+        }
+        if let Kind::Marker { serial, .. } = batch.contents.kind {
+            self.last_marker = serial;
         }
         self.last_seen = batch.appended_at;
         let is_marker = matches!(batch.contents.kind, Kind::Marker { .. });

@@ -1,7 +1,7 @@
 //! Batches and requests made by hand, all for a topic's first partition.
 
 use hawser_clients::name;
-use hawser_model::{LeaderEpoch, ProducerEpoch, ProducerId, Timestamp};
+use hawser_model::{ProducerEpoch, ProducerId, Timestamp, TransactionSerial};
 use hawser_protocol::batch::{Builder, Outcome, Submitted};
 use hawser_protocol::kafka::client;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
@@ -64,7 +64,7 @@ pub fn spoiled_batches() -> Vec<(&'static str, Vec<u8>)> {
         bytes
     };
     let (id, epoch, time) = (ProducerId::new(1), ProducerEpoch::new(0), Timestamp::new(FIRST_TIME));
-    let marker = Submitted::marker(id, epoch, Outcome::Commit, LeaderEpoch::new(0), time);
+    let marker = Submitted::marker(id, epoch, Outcome::Commit, TransactionSerial::new(1), time);
     vec![
         ("a bad CRC", [&good[..good.len() - 2], b"?\0"].concat()),
         ("no batch", Vec::new()),

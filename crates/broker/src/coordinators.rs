@@ -1,0 +1,257 @@
+//! Runs a coordinator for each partition of the two internal topics that this broker leads.
+//!
+//! # Invariant
+//!
+//! Nothing that a coordinator says leaves this broker until all that it had written by then is
+//! committed, and it is known to have still led the partition when it spoke. A write that commits
+//! proves both. If either fails, the client is told to find its coordinator again.
+
+mod enlist;
+mod markers;
+mod office;
+mod topics;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_coordinator::{Context, Groups, Machine, Output, Reply, Ticket, Transactions};
+use hawser_model::metadata::Topic;
+use hawser_model::{NodeId, Offset};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::transaction::Message;
+
+use crate::Broker;
+use crate::broker::Then;
+use enlist::Enlistments;
+pub use enlist::Writer;
+use office::{Office, Term};
+
+/// How long an answer waits for a commit. Stock clients wait far longer for the answer.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Coordinators {
+    groups: Department<Groups>,
+    transactions: Department<Transactions>,
+    enlistments: Enlistments,
+    /// A leadership of one of their partitions may have begun or ended.
+    needs_review: bool,
+    last_ticket: u64,
+}
+
+/// The coordinators of one kind.
+#[derive(Default)]
+pub struct Department<M> {
+    /// By partition index.
+    offices: BTreeMap<u32, Office<M>>,
+    /// Not empty while the controller is being asked to create the topic.
+    awaiting_topic: Vec<Then<()>>,
+}
+
+pub trait Kind: Machine + 'static {
+    const TOPIC: &str;
+
+    fn department(coordinators: &mut Coordinators) -> &mut Department<Self>;
+}
+
+impl Kind for Groups {
+    const TOPIC: &str = Topic::GROUPS;
+
+    fn department(coordinators: &mut Coordinators) -> &mut Department<Self> {
+        &mut coordinators.groups
+    }
+}
+
+impl Kind for Transactions {
+    const TOPIC: &str = Topic::TRANSACTIONS;
+
+    fn department(coordinators: &mut Coordinators) -> &mut Department<Self> {
+        &mut coordinators.transactions
+    }
+}
+
+/// What a request needs of its coordinator's partition.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// It seldom writes, if ever, so it is served even while nothing can be committed.
+    Read,
+    Write,
+}
+
+impl Coordinators {
+    pub fn review(&mut self) {
+        self.needs_review = true;
+    }
+
+    /// A leader can be deposed, or lose its disk, with no word from the controller.
+    pub fn tick(&mut self) {
+        self.needs_review |=
+            !self.groups.offices.is_empty() || !self.transactions.offices.is_empty();
+    }
+}
+
+impl Broker {
+    /// Puts a question to the coordinator of `key`, which answers on the spot.
+    pub(crate) fn consult<M: Kind, T: Send + 'static>(
+        &mut self,
+        key: &str,
+        access: Access,
+        act: impl FnOnce(&mut M, &mut Context) -> Result<T, ErrorCode>,
+        then: impl FnOnce(&mut Self, Result<T, ErrorCode>) + Send + 'static,
+    ) {
+        match self.office_for::<M>(key, access) {
+            Ok(term) => self.consult_office(term, act, then),
+            Err(code) => then(self, Err(code)),
+        }
+    }
+
+    /// Puts one question to every coordinator of a kind on this broker.
+    pub(crate) fn consult_all<M: Kind, T: Send + 'static>(
+        &mut self,
+        mut act: impl FnMut(&mut M, &mut Context) -> Vec<T>,
+        then: impl FnOnce(&mut Self, Result<Vec<T>, ErrorCode>) + Send + 'static,
+    ) {
+        self.gather(
+            self.partitions_led::<M>(),
+            |broker, index, part| match broker.open_office::<M>(index, Access::Read) {
+                Ok(term) => broker.consult_office(
+                    term,
+                    |machine, context| Ok(act(machine, context)),
+                    |broker, found| part.fill(broker, found),
+                ),
+                Err(code) => part.fill(broker, Err(code)),
+            },
+            |broker, parts: Vec<Result<Vec<T>, _>>| {
+                let all = parts.into_iter().collect::<Result<Vec<_>, _>>();
+                // The one error after which every client asks this same broker again.
+                let all = all.or(Err(ErrorCode::CoordinatorLoadInProgress));
+                then(broker, all.map(|parts| parts.into_iter().flatten().collect()));
+            },
+        );
+    }
+
+    /// Hands the coordinator of `key` a request that it may keep waiting.
+    pub(crate) fn petition<M: Kind>(
+        &mut self,
+        key: &str,
+        act: impl FnOnce(&mut M, &mut Context, Ticket),
+        then: impl FnOnce(&mut Self, Reply) + Send + 'static,
+    ) {
+        let term = match self.office_for::<M>(key, Access::Write) {
+            Ok(term) => term,
+            Err(code) => return then(self, Reply::Refused(code)),
+        };
+        self.coordinators.last_ticket += 1;
+        let ticket = Ticket(self.coordinators.last_ticket);
+        self.office::<M>(term).expect("it was just found").tickets.insert(ticket, Box::new(then));
+        self.prompt(term, |machine, context| act(machine, context, ticket));
+    }
+
+    fn consult_office<M: Kind, T: Send + 'static>(
+        &mut self,
+        term: Term,
+        act: impl FnOnce(&mut M, &mut Context) -> Result<T, ErrorCode>,
+        then: impl FnOnce(&mut Self, Result<T, ErrorCode>) + Send + 'static,
+    ) {
+        let (result, out) = self.run(term, act);
+        let then = move |broker: &mut Self, held: Result<(), _>| then(broker, held.and(result));
+        self.publish::<M>(term, out, Some(Box::new(then)));
+    }
+
+    /// Has an open office do something for which nobody waits here.
+    fn prompt<M: Kind>(&mut self, term: Term, act: impl FnOnce(&mut M, &mut Context)) {
+        let ((), out) = self.run(term, act);
+        self.publish::<M>(term, out, None);
+    }
+
+    fn run<M: Kind, T>(
+        &mut self,
+        term: Term,
+        act: impl FnOnce(&mut M, &mut Context) -> T,
+    ) -> (T, Output) {
+        let mut out = Output::default();
+        let incarnation = self.controller.incarnation().expect("only a registered broker leads");
+        let mut context = Context {
+            now: self.clock.both(),
+            epoch: term.epoch,
+            settings: &self.config.settings.coordinator,
+            cluster: &self.cluster,
+            new_producer_id: &mut || self.producer_ids.issue(incarnation),
+            out: &mut out,
+        };
+        let office = M::department(&mut self.coordinators).offices.get_mut(&term.index);
+        let result = act(&mut office.expect("the office is open").machine, &mut context);
+        self.set_alarm::<M>(term);
+        (result, out)
+    }
+
+    /// Appends the entries, and lets the rest out once it is safe to.
+    fn publish<M: Kind>(
+        &mut self,
+        term: Term,
+        Output { entries, replies, deliveries }: Output,
+        then: Option<Then<Result<(), ErrorCode>>>,
+    ) {
+        for entry in &entries {
+            self.append_entry(term.copy, entry);
+        }
+        if replies.is_empty() && deliveries.is_empty() && then.is_none() {
+            return;
+        }
+        let tickets = &mut self.office::<M>(term).expect("the office is open").tickets;
+        let claim = |(ticket, reply)| (tickets.remove(&ticket).expect("it has one reply"), reply);
+        let replies: Vec<_> = replies.into_iter().map(claim).collect();
+        self.when_safe(term, !entries.is_empty(), move |broker, held| {
+            for (then, reply) in replies {
+                then(broker, held.map_or_else(Reply::Refused, |()| reply));
+            }
+            for delivery in deliveries.into_iter().filter(|_| held.is_ok()) {
+                broker.deliver(delivery);
+            }
+            then.into_iter().for_each(|then| then(broker, held));
+        });
+    }
+
+    fn when_safe(
+        &mut self,
+        term: Term,
+        has_written: bool,
+        then: impl FnOnce(&mut Self, Result<(), ErrorCode>) + Send + 'static,
+    ) {
+        let end = self.as_leading(term.copy).expect("the office is open").log.end();
+        let await_commit = move |broker: &mut Self, leads: bool| match end {
+            _ if !leads => then(broker, Err(ErrorCode::NotCoordinator)),
+            Offset::ZERO => then(broker, Ok(())),
+            _ => broker.when_committed(term.copy, last(end), PATIENCE, |broker, outcome| {
+                then(broker, outcome.or(Err(ErrorCode::CoordinatorNotAvailable)));
+            }),
+        };
+        if has_written {
+            await_commit(self, true);
+        } else {
+            self.when_confirmed(term.copy, await_commit);
+        }
+    }
+
+    pub(crate) fn settle_coordinators(&mut self) {
+        if std::mem::take(&mut self.coordinators.needs_review) {
+            self.review_offices::<Groups>();
+            self.review_offices::<Transactions>();
+        }
+        self.send_enlistments();
+    }
+
+    pub(crate) fn take_transaction_message(&mut self, from: NodeId, message: Message) {
+        match message {
+            Message::Enlist(id, enlist) => self.take_enlist(from, id, enlist),
+            Message::Enlisted(id, result) => self.take_enlisted(id, result),
+            Message::Mark(delivery) => self.take_marker(from, delivery),
+            Message::Marked(delivery) => self.take_receipt(&delivery),
+        }
+    }
+}
+
+/// The last offset of a log that is not empty.
+fn last(end: Offset) -> Offset {
+    Offset::new(end.get() - 1)
+}

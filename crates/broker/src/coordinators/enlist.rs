@@ -1,0 +1,178 @@
+//! Holds a transaction's first write to a partition until its coordinator has listed the partition.
+//!
+//! # Invariant
+//!
+//! A transaction is open in a partition only if its marker is still to come there. The coordinator
+//! names the transaction that it vouches for, and the write is let in only if the log lacks that
+//! one's marker at the moment of the append. However long either message took, nothing can hang.
+//!
+//! A producer's later writes to the partition wait behind the first, so they keep their order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_coordinator::transactions::{Call, Granted};
+use hawser_coordinator::{Reply, Transactions};
+use hawser_model::{Instant, NodeId, PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::control::AskId;
+use hawser_protocol::peer::transaction::{Enlist, Message, Protocol};
+
+use crate::Broker;
+use crate::broker::Then;
+use crate::timers::Timer;
+
+const REPEAT_AFTER: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Whoever writes in a transaction.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Writer {
+    pub transactional_id: Arc<str>,
+    pub producer: ProducerIdentity,
+    pub protocol: Protocol,
+}
+
+type Admission = Result<(), ErrorCode>;
+
+#[derive(Default)]
+pub struct Enlistments {
+    queues: BTreeMap<(PartitionId, ProducerId), Vec<(Writer, Then<Admission>)>>,
+    /// Sent at the end of the step, so that a request's partitions share one message.
+    unsent: BTreeMap<Writer, Vec<PartitionId>>,
+    asked: BTreeMap<u64, (Enlist, Timer)>,
+    last_serial: u64,
+}
+
+impl Broker {
+    /// If `then` gets leave to write, it must do so at once.
+    pub(crate) fn when_enlisted(
+        &mut self,
+        writer: Writer,
+        partition: PartitionId,
+        then: impl FnOnce(&mut Self, Admission) + Send + 'static,
+    ) {
+        let key = (partition, writer.producer.id);
+        if !self.coordinators.enlistments.queues.contains_key(&key) {
+            if let Some(admission) = self.admit(writer.producer, partition, None) {
+                return then(self, admission);
+            }
+            self.coordinators.enlistments.unsent.entry(writer.clone()).or_default().push(partition);
+        }
+        self.coordinators.enlistments.queues.entry(key).or_default().push((writer, Box::new(then)));
+    }
+
+    /// `None` if only the coordinator can tell.
+    fn admit(
+        &self,
+        writer: ProducerIdentity,
+        partition: PartitionId,
+        vouched: Option<TransactionSerial>,
+    ) -> Option<Admission> {
+        let partition = self.cluster.partition(partition).ok_or(ErrorCode::UnknownTopicOrPartition);
+        let log = match partition.and_then(|partition| self.leading(partition)) {
+            Ok(leading) => leading.log,
+            Err(code) => return Some(Err(code)),
+        };
+        let epoch = log.producer(writer.id).map(|known| known.epoch);
+        let is_open = epoch == Some(writer.epoch) && log.in_transaction(writer.id);
+        if epoch > Some(writer.epoch) {
+            Some(Err(ErrorCode::ProducerFenced))
+        } else if is_open || log.awaits_marker(writer.id, vouched?) {
+            Some(Ok(()))
+        } else {
+            // The answer is about a transaction that has since ended. A retry will ask afresh.
+            Some(Err(ErrorCode::CoordinatorNotAvailable))
+        }
+    }
+
+    pub(super) fn send_enlistments(&mut self) {
+        for (writer, partitions) in std::mem::take(&mut self.coordinators.enlistments.unsent) {
+            let Writer { transactional_id, producer, protocol } = writer;
+            self.coordinators.enlistments.last_serial += 1;
+            let serial = self.coordinators.enlistments.last_serial;
+            let enlist = Enlist { transactional_id, producer, protocol, partitions };
+            self.send_enlist(serial, enlist, self.clock.now() + PATIENCE);
+        }
+    }
+
+    fn send_enlist(&mut self, serial: u64, enlist: Enlist, deadline: Instant) {
+        if self.clock.now() >= deadline {
+            return self.release(&enlist, Err(ErrorCode::CoordinatorNotAvailable));
+        }
+        if let Some(coordinator) = self.coordinator_of::<Transactions>(&enlist.transactional_id) {
+            let id = AskId { boot: self.config.boot, serial };
+            self.send(coordinator, Message::Enlist(id, enlist.clone()).into());
+        }
+        let timer = self.timers.set(self.clock.now() + REPEAT_AFTER, move |broker| {
+            let asked = broker.coordinators.enlistments.asked.remove(&serial);
+            broker.send_enlist(serial, asked.expect("an answer cancels this timer").0, deadline);
+        });
+        self.coordinators.enlistments.asked.insert(serial, (enlist, timer));
+    }
+
+    /// On the coordinator's side. A passing failure gets no answer: the question will come again.
+    pub(super) fn take_enlist(&mut self, from: NodeId, id: AskId, enlist: Enlist) {
+        let Enlist { transactional_id, producer, protocol, partitions } = enlist;
+        let call = match protocol {
+            Protocol::First => Call::Verify { producer, partitions },
+            Protocol::Second => Call::Add { producer, partitions },
+        };
+        self.call_transactions(&transactional_id, call, move |broker, result| {
+            let is_passing =
+                |code: ErrorCode| code.is_retriable() || code == ErrorCode::ConcurrentTransactions;
+            if !result.is_err_and(is_passing) {
+                let result = result.map(|granted| granted.serial).map_err(|code| code.code());
+                broker.send(from, Message::Enlisted(id, result).into());
+            }
+        });
+    }
+
+    pub(crate) fn call_transactions(
+        &mut self,
+        id: &str,
+        call: Call,
+        then: impl FnOnce(&mut Self, Result<Granted, ErrorCode>) + Send + 'static,
+    ) {
+        self.petition(
+            id,
+            |transactions: &mut Transactions, context, ticket| {
+                transactions.call(context, id, ticket, call)
+            },
+            |broker, reply| match reply {
+                Reply::Granted(granted) => then(broker, Ok(granted)),
+                Reply::Refused(code) => then(broker, Err(code)),
+                Reply::Joined(_) | Reply::Synced(_) => unreachable!("only groups say that"),
+            },
+        );
+    }
+
+    pub(super) fn take_enlisted(&mut self, id: AskId, result: Result<TransactionSerial, i16>) {
+        if id.boot == self.config.boot
+            && let Some((enlist, timer)) = self.coordinators.enlistments.asked.remove(&id.serial)
+        {
+            self.timers.cancel(timer);
+            let code = |code| ErrorCode::try_from_code(code).unwrap_or(ErrorCode::InvalidTxnState);
+            self.release(&enlist, result.map_err(code));
+        }
+    }
+
+    fn release(&mut self, enlist: &Enlist, answer: Result<TransactionSerial, ErrorCode>) {
+        for &partition in &enlist.partitions {
+            let queue =
+                self.coordinators.enlistments.queues.remove(&(partition, enlist.producer.id));
+            for (writer, then) in queue.expect("a queue lasts as long as its question") {
+                if writer.producer != enlist.producer {
+                    self.when_enlisted(writer, partition, then);
+                    continue;
+                }
+                let admission = answer.and_then(|serial| {
+                    let admission = self.admit(writer.producer, partition, Some(serial));
+                    admission.expect("the coordinator has told")
+                });
+                then(self, admission);
+            }
+        }
+    }
+}

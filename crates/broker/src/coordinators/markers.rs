@@ -1,0 +1,104 @@
+//! Carries a transaction's marker from its coordinator to the leaders of its partitions.
+//!
+//! # Invariant
+//!
+//! A partition takes each transaction's marker once. One that comes again, even after the
+//! producer's next transaction has begun, is acknowledged and not appended, so it ends nothing.
+//! A receipt means that the marker is committed, and that any offsets it commits are visible.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_coordinator::{Entry, Groups, Machine, Transactions};
+use hawser_model::metadata::Topic;
+use hawser_model::{CopyId, NodeId, PartitionId};
+use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
+
+use super::{Access, last};
+use crate::Broker;
+use crate::gather::Part;
+
+/// The coordinator sends the marker again long before this.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+impl Broker {
+    pub(super) fn deliver(&mut self, Delivery { transactional_id, marker, partitions }: Delivery) {
+        let mut by_leader = BTreeMap::<_, Vec<_>>::new();
+        for partition in partitions {
+            if let Some(leader) = self.leader_of(partition) {
+                by_leader.entry(leader).or_default().push(partition);
+            }
+        }
+        for (leader, partitions) in by_leader {
+            let transactional_id = transactional_id.clone();
+            self.send(
+                leader,
+                Message::Mark(Delivery { transactional_id, marker, partitions }).into(),
+            );
+        }
+    }
+
+    pub(super) fn take_marker(&mut self, from: NodeId, delivery: Delivery) {
+        let Delivery { transactional_id, marker, partitions } = delivery;
+        let begin = |broker: &mut Self, partition, part: Part<_>| {
+            broker.mark(partition, marker, move |broker, done| {
+                part.fill(broker, done.then_some(partition));
+            });
+        };
+        self.gather(partitions, begin, move |broker, marked| {
+            let partitions = marked.into_iter().flatten().collect();
+            let receipt = Message::Marked(Delivery { transactional_id, marker, partitions });
+            broker.send(from, receipt.into());
+        });
+    }
+
+    pub(super) fn take_receipt(&mut self, receipt: &Delivery) {
+        if let Ok(term) = self.office_for::<Transactions>(&receipt.transactional_id, Access::Read) {
+            self.prompt(term, |transactions: &mut Transactions, context| {
+                transactions.delivered(context, receipt);
+            });
+        }
+    }
+
+    /// `then` learns whether the marker is committed.
+    fn mark(
+        &mut self,
+        partition: PartitionId,
+        marker: Marker,
+        then: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
+        let leading = self.cluster.partition(partition).and_then(|it| self.leading(it).ok());
+        let Some(leading) = leading else { return then(self, false) };
+        let (copy, is_due) =
+            (leading.copy, leading.log.awaits_marker(marker.producer.id, marker.serial));
+        if is_due && !self.append_marker(partition, copy, marker) {
+            return then(self, false);
+        }
+        let end = self.as_leading(copy).expect("it was just found").log.end();
+        self.when_committed(copy, last(end), PATIENCE, |broker, outcome| {
+            then(broker, outcome.is_ok())
+        });
+    }
+
+    /// False if the partition cannot take it now.
+    pub(crate) fn append_marker(
+        &mut self,
+        partition: PartitionId,
+        copy: CopyId,
+        marker: Marker,
+    ) -> bool {
+        if !self.can_commit(copy) {
+            return false;
+        }
+        let entry = Entry::Marker(marker);
+        if self.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
+            let Ok(term) = self.open_office::<Groups>(partition.index, Access::Write) else {
+                return false;
+            };
+            let office = self.office::<Groups>(term).expect("it was just found");
+            office.machine.replay(&entry).expect("groups understand markers");
+        }
+        self.append_entry(copy, &entry);
+        true
+    }
+}

@@ -1,0 +1,214 @@
+//! One coordinator's time in office: it loads its partition, serves, and is dismissed.
+//!
+//! # Invariant
+//!
+//! An office lasts for one leader epoch, and opens only when it has replayed the whole log, all of
+//! it committed. From then on nobody else appends to that log, so its machine is always the replay
+//! of the log's end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_coordinator::{Entry, Reply, Ticket, Unreadable};
+use hawser_model::{CopyId, Instant, LeaderEpoch, Offset};
+use hawser_protocol::batch::Batch;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_storage::Priority;
+
+use super::{Access, Kind, PATIENCE, last};
+use crate::Broker;
+use crate::broker::Then;
+use crate::timers::Timer;
+
+const LOAD_CHUNK_BYTES: u32 = 1 << 20;
+const LOAD_RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// One leadership of one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Term {
+    pub index: u32,
+    pub copy: CopyId,
+    pub epoch: LeaderEpoch,
+}
+
+pub struct Office<M> {
+    term: Term,
+    is_open: bool,
+    pub machine: M,
+    /// The requests that the machine is keeping waiting.
+    pub tickets: BTreeMap<Ticket, Then<Reply>>,
+    alarm: Option<(Instant, Timer)>,
+}
+
+impl Broker {
+    /// The partitions that this broker's metadata says it leads.
+    pub(super) fn partitions_led<M: Kind>(&self) -> Vec<u32> {
+        let all = self.cluster.topic_named(M::TOPIC).into_iter().flat_map(|it| it.partitions());
+        let led = all.filter(|(_, partition)| {
+            partition.leading_member().is_some_and(|leader| leader.node == self.config.id)
+        });
+        led.map(|(id, _)| id.index).collect()
+    }
+
+    fn current_term<M: Kind>(&self, index: u32) -> Option<Term> {
+        let partition = self.cluster.topic_named(M::TOPIC)?.partitions.get(index as usize)?;
+        let leading = self.leading(partition).ok()?;
+        Some(Term { index, copy: leading.copy, epoch: leading.leader.epoch() })
+    }
+
+    /// `None` once the term is over.
+    pub(super) fn office<M: Kind>(&mut self, term: Term) -> Option<&mut Office<M>> {
+        self.as_leading(term.copy).filter(|leading| leading.leader.epoch() == term.epoch)?;
+        let office = M::department(&mut self.coordinators).offices.get_mut(&term.index);
+        office.filter(|office| office.term == term)
+    }
+
+    pub(crate) fn office_for<M: Kind>(
+        &mut self,
+        key: &str,
+        access: Access,
+    ) -> Result<Term, ErrorCode> {
+        let partition = self.coordinating_partition::<M>(key).ok_or(ErrorCode::NotCoordinator)?;
+        self.open_office::<M>(partition.index, access)
+    }
+
+    pub(super) fn open_office<M: Kind>(
+        &mut self,
+        index: u32,
+        access: Access,
+    ) -> Result<Term, ErrorCode> {
+        let term = self.current_term::<M>(index).ok_or(ErrorCode::NotCoordinator)?;
+        if !self.office::<M>(term).is_some_and(|office| office.is_open) {
+            return Err(ErrorCode::CoordinatorLoadInProgress);
+        }
+        if access == Access::Write && !self.can_commit(term.copy) {
+            return Err(ErrorCode::CoordinatorNotAvailable);
+        }
+        Ok(term)
+    }
+
+    /// Whether what is appended now stands a chance.
+    pub(super) fn can_commit(&self, copy: CopyId) -> bool {
+        self.as_leading(copy).is_some_and(|leading| {
+            !leading.leader.is_cut_off()
+                && leading.leader.has_enough_in_sync()
+                && self.disks.takes_records(leading.slot, self.clock.now())
+        })
+    }
+
+    pub(super) fn append_entry(&mut self, copy: CopyId, entry: &Entry) {
+        let now = self.clock.wall();
+        let (leader, log) = self.copies.edit_leader(copy).expect("it was just seen to lead");
+        leader.append(log, entry.to_batch(now), now);
+    }
+
+    pub(super) fn review_offices<M: Kind>(&mut self) {
+        let offices = M::department(&mut self.coordinators).offices.values();
+        for term in offices.map(|office| office.term).collect::<Vec<_>>() {
+            if self.office::<M>(term).is_none() {
+                self.dismiss::<M>(term);
+            }
+        }
+        for index in self.partitions_led::<M>() {
+            if let Some(term) = self.current_term::<M>(index)
+                && self.office::<M>(term).is_none()
+            {
+                let (machine, tickets) = Default::default();
+                let office = Office::<M> { term, is_open: false, machine, tickets, alarm: None };
+                M::department(&mut self.coordinators).offices.insert(index, office);
+                self.load::<M>(term, Offset::ZERO);
+            }
+        }
+    }
+
+    fn dismiss<M: Kind>(&mut self, term: Term) {
+        let offices = &mut M::department(&mut self.coordinators).offices;
+        let office = offices.remove(&term.index).expect("it was just listed");
+        if let Some((_, timer)) = office.alarm {
+            self.timers.cancel(timer);
+        }
+        for then in office.tickets.into_values() {
+            then(self, Reply::Refused(ErrorCode::NotCoordinator));
+        }
+    }
+
+    /// Replays the log from `next` on, and then opens the office.
+    fn load<M: Kind>(&mut self, term: Term, next: Offset) {
+        let Some(_) = self.office::<M>(term) else { return };
+        let log = self.as_leading(term.copy).expect("an office has its leader").log;
+        let rest = next.max(log.start())..log.end();
+        if log.committed() < rest.end {
+            return self.when_committed(
+                term.copy,
+                last(rest.end),
+                PATIENCE,
+                move |broker, outcome| {
+                    broker.load_on::<M>(term, next, outcome.is_ok());
+                },
+            );
+        }
+        if let Some(batches) =
+            log.in_memory(rest.clone()).map(|all| all.cloned().collect::<Vec<_>>())
+        {
+            if self.replay::<M>(term, &batches) {
+                self.office::<M>(term).expect("it was just found").is_open = true;
+                self.prompt(term, M::resume);
+            }
+            return;
+        }
+        let (copy, priority) = (term.copy, Priority::Client);
+        self.read_from_disk(
+            copy,
+            rest,
+            LOAD_CHUNK_BYTES,
+            priority,
+            move |broker, read| match read {
+                Ok(chunk) if broker.replay::<M>(term, &chunk.batches) => {
+                    broker.load_on::<M>(term, chunk.range.end, true);
+                }
+                Ok(_) => {}
+                // Backfill is fetching what is missing.
+                Err(_) => broker.load_on::<M>(term, next, false),
+            },
+        );
+    }
+
+    fn load_on<M: Kind>(&mut self, term: Term, next: Offset, at_once: bool) {
+        if at_once {
+            return self.load::<M>(term, next);
+        }
+        let due = self.clock.now() + LOAD_RETRY_PAUSE;
+        self.timers.set(due, move |broker| broker.load::<M>(term, next));
+    }
+
+    /// False if the load cannot go on.
+    fn replay<M: Kind>(&mut self, term: Term, batches: &[Batch]) -> bool {
+        let Some(office) = self.office::<M>(term) else { return false };
+        let mut replay =
+            |batch| -> Result<(), Unreadable> { office.machine.replay(&Entry::from_batch(batch)?) };
+        batches.iter().all(|batch| {
+            let (topic, index, offset) = (M::TOPIC, term.index, batch.header.base);
+            let complain =
+                |error: &_| tracing::error!(topic, index, %offset, "cannot load: {error}");
+            replay(batch).inspect_err(complain).is_ok()
+        })
+    }
+
+    pub(super) fn set_alarm<M: Kind>(&mut self, term: Term) {
+        let offices = &mut M::department(&mut self.coordinators).offices;
+        let office = offices.get_mut(&term.index).expect("the office is open");
+        let Some(due) = office.machine.next_wake() else { return };
+        if office.alarm.is_some_and(|(set, _)| set <= due) {
+            return;
+        }
+        let timer = self.timers.set(due, move |broker| {
+            if let Some(office) = broker.office::<M>(term) {
+                office.alarm = None;
+                broker.prompt(term, M::wake);
+            }
+        });
+        if let Some((_, later)) = office.alarm.replace((due, timer)) {
+            self.timers.cancel(later);
+        }
+    }
+}

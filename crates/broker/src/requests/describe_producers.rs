@@ -1,0 +1,70 @@
+//! DescribeProducers: whom a partition remembers, and which of them have a transaction open.
+
+use hawser_model::{CopyId, Offset, TransactionSerial};
+use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
+use hawser_protocol::kafka::messages::describe_producers_response::{
+    PartitionResponse, ProducerState, TopicResponse,
+};
+use hawser_protocol::kafka::messages::{DescribeProducersRequest, DescribeProducersResponse};
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+use hawser_replication::Producer;
+
+use super::{code_of, distinct};
+use crate::gather::Part;
+use crate::{Broker, RequestId};
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeProducersRequest) {
+    let topics = distinct(request.topics, |topic| topic.name.clone());
+    broker.gather(topics, describe_topic, move |broker, topics| {
+        broker.respond(id, DescribeProducersResponse::default().with_topics(topics));
+    });
+}
+
+fn describe_topic(broker: &mut Broker, asked: TopicRequest, part: Part<TopicResponse>) {
+    let topic = TopicRef::Name(asked.name.0.clone());
+    let begin = |broker: &mut Broker, index, part| describe_partition(broker, &topic, index, part);
+    broker.gather(distinct(asked.partition_indexes, i32::clone), begin, |broker, partitions| {
+        part.fill(
+            broker,
+            TopicResponse::default().with_name(asked.name).with_partitions(partitions),
+        );
+    });
+}
+
+fn describe_partition(
+    broker: &mut Broker,
+    topic: &TopicRef,
+    index: i32,
+    part: Part<PartitionResponse>,
+) {
+    let answer = move |broker: &mut Broker, found: Result<Vec<_>, _>| {
+        let response = PartitionResponse::default()
+            .with_partition_index(index)
+            .with_error_code(code_of(&found));
+        part.fill(broker, response.with_active_producers(found.unwrap_or_default()));
+    };
+    match broker.find(topic, index).and_then(|named| Ok(broker.leading(named.partition)?.copy)) {
+        Ok(copy) => broker.when_confirmed(copy, move |broker, confirmed| {
+            let found = producers(broker, copy).filter(|_| confirmed);
+            answer(broker, found.ok_or(ErrorCode::NotLeaderOrFollower));
+        }),
+        Err(code) => answer(broker, Err(code)),
+    }
+}
+
+/// As of the high watermark. `None` if the copy does not know that.
+fn producers(broker: &Broker, copy: CopyId) -> Option<Vec<ProducerState>> {
+    let leading = broker.as_leading(copy).filter(|it| it.leader.knows_high_watermark(it.log))?;
+    let ledger = leading.log.ledger();
+    let describe = |producer: &Producer| {
+        let open_since = ledger.transactions.open_since(producer.id);
+        ProducerState::default()
+            .with_producer_id(producer.id.to_wire().into())
+            .with_producer_epoch(producer.epoch.get().into())
+            .with_last_sequence(producer.next_sequence.get().cast_signed() - 1)
+            .with_last_timestamp(producer.last_seen.get())
+            .with_coordinator_epoch(producer.last_marker().map_or(-1, TransactionSerial::to_wire))
+            .with_current_txn_start_offset(open_since.map_or(-1, Offset::to_wire))
+    };
+    Some(ledger.producers.all().iter().map(describe).collect())
+}

@@ -1,0 +1,136 @@
+//! JoinGroup, SyncGroup, Heartbeat and LeaveGroup, and ConsumerGroupHeartbeat which replaces them.
+
+use std::net::Ipv4Addr;
+
+use hawser_coordinator::groups::{Client, Rejection};
+use hawser_coordinator::{Groups, Reply};
+use hawser_protocol::kafka::messages::leave_group_response::MemberResponse;
+use hawser_protocol::kafka::messages::{
+    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest,
+    HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
+    SyncGroupRequest, SyncGroupResponse,
+};
+use hawser_protocol::kafka::{Header, Response};
+
+use super::{code_of, text};
+use crate::coordinators::Access;
+use crate::{Broker, RequestId};
+
+/// From this version on, LeaveGroup has a list of members.
+const LEAVE_BATCH_VERSION: i16 = 3;
+
+pub fn join(broker: &mut Broker, id: RequestId, header: &Header, request: JoinGroupRequest) {
+    let (client, member) = (client(broker, id, header), request.member_id.clone());
+    broker.petition(
+        &request.group_id,
+        |groups: &mut Groups, context, ticket| {
+            groups.join(context, ticket, client, header.version, &request);
+        },
+        move |broker, reply| {
+            let refusal =
+                |code| JoinGroupResponse::default().with_member_id(member).with_error_code(code);
+            broker.respond(id, response(reply, refusal));
+        },
+    );
+}
+
+pub fn sync(broker: &mut Broker, id: RequestId, request: SyncGroupRequest) {
+    broker.petition(
+        &request.group_id,
+        |groups: &mut Groups, context, ticket| groups.sync(context, ticket, &request),
+        move |broker, reply| {
+            let refusal = |code| SyncGroupResponse::default().with_error_code(code);
+            broker.respond(id, response(reply, refusal));
+        },
+    );
+}
+
+fn response<R: Into<Response>>(reply: Reply, refusal: impl FnOnce(i16) -> R) -> Response {
+    match reply {
+        Reply::Joined(response) => response.into(),
+        Reply::Synced(response) => response.into(),
+        Reply::Refused(code) => refusal(code.code()).into(),
+        Reply::Granted(_) => unreachable!("only transactions are granted"),
+    }
+}
+
+pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) {
+    broker.consult(
+        &request.group_id,
+        Access::Read,
+        |groups: &mut Groups, context| groups.heartbeat(context, &request),
+        move |broker, result| {
+            broker.respond(id, HeartbeatResponse::default().with_error_code(code_of(&result)));
+        },
+    );
+}
+
+pub fn leave(broker: &mut Broker, id: RequestId, version: i16, request: LeaveGroupRequest) {
+    let listed = request.members.iter();
+    let mut leavers: Vec<_> =
+        listed.map(|it| (it.member_id.as_str(), it.group_instance_id.as_deref())).collect();
+    if version < LEAVE_BATCH_VERSION {
+        leavers.push((&request.member_id, None));
+    }
+    let listed = request.members.clone();
+    broker.consult(
+        &request.group_id,
+        Access::Write,
+        |groups: &mut Groups, context| groups.leave(context, &request.group_id, &leavers),
+        move |broker, results| {
+            let response = LeaveGroupResponse::default();
+            let response = match results {
+                Err(code) => response.with_error_code(code.code()),
+                Ok(only) if version < LEAVE_BATCH_VERSION => {
+                    response.with_error_code(code_of(&only[0]))
+                }
+                Ok(results) => {
+                    let members = listed.into_iter().zip(results).map(|(member, result)| {
+                        MemberResponse::default()
+                            .with_member_id(member.member_id)
+                            .with_group_instance_id(member.group_instance_id)
+                            .with_error_code(code_of(&result))
+                    });
+                    response.with_members(members.collect())
+                }
+            };
+            broker.respond(id, response);
+        },
+    );
+}
+
+pub fn consumer_heartbeat(
+    broker: &mut Broker,
+    id: RequestId,
+    header: &Header,
+    request: ConsumerGroupHeartbeatRequest,
+) {
+    let client = client(broker, id, header);
+    let joins_or_leaves = request.member_epoch <= 0;
+    broker.consult(
+        &request.group_id,
+        if joins_or_leaves { Access::Write } else { Access::Read },
+        |groups: &mut Groups, context| {
+            Ok(groups.consumer_heartbeat(context, client, header.version, &request))
+        },
+        move |broker, result| {
+            let refusal = ConsumerGroupHeartbeatResponse::default();
+            let response = match result {
+                Ok(Ok(response)) => response,
+                Ok(Err(Rejection { code, message })) => {
+                    refusal.with_error_code(code.code()).with_error_message(Some(text(message)))
+                }
+                Err(code) => refusal.with_error_code(code.code()),
+            };
+            broker.respond(id, response);
+        },
+    );
+}
+
+fn client(broker: &Broker, id: RequestId, header: &Header) -> Client {
+    let connection = broker.connections.get(id.connection);
+    Client {
+        id: header.client_id.as_deref().unwrap_or_default().into(),
+        host: connection.map_or(Ipv4Addr::UNSPECIFIED.into(), |connection| connection.client),
+    }
+}

@@ -1,0 +1,202 @@
+//! OffsetCommit and TxnOffsetCommit: each request's offsets are stored together or not at all,
+//! apart from those that are refused for a fault of their own.
+
+use std::time::Duration;
+
+use hawser_coordinator::Groups;
+use hawser_coordinator::groups::{Commit, Committed, Committer};
+use hawser_model::{LeaderEpoch, PartitionId, ProducerIdentity};
+use hawser_protocol::kafka::messages::offset_commit_response::{
+    OffsetCommitResponsePartition, OffsetCommitResponseTopic,
+};
+use hawser_protocol::kafka::messages::txn_offset_commit_response::{
+    TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic,
+};
+use hawser_protocol::kafka::messages::{
+    OffsetCommitRequest, OffsetCommitResponse, TxnOffsetCommitRequest, TxnOffsetCommitResponse,
+};
+use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
+use hawser_protocol::peer::transaction::Protocol;
+
+use super::code_of;
+use crate::coordinators::{Access, Writer};
+use crate::{Broker, RequestId};
+
+const MAX_METADATA_BYTES: usize = 4096;
+
+/// From this version on, OffsetCommit names topics by id.
+const TOPIC_ID_VERSION: i16 = 10;
+
+/// The TxnOffsetCommit versions that first know of TRANSACTION_ABORTABLE, and that first leave
+/// it to the broker to list the partition in the transaction.
+const ABORTABLE_VERSION: i16 = 4;
+const SECOND_PROTOCOL_VERSION: i16 = 5;
+
+/// A request's offsets, sorted into those to store and a verdict on each.
+#[derive(Default)]
+struct Offsets {
+    valid: Vec<(PartitionId, Committed)>,
+    verdicts: Vec<Result<(), ErrorCode>>,
+}
+
+impl Offsets {
+    fn add(&mut self, broker: &Broker, topic: &TopicRef, index: i32, offset: Committed) {
+        let verdict = broker.find(topic, index).and_then(|named| {
+            if offset.metadata.len() > MAX_METADATA_BYTES {
+                return Err(ErrorCode::OffsetMetadataTooLarge);
+            }
+            self.valid.push((named.id, offset));
+            Ok(())
+        });
+        self.verdicts.push(verdict);
+    }
+}
+
+fn committed(broker: &Broker, offset: i64, epoch: i32, metadata: Option<&StrBytes>) -> Committed {
+    Committed {
+        offset,
+        leader_epoch: LeaderEpoch::from_wire(epoch),
+        metadata: metadata.map(StrBytes::to_string).unwrap_or_default(),
+        at: broker.clock.wall(),
+        retention: None,
+    }
+}
+
+/// Yields the error code of each partition, in the order of the request.
+fn codes(
+    verdicts: Vec<Result<(), ErrorCode>>,
+    stored: Result<(), ErrorCode>,
+) -> impl FnMut() -> i16 {
+    let mut verdicts = verdicts.into_iter();
+    move || code_of(&verdicts.next().expect("each partition has a verdict").and(stored))
+}
+
+pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: OffsetCommitRequest) {
+    let topics = std::mem::take(&mut request.topics);
+    let retention = request.retention_time_ms.try_into().ok().map(Duration::from_millis);
+    let mut offsets = Offsets::default();
+    for topic in &topics {
+        let named = match version {
+            TOPIC_ID_VERSION.. => TopicRef::Id(topic.topic_id),
+            _ => TopicRef::Name(topic.name.0.clone()),
+        };
+        for it in &topic.partitions {
+            let (epoch, metadata) = (it.committed_leader_epoch, it.committed_metadata.as_ref());
+            let offset =
+                Committed { retention, ..committed(broker, it.committed_offset, epoch, metadata) };
+            offsets.add(broker, &named, it.partition_index, offset);
+        }
+    }
+    let commit = Commit {
+        group: &request.group_id,
+        member: &request.member_id,
+        instance: request.group_instance_id.as_deref(),
+        generation: request.generation_id_or_member_epoch,
+        by: Committer::Client { version },
+        offsets: offsets.valid,
+    };
+    store(broker, commit, move |broker, stored| {
+        let mut next_code = codes(offsets.verdicts, stored);
+        let topics = topics.into_iter().map(|topic| {
+            let partitions = topic.partitions.iter().map(|asked| {
+                let answer = OffsetCommitResponsePartition::default().with_error_code(next_code());
+                answer.with_partition_index(asked.partition_index)
+            });
+            let answer = OffsetCommitResponseTopic::default().with_partitions(partitions.collect());
+            answer.with_name(topic.name).with_topic_id(topic.topic_id)
+        });
+        broker.respond(id, OffsetCommitResponse::default().with_topics(topics.collect()));
+    });
+}
+
+pub fn in_transaction(
+    broker: &mut Broker,
+    id: RequestId,
+    version: i16,
+    mut request: TxnOffsetCommitRequest,
+) {
+    let topics = std::mem::take(&mut request.topics);
+    let mut offsets = Offsets::default();
+    for topic in &topics {
+        let named = TopicRef::Name(topic.name.0.clone());
+        for it in &topic.partitions {
+            let (epoch, metadata) = (it.committed_leader_epoch, it.committed_metadata.as_ref());
+            let offset = committed(broker, it.committed_offset, epoch, metadata);
+            offsets.add(broker, &named, it.partition_index, offset);
+        }
+    }
+    let Offsets { valid, verdicts } = offsets;
+    store_in_transaction(broker, version, request, valid, move |broker, stored| {
+        let mut next_code = codes(verdicts, stored);
+        let topics = topics.into_iter().map(|topic| {
+            let partitions = topic.partitions.iter().map(|asked| {
+                let answer =
+                    TxnOffsetCommitResponsePartition::default().with_error_code(next_code());
+                answer.with_partition_index(asked.partition_index)
+            });
+            let answer =
+                TxnOffsetCommitResponseTopic::default().with_partitions(partitions.collect());
+            answer.with_name(topic.name)
+        });
+        broker.respond(id, TxnOffsetCommitResponse::default().with_topics(topics.collect()));
+    });
+}
+
+fn store(
+    broker: &mut Broker,
+    commit: Commit,
+    then: impl FnOnce(&mut Broker, Result<(), ErrorCode>) + Send + 'static,
+) {
+    let group = commit.group;
+    broker.consult(
+        group,
+        Access::Write,
+        |groups: &mut Groups, context| groups.commit(context, commit),
+        then,
+    );
+}
+
+fn store_in_transaction(
+    broker: &mut Broker,
+    version: i16,
+    request: TxnOffsetCommitRequest,
+    offsets: Vec<(PartitionId, Committed)>,
+    then: impl FnOnce(&mut Broker, Result<(), ErrorCode>) + Send + 'static,
+) {
+    let Some(producer) = ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch)
+    else {
+        return then(broker, Err(ErrorCode::InvalidProducerIdMapping));
+    };
+    let Some(partition) = broker.coordinating_partition::<Groups>(&request.group_id) else {
+        return then(broker, Err(ErrorCode::NotCoordinator));
+    };
+    let protocol = Protocol::at(version, SECOND_PROTOCOL_VERSION);
+    let writer =
+        Writer { transactional_id: request.transactional_id.as_str().into(), producer, protocol };
+    broker.when_enlisted(writer, partition, move |broker, admission| {
+        let commit = Commit {
+            group: &request.group_id,
+            member: &request.member_id,
+            instance: request.group_instance_id.as_deref(),
+            generation: request.generation_id_or_member_epoch,
+            by: Committer::Transaction(producer),
+            offsets,
+        };
+        match admission {
+            Ok(()) => store(broker, commit, then),
+            Err(code) => then(broker, Err(refusal(code, version))),
+        }
+    });
+}
+
+fn refusal(code: ErrorCode, version: i16) -> ErrorCode {
+    match code {
+        ErrorCode::ProducerFenced => ErrorCode::InvalidProducerEpoch,
+        ErrorCode::InvalidTxnState if version >= ABORTABLE_VERSION => {
+            ErrorCode::TransactionAbortable
+        }
+        ErrorCode::NotLeaderOrFollower | ErrorCode::KafkaStorageError => ErrorCode::NotCoordinator,
+        _ if code.is_retriable() => ErrorCode::CoordinatorNotAvailable,
+        _ => code,
+    }
+}

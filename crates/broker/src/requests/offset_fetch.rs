@@ -1,0 +1,177 @@
+//! OffsetFetch: where groups have got to.
+//!
+//! Each group is answered in the form of the newest versions, which the older ones are made from.
+
+use hawser_coordinator::groups::Position;
+use hawser_coordinator::{Groups, by_topic};
+use hawser_model::metadata::Cluster;
+use hawser_model::{LeaderEpoch, PartitionId, TopicId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::offset_fetch_request::{
+    OffsetFetchRequestGroup as AskedGroup, OffsetFetchRequestTopics as AskedTopic,
+};
+use hawser_protocol::kafka::messages::offset_fetch_response::{
+    OffsetFetchResponseGroup as Group, OffsetFetchResponsePartition as OldPartition,
+    OffsetFetchResponsePartitions as Partition, OffsetFetchResponseTopic as OldTopic,
+    OffsetFetchResponseTopics as Topic,
+};
+use hawser_protocol::kafka::messages::{OffsetFetchRequest, OffsetFetchResponse};
+
+use super::{distinct, text};
+use crate::coordinators::Access;
+use crate::gather::Part;
+use crate::{Broker, RequestId};
+
+/// The versions that first have an error code for the whole group, a list of groups, and topic ids.
+const GROUP_ERROR_VERSION: i16 = 2;
+const BATCH_VERSION: i16 = 8;
+const TOPIC_ID_VERSION: i16 = 10;
+
+pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetFetchRequest) {
+    let reader = Reader { version, stable_only: request.require_stable };
+    let groups = if version >= BATCH_VERSION { request.groups } else { vec![as_group(request)] };
+    let begin = |broker: &mut Broker, asked: AskedGroup, part: Part<Group>| {
+        let refusal = reader.refusal(&asked);
+        broker.consult(
+            &asked.group_id,
+            Access::Read,
+            |groups: &mut Groups, context| reader.read(groups, context.cluster, &asked),
+            |broker, group| part.fill(broker, group.unwrap_or_else(refusal)),
+        );
+    };
+    broker.gather(
+        distinct(groups, |group| group.group_id.clone()),
+        begin,
+        move |broker, mut groups| {
+            let response = match version {
+                BATCH_VERSION.. => OffsetFetchResponse::default().with_groups(groups),
+                _ => as_old_response(groups.remove(0)),
+            };
+            broker.respond(id, response);
+        },
+    );
+}
+
+#[derive(Clone, Copy)]
+struct Reader {
+    version: i16,
+    /// It would rather ask again than get an offset that a transaction is about to replace.
+    stable_only: bool,
+}
+
+impl Reader {
+    fn read(
+        self,
+        groups: &Groups,
+        cluster: &Cluster,
+        asked: &AskedGroup,
+    ) -> Result<Group, ErrorCode> {
+        let group = asked.group_id.as_str();
+        groups.admit_reader(
+            group,
+            asked.member_id.as_deref().unwrap_or_default(),
+            asked.member_epoch,
+        )?;
+        let read_topic = |asked: &AskedTopic| {
+            let topic = self.topic_id(cluster, asked);
+            answer(asked, |index| match (topic, u32::try_from(index)) {
+                (Some(topic), Ok(index)) => {
+                    self.tell(groups.position(group, PartitionId { topic, index }))
+                }
+                (None, _) if self.version >= TOPIC_ID_VERSION => failed(ErrorCode::UnknownTopicId),
+                _ => no_offset(),
+            })
+        };
+        let topics = match &asked.topics {
+            Some(topics) => topics.iter().map(read_topic).collect(),
+            None => all_topics(groups, cluster, group).iter().map(read_topic).collect(),
+        };
+        Ok(Group::default().with_group_id(asked.group_id.clone()).with_topics(topics))
+    }
+
+    fn topic_id(self, cluster: &Cluster, asked: &AskedTopic) -> Option<TopicId> {
+        let topic = match self.version {
+            TOPIC_ID_VERSION.. => {
+                cluster.topic(TopicId::from_uuid(asked.topic_id, cluster.lineage()?)?)
+            }
+            _ => cluster.topic_named(&asked.name),
+        };
+        Some(topic?.id)
+    }
+
+    fn tell(self, position: Position) -> Partition {
+        match position.committed {
+            _ if position.pending && self.stable_only => failed(ErrorCode::UnstableOffsetCommit),
+            None => no_offset(),
+            Some(committed) => Partition::default()
+                .with_committed_offset(committed.offset)
+                .with_committed_leader_epoch(
+                    committed.leader_epoch.map_or(-1, LeaderEpoch::to_wire),
+                )
+                .with_metadata(Some(text(&committed.metadata))),
+        }
+    }
+
+    /// The oldest version has room for an error only in each partition.
+    fn refusal(self, asked: &AskedGroup) -> impl FnOnce(ErrorCode) -> Group + use<> {
+        let group = Group::default().with_group_id(asked.group_id.clone());
+        let topics = asked.topics.as_ref().filter(|_| self.version < GROUP_ERROR_VERSION).cloned();
+        move |code| {
+            let topics = topics.iter().flatten().map(|topic| answer(topic, |_| failed(code)));
+            group.with_error_code(code.code()).with_topics(topics.collect())
+        }
+    }
+}
+
+fn all_topics(groups: &Groups, cluster: &Cluster, group: &str) -> Vec<AskedTopic> {
+    let topics = by_topic(groups.partitions_read(group), cluster).map(|(topic, indexes)| {
+        AskedTopic::default()
+            .with_name(text(&topic.name).into())
+            .with_topic_id(topic.id.to_uuid(cluster.lineage().unwrap_or_default()))
+            .with_partition_indexes(indexes)
+    });
+    topics.collect()
+}
+
+fn answer(asked: &AskedTopic, partition: impl Fn(i32) -> Partition) -> Topic {
+    let indexes = asked.partition_indexes.iter();
+    Topic::default().with_name(asked.name.clone()).with_topic_id(asked.topic_id).with_partitions(
+        indexes.map(|&index| partition(index).with_partition_index(index)).collect(),
+    )
+}
+
+fn no_offset() -> Partition {
+    Partition::default().with_committed_offset(-1)
+}
+
+fn failed(code: ErrorCode) -> Partition {
+    no_offset().with_error_code(code.code())
+}
+
+fn as_group(request: OffsetFetchRequest) -> AskedGroup {
+    let topics = request.topics.map(|topics| {
+        let topics = topics.into_iter().map(|topic| {
+            AskedTopic::default()
+                .with_name(topic.name)
+                .with_partition_indexes(topic.partition_indexes)
+        });
+        topics.collect()
+    });
+    AskedGroup::default().with_group_id(request.group_id).with_topics(topics)
+}
+
+fn as_old_response(group: Group) -> OffsetFetchResponse {
+    let partition = |new: Partition| {
+        OldPartition::default()
+            .with_partition_index(new.partition_index)
+            .with_committed_offset(new.committed_offset)
+            .with_committed_leader_epoch(new.committed_leader_epoch)
+            .with_metadata(new.metadata)
+            .with_error_code(new.error_code)
+    };
+    let topics = group.topics.into_iter().map(|new| {
+        let partitions = new.partitions.into_iter().map(partition).collect();
+        OldTopic::default().with_name(new.name).with_partitions(partitions)
+    });
+    OffsetFetchResponse::default().with_error_code(group.error_code).with_topics(topics.collect())
+}

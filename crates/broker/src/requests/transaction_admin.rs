@@ -1,0 +1,55 @@
+//! ListTransactions and DescribeTransactions.
+
+use hawser_coordinator::Transactions;
+use hawser_coordinator::transactions::Filter;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::describe_transactions_response::TransactionState;
+use hawser_protocol::kafka::messages::{
+    DescribeTransactionsRequest, DescribeTransactionsResponse, ListTransactionsRequest,
+    ListTransactionsResponse, TransactionalId,
+};
+
+use super::{code_of, distinct};
+use crate::coordinators::Access;
+use crate::gather::Part;
+use crate::{Broker, RequestId};
+
+pub fn list(broker: &mut Broker, id: RequestId, request: ListTransactionsRequest) {
+    let response = ListTransactionsResponse::default();
+    let filter = match Filter::new(&request) {
+        Ok(filter) => filter,
+        Err(code) => return broker.respond(id, response.with_error_code(code.code())),
+    };
+    let response = response.with_unknown_state_filters(filter.unknown_states());
+    broker.consult_all(
+        |transactions: &mut Transactions, context| transactions.list(&filter, context.now.wall),
+        move |broker, listed| {
+            let response = response.with_error_code(code_of(&listed));
+            broker.respond(id, response.with_transaction_states(listed.unwrap_or_default()));
+        },
+    );
+}
+
+pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeTransactionsRequest) {
+    let begin = |broker: &mut Broker, asked: TransactionalId, part: Part<_>| {
+        let name = asked.clone();
+        broker.consult(
+            &name,
+            Access::Read,
+            |transactions: &mut Transactions, context| {
+                transactions
+                    .describe(&name, context.cluster)
+                    .ok_or(ErrorCode::TransactionalIdNotFound)
+            },
+            |broker, state| {
+                let refusal =
+                    |code: ErrorCode| TransactionState::default().with_error_code(code.code());
+                part.fill(broker, state.unwrap_or_else(refusal).with_transactional_id(asked));
+            },
+        );
+    };
+    let ids = distinct(request.transactional_ids, TransactionalId::clone);
+    broker.gather(ids, begin, move |broker, states| {
+        broker.respond(id, DescribeTransactionsResponse::default().with_transaction_states(states));
+    });
+}
