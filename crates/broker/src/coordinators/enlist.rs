@@ -35,10 +35,11 @@ pub struct Writer {
 }
 
 type Admission = Result<(), ErrorCode>;
+type Queued = (Writer, Then<Admission>);
 
 #[derive(Default)]
 pub struct Enlistments {
-    queues: BTreeMap<(PartitionId, ProducerId), Vec<(Writer, Then<Admission>)>>,
+    queues: BTreeMap<(PartitionId, ProducerId), Vec<Queued>>,
     /// Sent at the end of the step, so that a request's partitions share one message.
     unsent: BTreeMap<Writer, Vec<PartitionId>>,
     asked: BTreeMap<u64, (Enlist, Timer)>,
