@@ -48,7 +48,7 @@ impl Bug {
                 None => fs::read_to_string(repository().join(file))?,
             };
             let count = source.matches(right.trim()).count();
-            ensure!(count == 1, "{file} has changed: it has {count} times, and not once:\n{right}");
+            ensure!(count == 1, "{file} has this {count} times now; fit the bug to it:\n{right}");
             files.push((file.into(), source.replace(right.trim(), wrong.trim())));
         }
         Ok(Self { name: path.file_stem().context("no name")?.display().to_string(), files })
@@ -56,8 +56,9 @@ impl Bug {
 
     /// The first seed that fails, and why.
     fn hunt(&self, scratch: &Path, seeds: u64) -> Result<Option<String>> {
-        copy_changes(&repository(), scratch)?;
+        let mut originals = Vec::new();
         for (path, source) in &self.files {
+            originals.push((scratch.join(path), fs::read(scratch.join(path))?));
             fs::write(scratch.join(path), source)?;
         }
         let output = Command::new(env!("CARGO"))
@@ -66,6 +67,7 @@ impl Bug {
             .args(["run", "--quiet", "--release", "-p", "hawser-sim", "--", "run"])
             .args(["--failures", "1", "--seeds", &seeds.to_string()])
             .output()?;
+        originals.into_iter().try_for_each(|(path, source)| fs::write(path, source))?;
         let report = String::from_utf8(output.stdout)?;
         ensure!(report.contains("seeds passed"), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(report.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
@@ -78,6 +80,7 @@ pub fn plant(names: &[String], seeds: u64) -> Result<bool> {
     bugs.retain(|bug| names.is_empty() || names.contains(&bug.name));
     ensure!(bugs.len() >= names.len(), "each name must be that of a file in {PACKAGE}/planted");
     let (scratch, mut caught) = (repository().join("target/planted"), 0);
+    copy_changes(&repository(), &scratch)?;
     for bug in &bugs {
         let failure = bug.hunt(&scratch, seeds).with_context(|| bug.name.clone())?;
         caught += usize::from(failure.is_some());

@@ -27,6 +27,7 @@ pub const A: NodeId = NodeId::new(1);
 pub const B: NodeId = NodeId::new(2);
 pub const C: NodeId = NodeId::new(3);
 pub const D: NodeId = NodeId::new(4);
+pub const E: NodeId = NodeId::new(5);
 
 /// How long a story waits for anything before it fails.
 const PATIENCE: Duration = seconds(90);

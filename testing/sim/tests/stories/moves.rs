@@ -59,13 +59,16 @@ fn an_old_copy_stays_until_every_new_one_is_in_sync() {
 
 #[test]
 fn cancelling_keeps_a_new_copy_for_as_long_as_it_is_needed() {
-    let (mut sim, scans, mut truck, _) = ready_to_move();
-    lose_follower(&mut sim, scans, B);
-    reassign(&mut sim, scans, [A, B, D]);
+    let (mut sim, scans, mut truck) = three_copies_in(short_memory(5));
+    write_history(&mut sim, &mut truck, 30);
+    sim.hold(|packet| packet.to == E && is_backfill(packet));
+    reassign(&mut sim, scans, [A, D, E]);
     sim.run_until(|sim| sim.standing(scans, D) == Some(InSync));
+    lose_follower(&mut sim, scans, B);
     lose_follower(&mut sim, scans, C);
 
     sim.operate(Operation::Cancel(scans)).unwrap();
+    sim.run_for(seconds(1));
     assert_eq!(sim.write_at(A, &truck.pack("needs D")), Ok(30));
 
     start_all(&mut sim);

@@ -7,7 +7,7 @@ pub use hawser_protocol::peer::admin::Operation;
 use hawser_protocol::peer::control::FromBroker;
 pub use hawser_protocol::peer::{Channel, Message};
 pub use hawser_sim::agenda::{millis, seconds};
-pub use hawser_sim::story::{A, B, C, D, Parcel, Pending, Sender};
+pub use hawser_sim::story::{A, B, C, D, E, Parcel, Pending, Sender};
 pub use hawser_sim::world::Death::{Blackout, Crash, PowerLoss};
 pub use hawser_sim::world::{Bay, ObstacleId, Pace, Packet};
 pub use hawser_sim::{Setup, Sim};
