@@ -16,7 +16,7 @@ use hawser_model::{
 };
 use hawser_protocol::batch::{Batch, Contents};
 use hawser_protocol::kafka::fetch::Bounds;
-use hawser_storage::{Change, RecoveredCopy, RecoveredState, Ticket};
+use hawser_storage::{Change, RecoveredCopy, Ticket};
 
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
@@ -58,18 +58,7 @@ pub struct Log {
 
 impl Log {
     pub fn create(copy: CopyId, partition: PartitionId, limits: Limits) -> Self {
-        let empty = RecoveredCopy {
-            copy,
-            partition,
-            start: Offset::ZERO,
-            committed: Offset::ZERO,
-            adopted: None,
-            bytes: 0,
-            missing: Vec::new(),
-            state: Some(RecoveredState::default()),
-            uncommitted: Vec::new(),
-            lost_tail: false,
-        };
+        let empty = RecoveredCopy::empty(copy, partition);
         Self { changes: vec![Change::Create { copy, partition }], ..Self::recover(empty, limits) }
     }
 

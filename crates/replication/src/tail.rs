@@ -10,6 +10,8 @@ use std::ops::Range;
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 
+const NEWEST: usize = 8;
+
 #[derive(Debug)]
 pub struct Tail {
     batches: VecDeque<Batch>,
@@ -37,8 +39,18 @@ impl Tail {
 
     /// The batches that have an offset in `range`.
     pub fn within(&self, range: Range<Offset>) -> impl Iterator<Item = &Batch> {
-        let first = self.batches.partition_point(|batch| batch.header.end() <= range.start);
+        let first = self.place_of(range.start);
         self.batches.range(first..).take_while(move |batch| batch.header.base < range.end)
+    }
+
+    /// Nearly every search is for one of the newest batches, which are still in the processor's
+    /// cache. So those are tried before a binary search that would miss it at each step.
+    fn place_of(&self, offset: Offset) -> usize {
+        let is_earlier = |batch: &Batch| batch.header.end() <= offset;
+        match self.batches.iter().rev().take(NEWEST).position(is_earlier) {
+            Some(later) => self.batches.len() - later,
+            None => self.batches.partition_point(is_earlier),
+        }
     }
 
     pub fn truncate(&mut self, end: Offset) {

@@ -51,3 +51,21 @@ pub struct RecoveredState {
     /// The batches from the last save up to `committed`.
     pub replay: Vec<BatchHeader>,
 }
+
+impl RecoveredCopy {
+    /// A copy that has only just been created.
+    pub fn empty(copy: CopyId, partition: PartitionId) -> Self {
+        Self {
+            copy,
+            partition,
+            start: Offset::ZERO,
+            committed: Offset::ZERO,
+            adopted: None,
+            bytes: 0,
+            missing: Vec::new(),
+            state: Some(RecoveredState::default()),
+            uncommitted: Vec::new(),
+            lost_tail: false,
+        }
+    }
+}

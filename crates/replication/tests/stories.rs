@@ -1,0 +1,326 @@
+//! Three copies of one partition, with the test in the place of streams, disks and controller.
+
+use std::time::Duration;
+
+use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::{
+    CopyId, DiskId, Incarnation, LeaderEpoch, NodeId, Nonce, Offset, PartitionId, PartitionVersion,
+    ProducerEpoch, ProducerId, Sequence, Timestamp, TopicId,
+};
+use hawser_protocol::batch::{Builder, Stamp, Submitted};
+use hawser_replication::{Limits, Log, Replica, Verdict};
+use hawser_storage::{Change, RecoveredCopy, RecoveredState, SavedState, Ticket};
+use proptest::prelude::*;
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const SCANS: PartitionId = PartitionId { topic: TopicId::new(1), index: 0 };
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const LIMITS: Limits = Limits { replay_bytes: 1000, producer_expiry: DAY };
+
+struct Trio {
+    partition: Partition,
+    copies: [Replica; 3],
+    leader: usize,
+    /// All that each copy has given to its disk.
+    written: [Vec<Change>; 3],
+    wall: Timestamp,
+}
+
+fn copy(who: usize) -> CopyId {
+    CopyId::new(who as u64)
+}
+
+fn batch(producer: u64, epoch: u16, sequence: u32) -> Submitted {
+    let (id, epoch) = (ProducerId::new(producer), ProducerEpoch::new(epoch));
+    let stamp = Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) };
+    Builder::new().producer(stamp).record(Timestamp::new(0), None, Some(b"scan")).finish()
+}
+
+fn scan(sequence: u32) -> Submitted {
+    batch(7, 0, sequence)
+}
+
+fn at(offset: u64) -> Offset {
+    Offset::new(offset)
+}
+
+impl Trio {
+    fn led_by_a() -> Self {
+        let member = |who| Member {
+            copy: copy(who),
+            node: NodeId::new(who as u32),
+            disk: DiskId::new(0),
+            standing: Standing::InSync,
+        };
+        let partition = Partition {
+            version: PartitionVersion::new(0),
+            epoch: LeaderEpoch::new(0),
+            leader: None,
+            members: [A, B, C].map(member).into(),
+            min_in_sync: 2,
+            moving: None,
+        };
+        let create = |who| Replica::new(copy(who), SCANS, Log::create(copy(who), SCANS, LIMITS));
+        let (copies, wall) = ([A, B, C].map(create), Timestamp::new(0));
+        let mut trio = Self { partition, copies, leader: A, written: Default::default(), wall };
+        trio.elect(A);
+        trio
+    }
+
+    fn elect(&mut self, who: usize) {
+        self.leader = who;
+        self.partition.leader = Some(copy(who));
+        self.partition.epoch = self.partition.epoch.next();
+        self.copies.iter_mut().for_each(|replica| replica.assign(&self.partition, true));
+        [A, B, C].into_iter().for_each(|who| self.follow(who));
+    }
+
+    fn follow(&mut self, who: usize) {
+        let Some((follower, log)) = self.copies[who].as_follower() else { return };
+        let follow = follower.ask(log, SCANS, Nonce::new(0));
+        let (leader, log) = self.copies[self.leader].as_leader().unwrap();
+        assert!(leader.subscribe(log, copy(who), Incarnation::new(1), &follow));
+    }
+
+    fn set_standing(&mut self, who: usize, standing: Standing) {
+        self.partition.members[who].standing = standing;
+        self.partition.version = self.partition.version.next();
+        self.copies[self.leader].assign(&self.partition, true);
+    }
+
+    fn log(&self, who: usize) -> &Log {
+        &self.copies[who].log
+    }
+
+    fn judge(&self, batch: &Submitted) -> Verdict {
+        self.log(self.leader).judge(&batch.contents)
+    }
+
+    fn append(&mut self, batch: Submitted) {
+        assert_eq!(self.judge(&batch), Verdict::Next);
+        let (leader, log) = self.copies[self.leader].as_leader().unwrap();
+        leader.append(log, batch, self.wall);
+    }
+
+    fn feed(&mut self, who: usize) {
+        loop {
+            let (leader, log) = self.copies[self.leader].as_leader().unwrap();
+            let Some((step, _)) = leader.feed(log, copy(who), 1 << 20) else { return };
+            let (follower, log) = self.copies[who].as_follower().unwrap();
+            follower.take(log, step);
+        }
+    }
+
+    /// Each is fed, syncs its disk and reports.
+    fn sync(&mut self, some: &[usize]) {
+        for &who in some {
+            self.feed(who);
+            let log = &mut self.copies[who].log;
+            log.take_changes(Ticket(1), &mut self.written[who]);
+            log.synced(Ticket(1));
+            let news = self.copies[who].as_follower().and_then(|(it, log)| it.news(log));
+            let (leader, log) = self.copies[self.leader].as_leader().unwrap();
+            news.into_iter().for_each(|progress| leader.record_progress(log, copy(who), progress));
+            leader.advance_commit(log);
+        }
+    }
+
+    fn commit(&mut self, batch: Submitted) {
+        self.append(batch);
+        self.sync(&[A, B, C]);
+        self.sync(&[A, B, C]);
+    }
+
+    fn committed(&self) -> Offset {
+        self.log(self.leader).committed()
+    }
+
+    /// A log with nothing but what `who` has saved of its ledger.
+    fn recover_from_saves(&mut self, who: usize) -> Log {
+        self.copies[who].log.save();
+        self.sync(&[who]);
+        let mut saved = Vec::new();
+        for change in &self.written[who] {
+            match change {
+                Change::Save { state: SavedState::Delta(delta), .. } => saved.push(delta.clone()),
+                Change::Save { state: SavedState::Full(state), .. }
+                | Change::Jump { state, .. } => saved = vec![state.clone()],
+                _ => {}
+            }
+        }
+        let committed = self.log(who).committed();
+        let found = RecoveredCopy {
+            state: Some(RecoveredState { saved, replay: Vec::new() }),
+            start: committed,
+            committed,
+            ..RecoveredCopy::empty(copy(who), SCANS)
+        };
+        Log::recover(found, LIMITS)
+    }
+}
+
+#[test]
+fn a_batch_commits_only_when_every_holder_has_synced_it() {
+    for last in [A, B, C] {
+        let mut trio = Trio::led_by_a();
+        trio.append(scan(0));
+        trio.feed(last);
+        trio.sync(&[(last + 1) % 3, (last + 2) % 3]);
+        assert_eq!(trio.committed(), at(0));
+        trio.sync(&[last]);
+        assert_eq!(trio.committed(), at(1));
+    }
+}
+
+#[test]
+fn a_suspected_copy_holds_up_commit_until_it_is_released() {
+    let mut trio = Trio::led_by_a();
+    trio.set_standing(C, Standing::Eligible);
+    trio.append(scan(0));
+    trio.sync(&[A, B]);
+    assert_eq!(trio.committed(), at(0));
+
+    trio.set_standing(C, Standing::Behind);
+    trio.sync(&[A]);
+    assert_eq!(trio.committed(), at(1));
+}
+
+#[test]
+fn nothing_commits_with_too_few_in_sync() {
+    let mut trio = Trio::led_by_a();
+    trio.append(scan(0));
+    trio.set_standing(B, Standing::Behind);
+    trio.set_standing(C, Standing::Behind);
+    trio.sync(&[A, B, C]);
+    assert_eq!(trio.committed(), at(0));
+}
+
+#[test]
+fn a_successor_knows_each_of_the_last_five_batches() {
+    let mut trio = Trio::led_by_a();
+    (0..4).for_each(|sequence| trio.commit(scan(sequence)));
+    (4..6).for_each(|sequence| trio.append(scan(sequence)));
+    trio.feed(B);
+    trio.elect(B);
+
+    for sequence in 1..6 {
+        assert_eq!(trio.judge(&scan(sequence)), Verdict::Duplicate(at(sequence.into())));
+    }
+    assert_eq!(trio.judge(&scan(0)), Verdict::OutOfOrder);
+    assert_eq!(trio.judge(&scan(6)), Verdict::Next);
+    assert_eq!(trio.judge(&scan(7)), Verdict::OutOfOrder);
+}
+
+#[test]
+fn a_truncated_batch_is_forgotten_and_can_be_sent_again() {
+    let mut trio = Trio::led_by_a();
+    trio.commit(scan(0));
+    trio.append(scan(1));
+    trio.sync(&[A]);
+
+    trio.elect(B);
+    trio.sync(&[A]);
+    assert_eq!((trio.log(A).end(), trio.log(A).on_disk().end), (at(1), at(1)));
+
+    trio.elect(A);
+    assert_eq!(trio.judge(&scan(1)), Verdict::Next);
+}
+
+#[test]
+fn a_follower_drops_an_epoch_that_its_leader_never_saw() {
+    let mut trio = Trio::led_by_a();
+    trio.commit(scan(0));
+    trio.append(scan(1));
+    trio.elect(B);
+    trio.append(batch(8, 0, 0));
+    trio.append(batch(8, 0, 1));
+
+    trio.elect(A);
+    trio.sync(&[A, B, C]);
+    assert_eq!(trio.committed(), at(2));
+    assert_eq!(trio.log(B).epochs(), trio.log(A).epochs());
+    assert_eq!(trio.log(B).producer(ProducerId::new(8)), None);
+}
+
+#[test]
+fn an_old_batch_committed_in_a_new_epoch_outranks_a_later_uncommitted_one() {
+    let mut trio = Trio::led_by_a();
+    trio.append(scan(0));
+    trio.elect(B);
+    trio.append(batch(8, 0, 0));
+    let on_an_old_disk = trio.log(B).position();
+
+    trio.elect(A);
+    trio.sync(&[A, B, C]);
+    assert_eq!(trio.committed(), at(1));
+    assert!(trio.log(C).position() > on_an_old_disk);
+}
+
+#[test]
+fn a_copy_keeps_committed_records_that_its_leader_lacks() {
+    let mut trio = Trio::led_by_a();
+    trio.commit(scan(0));
+    trio.copies[C] = Replica::new(copy(C), SCANS, Log::create(copy(C), SCANS, LIMITS));
+
+    trio.elect(C);
+    trio.feed(A);
+    assert!(trio.copies[A].follower().unwrap().is_in_conflict());
+    assert_eq!(trio.log(A).end(), at(1));
+}
+
+#[test]
+fn a_copy_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone() {
+    let mut trio = Trio::led_by_a();
+    trio.set_standing(C, Standing::Behind);
+    trio.append(batch(9, 3, 0));
+    (0..4).for_each(|sequence| trio.append(scan(sequence)));
+    trio.sync(&[A, B]);
+    trio.copies[A].log.trim(at(2));
+    trio.copies[A].log.forget_before(at(5));
+
+    trio.sync(&[C]);
+    assert_eq!(trio.log(C).end(), at(5));
+    assert_eq!(trio.log(C).gaps(), std::slice::from_ref(&(at(2)..at(5))));
+    assert_eq!(trio.log(C).judge(&batch(9, 2, 0).contents), Verdict::Fenced);
+    assert_eq!(trio.log(C).judge(&batch(9, 3, 0).contents), Verdict::Duplicate(at(0)));
+}
+
+#[test]
+fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
+    let mut trio = Trio::led_by_a();
+    assert_eq!(trio.judge(&scan(1)), Verdict::OutOfOrder);
+    trio.commit(scan(0));
+
+    trio.wall = Timestamp::new(2 * DAY.as_millis() as i64);
+    trio.commit(batch(8, 0, 0));
+    assert_eq!(trio.judge(&scan(1)), Verdict::Unverifiable);
+    assert_eq!(trio.judge(&batch(9, 0, 1)), Verdict::OutOfOrder);
+}
+
+#[test]
+fn sequences_wrap() {
+    let mut trio = Trio::led_by_a();
+    let last = i32::MAX as u32;
+    let (leader, log) = trio.copies[A].as_leader().unwrap();
+    leader.append(log, scan(last), Timestamp::new(0));
+    trio.commit(scan(0));
+    assert_eq!(trio.judge(&scan(last)), Verdict::Duplicate(at(0)));
+}
+
+proptest! {
+    #[test]
+    fn full_and_incremental_saves_add_up_to_the_ledger(writers in prop::collection::vec(0..12u64, 1..80)) {
+        let mut trio = Trio::led_by_a();
+        let mut next = [0; 12];
+        for producer in writers {
+            trio.commit(batch(producer, 0, next[producer as usize]));
+            next[producer as usize] += 1;
+        }
+        let restored = trio.recover_from_saves(B);
+        for producer in (0..12).map(ProducerId::new) {
+            prop_assert_eq!(restored.producer(producer), trio.log(A).producer(producer));
+        }
+    }
+}
