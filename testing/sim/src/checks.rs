@@ -8,24 +8,32 @@
 mod answers;
 pub mod audit;
 mod disks;
+mod groups;
 mod history;
 mod metadata;
+mod transactions;
 
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{CopyId, DiskId, Map, PartitionId, ProducerId, Set};
+use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
 use hawser_protocol::peer::pull::{Feed, Step};
 
 pub use self::answers::Question;
 pub use self::history::{Entry, Fingerprint, History};
+pub use self::transactions::{TransactionId, Transactions};
 use crate::coverage::Coverage;
 
 #[derive(Default)]
 pub struct Checks {
     pub coverage: Coverage,
+    pub transactions: Transactions,
+    pub offsets: groups::Offsets,
+    /// By group and generation.
+    group_leaders: BTreeMap<(StrBytes, i32), StrBytes>,
     metadata: metadata::Metadata,
     histories: BTreeMap<PartitionId, History>,
     /// What has become of each batch that a client has sent.

@@ -4,12 +4,16 @@
 //! can know, such as that a batch which was refused as out of order was in fact the next.
 
 mod admin;
+mod committed_reader;
 mod consumer;
+mod member;
 mod operator;
 mod prober;
 mod producer;
 pub mod requests;
 mod routes;
+mod script;
+mod transactor;
 
 use std::time::Duration;
 
@@ -17,12 +21,15 @@ use hawser_model::NodeId;
 use hawser_protocol::kafka::client::Call;
 
 pub use self::admin::{Admin, TopicPlan};
+pub use self::committed_reader::committed_reader;
 pub use self::consumer::Consumer;
+pub use self::member::member;
 pub use self::operator::Operator;
 pub use self::prober::Prober;
 pub use self::producer::Producer;
 pub use self::requests::{EARLIEST, LATEST};
 pub use self::routes::{Route, Routes, Target};
+pub use self::transactor::transactor;
 use crate::agenda::seconds;
 use crate::world::{CallId, Reply, Sim};
 

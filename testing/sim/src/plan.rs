@@ -31,6 +31,9 @@ pub struct Workload {
     /// The mean time between one producer's bursts.
     pub producer_pause: Duration,
     pub consumers: u32,
+    pub transactional_ids: u32,
+    /// Of each of two groups, one for each protocol.
+    pub group_members: [u32; 2],
     /// The mean time between an operator's commands, if there is one.
     pub operator_pause: Option<Duration>,
     pub resizes: bool,
@@ -67,6 +70,7 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
     settings.tail_bytes = dice.size(1..=1 << 20) as usize;
     settings.replay_bytes = dice.size(1..=1 << 17);
     settings.backfill_chunk_bytes = dice.size(256..=1 << 16) as u32;
+    settings.coordinator.partitions = dice.number(1..=2);
     if dice.chance(0.3) {
         settings.follower_timeout = dice.time(millis(300)..seconds(2));
         settings.disk_timeout = dice.time(millis(400)..seconds(2));
@@ -129,6 +133,8 @@ fn workload(dice: &mut Dice, setup: &Setup, forecast: &Forecast) -> Workload {
         plain_producers: dice.number(0..=1),
         producer_pause: dice.time(millis(40)..millis(500)),
         consumers: dice.number(1..=2),
+        transactional_ids: dice.one_of([0, 0, 1, 2]),
+        group_members: [(); 2].map(|()| dice.one_of([0, 0, 0, 1, 3])),
         operator_pause: dice.chance(0.6).then(|| dice.time(millis(300)..seconds(3))),
         resizes: !forecast.wipes_overlap,
     }

@@ -7,7 +7,7 @@ use tracing::info;
 
 use crate::agenda::{millis, seconds};
 use crate::checks::audit;
-use crate::clients::{Admin, Consumer, Operator, Prober, Producer};
+use crate::clients::{self, Admin, Consumer, Operator, Prober, Producer};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::faults::Storm;
@@ -46,7 +46,8 @@ pub fn run(seed: u64) -> Outcome {
         audit::is_settled(sim)?;
         sim.clients_are_done()?;
         answers_are_in(sim, calm_since)?;
-        audit::copies_agree(sim)
+        audit::copies_agree(sim)?;
+        sim.checks.transactions_are_over()
     });
     Outcome { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage }
 }
@@ -62,9 +63,25 @@ fn add_clients(sim: &mut Sim, workload: Workload) {
         let consumer = Consumer::new(&mut sim.dice);
         sim.add_client(consumer);
     }
+    add_coordinated_clients(sim, workload.transactional_ids, workload.group_members);
     sim.add_client(Prober::default());
     if let Some(pause) = workload.operator_pause {
         sim.add_client(Operator::new(pause, workload.resizes));
+    }
+}
+
+fn add_coordinated_clients(sim: &mut Sim, transactional_ids: u32, group_members: [u32; 2]) {
+    let (dice, mut scripts) = (&mut sim.dice, Vec::new());
+    for name in (0..transactional_ids).map(|number| format!("truck-{number}")) {
+        scripts.push(clients::transactor(&name, false, dice));
+        scripts.extend(dice.chance(0.5).then(|| clients::transactor(&name, true, dice)));
+        scripts.push(clients::committed_reader(dice));
+    }
+    for (group, members) in ["classic", "consumer"].into_iter().zip(group_members) {
+        scripts.extend((0..members).map(|_| clients::member(group, group == "classic", dice)));
+    }
+    for script in scripts {
+        sim.add_client(script);
     }
 }
 

@@ -5,17 +5,22 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hawser_model::Offset;
 use hawser_protocol::batch::Submitted;
+use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
+use hawser_protocol::kafka::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use hawser_protocol::kafka::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use hawser_protocol::kafka::messages::offset_for_leader_epoch_request::{
     OffsetForLeaderPartition, OffsetForLeaderTopic,
 };
 use hawser_protocol::kafka::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use hawser_protocol::kafka::messages::{
-    BrokerId, FetchRequest, InitProducerIdRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest,
-    ProduceRequest,
+    BrokerId, FetchRequest, InitProducerIdRequest, ListOffsetsRequest, OffsetCommitRequest,
+    OffsetFetchRequest, OffsetFetchResponse, OffsetForLeaderEpochRequest, ProduceRequest,
 };
 
 use super::Target;
@@ -100,4 +105,26 @@ pub fn end_of_epoch(target: &Target, current: i32, epoch: i32) -> OffsetForLeade
         .with_topic(target.topic.clone())
         .with_partitions(vec![partition]);
     OffsetForLeaderEpochRequest::default().with_replica_id(CONSUMER).with_topics(vec![topic])
+}
+
+/// From a client that is no member.
+pub fn offset_commit(group: &StrBytes, target: &Target, offset: i64) -> OffsetCommitRequest {
+    let partition = OffsetCommitRequestPartition::default().with_partition_index(target.index);
+    let topic = OffsetCommitRequestTopic::default()
+        .with_name(target.topic.clone())
+        .with_partitions(vec![partition.with_committed_offset(offset)]);
+    OffsetCommitRequest::default().with_group_id(group.clone().into()).with_topics(vec![topic])
+}
+
+/// For version 7. It asks for an offset that no open transaction may replace.
+pub fn offset_fetch(group: &StrBytes, target: &Target) -> OffsetFetchRequest {
+    let topic = OffsetFetchRequestTopic::default().with_name(target.topic.clone());
+    OffsetFetchRequest::default()
+        .with_group_id(group.clone().into())
+        .with_topics(Some(vec![topic.with_partition_indexes(vec![target.index])]))
+        .with_require_stable(true)
+}
+
+pub fn offset_fetch_code(response: &OffsetFetchResponse) -> i16 {
+    response.topics.first().map_or(response.error_code, |topic| topic.partitions[0].error_code)
 }

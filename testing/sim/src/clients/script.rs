@@ -1,0 +1,224 @@
+//! Clients that do one thing at a time, written as straight-line `async` code.
+//!
+//! A script is resumed when its answer comes and at a steady tick, so it needs no runtime and
+//! stays deterministic.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::kafka::client::Call;
+use hawser_protocol::kafka::messages::FindCoordinatorRequest;
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
+
+use super::{Client, Port, Target};
+use crate::agenda::{Time, millis, seconds};
+use crate::dice::Dice;
+use crate::world::{Reply, Sim};
+
+const TICK: Duration = millis(25);
+
+pub struct Script {
+    name: &'static str,
+    /// `None` once it has ended.
+    future: Option<Pin<Box<dyn Future<Output = ()>>>>,
+    stage: Rc<Stage>,
+}
+
+/// What passes between a script and the turn that resumes it.
+#[derive(Default)]
+struct Stage {
+    now: Cell<Time>,
+    is_finishing: Cell<bool>,
+    action: Cell<Option<Action>>,
+    reply: RefCell<Option<Reply>>,
+}
+
+type Action = Box<dyn FnOnce(&mut Port)>;
+
+/// A script's way to the world.
+pub struct Actor {
+    pub dice: Dice,
+    /// How long it waits for an answer.
+    pub timeout: Duration,
+    /// Some request got no answer, and so may yet be carried out.
+    pub has_stragglers: bool,
+    /// Believed until a request fails.
+    routes: BTreeMap<Role, NodeId>,
+    stage: Rc<Stage>,
+}
+
+/// Whom a request is for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    GroupCoordinator(StrBytes),
+    TransactionCoordinator(StrBytes),
+    Leader(PartitionId),
+}
+
+impl Script {
+    pub fn new(
+        name: &'static str,
+        dice: &mut Dice,
+        play: impl AsyncFnOnce(Actor) + 'static,
+    ) -> Self {
+        let stage = Rc::<Stage>::default();
+        let actor = Actor {
+            dice: Dice::new(dice.seed()),
+            timeout: dice.time(millis(300)..seconds(8)),
+            has_stragglers: false,
+            routes: BTreeMap::new(),
+            stage: stage.clone(),
+        };
+        Self { name, future: Some(Box::pin(play(actor))), stage }
+    }
+
+    fn resume(&mut self, port: &mut Port) {
+        self.stage.now.set(port.sim.now());
+        self.stage.is_finishing.set(port.is_finishing());
+        while let Some(future) = &mut self.future {
+            if future.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+                self.future = None;
+            }
+            let Some(action) = self.stage.action.take() else { return };
+            action(port);
+        }
+    }
+}
+
+impl Client for Script {
+    fn tick(&mut self, port: &mut Port) -> Duration {
+        self.resume(port);
+        if self.future.is_some() { TICK } else { seconds(3600) }
+    }
+
+    fn receive(&mut self, port: &mut Port, reply: Reply) {
+        self.stage.reply.replace(Some(reply));
+        self.resume(port);
+    }
+
+    fn is_done(&self, _sim: &Sim) -> Result<(), String> {
+        self.future.as_ref().map_or(Ok(()), |_| Err(format!("a {} cannot finish", self.name)))
+    }
+}
+
+async fn until<T>(mut ready: impl FnMut() -> Option<T>) -> T {
+    poll_fn(|_| ready().map_or(Poll::Pending, Poll::Ready)).await
+}
+
+impl Actor {
+    pub fn now(&self) -> Time {
+        self.stage.now.get()
+    }
+
+    pub fn is_finishing(&self) -> bool {
+        self.stage.is_finishing.get()
+    }
+
+    /// Takes no time.
+    pub async fn with<T: 'static>(&self, act: impl FnOnce(&mut Port) -> T + 'static) -> T {
+        let result = Rc::new(Cell::new(None));
+        let slot = result.clone();
+        self.stage.action.set(Some(Box::new(move |port| slot.set(Some(act(port))))));
+        until(|| result.take()).await
+    }
+
+    /// For a random time up to `longest`.
+    pub async fn rest(&mut self, longest: Duration) {
+        let end = self.now() + self.dice.time(longest / 16..longest);
+        until(|| (self.now() >= end).then_some(())).await;
+    }
+
+    /// Waits for the workload's topics, and returns the partitions of those that last.
+    pub async fn partitions(&mut self) -> Vec<(PartitionId, Target)> {
+        loop {
+            let lasting = self.with(|port| {
+                let topics =
+                    port.sim.cluster().topics().filter(|it| it.name.starts_with("lasting"));
+                let ids = topics.flat_map(|topic| topic.partitions().map(|(id, _)| id));
+                ids.map(|id| (id, port.sim.target(id))).collect::<Vec<_>>()
+            });
+            match lasting.await {
+                none if none.is_empty() => self.rest(millis(200)).await,
+                lasting => return lasting,
+            }
+        }
+    }
+
+    /// One try. `None` if no answer came.
+    pub async fn attempt<C>(
+        &mut self,
+        role: &Role,
+        request: &C,
+        version: i16,
+    ) -> Option<C::Response>
+    where
+        C: Call + Clone + 'static,
+    {
+        let node = self.locate(role).await;
+        let response = self.call(node, request.clone(), version).await;
+        self.has_stragglers |= response.is_none();
+        response
+    }
+
+    /// Retries as a stock client does. `code` finds the error in an answer.
+    pub async fn insist<C: Call + Clone + 'static>(
+        &mut self,
+        role: &Role,
+        request: &C,
+        version: i16,
+        code: impl Fn(&C::Response) -> i16,
+    ) -> Result<C::Response, ErrorCode> {
+        loop {
+            let response = self.attempt(role, request, version).await;
+            match response.map(|it| (ErrorCode::try_from_code(code(&it)), it)) {
+                Some((None, response)) => return Ok(response),
+                Some((Some(ErrorCode::ConcurrentTransactions), _)) => {}
+                Some((Some(code), _)) if !code.is_retriable() => return Err(code),
+                _ => self.doubt(role),
+            }
+            self.rest(millis(200)).await;
+        }
+    }
+
+    pub fn doubt(&mut self, role: &Role) {
+        self.routes.remove(role);
+    }
+
+    async fn call<C: Call + 'static>(
+        &self,
+        node: NodeId,
+        request: C,
+        version: i16,
+    ) -> Option<C::Response> {
+        let timeout = self.timeout;
+        self.with(move |port| port.call_within(node, &request, version, timeout)).await;
+        until(|| self.stage.reply.take()).await.to::<C>()
+    }
+
+    async fn locate(&mut self, role: &Role) -> NodeId {
+        loop {
+            let found = match (self.routes.get(role), role.clone()) {
+                (Some(node), _) => return *node,
+                (None, Role::GroupCoordinator(key)) => self.find_coordinator(0, key).await,
+                (None, Role::TransactionCoordinator(key)) => self.find_coordinator(1, key).await,
+                (None, Role::Leader(id)) => self.with(move |port| port.sim.leader(id)).await,
+            };
+            match found {
+                Some(node) => drop(self.routes.insert(role.clone(), node)),
+                None => self.rest(millis(200)).await,
+            }
+        }
+    }
+
+    async fn find_coordinator(&mut self, key_type: i8, key: StrBytes) -> Option<NodeId> {
+        let request = FindCoordinatorRequest::default().with_key_type(key_type).with_key(key);
+        let node = self.with(|port| port.any_broker()).await;
+        NodeId::from_wire(*self.call(node, request, 3).await?.node_id)
+    }
+}

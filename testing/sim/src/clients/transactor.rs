@@ -1,0 +1,283 @@
+//! A transactional producer that also commits an offset in each transaction, as Streams does. It
+//! stalls, crashes and gives up on writes, and a rival may share its transactional id.
+//!
+//! # Invariant
+//!
+//! It does nothing that a stock client would not, so the only final error it may get is that it
+//! was fenced. All that it is told goes to [`crate::checks::Transactions`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::{PartitionId, ProducerIdentity, Sequence, Timestamp};
+use hawser_protocol::batch::{Builder, Outcome, Stamp};
+use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
+use hawser_protocol::kafka::messages::txn_offset_commit_request::{
+    TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
+};
+use hawser_protocol::kafka::messages::{
+    AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest,
+    ProduceResponse, TxnOffsetCommitRequest,
+};
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
+use hawser_protocol::peer::transaction::Protocol;
+
+use super::script::{Actor, Role, Script};
+use super::{Target, requests};
+use crate::agenda::{millis, seconds};
+use crate::checks::{Fingerprint, TransactionId};
+use crate::dice::Dice;
+
+struct Transactor {
+    actor: Actor,
+    /// Its transactional id, and its group's.
+    name: StrBytes,
+    protocol: Protocol,
+    timeout: Duration,
+    partitions: Vec<(PartitionId, Target)>,
+    identity: Option<ProducerIdentity>,
+    sequences: BTreeMap<PartitionId, Sequence>,
+}
+
+/// Why a producer must initialise again.
+enum Stop {
+    Fenced,
+    Crashed,
+}
+
+/// The rival turns up now and then, and gives up when the run ends. The other must commit again.
+pub fn transactor(name: &str, is_rival: bool, dice: &mut Dice) -> Script {
+    let name = StrBytes::from_string(name.to_owned());
+    Script::new("transactional producer", dice, async move |mut actor| {
+        let partitions = actor.partitions().await;
+        let protocol = actor.dice.one_of([Protocol::First, Protocol::Second]);
+        let timeout = actor.dice.time(seconds(1)..seconds(10));
+        let (identity, sequences) = Default::default();
+        let transactor =
+            Transactor { actor, name, protocol, timeout, partitions, identity, sequences };
+        transactor.play(is_rival).await;
+    })
+}
+
+fn fenced(code: ErrorCode) -> Stop {
+    let is_fenced = matches!(code, ErrorCode::ProducerFenced | ErrorCode::InvalidProducerEpoch);
+    assert!(is_fenced, "a correct transactional producer was refused with {code:?}");
+    Stop::Fenced
+}
+
+impl Transactor {
+    async fn play(mut self, is_rival: bool) {
+        loop {
+            if is_rival && self.identity.is_none() {
+                self.actor.rest(seconds(8)).await;
+            }
+            let is_last = self.actor.is_finishing();
+            if is_last && is_rival {
+                return;
+            }
+            match self.transact().await {
+                Ok(Outcome::Commit) if is_last => return,
+                Ok(_) => {}
+                Err(Stop::Crashed) => self.identity = None,
+                // It may only have timed out, in which case it can go on.
+                Err(Stop::Fenced) => self.identity = self.init(self.identity).await.ok(),
+            }
+            self.actor.rest(millis(400)).await;
+        }
+    }
+
+    fn version(&mut self, first: i16, second: i16) -> i16 {
+        if self.protocol == Protocol::First {
+            self.actor.dice.number(first..=second - 1)
+        } else {
+            second
+        }
+    }
+
+    fn coordinator(&self) -> Role {
+        Role::TransactionCoordinator(self.name.clone())
+    }
+
+    async fn init(&mut self, former: Option<ProducerIdentity>) -> Result<ProducerIdentity, Stop> {
+        let request = InitProducerIdRequest::default()
+            .with_transactional_id(Some(self.name.clone().into()))
+            .with_transaction_timeout_ms(self.timeout.as_millis() as i32)
+            .with_producer_id(former.map_or(-1, |it| it.id.to_wire()).into())
+            .with_producer_epoch(former.map_or(-1, |it| it.epoch.to_wire()));
+        let granted = self.actor.insist(&self.coordinator(), &request, 5, |it| it.error_code).await;
+        let granted = granted.map_err(fenced)?;
+        let identity = ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch);
+        let identity = identity.expect("a success names the producer");
+        self.actor.with(move |port| port.sim.checks.transactions.initialised(identity)).await;
+        self.sequences.clear();
+        self.read_offset().await;
+        Ok(identity)
+    }
+
+    /// The offset is the number of the last transaction that committed one.
+    async fn read_offset(&mut self) {
+        let (name, (_, target)) = (self.name.clone(), &self.partitions[0]);
+        let staged = self.actor.with(move |port| port.sim.checks.transactions.staged(&name)).await;
+        let (role, request) =
+            (Role::GroupCoordinator(self.name.clone()), requests::offset_fetch(&self.name, target));
+        let response = self.actor.insist(&role, &request, 7, requests::offset_fetch_code).await;
+        let offset =
+            response.expect("an offset can be read").topics[0].partitions[0].committed_offset;
+        self.actor
+            .with(move |port| port.sim.checks.transactions.offset_read(offset, &staged))
+            .await;
+    }
+
+    async fn transact(&mut self) -> Result<Outcome, Stop> {
+        let producer = match self.identity {
+            Some(identity) => identity,
+            None => self.init(None).await?,
+        };
+        self.identity = Some(producer);
+        let id = self.actor.with(|port| port.sim.checks.transactions.begin()).await;
+        for number in 0..self.actor.dice.number(1..=4) {
+            if !self.write(producer, id, number).await? {
+                self.end(producer, id, Outcome::Abort).await?;
+                return self.unless_exposed(true).and(Ok(Outcome::Abort));
+            }
+        }
+        self.actor.has_stragglers = false;
+        if self.actor.dice.chance(0.7) {
+            self.commit_offset(producer, id).await?;
+        }
+        let outcome = match self.actor.dice.number(0..=19) {
+            0 => return Err(Stop::Crashed),
+            1 => {
+                self.actor.rest(self.timeout * 2).await;
+                Outcome::Commit
+            }
+            2..=6 => Outcome::Abort,
+            _ => Outcome::Commit,
+        };
+        self.end(producer, id, outcome).await?;
+        self.unless_exposed(self.actor.has_stragglers).and(Ok(outcome))
+    }
+
+    /// In the first protocol a late request of one transaction passes for one of the next. No
+    /// broker can tell, so a client that wants to be safe must take a new epoch.
+    fn unless_exposed(&self, has_stragglers: bool) -> Result<(), Stop> {
+        if has_stragglers && self.protocol == Protocol::First { Err(Stop::Crashed) } else { Ok(()) }
+    }
+
+    /// False if it gave up on the write, which may still land.
+    async fn write(
+        &mut self,
+        producer: ProducerIdentity,
+        id: TransactionId,
+        number: u32,
+    ) -> Result<bool, Stop> {
+        let (partition, target) =
+            self.actor.dice.pick(&self.partitions).expect("there is one").clone();
+        if self.protocol == Protocol::First {
+            self.add_partition(producer, &target).await?;
+        }
+        let sequence = self.sequences.entry(partition).or_default();
+        let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence: Some(*sequence) };
+        *sequence = sequence.plus(1);
+        let time: Timestamp = self.actor.with(|port| port.sim.true_wall_time()).await;
+        let value = format!("{id:?}-{number}");
+        let batch =
+            Builder::new().transactional(stamp).record(time, None, Some(value.as_bytes())).finish();
+        let fingerprint = Fingerprint::of(&batch.body);
+        self.actor.with(move |port| port.sim.checks.transactions.sent(id, fingerprint)).await;
+
+        let request = requests::produce(&[(&target, &batch)], seconds(3));
+        let request = request.with_transactional_id(Some(self.name.clone().into()));
+        let (leader, version) = (Role::Leader(partition), self.version(3, 12));
+        if self.actor.dice.chance(0.05) {
+            let usual = std::mem::replace(&mut self.actor.timeout, millis(1));
+            self.actor.attempt(&leader, &request, version).await;
+            self.actor.timeout = usual;
+            return Ok(false);
+        }
+        let code = |it: &ProduceResponse| it.responses[0].partition_responses[0].error_code;
+        self.actor.insist(&leader, &request, version, code).await.map(|_| true).map_err(fenced)
+    }
+
+    async fn add_partition(
+        &mut self,
+        producer: ProducerIdentity,
+        target: &Target,
+    ) -> Result<(), Stop> {
+        let topic = AddPartitionsToTxnTopic::default().with_name(target.topic.clone());
+        let request = AddPartitionsToTxnRequest::default()
+            .with_v3_and_below_transactional_id(self.name.clone().into())
+            .with_v3_and_below_producer_id(producer.id.to_wire().into())
+            .with_v3_and_below_producer_epoch(producer.epoch.to_wire())
+            .with_v3_and_below_topics(vec![topic.with_partitions(vec![target.index])]);
+        let (role, version) = (self.coordinator(), self.actor.dice.number(0..=3));
+        let added = self.actor.insist(&role, &request, version, |it| {
+            it.results_by_topic_v3_and_below[0].results_by_partition[0].partition_error_code
+        });
+        added.await.map(drop).map_err(fenced)
+    }
+
+    async fn commit_offset(
+        &mut self,
+        producer: ProducerIdentity,
+        id: TransactionId,
+    ) -> Result<(), Stop> {
+        let (producer_id, epoch) = (producer.id.to_wire().into(), producer.epoch.to_wire());
+        if self.protocol == Protocol::First {
+            let request = AddOffsetsToTxnRequest::default()
+                .with_transactional_id(self.name.clone().into())
+                .with_group_id(self.name.clone().into())
+                .with_producer_id(producer_id)
+                .with_producer_epoch(epoch);
+            self.actor
+                .insist(&self.coordinator(), &request, 3, |it| it.error_code)
+                .await
+                .map_err(fenced)?;
+        }
+        let (_, target) = &self.partitions[0];
+        let partition =
+            TxnOffsetCommitRequestPartition::default().with_partition_index(target.index);
+        let topic = TxnOffsetCommitRequestTopic::default().with_name(target.topic.clone());
+        let request = TxnOffsetCommitRequest::default()
+            .with_transactional_id(self.name.clone().into())
+            .with_group_id(self.name.clone().into())
+            .with_producer_id(producer_id)
+            .with_producer_epoch(epoch)
+            .with_topics(vec![topic.with_partitions(vec![partition.with_committed_offset(id.0)])]);
+        let (role, version) = (Role::GroupCoordinator(self.name.clone()), self.version(0, 5));
+        let stored =
+            self.actor.insist(&role, &request, version, |it| it.topics[0].partitions[0].error_code);
+        stored.await.map_err(fenced)?;
+        let name = self.name.clone();
+        self.actor.with(move |port| port.sim.checks.transactions.offset_staged(name, id)).await;
+        Ok(())
+    }
+
+    async fn end(
+        &mut self,
+        producer: ProducerIdentity,
+        id: TransactionId,
+        outcome: Outcome,
+    ) -> Result<(), Stop> {
+        self.actor
+            .with(move |port| port.sim.checks.transactions.asked(id, producer, outcome))
+            .await;
+        let request = EndTxnRequest::default()
+            .with_transactional_id(self.name.clone().into())
+            .with_producer_id(producer.id.to_wire().into())
+            .with_producer_epoch(producer.epoch.to_wire())
+            .with_committed(outcome == Outcome::Commit);
+        let (role, version) = (self.coordinator(), self.version(0, 5));
+        let ended = self
+            .actor
+            .insist(&role, &request, version, |it| it.error_code)
+            .await
+            .map_err(fenced)?;
+        self.actor.with(move |port| port.sim.checks.transaction_ended(id, outcome)).await;
+        if self.protocol == Protocol::Second {
+            self.identity = ProducerIdentity::from_wire(*ended.producer_id, ended.producer_epoch);
+            self.sequences.clear();
+        }
+        Ok(())
+    }
+}
