@@ -1,6 +1,7 @@
 //! The processor time and memory of local processes, as Linux counts them.
 
 use std::fs;
+use std::ops::Add;
 use std::time::Instant;
 
 use serde::Serialize;
@@ -36,7 +37,7 @@ impl Meter {
         let cores = |&(pid, before): &(u32, f64)| Some((cpu_seconds(pid)? - before) / elapsed);
         let memory = self.nodes.iter().filter_map(|&(pid, _)| peak_memory_mb(pid));
         Usage {
-            cluster_cores: self.nodes.iter().filter_map(cores).sum(),
+            cluster_cores: self.nodes.iter().filter_map(cores).fold(0.0, f64::add),
             generator_cores: cores(&(std::process::id(), self.own_seconds)).unwrap_or_default(),
             node_memory_mb: memory.fold(0.0, f64::max),
         }
