@@ -80,6 +80,7 @@ pub fn open(
     cut_lost_tails(&shared);
     let recovered = report::report(&shared)?;
     shared.inbox.lock().damage.clear();
+    shared.inbox.lock().position = recovered.position;
 
     let place = shared.catalog.lock().journal;
     let committer = Committer::new(RoundWriter::open(&shared.folder, place)?);

@@ -33,6 +33,8 @@ pub struct Shared {
 #[derive(Default)]
 pub struct Inbox {
     pub writes: Vec<(Ticket, Witness, Vec<Change>)>,
+    /// What the disk's position will be once all writes so far are durable.
+    pub position: u64,
     /// Storage's own records. They go ahead of the broker's.
     pub notes: Vec<Request>,
     /// Reported by the journal's lane, so as to keep its order with the fills that mend it.
@@ -41,7 +43,7 @@ pub struct Inbox {
     pub client_reads: VecDeque<Read>,
     pub bulk_reads: VecDeque<Read>,
 
-    pub fills: VecDeque<(CopyId, Chunk)>,
+    pub fills: VecDeque<Fill>,
     /// `None` when the copy is deleted.
     pub retentions: Vec<(CopyId, Option<Retention>)>,
     pub damaged_indexes: BTreeSet<(CopyId, FileId)>,
@@ -74,6 +76,13 @@ pub enum Purpose {
     Fill(CopyId, Range<Offset>),
     Recovery,
     Seal,
+}
+
+pub struct Fill {
+    pub copy: CopyId,
+    pub chunk: Chunk,
+    /// A copy created beyond this position is not the one that was meant.
+    pub position: u64,
 }
 
 pub struct Read {
@@ -155,6 +164,7 @@ impl Inbox {
         match command {
             Command::Write { ticket, witness, changes } => {
                 changes.iter().for_each(|change| self.preview(ticket, change));
+                self.position += 1;
                 self.writes.push((ticket, witness, changes));
                 Lane::Journal
             }
@@ -177,7 +187,7 @@ impl Inbox {
                 Lane::Reads
             }
             Command::Fill { copy, chunk } => {
-                self.fills.push_back((copy, chunk));
+                self.fills.push_back(Fill { copy, chunk, position: self.position });
                 Lane::Upkeep
             }
             Command::Retain { copy, retention } => {

@@ -8,7 +8,7 @@
 use std::io;
 use std::ops::Range;
 
-use hawser_model::{CopyId, Offset};
+use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::backfill::Chunk;
 
@@ -17,7 +17,7 @@ use crate::Completion;
 use crate::fs::{Access, is_full};
 use crate::record::{Entry, Life, Record};
 use crate::segment::{Origin, Segment};
-use crate::shared::{Purpose, Shared};
+use crate::shared::{Fill, Purpose, Shared};
 
 /// A missing range, and the segment that it continues unless it begins one.
 struct Part {
@@ -33,23 +33,24 @@ pub fn store_next(
 ) -> io::Result<bool> {
     let mut inbox = shared.inbox.lock();
     let is_free = inbox.growing.is_empty() || upkeep.room.is_full;
-    let Some((copy, chunk)) = inbox.fills.pop_front_if(|_| is_free) else { return Ok(false) };
+    let Some(fill) = inbox.fills.pop_front_if(|_| is_free) else { return Ok(false) };
     drop(inbox);
+    let Fill { copy, ref chunk, .. } = fill;
     let refusal = Completion::Filled { copy, range: chunk.range.clone(), stored: false };
     if upkeep.room.is_full {
         out.push(refusal);
         return Ok(true);
     }
-    let parts = plan(shared, upkeep, copy, &chunk);
+    let parts = plan(shared, upkeep, &fill);
     let mut begun = Vec::new();
-    let written = parts.iter().map(|part| write(shared, upkeep, part, &chunk, &mut begun));
+    let written = parts.iter().map(|part| write(shared, upkeep, part, chunk, &mut begun));
     match written.collect::<io::Result<Vec<Segment>>>() {
         Ok(segments) => {
             shared.inbox.lock().growing = segments.iter().map(|segment| segment.id).collect();
             let stored = parts.into_iter().zip(segments);
             let entries =
                 stored.map(|(part, segment)| Entry::Stored(part.life, segment, part.range));
-            shared.note(entries.map(Record::bare).collect(), Purpose::Fill(copy, chunk.range));
+            shared.note(entries.map(Record::bare).collect(), Purpose::Fill(copy, fill.chunk.range));
             Ok(true)
         }
         Err(error) => {
@@ -60,10 +61,13 @@ pub fn store_next(
     }
 }
 
-fn plan(shared: &Shared, upkeep: &Upkeep, copy: CopyId, chunk: &Chunk) -> Vec<Part> {
+fn plan(shared: &Shared, upkeep: &Upkeep, fill: &Fill) -> Vec<Part> {
+    let Fill { copy, ref chunk, position } = *fill;
     let limits = upkeep.retainer.limits(copy, &shared.options);
     let catalog = shared.catalog.lock();
-    let Some(log) = catalog.logs().get(&copy) else { return Vec::new() };
+    let Some(log) = catalog.logs().get(&copy).filter(|log| log.life.since <= position) else {
+        return Vec::new();
+    };
     let part = |range: Range<Offset>| {
         let first = batches_within(chunk, &range).first();
         // One from before the opening may have an index that tells of a fill which was lost.

@@ -1,0 +1,106 @@
+//! Disks that fail, and disks that fill up.
+
+use std::time::Duration;
+
+use hawser_model::Offset;
+use hawser_storage::fs::Fault;
+use hawser_storage::{Change, Completion};
+
+use crate::rig::{COPY, Rig, batches};
+
+const A_MOMENT: Duration = Duration::from_secs(1);
+
+fn take_fullness(rig: &mut Rig) -> Vec<bool> {
+    rig.take(|it| if let Completion::Full(is_full) = it { Some(is_full) } else { None })
+}
+
+/// Holds 200 batches, has no room at all, and has writes waiting up to offset 400.
+fn jammed() -> Rig {
+    let mut rig = Rig::new();
+    (0..20).for_each(|n| rig.append(10 * n..10 * n + 10));
+    rig.save(200, b"state");
+    rig.memory.set_capacity(Some(rig.memory.used_bytes()));
+    (20..40).for_each(|n| rig.append(10 * n..10 * n + 10));
+    rig.pass(A_MOMENT);
+    assert!(!rig.is_all_durable());
+    assert_eq!(take_fullness(&mut rig), [true]);
+    rig
+}
+
+#[test]
+fn a_failed_write_or_sync_retires_the_disk_and_is_never_retried() {
+    for fault in [Fault::Eio, Fault::FailSync, Fault::TornWrite, Fault::LoseUnsynced] {
+        let mut rig = Rig::new();
+        rig.append(0..20);
+        rig.heard.clear();
+        rig.faulty.inject(fault).unwrap();
+        rig.append(20..40);
+        rig.faulty.inject(Fault::Heal).unwrap();
+        let operations = rig.memory.operations();
+
+        rig.append(40..41);
+        rig.pass(A_MOMENT);
+
+        assert!(matches!(rig.heard[..], [Completion::Failed { .. }]), "{:?}", rig.heard);
+        assert_eq!(rig.memory.operations(), operations);
+        assert!(!rig.restart().lossy);
+        assert_eq!(rig.read(0..20), Ok(batches(0..20)));
+    }
+}
+
+#[test]
+fn an_idle_disk_notices_that_its_files_are_gone() {
+    let mut rig = Rig::new();
+    rig.files("").iter().for_each(|name| rig.remove(name));
+    rig.pass(rig.options.tick);
+    assert!(matches!(rig.heard.last(), Some(Completion::Failed { .. })));
+}
+
+#[test]
+fn a_full_disk_serves_reads_and_comes_back_by_itself() {
+    let mut rig = jammed();
+    assert_eq!(rig.read(0..210), Ok(batches(0..210)));
+
+    rig.memory.set_capacity(None);
+    rig.pass(A_MOMENT);
+
+    assert!(rig.is_all_durable());
+    assert_eq!(take_fullness(&mut rig), [false]);
+    assert_eq!(rig.read(0..400), Ok(batches(0..400)));
+}
+
+#[test]
+fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() {
+    for change in
+        [Change::Trim { copy: COPY, start: Offset::new(190) }, Change::Delete { copy: COPY }]
+    {
+        let mut rig = jammed();
+        rig.write(change);
+        rig.pass(A_MOMENT);
+        assert!(rig.is_all_durable());
+    }
+}
+
+#[test]
+fn a_full_disk_can_be_opened() {
+    let mut rig = jammed();
+    rig.faulty.inject(Fault::Full).unwrap();
+
+    let committed = rig.restart().copies[0].committed.get();
+
+    assert!(committed > 200);
+    assert_eq!(rig.read(0..committed), Ok(batches(0..committed)));
+    assert_eq!(take_fullness(&mut rig), [true]);
+}
+
+#[test]
+fn a_full_disk_turns_fills_away() {
+    let mut rig = Rig::new();
+    let (at, start, state) = (Offset::new(10), Offset::ZERO, "state".into());
+    rig.write(Change::Jump { copy: COPY, at, start, state });
+    rig.faulty.inject(Fault::Full).unwrap();
+
+    rig.fill(0..10);
+
+    assert!(rig.heard.iter().any(|it| matches!(it, Completion::Filled { stored: false, .. })));
+}

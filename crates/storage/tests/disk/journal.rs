@@ -1,0 +1,166 @@
+//! Rounds: what they cost, and a torn tail against rot.
+
+use std::time::Duration;
+
+use hawser_model::{CopyId, Incarnation, Offset};
+use hawser_storage::fs::BLOCK_BYTES;
+use hawser_storage::{Change, Lane, Options};
+
+use crate::rig::{COPY, Rig, batch, batches, offsets, partition};
+
+/// Flips a bit in the header of the round that holds this record.
+fn rot_round(rig: &Rig, offset: u64) {
+    let (name, at) = rig.find(".journal", offset);
+    rig.memory.flip_bit(&name, (at - at % BLOCK_BYTES as u64) * 8);
+}
+
+#[test]
+fn all_that_has_arrived_takes_one_write_and_one_sync() {
+    let mut rig = Rig::with(Options::default());
+    for copy in (100..500).map(CopyId::new) {
+        rig.queue(vec![Change::Create { copy, partition: partition(copy) }]);
+    }
+    rig.run();
+    (0..10).for_each(|n| rig.queue(vec![Change::Delete { copy: CopyId::new(100 + n) }]));
+    let before = rig.memory.operations();
+
+    rig.work(Lane::Journal);
+
+    assert!(rig.is_all_durable());
+    assert_eq!(rig.memory.operations() - before, 3, "a write, its size, and a sync");
+    assert_eq!(rig.restart().copies.len(), 391);
+    assert_eq!(rig.files("").len(), rig.files(".journal").len() + 2, "empty copies have no files");
+}
+
+#[test]
+fn the_journal_starts_small_grows_with_traffic_and_stays_bounded() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.bytes_in(".journal"), 2 * rig.options.first_journal_file_bytes);
+
+    (0..500).for_each(|n| rig.append(n..n + 1));
+
+    assert!(rig.bytes_in(".journal") > rig.options.checkpoint_bytes);
+    assert!(rig.bytes_in(".journal") <= rig.options.journal_bytes);
+    assert_eq!(rig.restart().copies[0].committed, Offset::new(500));
+    assert_eq!(rig.read(0..500), Ok(batches(0..500)));
+}
+
+#[test]
+fn a_write_larger_than_the_whole_journal_is_stored() {
+    let mut rig = Rig::new();
+    let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 1 << 20])];
+    rig.write(Change::Append { copy: COPY, batches: huge.clone(), committed: Offset::ZERO });
+
+    assert!(rig.is_all_durable());
+    assert_eq!(rig.restart().copies[0].uncommitted, huge);
+}
+
+#[test]
+fn a_flawed_last_round_is_a_torn_tail() {
+    let mut rig = Rig::new();
+    rig.append(0..1);
+    rig.append(1..2);
+    rig.rot_record(".journal", 1);
+
+    let found = rig.restart();
+
+    assert!(!found.lossy);
+    assert_eq!((found.copies[0].committed, &found.copies[0].missing), (Offset::new(1), &vec![]));
+}
+
+#[test]
+fn once_the_disk_has_idled_rot_in_its_last_write_is_not_a_torn_tail() {
+    let mut rig = Rig::new();
+    rig.append(0..2);
+    rig.pass(Duration::from_secs(1));
+    rig.rot_record(".journal", 1);
+
+    let found = rig.restart();
+
+    assert_eq!(found.copies[0].committed, Offset::new(2));
+    assert_eq!(found.copies[0].missing, [offsets(1..2)]);
+}
+
+#[test]
+fn a_rotted_committed_batch_costs_only_itself() {
+    let mut rig = Rig::new();
+    rig.append(0..3);
+    rig.save(3, b"state");
+    rig.rot_record(".journal", 1);
+
+    let found = rig.restart();
+
+    assert!(!found.lossy && found.copies[0].state.is_some());
+    assert_eq!(found.copies[0].missing, [offsets(1..2)]);
+    rig.fill(1..2);
+    assert_eq!(rig.restart().copies[0].missing, []);
+    assert_eq!(rig.read(0..3), Ok(batches(0..3)));
+}
+
+#[test]
+fn a_rotted_uncommitted_batch_is_a_lost_tail_until_the_next_write() {
+    let mut rig = Rig::new();
+    rig.write(Change::Append { copy: COPY, batches: batches(0..3), committed: Offset::ZERO });
+    rig.write(Change::Close { incarnation: Incarnation::new(4) });
+    rig.rot_record(".journal", 1);
+
+    for _ in 0..2 {
+        let found = rig.restart();
+        assert!(found.copies[0].lost_tail);
+        assert_eq!(found.copies[0].uncommitted, batches(0..1));
+        rig.run();
+    }
+
+    rig.append(1..4);
+    assert!(!rig.restart().copies[0].lost_tail);
+    assert_eq!(rig.read(0..4), Ok(batches(0..4)));
+}
+
+#[test]
+fn rotted_framing_makes_the_disk_lossy_until_the_next_write() {
+    for rotted in 0..11 {
+        let mut rig = Rig::new();
+        (0..12).for_each(|n| rig.append(n..n + 1));
+        rot_round(&rig, rotted);
+
+        for _ in 0..2 {
+            let found = rig.restart();
+            assert!(found.lossy && found.position > 13);
+            assert_eq!(found.copies[0].committed, Offset::new(rotted));
+        }
+
+        // The rounds beyond the damage are never replayed after a new one.
+        rig.append(rotted..rotted + 1);
+        let found = rig.restart();
+        assert!(!found.lossy);
+        assert_eq!(found.copies[0].committed, Offset::new(rotted + 1));
+    }
+}
+
+#[test]
+fn a_journal_file_that_is_deleted_shortened_or_blanked_makes_the_disk_lossy() {
+    let harms: [fn(&Rig, &str); 3] = [
+        |rig, name| rig.remove(name),
+        |rig, name| rig.shorten(name, 2 * BLOCK_BYTES as u64),
+        |rig, name| rig.overwrite(name, 0, &[0; 32 << 10]),
+    ];
+    for harm in harms {
+        let mut rig = Rig::new();
+        (0..9).for_each(|n| rig.append(n..n + 1));
+        harm(&rig, &rig.find(".journal", 8).0);
+        assert!(rig.restart().lossy);
+    }
+}
+
+#[test]
+fn a_close_counts_only_while_it_is_the_last_write() {
+    let mut rig = Rig::new();
+    let incarnation = Incarnation::new(9);
+    rig.write(Change::Close { incarnation });
+    assert_eq!(rig.restart().closed_by, Some(incarnation));
+    rig.checkpoint();
+    assert_eq!(rig.restart().closed_by, Some(incarnation));
+
+    rig.append(0..1);
+    assert_eq!(rig.restart().closed_by, None);
+}

@@ -1,0 +1,10 @@
+//! A disk, driven from outside: stories, and a seeded comparison with a model.
+
+mod faults;
+mod journal;
+mod model;
+mod opening;
+mod real;
+mod retention;
+mod rig;
+mod rot;

@@ -1,0 +1,83 @@
+//! Draws changes that a broker might make.
+
+use bytes::Bytes;
+use hawser_model::{CopyId, LeaderEpoch, Offset};
+use hawser_protocol::batch::Batch;
+use hawser_storage::{Change, SavedState};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use super::reference::{Log, Reference};
+use crate::rig::{batch, partition};
+
+const COPIES: u64 = 5;
+
+/// Also applies it to the reference.
+pub fn draw(random: &mut SmallRng, reference: &mut Reference) -> Change {
+    let copy = CopyId::new(random.random_range(0..COPIES));
+    let change = match reference.logs.get_mut(&copy) {
+        None => Change::Create { copy, partition: partition(copy) },
+        Some(log) => draw_for(random, copy, log),
+    };
+    reference.apply(change.clone(), random.random());
+    change
+}
+
+fn draw_for(random: &mut SmallRng, copy: CopyId, log: &mut Log) -> Change {
+    match random.random_range(0..100) {
+        0 => Change::Delete { copy },
+        1..6 => Change::Truncate { copy, end: boundary(random, &log.batches, log.committed) },
+        6..9 => Change::Adopt { copy, epoch: LeaderEpoch::new(random.random_range(0..100)) },
+        9..22 => {
+            let kind = if random.random_bool(0.4) { SavedState::Full } else { SavedState::Delta };
+            let at = boundary(random, &log.batches, log.saved_at);
+            Change::Save { copy, at, state: kind(state(random)) }
+        }
+        22..26 => {
+            let from = log.end();
+            log.batches.extend(batches(random, from, 20));
+            log.jumped_over.push(from..log.end());
+            let start =
+                if random.random_bool(0.2) { between(random, from, log.end()) } else { log.start };
+            Change::Jump { copy, at: log.end(), start, state: state(random) }
+        }
+        26..29 => Change::Trim { copy, start: between(random, log.start, log.committed) },
+        _ => {
+            let batches = batches(random, log.end(), 4);
+            let all: Vec<Batch> = log.batches.iter().chain(&batches).cloned().collect();
+            Change::Append { copy, batches, committed: boundary(random, &all, log.committed) }
+        }
+    }
+}
+
+pub fn between(random: &mut SmallRng, low: Offset, high: Offset) -> Offset {
+    Offset::new(random.random_range(low.get()..=high.get()))
+}
+
+/// `least` is a boundary too.
+fn boundary(random: &mut SmallRng, batches: &[Batch], least: Offset) -> Offset {
+    let ends = batches.iter().map(|batch| batch.header.end()).filter(|end| *end > least);
+    *ends.chain([least]).collect::<Vec<_>>().choose(random).unwrap()
+}
+
+fn batches(random: &mut SmallRng, mut base: Offset, most: usize) -> Vec<Batch> {
+    let mut batches = Vec::new();
+    for _ in 0..random.random_range(0..=most) {
+        let records = random.random_range(1..4);
+        let times: Vec<i64> =
+            (0..records).map(|_| base.get() as i64 + random.random_range(0..60)).collect();
+        let size = match random.random_range(0..200) {
+            0 => 20_000,
+            1..10 => 1500,
+            _ => 40,
+        };
+        batches.push(batch(base, &times, &vec![random.random(); size]));
+        base = base + records;
+    }
+    batches
+}
+
+fn state(random: &mut SmallRng) -> Bytes {
+    vec![random.random(); *[0, 20, 300, 3000].choose(random).unwrap()].into()
+}

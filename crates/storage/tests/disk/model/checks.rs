@@ -1,0 +1,220 @@
+//! Judges what a disk says.
+
+use std::ops::Range;
+
+use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_storage::{Change, Command, Completion, Priority, ReadError, ReadId, Recovered};
+use hawser_storage::{RecoveredCopy, SavedState, TimeMatch, TimeQuery};
+
+use super::lanes::Lanes;
+use super::reference::{Log, Reference};
+use super::{Trouble, World};
+
+/// By how much a disk that has lost rounds moves its position on.
+const LEAP: u64 = 1 << 32;
+
+fn each(range: &Range<Offset>) -> impl Iterator<Item = Offset> + use<> {
+    (range.start.get()..range.end.get()).map(Offset::new)
+}
+
+fn covers(ranges: &[(u64, Range<Offset>)], life: u64, offset: Offset) -> bool {
+    ranges.iter().any(|(of, range)| *of == life && range.contains(&offset))
+}
+
+impl World {
+    pub(super) fn check_recovered(&mut self, recovered: Recovered) {
+        assert!(self.has_journal_rotted || !recovered.lossy);
+        let writes = (recovered.position % LEAP) as usize;
+        assert!(writes >= self.durable || self.has_journal_rotted, "a durable write is lost");
+        let mut reference = self.references[writes].clone();
+        if recovered.lossy {
+            reference.closed_by = None;
+        }
+        assert_eq!(recovered.closed_by, reference.closed_by);
+        assert!(recovered.copies.iter().map(|it| &it.copy).eq(reference.logs.keys()));
+        for copy in recovered.copies {
+            self.check_recovered_copy(reference.log(copy.copy), copy);
+        }
+        self.references.splice(writes.., [reference]);
+        self.position_at_opening = recovered.position;
+        (self.writes_at_opening, self.durable) = (writes, writes);
+        self.questions.clear();
+        self.fills.clear();
+    }
+
+    fn check_recovered_copy(&mut self, log: &mut Log, copy: RecoveredCopy) {
+        assert_eq!(
+            (copy.start, copy.committed, copy.adopted),
+            (log.start, log.committed, log.adopted)
+        );
+        if copy.lost_tail {
+            assert!(self.has_journal_rotted);
+            let end = copy.uncommitted.last().map_or(copy.committed, |it| it.header.end());
+            log.batches.retain(|batch| batch.header.base < end);
+        }
+        assert_eq!(copy.uncommitted, log.within(log.committed..log.end()));
+        assert!(copy.missing.is_sorted_by(|a, b| a.end <= b.start));
+        for range in copy.missing {
+            assert!(!range.is_empty() && log.start <= range.start && range.end <= log.committed);
+            self.note_admitted(copy.copy, log, range);
+        }
+        let Some(state) = copy.state else {
+            let is_excused = self.trouble == Trouble::Rot
+                || self.trouble == Trouble::Full && self.was_let_go(copy.copy, log, log.saved_at);
+            assert!(is_excused || covers(&self.admitted, log.life, log.saved_at), "state is lost");
+            self.admitted.push((log.life, log.saved_at..log.committed));
+            return;
+        };
+        assert_eq!(state.saved, log.saved);
+        let since_save = log.within(log.saved_at..log.committed);
+        assert!(state.replay.iter().eq(since_save.iter().map(|batch| &batch.header)));
+    }
+
+    fn note_admitted(&mut self, copy: CopyId, log: &Log, range: Range<Offset>) {
+        let is_excused = |offset| self.trouble == Trouble::Rot || self.may_lack(copy, log, offset);
+        assert!(each(&range).all(is_excused), "{range:?} of {copy:?} is missing");
+        self.admitted.push((log.life, range));
+    }
+
+    fn was_let_go(&self, copy: CopyId, log: &Log, offset: Offset) -> bool {
+        !self.is_alive(copy, log.life) || offset < self.latest().logs[&copy].start
+    }
+
+    fn may_lack(&self, copy: CopyId, log: &Log, offset: Offset) -> bool {
+        let was_jumped_over = log.jumped_over.iter().any(|range| range.contains(&offset));
+        was_jumped_over && !covers(&self.filled, log.life, offset)
+            || self.trouble == Trouble::Full && self.was_let_go(copy, log, offset)
+            || self.trouble != Trouble::CrashesOnly && covers(&self.admitted, log.life, offset)
+    }
+
+    pub(super) fn check(&mut self, completion: Completion) {
+        match completion {
+            Completion::Durable { ticket, position } => {
+                assert!(self.writes_at_opening + ticket.0 as usize > self.durable);
+                assert_eq!(position, self.position_at_opening + ticket.0);
+                self.durable = self.writes_at_opening + ticket.0 as usize;
+            }
+            Completion::Read { id, result } => self.check_answer(id, result, check_chunk),
+            Completion::FoundTime { id, result } => self.check_answer(id, result, check_time),
+            Completion::Filled { copy, range, stored } => {
+                let life = self.fills.remove(&copy).expect("no such fill");
+                assert!(stored || self.trouble == Trouble::Full);
+                self.filled.extend(stored.then_some((life, range)));
+            }
+            Completion::Damaged { copy, range } => {
+                let log = self.references[self.durable].logs.get(&copy).cloned();
+                log.into_iter().for_each(|log| self.note_admitted(copy, &log, range.clone()));
+            }
+            Completion::SaveNeeded { .. } => assert!(self.trouble == Trouble::Rot),
+            Completion::Full(_) => assert!(self.trouble == Trouble::Full),
+            Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
+            Completion::Expired { .. } | Completion::Usage { .. } => {}
+        }
+    }
+
+    fn check_answer<T>(
+        &mut self,
+        id: ReadId,
+        result: Result<T, ReadError>,
+        check: fn(&Command, &Log, T),
+    ) {
+        let (command, log) = self.questions.remove(&id).expect("no such question");
+        let (Command::Read { copy, ref range, .. } | Command::FindTime { copy, ref range, .. }) =
+            command
+        else {
+            unreachable!()
+        };
+        let was_let_go = self.was_let_go(copy, &log, range.start);
+        let is_search = matches!(command, Command::FindTime { .. });
+        match result {
+            _ if !self.is_alive(copy, log.life) || is_search && was_let_go => {}
+            Ok(answer) => check(&command, &log, answer),
+            Err(ReadError::Gone) => assert!(was_let_go),
+            Err(ReadError::Missing) => {
+                let mut needed = each(range).take(if is_search { usize::MAX } else { 1 });
+                let is_excused = needed.any(|offset| self.may_lack(copy, &log, offset));
+                assert!(is_excused || self.trouble == Trouble::Rot, "{command:?} found nothing");
+            }
+        }
+    }
+
+    /// Fills only what the disk has admitted to lacking, so it must have admitted all of it.
+    pub(super) fn check_that_all_can_be_mended_and_read(&mut self, lanes: &Lanes) {
+        self.settle(lanes);
+        for (copy, log) in self.latest().logs.clone() {
+            let mut next = log.start;
+            let mut failed_at = None;
+            while next < log.committed {
+                let (range, priority) = (next..log.committed, Priority::Client);
+                lanes.disk.submit(Command::Read {
+                    id: ReadId(0),
+                    copy,
+                    range,
+                    max_bytes: 9000,
+                    priority,
+                });
+                lanes.work(hawser_storage::Lane::Reads, self.now);
+                let mut heard = lanes.take_heard();
+                let Some(Completion::Read { result, .. }) = heard.pop() else {
+                    panic!("no answer")
+                };
+                heard.into_iter().for_each(|completion| self.check(completion));
+                if let Ok(chunk) = result {
+                    assert_eq!(chunk.batches, log.within(chunk.range.clone()));
+                    next = chunk.range.end;
+                    continue;
+                }
+                self.settle(lanes);
+                assert!(failed_at.replace(next) != Some(next), "a fill did not mend {next:?}");
+                let admitted = self.admitted.iter().rev();
+                let mut around = admitted.filter(|it| it.0 == log.life && it.1.contains(&next));
+                let range = around.next().expect("damage was never reported").1.clone();
+                self.fill_range(lanes, copy, &log, range);
+                self.settle(lanes);
+            }
+        }
+    }
+
+    pub(super) fn check_that_deleting_leaves_nothing(&mut self, lanes: &Lanes) {
+        let mut changes = Vec::new();
+        for (&copy, log) in &self.latest().logs {
+            let state = SavedState::Full("small".into());
+            changes.push(Change::Save { copy, at: log.committed, state });
+            changes.push(match copy.get() % 2 {
+                0 => Change::Delete { copy },
+                _ => Change::Trim { copy, start: log.committed },
+            });
+        }
+        self.write(lanes, changes, Reference::default());
+        self.settle(lanes);
+        let mut files = self.fs.files();
+        files.retain(|(name, _)| !name.ends_with(".journal") && !name.ends_with(".checkpoint"));
+        assert_eq!(files, []);
+    }
+}
+
+fn check_chunk(command: &Command, log: &Log, chunk: Chunk) {
+    let Command::Read { range, max_bytes, .. } = command else { panic!("not a read") };
+    assert!(chunk.range.contains(&range.start));
+    assert_eq!(chunk.batches, log.within(chunk.range.clone()));
+    let (first, last) = (chunk.batches[0].header, chunk.batches.last().unwrap().header);
+    assert_eq!(chunk.range, first.base..last.end());
+    assert!(first.end() > range.start && last.base < range.end);
+    assert!(chunk.batches.len() == 1 || chunk.size() <= *max_bytes as usize);
+}
+
+fn check_time(command: &Command, log: &Log, found: Option<TimeMatch>) {
+    let Command::FindTime { range, query, .. } = command else { panic!("not a search") };
+    let mut records: Vec<(Offset, Timestamp)> = Vec::new();
+    for batch in log.within(range.clone()) {
+        records.extend(batch.records().unwrap().iter().map(|it| (it.offset, it.timestamp)));
+    }
+    records.retain(|(offset, _)| range.contains(offset));
+    let time = match *query {
+        TimeQuery::AtOrAfter(time) => time,
+        TimeQuery::Greatest => records.iter().map(|(_, time)| *time).max().unwrap(),
+    };
+    let expected = records.into_iter().find(|(_, timestamp)| *timestamp >= time);
+    assert_eq!(found.map(|found| (found.offset, found.timestamp)), expected, "{command:?}");
+}

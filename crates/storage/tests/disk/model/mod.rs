@@ -1,0 +1,262 @@
+//! Gives a disk random commands and faults, and compares all that it says with a reference.
+//!
+//! `SEED=n` runs one seed, and `SEEDS=n` that many.
+
+mod changes;
+mod checks;
+mod interleaved;
+mod lanes;
+mod reference;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_model::{CopyId, DiskId, Incarnation, Now, Offset, Timestamp};
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_storage::fs::MemoryFileSystem;
+use hawser_storage::{Change, Command, Disk, Lane, Options, Priority, ReadId, Ticket, TimeQuery};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use self::changes::between;
+use self::interleaved::{Interleaved, Interlude};
+use self::lanes::Lanes;
+use self::reference::{Log, Reference};
+use crate::rig::{owner, witness};
+
+const OPENINGS: usize = 6;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Trouble {
+    /// Nothing may be missing but what was jumped over.
+    CrashesOnly,
+    Full,
+    Rot,
+}
+
+#[test]
+fn crashes_lose_nothing_that_was_durable() {
+    run_seeds(Trouble::CrashesOnly);
+}
+
+#[test]
+fn a_disk_that_fills_up_drops_no_write() {
+    run_seeds(Trouble::Full);
+}
+
+#[test]
+fn rot_is_never_served_and_never_hidden() {
+    run_seeds(Trouble::Rot);
+}
+
+fn run_seeds(trouble: Trouble) {
+    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    for seed in number("SEED").map_or(0..number("SEEDS").unwrap_or(300), |seed| seed..seed + 1) {
+        let outcome = std::panic::catch_unwind(|| World::new(seed, trouble).run());
+        assert!(outcome.is_ok(), "SEED={seed} failed");
+    }
+}
+
+struct World {
+    random: SmallRng,
+    trouble: Trouble,
+    fs: MemoryFileSystem,
+    now: Now,
+    /// The reference after each write, so by the disk's position.
+    references: Vec<Reference>,
+    position_at_opening: u64,
+    writes_at_opening: usize,
+    durable: usize,
+    /// By life, what fills have been reported to have stored.
+    filled: Vec<(u64, Range<Offset>)>,
+    /// The life that each copy's unanswered fill is for.
+    fills: BTreeMap<CopyId, u64>,
+    /// Each unanswered question, and the log that it was put to.
+    questions: BTreeMap<ReadId, (Command, Log)>,
+    /// By life, what the disk has admitted to lacking.
+    admitted: Vec<(u64, Range<Offset>)>,
+    has_journal_rotted: bool,
+}
+
+impl World {
+    fn new(seed: u64, trouble: Trouble) -> Self {
+        Self {
+            random: SmallRng::seed_from_u64(seed),
+            trouble,
+            fs: MemoryFileSystem::new(),
+            now: Now::default(),
+            references: vec![Reference::default()],
+            position_at_opening: 0,
+            writes_at_opening: 0,
+            durable: 0,
+            filled: Vec::new(),
+            fills: BTreeMap::new(),
+            questions: BTreeMap::new(),
+            admitted: Vec::new(),
+            has_journal_rotted: false,
+        }
+    }
+
+    fn run(mut self) {
+        for _ in 0..OPENINGS {
+            let lanes = self.open();
+            self.fs.die_after(self.random.random_range(0..1500));
+            for _ in 0..self.random.random_range(0..1000) {
+                self.step(&lanes);
+            }
+            self.crash();
+        }
+        let lanes = self.open();
+        self.fs.set_capacity(None);
+        self.check_that_all_can_be_mended_and_read(&lanes);
+        self.check_that_deleting_leaves_nothing(&lanes);
+    }
+
+    fn crash(&mut self) {
+        match self.random.random_bool(0.7) {
+            true => self.fs.power_loss(self.random.random()),
+            false => self.fs.crash(),
+        }
+    }
+
+    fn open(&mut self) -> Arc<Lanes> {
+        loop {
+            if self.random.random_bool(0.4) {
+                self.fs.die_after(self.random.random_range(0..80));
+            }
+            let interlude = Interlude::default();
+            let fs = Arc::new(Interleaved(self.fs.clone(), interlude.clone()));
+            match Disk::open(
+                fs,
+                &owner(),
+                DiskId::new(self.random.random()),
+                Options::tiny(),
+                self.now,
+            ) {
+                Ok((disk, recovered)) => {
+                    self.fs.die_after(u64::MAX / 2);
+                    self.check_recovered(recovered);
+                    return Lanes::start(disk, &interlude, self.random.random());
+                }
+                Err(error) => assert!(self.fs.has_died(), "{error}"),
+            }
+            self.crash();
+        }
+    }
+
+    fn step(&mut self, lanes: &Lanes) {
+        match self.random.random_range(0..100) {
+            _ if self.fs.has_died() => {}
+            0..22 => self.write_at_random(lanes),
+            22..30 => self.ask(lanes),
+            30..35 => self.fill(lanes),
+            35..38 => self.pass_time(),
+            38 => self.make_trouble(),
+            _ => _ = lanes.work(*Lane::ALL.choose(&mut self.random).unwrap(), self.now),
+        }
+        lanes.take_heard().into_iter().for_each(|completion| self.check(completion));
+    }
+
+    fn pass_time(&mut self) {
+        self.now.instant =
+            self.now.instant + Duration::from_millis(self.random.random_range(0..500));
+    }
+
+    fn make_trouble(&mut self) {
+        match self.trouble {
+            Trouble::CrashesOnly => {}
+            Trouble::Full => {
+                let capacity =
+                    self.fs.used_bytes() + [0, 5000, 50_000].choose(&mut self.random).unwrap();
+                self.fs.set_capacity(self.random.random_bool(0.6).then_some(capacity));
+            }
+            Trouble::Rot => {
+                let kinds = [".segment", ".segment", ".index", ".state", ".journal"];
+                let kind = *kinds.choose(&mut self.random).unwrap();
+                self.has_journal_rotted |= kind == ".journal";
+                for _ in 0..if kind == ".journal" { 30 } else { 2 } {
+                    self.fs.flip_random_bit(kind, self.random.random());
+                }
+            }
+        }
+    }
+
+    fn latest(&self) -> &Reference {
+        self.references.last().unwrap()
+    }
+
+    fn write_at_random(&mut self, lanes: &Lanes) {
+        let mut next = Reference { closed_by: None, ..self.latest().clone() };
+        let count = self.random.random_range(0..4);
+        let mut changes: Vec<_> =
+            (0..count).map(|_| changes::draw(&mut self.random, &mut next)).collect();
+        if self.random.random_bool(0.05) {
+            changes.push(Change::Close { incarnation: Incarnation::new(self.random.random()) });
+            next.apply(changes.last().unwrap().clone(), 0);
+        }
+        self.write(lanes, changes, next);
+    }
+
+    fn write(&mut self, lanes: &Lanes, changes: Vec<Change>, next: Reference) {
+        let ticket = Ticket((self.references.len() - self.writes_at_opening) as u64);
+        self.references.push(next);
+        lanes.disk.submit(Command::Write { ticket, witness: witness(), changes });
+    }
+
+    /// A copy that is not about to be deleted, as far as it is durable, and some committed range.
+    fn pick(&mut self) -> Option<(CopyId, Log, Range<Offset>)> {
+        let (&copy, log) = self.references[self.durable].logs.iter().choose(&mut self.random)?;
+        let start = between(&mut self.random, log.start, log.committed);
+        let range = start..between(&mut self.random, start, log.committed);
+        (!range.is_empty() && self.is_alive(copy, log.life)).then(|| (copy, log.clone(), range))
+    }
+
+    fn is_alive(&self, copy: CopyId, life: u64) -> bool {
+        self.latest().logs.get(&copy).is_some_and(|log| log.life == life)
+    }
+
+    fn ask(&mut self, lanes: &Lanes) {
+        let Some((copy, log, range)) = self.pick() else { return };
+        let id = ReadId(self.random.random());
+        let time = Timestamp::new(range.start.get() as i64 + self.random.random_range(0..120));
+        let max_bytes = self.random.random_range(0..5000);
+        let command = match self.random.random_range(0..4) {
+            0 => Command::FindTime { id, copy, range, query: TimeQuery::AtOrAfter(time) },
+            1 => Command::FindTime { id, copy, range, query: TimeQuery::Greatest },
+            2 => Command::Read { id, copy, range, max_bytes, priority: Priority::Bulk },
+            _ => Command::Read { id, copy, range, max_bytes, priority: Priority::Client },
+        };
+        self.questions.insert(id, (command.clone(), log));
+        lanes.disk.submit(command);
+    }
+
+    fn fill(&mut self, lanes: &Lanes) {
+        if let Some((copy, log, range)) = self.pick() {
+            self.fill_range(lanes, copy, &log, range);
+        }
+    }
+
+    fn fill_range(&mut self, lanes: &Lanes, copy: CopyId, log: &Log, range: Range<Offset>) {
+        if self.fills.contains_key(&copy) {
+            return;
+        }
+        self.fills.insert(copy, log.life);
+        let batches = log.within(range);
+        let range = batches[0].header.base..batches.last().unwrap().header.end();
+        lanes.disk.submit(Command::Fill { copy, chunk: Chunk { range, batches } });
+    }
+
+    /// Runs until all has been answered, and for a few ticks more.
+    fn settle(&mut self, lanes: &Lanes) {
+        for _ in 0..8 {
+            self.now.instant = self.now.instant + Options::tiny().tick;
+            while Lane::ALL.into_iter().any(|lane| lanes.work(lane, self.now)) {}
+            lanes.take_heard().into_iter().for_each(|completion| self.check(completion));
+        }
+        assert_eq!(self.durable + 1, self.references.len(), "a write is stuck");
+        assert!(self.questions.is_empty() && self.fills.is_empty());
+    }
+}

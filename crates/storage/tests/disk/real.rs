@@ -1,0 +1,133 @@
+//! A real folder, with a thread for each lane.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use hawser_model::{DiskId, Instant, Now, Offset};
+use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, RealFileSystem};
+use hawser_storage::{Change, Command, Completion, Disk, Lane, OpenError, Options, Priority};
+use hawser_storage::{ReadId, Ticket, check_owner};
+
+use crate::rig::{COPY, batches, offsets, owner, partition, witness};
+
+struct Running<'a> {
+    disk: &'a Disk,
+    heard: Receiver<Completion>,
+}
+
+/// Runs the lanes for as long as the story lasts.
+fn run(fs: impl FileSystem + 'static, story: impl FnOnce(&Running)) {
+    let began = std::time::Instant::now();
+    let now = || Now { instant: Instant::new(0) + began.elapsed(), ..Now::default() };
+    let (disk, _) =
+        Disk::open(Arc::new(fs), &owner(), DiskId::new(1), Options::tiny(), now()).unwrap();
+    let (tell, heard) = channel();
+    std::thread::scope(|scope| {
+        for lane in Lane::ALL {
+            let (disk, tell, mut out) = (&disk, tell.clone(), Vec::new());
+            scope.spawn(move || {
+                while disk.work(lane, now(), &mut out) || disk.wait(lane, now()) {
+                    out.drain(..).for_each(|completion| _ = tell.send(completion));
+                }
+            });
+        }
+        story(&Running { disk: &disk, heard });
+    });
+}
+
+impl Running<'_> {
+    fn write(&self, ticket: u64, change: Change) {
+        self.disk.submit(Command::Write {
+            ticket: Ticket(ticket),
+            witness: witness(),
+            changes: vec![change],
+        });
+    }
+
+    fn wait_for(&self, is_wanted: impl Fn(&Completion) -> bool) -> Completion {
+        let next = || Some(self.heard.recv_timeout(Duration::from_secs(60)).unwrap());
+        std::iter::from_fn(next).find(is_wanted).unwrap()
+    }
+
+    fn wait_until_durable(&self, last: u64) {
+        self.wait_for(|it| matches!(it, Completion::Durable { ticket, .. } if ticket.0 == last));
+    }
+}
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.disk.stop();
+    }
+}
+
+#[test]
+fn a_log_outlives_its_process_beside_files_that_are_not_ours() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::create_dir(folder.path().join("lost+found")).unwrap();
+    fs::write(folder.path().join("notes.txt"), "not ours").unwrap();
+    run(RealFileSystem::new(folder.path()), |running| {
+        running.write(1, Change::Create { copy: COPY, partition: partition(COPY) });
+        for n in 0..2000 {
+            let committed = Offset::new(n);
+            running
+                .write(2 + n, Change::Append { copy: COPY, batches: batches(n..n + 1), committed });
+        }
+        running.wait_until_durable(2001);
+        let second = check_owner(&RealFileSystem::new(folder.path()), &owner());
+        assert!(matches!(second, Err(OpenError::Refused(_))));
+    });
+
+    run(RealFileSystem::new(folder.path()), |running| {
+        for priority in [Priority::Client, Priority::Bulk] {
+            let (id, range) = (ReadId(1), offsets(0..2000));
+            running.disk.submit(Command::Read {
+                id,
+                copy: COPY,
+                range,
+                max_bytes: u32::MAX,
+                priority,
+            });
+            let answer = running.wait_for(|it| matches!(it, Completion::Read { .. }));
+            assert!(
+                matches!(answer, Completion::Read { result: Ok(it), .. } if it.batches == batches(0..2000))
+            );
+        }
+    });
+    assert!(folder.path().join("notes.txt").exists());
+}
+
+#[test]
+fn a_folder_that_is_moved_away_or_closed_fails_its_disk() {
+    let harms: [fn(&Path); 2] = [
+        |path| fs::rename(path, path.with_extension("gone")).unwrap(),
+        |path| fs::set_permissions(path, fs::Permissions::from_mode(0o500)).unwrap(),
+    ];
+    for harm in harms {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("disk-0");
+        run(RealFileSystem::new(&path), |running| {
+            harm(&path);
+            running.wait_for(|it| matches!(it, Completion::Failed { .. }));
+        });
+        let _ = fs::set_permissions(&path, fs::Permissions::from_mode(0o700));
+    }
+}
+
+#[test]
+fn a_hung_disk_still_takes_commands_and_does_them_when_it_wakes() {
+    let folder = tempfile::tempdir().unwrap();
+    let faulty = FaultyFileSystem::new(Arc::new(RealFileSystem::new(folder.path())));
+    run(faulty.clone(), |running| {
+        faulty.inject(Fault::Hang).unwrap();
+        for ticket in 1..=1000 {
+            running.write(ticket, Change::Create { copy: COPY, partition: partition(COPY) });
+        }
+        assert!(!running.heard.try_iter().any(|it| matches!(it, Completion::Durable { .. })));
+        faulty.inject(Fault::Heal).unwrap();
+        running.wait_until_durable(1000);
+    });
+}

@@ -1,0 +1,103 @@
+//! What expires, and when its files go.
+
+use std::time::Duration;
+
+use hawser_model::{Offset, Retention, Timestamp};
+use hawser_storage::{Change, Command, Completion, ReadError};
+
+use crate::rig::{COPY, Rig, batch, batches};
+
+const SECOND: Duration = Duration::from_secs(1);
+const FOR_EVER: Retention =
+    Retention { age: None, bytes: None, segment_age: Duration::MAX, segment_bytes: u64::MAX };
+
+fn retaining(retention: Retention) -> Rig {
+    let mut rig = Rig::new();
+    rig.submit(Command::Retain { copy: COPY, retention });
+    rig.run();
+    rig
+}
+
+fn append_at(rig: &mut Rig, offset: u64, record_time: i64, broker_time: i64) {
+    let mut batch = batch(Offset::new(offset), &[record_time], b"scan");
+    batch.header.appended_at = Timestamp::new(broker_time);
+    rig.write(Change::Append { copy: COPY, committed: batch.header.end(), batches: vec![batch] });
+}
+
+fn expired_within(rig: &mut Rig, duration: Duration) -> Option<u64> {
+    rig.pass(duration);
+    rig.take(
+        |it| if let Completion::Expired { before, .. } = it { Some(before.get()) } else { None },
+    )
+    .pop()
+}
+
+#[test]
+fn segments_expire_oldest_first_by_their_greatest_record_time_even_the_last() {
+    let mut rig = retaining(Retention { age: Some(10 * SECOND), segment_age: SECOND, ..FOR_EVER });
+    append_at(&mut rig, 0, 5000, 0);
+    append_at(&mut rig, 1, 0, 500);
+    append_at(&mut rig, 2, 0, 1000);
+    append_at(&mut rig, 3, 9000, 2000);
+
+    assert_eq!(expired_within(&mut rig, 15 * SECOND), None);
+    assert_eq!(expired_within(&mut rig, SECOND), Some(3));
+    assert_eq!(expired_within(&mut rig, 4 * SECOND), Some(4));
+}
+
+#[test]
+fn records_without_a_time_go_by_the_brokers() {
+    let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
+    append_at(&mut rig, 0, -1, 3000);
+
+    assert_eq!(expired_within(&mut rig, 13 * SECOND), None);
+    assert_eq!(expired_within(&mut rig, SECOND), Some(1));
+}
+
+#[test]
+fn retention_by_size_keeps_at_least_that_size() {
+    let mut rig = retaining(Retention { bytes: Some(10_000), segment_bytes: 3000, ..FOR_EVER });
+    rig.append(0..100);
+    let start = expired_within(&mut rig, SECOND).unwrap();
+    rig.write(Change::Trim { copy: COPY, start: Offset::new(start) });
+    assert_eq!(expired_within(&mut rig, SECOND), None);
+
+    rig.save(100, b"state");
+    rig.pass(SECOND);
+
+    assert!((10_000..13_500).contains(&rig.bytes_in(".segment")));
+    assert_eq!(rig.read(start - 1..100), Err(ReadError::Gone));
+    assert_eq!(rig.read(start..100), Ok(batches(start..100)));
+}
+
+#[test]
+fn recovery_replays_from_the_saved_state_although_that_was_trimmed() {
+    let mut rig = Rig::new();
+    rig.append(0..60);
+    rig.save(20, b"state");
+    rig.write(Change::Trim { copy: COPY, start: Offset::new(60) });
+    rig.checkpoint();
+
+    let state = rig.restart().copies.remove(0).state.unwrap();
+
+    assert!(state.replay.into_iter().eq(batches(20..60).iter().map(|batch| batch.header)));
+}
+
+#[test]
+fn sizes_are_reported_when_they_change_and_only_then() {
+    let mut rig = Rig::new();
+    rig.pass(SECOND);
+    rig.heard.clear();
+    let mut sizes_after = |range| {
+        rig.append(range);
+        rig.pass(SECOND);
+        let sizes = rig
+            .take(|it| if let Completion::Usage { copies, .. } = it { Some(copies) } else { None });
+        assert_eq!(sizes.last().unwrap(), &[(COPY, rig.bytes_in(".segment"))]);
+    };
+    sizes_after(0..30);
+    sizes_after(30..31);
+
+    rig.pass(SECOND);
+    assert!(rig.heard.is_empty());
+}

@@ -1,0 +1,226 @@
+//! What the tests have in common: batches, and a disk in memory whose lanes they run by hand.
+
+use std::mem::take;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_model::metadata::{Position, Witness};
+use hawser_model::{CopyId, LeaderEpoch, Lineage, NodeId, Offset, PartitionId, Timestamp, TopicId};
+use hawser_model::{DiskId, Now};
+use hawser_protocol::batch::{Batch, Builder};
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_storage::fs::{Access, FaultyFileSystem, FileSystem, MemoryFileSystem};
+use hawser_storage::{Change, Command, Completion, Disk, Lane, OpenError, Options, Owner};
+use hawser_storage::{Priority, ReadError, ReadId, Recovered, SavedState, Ticket};
+
+pub const COPY: CopyId = CopyId::new(17);
+
+pub fn owner() -> Owner {
+    Owner { cluster: "harbour".into(), node: NodeId::new(1) }
+}
+
+pub fn witness() -> Witness {
+    Witness { lineage: Lineage::new(7), position: Position::default() }
+}
+
+pub fn partition(copy: CopyId) -> PartitionId {
+    PartitionId { topic: TopicId::new(1), index: copy.get() as u32 }
+}
+
+pub fn offsets(range: Range<u64>) -> Range<Offset> {
+    Offset::new(range.start)..Offset::new(range.end)
+}
+
+/// A batch with one record for each time.
+pub fn batch(base: Offset, times: &[i64], value: &[u8]) -> Batch {
+    let mut builder = Builder::new();
+    times.iter().for_each(|&time| builder.push(Timestamp::new(time), None, Some(value)));
+    builder.finish().place(base, LeaderEpoch::new(1), Timestamp::new(times[0]))
+}
+
+/// A batch of one record for each offset, each stamped with that offset as its time.
+pub fn batches(range: Range<u64>) -> Vec<Batch> {
+    let one = |offset| batch(Offset::new(offset), &[offset as i64], value(offset).as_bytes());
+    range.map(one).collect()
+}
+
+pub fn value(offset: u64) -> String {
+    format!("<parcel {offset}>{:200}", "")
+}
+
+pub struct Rig {
+    pub memory: MemoryFileSystem,
+    pub faulty: FaultyFileSystem,
+    pub options: Options,
+    pub now: Now,
+    pub heard: Vec<Completion>,
+    disk: Option<Disk>,
+    ticket: Ticket,
+}
+
+impl Rig {
+    /// Holds one empty copy. It neither scrubs nor takes a checkpoint unless it must.
+    pub fn new() -> Self {
+        let checkpoint_interval = Duration::from_secs(3600);
+        Self::with(Options { scrub_bytes_per_second: 0, checkpoint_interval, ..Options::tiny() })
+    }
+
+    pub fn with(options: Options) -> Self {
+        let memory = MemoryFileSystem::new();
+        let faulty = FaultyFileSystem::new(Arc::new(memory.clone()));
+        let (now, heard, disk, ticket) = Default::default();
+        let mut rig = Self { memory, faulty, options, now, heard, disk, ticket };
+        rig.restart();
+        rig.write(Change::Create { copy: COPY, partition: partition(COPY) });
+        rig
+    }
+
+    pub fn try_restart(&mut self) -> Result<Recovered, OpenError> {
+        self.disk = None;
+        self.memory.power_loss(self.ticket.0);
+        let fs = Arc::new(self.faulty.clone());
+        let (disk, found) =
+            Disk::open(fs, &owner(), DiskId::new(1), self.options.clone(), self.now)?;
+        (self.disk, self.ticket) = (Some(disk), Ticket(0));
+        self.heard.clear();
+        Ok(found)
+    }
+
+    /// After a power loss.
+    pub fn restart(&mut self) -> Recovered {
+        self.try_restart().unwrap()
+    }
+
+    pub fn submit(&self, command: Command) {
+        self.disk.as_ref().unwrap().submit(command);
+    }
+
+    pub fn queue(&mut self, changes: Vec<Change>) {
+        self.ticket.0 += 1;
+        self.submit(Command::Write { ticket: self.ticket, witness: witness(), changes });
+    }
+
+    pub fn work(&mut self, lane: Lane) -> bool {
+        self.disk.as_ref().unwrap().work(lane, self.now, &mut self.heard)
+    }
+
+    /// Does all the work that there is, without time passing.
+    pub fn run(&mut self) {
+        while Lane::ALL.into_iter().any(|lane| self.work(lane)) {}
+    }
+
+    pub fn pass(&mut self, duration: Duration) {
+        for _ in 0..duration.div_duration_f64(self.options.tick).ceil() as u64 {
+            self.now.instant = self.now.instant + self.options.tick;
+            self.now.wall =
+                Timestamp::new(self.now.wall.get() + self.options.tick.as_millis() as i64);
+            self.run();
+        }
+    }
+
+    pub fn is_all_durable(&self) -> bool {
+        let is_last =
+            |it: &_| matches!(it, Completion::Durable { ticket, .. } if *ticket == self.ticket);
+        self.heard.iter().rev().any(is_last)
+    }
+
+    pub fn write(&mut self, change: Change) {
+        self.queue(vec![change]);
+        self.run();
+    }
+
+    /// In one round, and committed.
+    pub fn append(&mut self, range: Range<u64>) {
+        let committed = Offset::new(range.end);
+        self.write(Change::Append { copy: COPY, batches: batches(range), committed });
+    }
+
+    pub fn save(&mut self, at: u64, state: &[u8]) {
+        let state = SavedState::Full(state.to_vec().into());
+        self.write(Change::Save { copy: COPY, at: Offset::new(at), state });
+    }
+
+    pub fn fill(&mut self, range: Range<u64>) {
+        let chunk = Chunk { range: offsets(range.clone()), batches: batches(range) };
+        self.submit(Command::Fill { copy: COPY, chunk });
+        self.run();
+    }
+
+    /// Leaves nothing that only the journal holds.
+    pub fn checkpoint(&mut self) {
+        self.pass(self.options.tick);
+        self.now.instant = self.now.instant + self.options.checkpoint_interval;
+        self.run();
+    }
+
+    pub fn read(&mut self, range: Range<u64>) -> Result<Vec<Batch>, ReadError> {
+        let (mut range, mut batches) = (offsets(range), Vec::new());
+        while !range.is_empty() {
+            let (id, priority) = (ReadId(0), Priority::Client);
+            self.submit(Command::Read {
+                id,
+                copy: COPY,
+                range: range.clone(),
+                max_bytes: 2000,
+                priority,
+            });
+            self.work(Lane::Reads);
+            let Some(Completion::Read { result, .. }) = self.heard.pop() else {
+                panic!("no answer")
+            };
+            self.run();
+            let chunk = result?;
+            range.start = chunk.range.end;
+            batches.extend(chunk.batches);
+        }
+        Ok(batches)
+    }
+
+    /// What was heard of one kind, since this was last asked.
+    pub fn take<T>(&mut self, pick: impl Fn(Completion) -> Option<T>) -> Vec<T> {
+        take(&mut self.heard).into_iter().filter_map(pick).collect()
+    }
+
+    pub fn take_damage(&mut self) -> Vec<Range<Offset>> {
+        self.take(|it| if let Completion::Damaged { range, .. } = it { Some(range) } else { None })
+    }
+
+    pub fn files(&self, kind: &str) -> Vec<String> {
+        self.memory.list().unwrap().into_iter().filter(|name| name.ends_with(kind)).collect()
+    }
+
+    pub fn bytes_in(&self, kind: &str) -> u64 {
+        self.memory.files().iter().filter(|file| file.0.ends_with(kind)).map(|file| file.1).sum()
+    }
+
+    /// The file of this kind that holds a record, and where in it the record's value is.
+    pub fn find(&self, kind: &str, offset: u64) -> (String, u64) {
+        let value = value(offset).into_bytes();
+        let holders = self.files(kind).into_iter().find_map(|name| {
+            let at =
+                self.memory.read(&name).unwrap().windows(value.len()).position(|it| it == value)?;
+            Some((name, at as u64))
+        });
+        holders.expect("no such record")
+    }
+
+    pub fn rot_record(&self, kind: &str, offset: u64) {
+        let (name, at) = self.find(kind, offset);
+        self.memory.flip_bit(&name, at * 8);
+    }
+
+    pub fn overwrite(&self, name: &str, at: u64, bytes: &[u8]) {
+        let file = self.memory.open(name, Access::Buffered).unwrap();
+        file.write_at(at, bytes).and_then(|()| file.sync()).unwrap();
+    }
+
+    pub fn shorten(&self, name: &str, size: u64) {
+        let file = self.memory.open(name, Access::Buffered).unwrap();
+        file.resize(size).and_then(|()| file.sync()).unwrap();
+    }
+
+    pub fn remove(&self, name: &str) {
+        self.memory.remove(name).and_then(|()| self.memory.sync_folder()).unwrap();
+    }
+}
