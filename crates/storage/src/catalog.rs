@@ -110,7 +110,10 @@ impl Catalog {
 
     /// Turns to garbage what the copy no longer needs.
     pub fn prune(&mut self, copy: CopyId, prune: impl FnOnce(&mut Log) -> Vec<Name>) {
-        self.garbage.extend(self.logs.get_mut(&copy).map(prune).unwrap_or_default());
+        let Some(log) = self.logs.get_mut(&copy) else { return };
+        self.backlog_bytes -= log.backlog_bytes();
+        self.garbage.extend(prune(log));
+        self.backlog_bytes += log.backlog_bytes();
     }
 
     pub fn apply(&mut self, record: Record) -> Result<(), Illegal> {

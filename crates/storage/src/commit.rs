@@ -4,7 +4,7 @@
 //!
 //! A round takes whatever has arrived, in order, and is one write and one sync. Its records reach
 //! the catalog, and are reported, only after that sync. A write that cannot go yet waits: for a
-//! journal file, for room, or for upkeep to work off its backlog.
+//! journal file, for room, or for upkeep to work off its backlog if the write would add to it.
 
 use std::collections::VecDeque;
 use std::io;
@@ -67,7 +67,7 @@ impl Committer {
 
     fn advance(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<bool> {
         let is_behind = shared.catalog.lock().backlog_bytes() >= shared.options.backlog_bytes;
-        let eligible = if is_behind { self.notes_waiting() } else { self.waiting.len() };
+        let eligible = self.waiting.iter().take_while(|it| !(is_behind && it.has_batches)).count();
         if eligible == 0 {
             return Ok(false);
         }

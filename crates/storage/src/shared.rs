@@ -17,7 +17,7 @@ use crate::catalog::Catalog;
 use crate::folder::Folder;
 use crate::journal::Pool;
 use crate::name::FileId;
-use crate::record::Record;
+use crate::record::{Entry, LogEntry, Record};
 use crate::{Change, Command, Lane, Options, Priority, ReadId, Ticket, TimeQuery};
 
 pub struct Shared {
@@ -68,6 +68,7 @@ pub struct JournalStatus {
 pub struct Request {
     pub records: Vec<Record>,
     pub most_bytes: u64,
+    pub has_batches: bool,
     pub purpose: Purpose,
 }
 
@@ -106,7 +107,9 @@ struct Bell {
 impl Request {
     pub fn new(records: Vec<Record>, purpose: Purpose) -> Self {
         let most_bytes = records.iter().map(Record::most_bytes).sum::<usize>() as u64;
-        Self { records, most_bytes, purpose }
+        let has_batches =
+            records.iter().any(|it| matches!(it.entry, Entry::Log(_, LogEntry::Batch(_))));
+        Self { records, most_bytes, has_batches, purpose }
     }
 }
 

@@ -115,7 +115,7 @@ impl Upkeep {
             Job::Remove => self.remove_garbage(shared),
             Job::Fill => fill::store_next(shared, self, out),
             Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),
-            _ if self.room.is_starved => Ok(false),
+            _ if self.room.must_wait(shared) => Ok(false),
             Job::GrowJournal => self.grow_journal(shared),
             Job::Flush => self.flush(shared),
             Job::Checkpoint => {
@@ -167,7 +167,6 @@ impl Upkeep {
             let Some(name) = shared.catalog.lock().garbage.pop() else { return Ok(removed > 0) };
             self.flusher.unsynced.forget(name);
             shared.folder.remove(name)?;
-            self.room.is_starved = false;
         }
         Ok(true)
     }

@@ -156,9 +156,12 @@ impl Log {
         self.start.min(self.saved.at)
     }
 
-    /// Forgets the files that hold nothing from `floor` on, except for those that are growing.
+    /// Forgets all before `floor`. Returns the files left empty, except for any that are growing.
     pub fn release(&mut self, floor: Offset, growing: &[FileId]) -> Vec<Name> {
         let copy = self.life.copy;
+        while let Some(batch) = self.unwritten.pop_front_if(|batch| batch.header.end() <= floor) {
+            self.unwritten_bytes -= batch.size() as u64;
+        }
         let segments = self.history.release(floor, growing).into_iter();
         let states = self.saved.replaced.drain(..).map(|file| Name::State(copy, file));
         segments.flat_map(|segment| segment.names(copy)).chain(states).collect()

@@ -17,13 +17,18 @@ use crate::{Completion, Lane};
 #[derive(Default)]
 pub struct Room {
     pub is_full: bool,
-    /// Nothing that takes room is tried again until the next tick, or until a file is removed.
-    pub is_starved: bool,
+    /// Nothing that takes room is tried again until the next tick.
+    is_starved: bool,
     was_refused: bool,
     reported: Option<Space>,
 }
 
 impl Room {
+    /// Whether work that takes room should wait: for the next tick, or for garbage to go first.
+    pub fn must_wait(&self, shared: &Shared) -> bool {
+        self.is_starved || self.is_full && !shared.catalog.lock().garbage.is_empty()
+    }
+
     pub fn note_starved(&mut self, out: &mut Vec<Completion>) {
         (self.is_starved, self.was_refused) = (true, true);
         self.set_full(true, out);

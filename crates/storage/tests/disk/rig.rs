@@ -49,6 +49,11 @@ pub fn value(offset: u64) -> String {
     format!("<parcel {offset}>{:200}", "")
 }
 
+pub fn until_idle(mut work: impl FnMut(Lane) -> bool) {
+    let mut turns = (0..10_000).map(|_| Lane::ALL.into_iter().any(&mut work));
+    assert!(turns.any(|worked| !worked), "the disk never comes to rest");
+}
+
 pub struct Rig {
     pub memory: MemoryFileSystem,
     pub faulty: FaultyFileSystem,
@@ -107,7 +112,7 @@ impl Rig {
 
     /// Does all the work that there is, without time passing.
     pub fn run(&mut self) {
-        while Lane::ALL.into_iter().any(|lane| self.work(lane)) {}
+        until_idle(|lane| self.work(lane));
     }
 
     pub fn pass(&mut self, duration: Duration) {

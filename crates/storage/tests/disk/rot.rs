@@ -70,7 +70,7 @@ fn a_deleted_or_shortened_segment_is_missing_rather_than_a_shorter_log() {
     let found = rig.restart().copies.remove(0);
 
     assert_eq!((found.start, found.committed), (Offset::ZERO, Offset::new(60)));
-    assert_eq!(found.missing, [offsets(0..13), offsets(57..60)]);
+    assert_eq!(found.missing, [offsets(0..14), offsets(57..60)]);
     rig.append(60..62);
     assert_eq!(rig.read(60..62), Ok(batches(60..62)));
 }

@@ -25,7 +25,7 @@ use self::changes::between;
 use self::interleaved::{Interleaved, Interlude};
 use self::lanes::Lanes;
 use self::reference::{Log, Reference};
-use crate::rig::{owner, witness};
+use crate::rig::{owner, until_idle, witness};
 
 const OPENINGS: usize = 6;
 
@@ -155,6 +155,7 @@ impl World {
             30..35 => self.fill(lanes),
             35..38 => self.pass_time(),
             38 => self.make_trouble(),
+            39 => until_idle(|lane| lanes.work(lane, self.now)),
             _ => _ = lanes.work(*Lane::ALL.choose(&mut self.random).unwrap(), self.now),
         }
         lanes.take_heard().into_iter().for_each(|completion| self.check(completion));
@@ -253,7 +254,7 @@ impl World {
     fn settle(&mut self, lanes: &Lanes) {
         for _ in 0..8 {
             self.now.instant = self.now.instant + Options::tiny().tick;
-            while Lane::ALL.into_iter().any(|lane| lanes.work(lane, self.now)) {}
+            until_idle(|lane| lanes.work(lane, self.now));
             lanes.take_heard().into_iter().for_each(|completion| self.check(completion));
         }
         assert_eq!(self.durable + 1, self.references.len(), "a write is stuck");
