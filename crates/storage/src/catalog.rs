@@ -96,7 +96,7 @@ impl Catalog {
         let result = change(log);
         let after = log.backlog_bytes();
         self.backlog_bytes = self.backlog_bytes - before + after;
-        if after > before {
+        if after > 0 {
             self.unflushed.insert(copy);
         }
         self.changed.insert(copy);

@@ -14,13 +14,13 @@ fn take_fullness(rig: &mut Rig) -> Vec<bool> {
     rig.take(|it| if let Completion::Full(is_full) = it { Some(is_full) } else { None })
 }
 
-/// Holds 200 batches, has no room at all, and has writes waiting up to offset 400.
-fn jammed() -> Rig {
+/// Holds 200 batches, has no room at all, and has writes waiting up to offset `end`.
+fn jammed(end: u64) -> Rig {
     let mut rig = Rig::new();
     (0..20).for_each(|n| rig.append(10 * n..10 * n + 10));
     rig.save(200, b"state");
     rig.memory.set_capacity(Some(rig.memory.used_bytes()));
-    (20..40).for_each(|n| rig.append(10 * n..10 * n + 10));
+    (20..end / 10).for_each(|n| rig.append(10 * n..10 * n + 10));
     rig.pass(A_MOMENT);
     assert!(!rig.is_all_durable());
     assert_eq!(take_fullness(&mut rig), [true]);
@@ -58,7 +58,7 @@ fn an_idle_disk_notices_that_its_files_are_gone() {
 
 #[test]
 fn a_full_disk_serves_reads_and_comes_back_by_itself() {
-    let mut rig = jammed();
+    let mut rig = jammed(400);
     assert_eq!(rig.read(0..210), Ok(batches(0..210)));
 
     rig.memory.set_capacity(None);
@@ -74,7 +74,8 @@ fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() 
     for change in
         [Change::Trim { copy: COPY, start: Offset::new(190) }, Change::Delete { copy: COPY }]
     {
-        let mut rig = jammed();
+        // The trim frees 182 batches' room, so the 150 that wait will fit.
+        let mut rig = jammed(350);
         rig.write(change);
         rig.pass(A_MOMENT);
         assert!(rig.is_all_durable());
@@ -83,7 +84,7 @@ fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() 
 
 #[test]
 fn a_full_disk_can_be_opened() {
-    let mut rig = jammed();
+    let mut rig = jammed(400);
     rig.faulty.inject(Fault::Full).unwrap();
 
     let committed = rig.restart().copies[0].committed.get();
