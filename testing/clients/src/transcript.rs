@@ -14,6 +14,7 @@ const INCIDENTAL: &[&str] = &[
     "client_host",
     "cluster_id",
     "error_message",
+    "batch_index_error_message",
     "leader",
     "member_id",
     "port",

@@ -1,5 +1,8 @@
 //! Batches and requests made by hand, all for a topic's first partition.
 
+use std::sync::LazyLock;
+use std::time::UNIX_EPOCH;
+
 use hawser_clients::name;
 use hawser_model::{ProducerEpoch, ProducerId, Timestamp, TransactionSerial};
 use hawser_protocol::batch::{Builder, Outcome, Submitted};
@@ -9,13 +12,14 @@ use hawser_protocol::kafka::messages::list_offsets_request::*;
 use hawser_protocol::kafka::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use hawser_protocol::kafka::messages::*;
 
-/// Long ago, so that the same bytes can be sent to two brokers.
-pub const FIRST_TIME: i64 = 1_700_000_000_000;
+/// Fixed, so that two brokers get the same bytes, and recent, so that retention spares them.
+pub static FIRST_TIME: LazyLock<i64> =
+    LazyLock::new(|| UNIX_EPOCH.elapsed().expect("it is after 1970").as_millis() as i64);
 
 /// Keyed records, a second apart.
 pub fn batch(records: i64) -> Builder {
     (0..records).fold(Builder::new(), |builder, number| {
-        builder.record(Timestamp::new(FIRST_TIME + 1000 * number), Some(b"key"), Some(b"value"))
+        builder.record(Timestamp::new(*FIRST_TIME + 1000 * number), Some(b"key"), Some(b"value"))
     })
 }
 
@@ -63,7 +67,8 @@ pub fn spoiled_batches() -> Vec<(&'static str, Vec<u8>)> {
         bytes[17..21].copy_from_slice(&crc.to_be_bytes());
         bytes
     };
-    let (id, epoch, time) = (ProducerId::new(1), ProducerEpoch::new(0), Timestamp::new(FIRST_TIME));
+    let (id, epoch, time) =
+        (ProducerId::new(1), ProducerEpoch::new(0), Timestamp::new(*FIRST_TIME));
     let marker = Submitted::marker(id, epoch, Outcome::Commit, TransactionSerial::new(1), time);
     vec![
         ("a bad CRC", [&good[..good.len() - 2], b"?\0"].concat()),

@@ -29,9 +29,9 @@ fn producing() -> Result<()> {
         }
         let zstd = batch(1).compression(Compression::Zstd).finish();
         t.ask("zstd before its time", 6, &produce("scans", &zstd));
-        let huge = Builder::new().record(Timestamp::new(FIRST_TIME), None, Some(&[0; 2 << 20]));
+        let huge = Builder::new().record(Timestamp::new(*FIRST_TIME), None, Some(&[0; 2 << 20]));
         t.ask("too large", 9, &produce("scans", &huge.finish()));
-        let future = Builder::new().record(Timestamp::new(2 * FIRST_TIME), None, None);
+        let future = Builder::new().record(Timestamp::new(*FIRST_TIME * 2), None, None);
         t.ask("from the far future", 9, &produce("scans", &future.finish()));
         t.admin.group_coordinator("billing")?;
         t.ask("to an internal topic", 9, &produce("__consumer_offsets", &batch(1).finish()));
@@ -123,7 +123,8 @@ fn reading() -> Result<()> {
 }
 
 fn ask_for_offsets(t: &mut Transcript, state: &str) {
-    for time in [-5, -4, -3, -2, -1, 0, FIRST_TIME + 1500, FIRST_TIME + 3000, FIRST_TIME + 9000] {
+    for time in [-5, -4, -3, -2, -1, 0, *FIRST_TIME + 1500, *FIRST_TIME + 3000, *FIRST_TIME + 9000]
+    {
         t.ask(&format!("{state}, the offset for {time}"), 9, &list_offset("scans", time));
     }
     for epoch in [-1, 0, 1] {
