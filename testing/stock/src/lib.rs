@@ -90,17 +90,19 @@ pub fn node_path() -> Result<PathBuf> {
     Ok(folder.join("node_modules"))
 }
 
-/// A folder with our programs `franz` and `sarama`, and franz-go's own tests as `kgo.test`.
-pub fn go_programs() -> Result<PathBuf> {
+/// `go`, in a module that requires franz-go and sarama.
+pub fn go() -> Result<Command> {
     require("go", "golang-go")?;
+    let mut go = Command::new("go");
+    go.current_dir(sources("go"));
+    Ok(go)
+}
+
+/// A folder with our programs `franz` and `sarama`.
+pub fn go_programs() -> Result<PathBuf> {
     install_once("go", &files_under(&sources("go"))?, |folder| {
-        let go = |arguments: &[&str]| {
-            let mut go = Command::new("go");
-            run(go.current_dir(sources("go")).args(arguments))
-        };
         let folder = format!("{}/", folder.display());
-        go(&["build", "-buildvcs=false", "-o", &folder, "./..."])?;
-        go(&["test", "-c", "-o", &folder, "github.com/twmb/franz-go/pkg/kgo"])
+        run(go()?.args(["build", "-buildvcs=false", "-o", &folder, "./..."]))
     })
 }
 

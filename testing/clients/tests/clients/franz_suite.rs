@@ -1,7 +1,5 @@
 //! franz-go's own tests, unmodified. Those of features that we do not advertise skip themselves.
 
-use std::process::Command;
-
 use anyhow::Result;
 use hawser_clients::*;
 
@@ -11,10 +9,12 @@ const RECORDS: &str = "50000";
 #[test]
 fn passes() -> Result<()> {
     let cluster = Subject::start(3)?;
-    let mut suite = Command::new(hawser_stock::go_programs()?.join("kgo.test"));
+    let mut suite = hawser_stock::go()?;
     let records = std::env::var("KGO_TEST_RECORDS").unwrap_or(RECORDS.into());
     suite.env("KGO_SEEDS", cluster.bootstrap()).env("KGO_TEST_RECORDS", records);
-    let output = suite.args(["-test.v", "-test.timeout=20m"]).output()?;
+    let output = suite
+        .args(["test", "-count=1", "-timeout=20m", "github.com/twmb/franz-go/pkg/kgo"])
+        .output()?;
 
     let said = [output.stdout, output.stderr].concat();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&said));
