@@ -1,5 +1,6 @@
 """kafka-python, behind the command line of testing/clients/README.md."""
 
+import logging
 import sys
 import threading
 
@@ -53,4 +54,5 @@ def consume(bootstrap, topic, group, _protocol):
     consumer.close()
 
 
+logging.basicConfig(level=logging.WARNING)
 {"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])

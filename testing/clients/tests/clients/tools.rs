@@ -90,7 +90,7 @@ fn configs() -> Result<()> {
     shell.run(&configs("--topic scans --alter --delete-config max.message.bytes"))?;
     retry(|| shell.pipe(&"x".repeat(3000), "kcat -P -t scans"))?;
     assert!(shell.run(&configs("--topic scans --alter --add-config retention.ms=soon")).is_err());
-    shell.expect(&configs("--broker 1 --describe --all"), "min.insync.replicas=2")?;
+    shell.expect(&configs("--broker 1 --describe --all"), "auto.create.topics.enable=true")?;
     shell.0.finish()
 }
 

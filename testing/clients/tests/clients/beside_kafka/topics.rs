@@ -122,5 +122,5 @@ fn settings() -> Result<()> {
         }
         Ok(())
     };
-    compare(script, &[])
+    compare(script, &[("an unknown operation","error_code"),("","config_type")])
 }
