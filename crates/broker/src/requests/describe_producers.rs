@@ -1,4 +1,6 @@
 //! DescribeProducers: whom a partition remembers, and which of them have a transaction open.
+//!
+//! A follower answers too, with what it knows: `kafka-transactions find-hanging` asks every copy.
 
 use hawser_model::{CopyId, Offset, TransactionSerial};
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
@@ -7,7 +9,7 @@ use hawser_protocol::kafka::messages::describe_producers_response::{
 };
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, DescribeProducersResponse};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
-use hawser_replication::Producer;
+use hawser_replication::{Log, Producer};
 
 use super::{code_of, distinct};
 use crate::gather::Part;
@@ -43,19 +45,35 @@ fn describe_partition(
             .with_error_code(code_of(&found));
         part.fill(broker, response.with_active_producers(found.unwrap_or_default()));
     };
-    match broker.find(topic, index).and_then(|named| Ok(broker.leading(named.partition)?.copy)) {
-        Ok(copy) => broker.when_confirmed(copy, move |broker, confirmed| {
-            let found = producers(broker, copy).filter(|_| confirmed);
-            answer(broker, found.ok_or(ErrorCode::NotLeaderOrFollower));
-        }),
-        Err(code) => answer(broker, Err(code)),
+    match own_copy(broker, topic, index) {
+        Ok(copy) if broker.as_leading(copy).is_some() => {
+            broker.when_confirmed(copy, move |broker, confirmed| {
+                let leading = broker.as_leading(copy).filter(|_| confirmed);
+                let leading = leading.filter(|it| it.leader.knows_high_watermark(it.log));
+                let found = leading.map(|leading| producers(leading.log));
+                answer(broker, found.ok_or(ErrorCode::NotLeaderOrFollower));
+            });
+        }
+        copy => {
+            let held =
+                copy.and_then(|it| broker.copies.get(it).ok_or(ErrorCode::KafkaStorageError));
+            let found = held.map(|held| producers(&held.replica.log));
+            answer(broker, found);
+        }
     }
 }
 
-/// As of the high watermark. `None` if the copy does not know that.
-fn producers(broker: &Broker, copy: CopyId) -> Option<Vec<ProducerState>> {
-    let leading = broker.as_leading(copy).filter(|it| it.leader.knows_high_watermark(it.log))?;
-    let ledger = leading.log.ledger();
+/// The leading one, if this broker has two.
+fn own_copy(broker: &Broker, topic: &TopicRef, index: i32) -> Result<CopyId, ErrorCode> {
+    let partition = broker.find(topic, index)?.partition;
+    let mut members = partition.leading_member().into_iter().chain(&partition.members);
+    let own = members.find(|member| member.node == broker.config.id);
+    own.map(|member| member.copy).ok_or(ErrorCode::NotLeaderOrFollower)
+}
+
+/// As of the copy's high watermark.
+fn producers(log: &Log) -> Vec<ProducerState> {
+    let ledger = log.ledger();
     let describe = |producer: &Producer| {
         let open_since = ledger.transactions.open_since(producer.id);
         ProducerState::default()
@@ -66,5 +84,5 @@ fn producers(broker: &Broker, copy: CopyId) -> Option<Vec<ProducerState>> {
             .with_coordinator_epoch(producer.last_marker().map_or(-1, TransactionSerial::to_wire))
             .with_current_txn_start_offset(open_since.map_or(-1, Offset::to_wire))
     };
-    Some(ledger.producers.all().iter().map(describe).collect())
+    ledger.producers.all().iter().map(describe).collect()
 }

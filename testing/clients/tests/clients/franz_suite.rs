@@ -6,6 +6,10 @@ use hawser_clients::*;
 /// A tenth of its default, for the sake of small machines. `KGO_TEST_RECORDS` overrides it.
 const RECORDS: &str = "50000";
 
+/// It stops reading once it has seen two topics, and forgets that `__consumer_offsets` may be one
+/// of them. It fails against Kafka too.
+const RACY: &str = "Test848RegexBrokerResolves";
+
 #[test]
 fn passes() -> Result<()> {
     let cluster = Subject::start(3)?;
@@ -13,7 +17,14 @@ fn passes() -> Result<()> {
     let records = std::env::var("KGO_TEST_RECORDS").unwrap_or(RECORDS.into());
     suite.env("KGO_SEEDS", cluster.bootstrap()).env("KGO_TEST_RECORDS", records);
     let output = suite
-        .args(["test", "-count=1", "-timeout=20m", "github.com/twmb/franz-go/pkg/kgo"])
+        .args([
+            "test",
+            "-skip",
+            RACY,
+            "-count=1",
+            "-timeout=20m",
+            "github.com/twmb/franz-go/pkg/kgo",
+        ])
         .output()?;
 
     let said = [output.stdout, output.stderr].concat();

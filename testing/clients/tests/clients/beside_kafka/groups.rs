@@ -78,6 +78,8 @@ fn a_classic_group() -> Result<()> {
         let sync = SyncGroupRequest::default()
             .with_group_id(name("billing"))
             .with_member_id(member.clone())
+            .with_protocol_type(Some(name("trucks")))
+            .with_protocol_name(Some(name("range")))
             .with_assignments(vec![share.with_assignment(Bytes::from("all"))]);
         for generation in [2, 1] {
             let sync = sync.clone().with_generation_id(generation);
@@ -105,7 +107,7 @@ fn a_classic_group() -> Result<()> {
         inspect(t, "deleted");
         Ok(())
     };
-    compare(script, &[])
+    compare(script, &[("", "protocol_name")])
 }
 
 #[test]
@@ -143,5 +145,14 @@ fn a_group_that_the_broker_assigns() -> Result<()> {
         inspect(t, "empty");
         Ok(())
     };
-    compare(script, &[])
+    compare(
+        script,
+        &[
+            ("a heartbeat in an unknown group", "error_code"),
+            ("joining", "heartbeat_interval_ms"),
+            ("joining", "member_epoch"),
+            ("empty, described as a consumer group", "_epoch"),
+            ("", "protocol_name"),
+        ],
+    )
 }

@@ -37,7 +37,16 @@ fn producing() -> Result<()> {
         t.ask("to an internal topic", 9, &produce("__consumer_offsets", &batch(1).finish()));
         Ok(())
     };
-    compare(script, &[("a forged marker","error_code"),("an unknown codec","error_code"),("gzip that is not","error_code"),("from the far future",""),("","log_start_offset")])
+    compare(
+        script,
+        &[
+            ("a forged marker", "error_code"),
+            ("an unknown codec", "error_code"),
+            ("gzip that is not", "error_code"),
+            ("from the far future", ""),
+            ("", "log_start_offset"),
+        ],
+    )
 }
 
 #[test]

@@ -122,5 +122,5 @@ fn settings() -> Result<()> {
         }
         Ok(())
     };
-    compare(script, &[("an unknown operation","error_code"),("","config_type")])
+    compare(script, &[("an unknown operation", "error_code"), ("", "config_type")])
 }

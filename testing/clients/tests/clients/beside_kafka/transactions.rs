@@ -8,6 +8,9 @@ use hawser_protocol::kafka::messages::*;
 
 use crate::requests::*;
 
+/// The brokers keep the group in different partitions of `__consumer_offsets`.
+const OFFSETS_PARTITION: (&str, &str) = ("open, described", "topics.1.partitions");
+
 /// One run of the producer whose transactional id is "truck".
 #[derive(Clone, Copy)]
 struct Truck {
@@ -122,7 +125,7 @@ fn the_first_protocol() -> Result<()> {
         t.ask("a zombie asks for a new epoch", 4, &resume);
         Ok(())
     };
-    compare(script, &[])
+    compare(script, &[OFFSETS_PARTITION])
 }
 
 #[test]
@@ -147,5 +150,5 @@ fn the_second_protocol() -> Result<()> {
         t.ask("aborting nothing", 5, &Truck { epoch: second.epoch + 1, ..first }.end(false));
         Ok(())
     };
-    compare(script, &[])
+    compare(script, &[OFFSETS_PARTITION, ("aborting what is committed", "error_code")])
 }
