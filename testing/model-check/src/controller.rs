@@ -1,0 +1,253 @@
+//! What the controller does: the real rules, given every view of the brokers that it might have.
+
+use hawser_controller::rules::{self, Fitness, Reopening, Report, Surroundings};
+use hawser_model::metadata::{Member, Move, MoveReason, Partition, Standing};
+use hawser_model::{CopyId, DiskId, LeaderEpoch, LogPosition, NodeId, Offset};
+
+use crate::state::{Action, Broker, Disk, Replica, State, brokers};
+use crate::{BROKERS, Check, Weakness};
+
+const ORIGINAL: [Broker; 2] = [0, 1];
+const TARGET: [Broker; 2] = [1, 2];
+
+/// A [`Partition`], packed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Metadata {
+    pub epoch: u8,
+    pub leader: Option<Broker>,
+    pub standings: [Option<Standing>; BROKERS],
+    target: Option<[Broker; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ControllerAction {
+    /// Thinks these brokers away. The others have reported, if the partition has no leader.
+    Review {
+        away: [bool; BROKERS],
+    },
+    /// The leader proposes, and is answered. One that is void or late only makes it wait longer.
+    Grant(Proposal),
+    Restart(Broker, Restart),
+    LoseDisk(Broker),
+    CancelMove,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proposal {
+    /// A leader that names itself resigns.
+    Drop(Broker),
+    Join(Broker),
+    ReleaseSuspects,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restart {
+    Clean,
+    Unclean,
+    /// Its disk is put back to the image, which is not behind the position last noted.
+    Old,
+}
+
+/// How things look to the controller for the length of one decision.
+#[derive(Default)]
+struct Outlook {
+    gone: [bool; BROKERS],
+    away: [bool; BROKERS],
+    reports: [Option<Report>; BROKERS],
+}
+
+impl State {
+    pub fn controller_actions(&self, actions: &mut Vec<Action>) {
+        let mut offer = |action| actions.push(Action::Controller(action));
+        for mask in 0..1 << BROKERS {
+            let away = std::array::from_fn(|broker| mask >> broker & 1 == 1);
+            offer(ControllerAction::Review { away });
+        }
+        if self.metadata.target == Some(TARGET) {
+            offer(ControllerAction::CancelMove);
+        }
+        for (broker, copy) in brokers().zip(&self.copies).filter(|(_, copy)| !copy.is_lost) {
+            if let Some(reign) = copy.reign.filter(|reign| reign.is_current) {
+                let about = |member: Broker| match self.metadata.standings[usize::from(member)]? {
+                    Standing::InSync => Some(Proposal::Drop(member)),
+                    _ => reign.is_level(member).then_some(Proposal::Join(member)),
+                };
+                let proposals = brokers().filter_map(about).chain([Proposal::ReleaseSuspects]);
+                proposals.map(ControllerAction::Grant).for_each(&mut offer);
+            }
+            if self.left.restarts > 0 {
+                offer(ControllerAction::Restart(broker, Restart::Clean));
+                offer(ControllerAction::Restart(broker, Restart::Unclean));
+            }
+            if self.image.is_some_and(|(of, disk)| of == broker && disk != copy.disk) {
+                offer(ControllerAction::Restart(broker, Restart::Old));
+            }
+            if self.left.lost_disks > 0 {
+                offer(ControllerAction::LoseDisk(broker));
+            }
+        }
+    }
+
+    pub fn act_as_controller(&mut self, check: &Check, action: ControllerAction) {
+        let mut partition = self.metadata.partition();
+        let mut outlook = Outlook { gone: self.copies.map(|it| it.is_lost), ..Outlook::default() };
+        match action {
+            ControllerAction::Review { away } => {
+                outlook.away = away;
+                self.take_reports(check, &mut outlook);
+            }
+            ControllerAction::Grant(proposal) => {
+                self.grant(check, proposal, &mut partition, &outlook)
+            }
+            ControllerAction::Restart(broker, how) => {
+                let reopening = self.restart(check, broker, how);
+                let resumes = check.has(Weakness::ResumeAnEpochAfterRestart);
+                if !(resumes && self.metadata.leader == Some(broker)) {
+                    rules::reopen(&mut partition, copy_id(broker), reopening);
+                }
+            }
+            ControllerAction::LoseDisk(broker) => {
+                self.left.lost_disks -= 1;
+                *self.copy(broker) = Replica { is_lost: true, ..Default::default() };
+                outlook.gone[usize::from(broker)] = true;
+            }
+            ControllerAction::CancelMove => {
+                let original = ORIGINAL.map(|it| *partition.member(copy_id(it)).expect("it stays"));
+                rules::retarget(&mut partition, &original, MoveReason::Requested);
+            }
+        }
+        rules::review(&mut partition, &outlook);
+        rules::advance_move(&mut partition, &outlook);
+        let metadata = Metadata::of(&partition);
+        if metadata != self.metadata || matches!(action, ControllerAction::Grant(Proposal::Join(_)))
+        {
+            self.metadata = metadata;
+            self.reigns().for_each(|reign| reign.is_current = false);
+        }
+    }
+
+    /// To report, a copy must have learnt that there is no leader, and so stops following any.
+    fn take_reports(&mut self, check: &Check, outlook: &mut Outlook) {
+        if self.metadata.leader.is_some() {
+            return;
+        }
+        for (slot, copy) in self.copies.iter_mut().enumerate() {
+            if outlook.away[slot] {
+                outlook.gone[slot] |= check.has(Weakness::ElectALoneDoubtfulCopy);
+            } else if self.metadata.standings[slot] == Some(Standing::Doubtful) && !copy.is_lost {
+                (copy.epoch, copy.reign) = (self.metadata.epoch, None);
+                outlook.reports[slot] = Some(report(check, copy.disk));
+            }
+        }
+    }
+
+    fn grant(
+        &mut self,
+        check: &Check,
+        proposal: Proposal,
+        partition: &mut Partition,
+        outlook: &Outlook,
+    ) {
+        let reign = self.reigns().find(|reign| reign.is_current).expect("a leader proposed it");
+        let mut keep: Vec<_> = partition.in_sync().map(|member| member.copy).collect();
+        let mut join = Vec::new();
+        match proposal {
+            Proposal::Drop(broker) => keep.retain(|&copy| copy != copy_id(broker)),
+            Proposal::Join(broker) => {
+                reign.awaited[usize::from(broker)] |= !check.has(Weakness::CommitWithoutJoiners);
+                let is_admitted = !reign.is_outdated[usize::from(broker)]
+                    || check.has(Weakness::AdmitARestartedJoiner);
+                join.extend(is_admitted.then(|| copy_id(broker)));
+            }
+            Proposal::ReleaseSuspects => {}
+        }
+        rules::grant(partition, &keep, &join, outlook);
+    }
+
+    fn restart(&mut self, check: &Check, broker: Broker, how: Restart) -> Reopening {
+        if how == Restart::Old {
+            self.left.old_disks -= 1;
+            self.copy(broker).disk = self.image.take().expect("there is an image").1;
+        } else {
+            self.left.restarts -= 1;
+        }
+        // It registers before it does anything else, and so learns the latest epoch.
+        (self.copy(broker).epoch, self.copy(broker).reign) = (self.metadata.epoch, None);
+        self.reigns().for_each(|reign| reign.follower_restarted(broker));
+        match how == Restart::Clean || check.has(Weakness::TrustAnUncleanDisk) {
+            true => Reopening::Intact,
+            false => Reopening::Unclean,
+        }
+    }
+}
+
+fn report(check: &Check, disk: Disk) -> Report {
+    let last = disk.log.records().last().map_or(0, |record| record.epoch);
+    let epoch = if check.has(Weakness::CompareByLengthAlone) { 0 } else { disk.adopted.max(last) };
+    let (epoch, end) = (LeaderEpoch::new(epoch.into()), Offset::new(disk.log.end.into()));
+    Report { position: LogPosition { epoch, end }, complete: true }
+}
+
+fn copy_id(broker: Broker) -> CopyId {
+    CopyId::new(broker.into())
+}
+
+impl Metadata {
+    pub fn new(standings: [Option<Standing>; BROKERS], moving: bool) -> Self {
+        Self { epoch: 0, leader: Some(0), standings, target: moving.then_some(TARGET) }
+    }
+
+    fn of(partition: &Partition) -> Self {
+        let broker = |copy: CopyId| copy.get() as Broker;
+        let standing = |slot| Some(partition.member(copy_id(slot as Broker))?.standing);
+        Self {
+            epoch: partition.epoch.get() as u8,
+            leader: partition.leader.map(broker),
+            standings: std::array::from_fn(standing),
+            target: partition.moving.as_ref().map(|it| [it.target[0], it.target[1]].map(broker)),
+        }
+    }
+
+    pub fn partition(&self) -> Partition {
+        let member = |(broker, standing): (Broker, Option<Standing>)| {
+            let (node, disk) = (NodeId::new(broker.into()), DiskId::new(broker.into()));
+            Some(Member { copy: copy_id(broker), node, disk, standing: standing? })
+        };
+        let moving = |target: [Broker; 2]| Move {
+            original: ORIGINAL.map(copy_id).to_vec(),
+            target: target.map(copy_id).to_vec(),
+            reason: MoveReason::Requested,
+        };
+        Partition {
+            version: Default::default(),
+            epoch: LeaderEpoch::new(self.epoch.into()),
+            leader: self.leader.map(copy_id),
+            members: brokers().zip(self.standings).filter_map(member).collect(),
+            min_in_sync: 2,
+            moving: self.target.map(moving).map(Box::new),
+        }
+    }
+}
+
+impl Surroundings for Outlook {
+    fn fitness(&self, member: &Member) -> Fitness {
+        match member.copy.get() as usize {
+            slot if self.gone[slot] => Fitness::Gone,
+            slot if self.away[slot] => Fitness::Away,
+            _ => Fitness::Healthy,
+        }
+    }
+
+    fn report(&self, member: &Member) -> Option<Report> {
+        self.reports[member.copy.get() as usize]
+    }
+
+    /// Patience only ever puts an election off, which the model may do anyway.
+    fn is_out_of_patience(&self) -> bool {
+        true
+    }
+
+    fn burden(&self, _: &Member) -> u32 {
+        0
+    }
+}

@@ -1,0 +1,177 @@
+//! What a copy does, as leader or follower.
+
+use hawser_model::Offset;
+use hawser_model::metadata::Standing;
+use hawser_replication::commit;
+
+use crate::state::{Action, Broker, Log, Record, State, brokers};
+use crate::{BROKERS, Check, Weakness};
+
+/// What a leader holds in memory. It outlives its epoch for as long as the leader is not told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Reign {
+    epoch: u8,
+    /// It has seen the partition's latest version, so that its proposals are not void.
+    pub is_current: bool,
+    has_enough_in_sync: bool,
+    /// The copies that commit waits for.
+    pub awaited: [bool; BROKERS],
+    /// Runs ahead of its disk.
+    log: Log,
+    epoch_start: u8,
+    committed: u8,
+    /// What each copy last said that it has on disk in this epoch.
+    durable: [Option<u8>; BROKERS],
+    /// The copy has restarted since it said so, which the leader does not know.
+    pub is_outdated: [bool; BROKERS],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyAction {
+    /// Reads the latest metadata.
+    Learn,
+    Append,
+    Sync,
+    /// Takes one step toward a leader's log, syncs, and says so.
+    Follow(Broker),
+    /// Somebody takes an image of its disk.
+    Image,
+}
+
+impl State {
+    pub fn copy_actions(&self, actions: &mut Vec<Action>) {
+        for (broker, copy) in brokers().zip(&self.copies).filter(|(_, copy)| !copy.is_lost) {
+            let mut offer = |action| actions.push(Action::Copy(broker, action));
+            if copy.reign.map_or(self.metadata.leader == Some(broker), |it| !it.is_current) {
+                offer(CopyAction::Learn);
+            }
+            if self.image.is_none() && self.left.old_disks > 0 {
+                offer(CopyAction::Image);
+            }
+            for (leader, other) in brokers().zip(&self.copies).filter(|it| it.0 != broker) {
+                if other.reign.is_some_and(|reign| reign.epoch >= copy.epoch) {
+                    offer(CopyAction::Follow(leader));
+                }
+            }
+            if copy.reign.is_some_and(|reign| reign.log != copy.disk.log) {
+                offer(CopyAction::Sync);
+            }
+            if copy.reign.is_some() && self.left.writes > 0 {
+                offer(CopyAction::Append);
+            }
+        }
+    }
+
+    pub fn act_as_copy(&mut self, check: &Check, broker: Broker, action: CopyAction) {
+        let copy = &mut self.copies[usize::from(broker)];
+        match (action, &mut copy.reign) {
+            (CopyAction::Learn, _) => self.learn(check, broker),
+            (CopyAction::Follow(leader), _) => self.follow(check, broker, leader),
+            (CopyAction::Image, _) => self.image = Some((broker, copy.disk)),
+            (CopyAction::Append, Some(reign)) => {
+                reign.log.push(Record { epoch: reign.epoch, value: self.left.writes });
+                self.left.writes -= 1;
+            }
+            (CopyAction::Sync, Some(reign)) => {
+                copy.disk.log = reign.log;
+                reign.durable[usize::from(broker)] = Some(reign.log.end);
+            }
+            (_, None) => unreachable!("only a leader is offered {action:?}"),
+        }
+        self.commit(check);
+    }
+
+    /// Clears what can no longer make a difference, so that states which differ only there meet.
+    pub fn forget_the_irrelevant(&mut self) {
+        let latest = self.metadata.epoch;
+        for reign in self.reigns().filter(|reign| reign.epoch < latest) {
+            reign.is_outdated = [false; BROKERS];
+            reign.committed = 0;
+            if !reign.has_enough_in_sync {
+                reign.awaited = [false; BROKERS];
+            }
+            let unheeded = reign.durable.iter_mut().zip(reign.awaited).filter(|it| !it.1);
+            unheeded.for_each(|(durable, _)| *durable = None);
+        }
+        let reigning = self.copies.map(|copy| copy.reign.map(|reign| reign.epoch));
+        for copy in &mut self.copies {
+            let shunned = reigning.iter().flatten().filter(|&&epoch| epoch < copy.epoch);
+            copy.epoch = shunned.max().map_or(0, |epoch| epoch + 1);
+        }
+    }
+
+    /// Every leader acknowledges all that it may, as soon as it may.
+    fn commit(&mut self, check: &Check) {
+        for reign in self.copies.iter_mut().filter_map(|copy| copy.reign.as_mut()) {
+            let awaited = reign.durable.iter().zip(reign.awaited).filter(|(_, awaited)| *awaited);
+            let ends = awaited.map(|(end, _)| end.map(|end| Offset::new(end.into())));
+            let is_enough = reign.has_enough_in_sync || check.has(Weakness::CommitBelowTheMinimum);
+            let limit = commit::limit(is_enough, ends).map_or(0, |limit| limit.get() as u8);
+            reign.committed = reign.committed.max(limit);
+            let committed = reign.log.up_to(reign.committed);
+            if committed.starts_with(self.acknowledged) {
+                self.acknowledged = committed;
+            } else if !self.acknowledged.starts_with(committed) {
+                self.has_contradicted_itself = true;
+            }
+        }
+    }
+
+    fn learn(&mut self, check: &Check, broker: Broker) {
+        let metadata = self.metadata;
+        let copy = self.copy(broker);
+        copy.epoch = metadata.epoch;
+        copy.reign.take_if(|reign| reign.epoch != metadata.epoch);
+        if metadata.leader != Some(broker) {
+            return;
+        }
+        copy.disk.adopted = metadata.epoch;
+        let (epoch, log) = (metadata.epoch, copy.disk.log);
+        let fresh = Reign { epoch, log, epoch_start: log.end, ..Reign::default() };
+        let reign = copy.reign.get_or_insert(fresh);
+        reign.durable[usize::from(broker)] = Some(log.end);
+        reign.is_current = true;
+        reign.has_enough_in_sync = metadata.partition().has_enough_in_sync();
+        let is_awaited = |standing: Standing| match standing {
+            Standing::Eligible | Standing::Doubtful => {
+                !check.has(Weakness::CommitWithoutSuspects)
+                    && !check.has(Weakness::CommitBelowTheMinimum)
+            }
+            _ => standing.is_holder(),
+        };
+        reign.awaited = metadata.standings.map(|standing| standing.is_some_and(is_awaited));
+    }
+
+    fn follow(&mut self, check: &Check, broker: Broker, leader: Broker) {
+        let mut reign = self.copy(leader).reign.expect("only a leader is followed");
+        let copy = self.copy(broker);
+        let (common, log) = (copy.disk.log.common_end(&reign.log), &mut copy.disk.log);
+        let may_adopt = copy.disk.adopted != reign.epoch && common >= reign.epoch_start;
+        let is_hasty = check.has(Weakness::CommitBeforeAdoption);
+        if common < log.end || (may_adopt && !is_hasty) {
+            *log = log.up_to(common);
+        } else if let Some(&next) = reign.log.records().get(usize::from(common)) {
+            log.push(next);
+        }
+        (copy.epoch, copy.reign) = (reign.epoch, None);
+        let has_adopted = log.end >= reign.epoch_start;
+        if has_adopted && !is_hasty {
+            copy.disk.adopted = reign.epoch;
+        }
+        reign.durable[usize::from(broker)] = (has_adopted || is_hasty).then_some(log.end);
+        reign.is_outdated[usize::from(broker)] = false;
+        self.copy(leader).reign = Some(reign);
+    }
+}
+
+impl Reign {
+    /// Whether a copy has, by its last word, all that this leader has committed.
+    pub fn is_level(&self, broker: Broker) -> bool {
+        self.durable[usize::from(broker)] >= Some(self.committed)
+    }
+
+    pub fn follower_restarted(&mut self, follower: Broker) {
+        let slot = usize::from(follower);
+        self.is_outdated[slot] = self.durable[slot].is_some();
+    }
+}

@@ -1,0 +1,60 @@
+//! The rules keep the promises, and none of them can be spared.
+
+use hawser_model_check::Weakness::*;
+use hawser_model_check::{Bounds, Check, Weakness};
+
+const NO_BAD_DISKS: Bounds =
+    Bounds { writes: 1, last_epoch: 2, restarts: 1, old_disks: 0, lost_disks: 0, moving: false };
+const ONE_OLD_DISK: Bounds = Bounds { old_disks: 1, ..NO_BAD_DISKS };
+
+fn holds(bounds: Bounds) {
+    if let Some(violation) = (Check { bounds, weakness: None }).run().violation {
+        panic!("{violation}");
+    }
+}
+
+fn breaks(bounds: Bounds, weakness: Option<Weakness>) {
+    assert!(Check { bounds, weakness }.run().violation.is_some(), "{weakness:?} went unnoticed");
+}
+
+#[test]
+fn the_promises_hold_through_suspicion_and_restarts() {
+    holds(Bounds { writes: 2, ..NO_BAD_DISKS });
+}
+
+#[test]
+fn the_promises_hold_with_an_old_disk_that_nobody_notices() {
+    holds(ONE_OLD_DISK);
+}
+
+#[test]
+fn the_promises_hold_with_two_disks_lost() {
+    holds(Bounds { lost_disks: 2, ..NO_BAD_DISKS });
+}
+
+#[test]
+fn the_promises_hold_through_a_move_and_its_cancellation() {
+    holds(Bounds { moving: true, ..ONE_OLD_DISK });
+}
+
+/// The limit of the design: if every copy that is compared is old, nothing can tell.
+#[test]
+fn an_old_disk_beside_another_bad_one_can_lose_a_record() {
+    breaks(Bounds { restarts: 0, lost_disks: 1, ..ONE_OLD_DISK }, None);
+    breaks(Bounds { restarts: 0, old_disks: 2, ..ONE_OLD_DISK }, None);
+}
+
+#[test]
+fn no_part_of_the_commit_rule_can_be_spared() {
+    for weakness in [CommitBelowTheMinimum, CommitWithoutSuspects, CommitWithoutJoiners] {
+        breaks(NO_BAD_DISKS, Some(weakness));
+    }
+}
+
+#[test]
+fn a_restart_must_void_what_was_known_of_the_copy() {
+    breaks(Bounds { writes: 2, ..NO_BAD_DISKS }, Some(ResumeAnEpochAfterRestart));
+    breaks(ONE_OLD_DISK, Some(AdmitARestartedJoiner));
+    breaks(ONE_OLD_DISK, Some(TrustAnUncleanDisk));
+    breaks(ONE_OLD_DISK, Some(ElectALoneDoubtfulCopy));
+}
