@@ -29,6 +29,7 @@ mod produce;
 mod setbacks;
 mod transaction_admin;
 mod transactions;
+mod write_txn_markers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -105,6 +106,7 @@ impl Broker {
                 offset_commit::in_transaction(self, id, version, request)
             }
             RequestBody::EndTxn(request) => transactions::end(self, id, version, request),
+            RequestBody::WriteTxnMarkers(request) => write_txn_markers::handle(self, id, request),
             RequestBody::ListTransactions(request) => transaction_admin::list(self, id, request),
             RequestBody::DescribeTransactions(request) => {
                 transaction_admin::describe(self, id, request)

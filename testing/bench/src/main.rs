@@ -3,6 +3,7 @@
 mod admin;
 mod bad_day;
 mod generator;
+mod group;
 mod load;
 mod measurement;
 mod moves;
@@ -52,6 +53,8 @@ enum Benchmark {
     Restart(restart::Restart),
     /// How fast a busy copy moves, and how much the other partitions feel it.
     Move(moves::Move),
+    /// How soon a large consumer group settles.
+    Group(group::Group),
 }
 
 fn main() -> Result<()> {
@@ -64,6 +67,7 @@ fn main() -> Result<()> {
         Benchmark::Stalls(stalls) => stalls.run(&out),
         Benchmark::Restart(restart) => restart.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
+        Benchmark::Group(group) => group.run(&out),
     }
 }
 

@@ -17,6 +17,7 @@ use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
 use super::{Access, last};
 use crate::Broker;
 use crate::gather::Part;
+use crate::lookup::Leading;
 
 /// The coordinator sends the marker again long before this.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -67,38 +68,47 @@ impl Broker {
         marker: Marker,
         then: impl FnOnce(&mut Self, bool) + Send + 'static,
     ) {
-        let leading = self.cluster.partition(partition).and_then(|it| self.leading(it).ok());
-        let Some(leading) = leading else { return then(self, false) };
-        let (copy, is_due) =
-            (leading.copy, leading.log.awaits_marker(marker.producer.id, marker.serial));
-        if is_due && !self.append_marker(partition, copy, marker) {
+        let Some(Leading { copy, log, .. }) = self.leading_partition(partition) else {
             return then(self, false);
+        };
+        if log.awaits_marker(marker.producer.id, marker.serial) {
+            self.append_marker(partition, marker, then);
+        } else {
+            self.when_marked(copy, then);
         }
+    }
+
+    /// `then` learns whether the marker is committed.
+    pub(crate) fn append_marker(
+        &mut self,
+        partition: PartitionId,
+        marker: Marker,
+        then: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
+        let copy = self.leading_partition(partition).map(|leading| leading.copy);
+        let Some(copy) = copy.filter(|copy| self.can_commit(*copy)) else {
+            return then(self, false);
+        };
+        let entry = Entry::Marker(marker);
+        if self.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
+            let Ok(term) = self.open_office::<Groups>(partition.index, Access::Write) else {
+                return then(self, false);
+            };
+            let office = self.office::<Groups>(term).expect("it was just found");
+            office.machine.replay(&entry).expect("groups understand markers");
+        }
+        self.append_entry(copy, &entry);
+        self.when_marked(copy, then);
+    }
+
+    fn when_marked(&mut self, copy: CopyId, then: impl FnOnce(&mut Self, bool) + Send + 'static) {
         let end = self.as_leading(copy).expect("it was just found").log.end();
         self.when_committed(copy, last(end), PATIENCE, |broker, outcome| {
             then(broker, outcome.is_ok())
         });
     }
 
-    /// False if the partition cannot take it now.
-    pub(crate) fn append_marker(
-        &mut self,
-        partition: PartitionId,
-        copy: CopyId,
-        marker: Marker,
-    ) -> bool {
-        if !self.can_commit(copy) {
-            return false;
-        }
-        let entry = Entry::Marker(marker);
-        if self.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
-            let Ok(term) = self.open_office::<Groups>(partition.index, Access::Write) else {
-                return false;
-            };
-            let office = self.office::<Groups>(term).expect("it was just found");
-            office.machine.replay(&entry).expect("groups understand markers");
-        }
-        self.append_entry(copy, &entry);
-        true
+    fn leading_partition(&self, partition: PartitionId) -> Option<Leading<'_>> {
+        self.leading(self.cluster.partition(partition)?).ok()
     }
 }

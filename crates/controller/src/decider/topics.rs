@@ -124,6 +124,10 @@ impl Decider {
             };
         }
         let settings = self.resolve(overrides)?;
+        if topic.is_internal() && settings.cleanup != topic.settings.cleanup {
+            let why = "groups and transactions need their topics compacted, and nothing deleted";
+            return reject(ErrorCode::InvalidConfig, why);
+        }
         if !validate_only {
             self.change_settings(alteration.topic, settings);
         }

@@ -128,6 +128,7 @@ served! {
     AddOffsetsToTxn 0..=4, m::AddOffsetsToTxnRequest => m::AddOffsetsToTxnResponse;
     TxnOffsetCommit 0..=5, m::TxnOffsetCommitRequest => m::TxnOffsetCommitResponse;
     EndTxn 0..=5, m::EndTxnRequest => m::EndTxnResponse;
+    WriteTxnMarkers 1..=2, m::WriteTxnMarkersRequest => m::WriteTxnMarkersResponse;
     ListTransactions 0..=2, m::ListTransactionsRequest => m::ListTransactionsResponse;
     DescribeTransactions 0..=0, m::DescribeTransactionsRequest => m::DescribeTransactionsResponse;
     DescribeProducers 0..=0, m::DescribeProducersRequest => m::DescribeProducersResponse;

@@ -3,10 +3,12 @@
 
 mod controllers;
 mod disks;
+mod groups;
 mod in_sync;
 mod moves;
 mod producers;
 mod stage;
+mod transactions;
 mod truncation;
 
 #[test]

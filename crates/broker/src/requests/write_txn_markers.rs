@@ -1,0 +1,88 @@
+//! WriteTxnMarkers: an operator aborts a transaction that its coordinator has forgotten.
+//!
+//! Only an unclean election in `__transaction_state` can bring that about. Aborting any other would
+//! tear it, so its producer must have been silent for longer than a transaction may last.
+
+use hawser_model::{PartitionId, ProducerIdentity};
+use hawser_protocol::batch::Outcome;
+use hawser_protocol::kafka::messages::write_txn_markers_request::{
+    WritableTxnMarker, WritableTxnMarkerTopic,
+};
+use hawser_protocol::kafka::messages::write_txn_markers_response::{
+    WritableTxnMarkerPartitionResult, WritableTxnMarkerResult, WritableTxnMarkerTopicResult,
+};
+use hawser_protocol::kafka::messages::{WriteTxnMarkersRequest, WriteTxnMarkersResponse};
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+use hawser_protocol::peer::transaction::Marker;
+
+use super::code_of;
+use crate::gather::Part;
+use crate::{Broker, RequestId};
+
+pub fn handle(broker: &mut Broker, id: RequestId, request: WriteTxnMarkersRequest) {
+    broker.gather(request.markers, abort, move |broker, markers| {
+        broker.respond(id, WriteTxnMarkersResponse::default().with_markers(markers));
+    });
+}
+
+fn abort(broker: &mut Broker, asked: WritableTxnMarker, part: Part<WritableTxnMarkerResult>) {
+    let producer = ProducerIdentity::from_wire(*asked.producer_id, asked.producer_epoch);
+    let producer = producer.filter(|_| !asked.transaction_result);
+    let begin = |broker: &mut Broker, topic, part| abort_in_topic(broker, producer, topic, part);
+    broker.gather(asked.topics, begin, move |broker, topics| {
+        let result = WritableTxnMarkerResult::default().with_producer_id(asked.producer_id);
+        part.fill(broker, result.with_topics(topics));
+    });
+}
+
+fn abort_in_topic(
+    broker: &mut Broker,
+    producer: Option<ProducerIdentity>,
+    asked: WritableTxnMarkerTopic,
+    part: Part<WritableTxnMarkerTopicResult>,
+) {
+    let topic = TopicRef::Name(asked.name.0.clone());
+    let begin = |broker: &mut Broker, index, part: Part<_>| {
+        let answer = move |broker: &mut Broker, result: Result<(), ErrorCode>| {
+            let answer = WritableTxnMarkerPartitionResult::default().with_partition_index(index);
+            part.fill(broker, answer.with_error_code(code_of(&result)));
+        };
+        match producer
+            .ok_or(ErrorCode::InvalidRequest)
+            .and_then(|it| plan(broker, it, &topic, index))
+        {
+            Ok((partition, marker)) => {
+                broker.append_marker(partition, marker, move |broker, done| {
+                    answer(broker, if done { Ok(()) } else { Err(ErrorCode::RequestTimedOut) });
+                })
+            }
+            Err(code) => answer(broker, Err(code)),
+        }
+    };
+    broker.gather(asked.partition_indexes, begin, |broker, partitions| {
+        let result = WritableTxnMarkerTopicResult::default().with_name(asked.name);
+        part.fill(broker, result.with_partitions(partitions));
+    });
+}
+
+fn plan(
+    broker: &Broker,
+    producer: ProducerIdentity,
+    topic: &TopicRef,
+    index: i32,
+) -> Result<(PartitionId, Marker), ErrorCode> {
+    let named = broker.find(topic, index)?;
+    let log = broker.leading(named.partition)?.log;
+    let known = log.producer(producer.id).filter(|_| log.in_transaction(producer.id));
+    let known = known.ok_or(ErrorCode::InvalidTxnState)?;
+    if known.epoch != producer.epoch {
+        return Err(ErrorCode::InvalidProducerEpoch);
+    }
+    let longest = broker.config.settings.coordinator.max_transaction_timeout;
+    if broker.clock.wall() - known.last_seen <= longest {
+        return Err(ErrorCode::ConcurrentTransactions);
+    }
+    // It takes no serial of its own, so every marker that a coordinator may yet send is still due.
+    let serial = known.last_marker().unwrap_or_default();
+    Ok((named.id, Marker { producer, serial, outcome: Outcome::Abort }))
+}

@@ -1,0 +1,144 @@
+//! A group's offsets and members outlive its coordinator, and a deposed one tells nothing stale.
+
+use hawser_model::metadata::Topic;
+use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
+use hawser_protocol::kafka::messages::{
+    FindCoordinatorRequest, HeartbeatRequest, JoinGroupRequest, SyncGroupRequest,
+};
+use hawser_protocol::peer::admin;
+use hawser_sim::clients::requests;
+
+use crate::stage::*;
+
+pub const GROUP: StrBytes = StrBytes::from_static_str("billing");
+
+/// One coordinator of each kind, which must load its log from disk.
+pub fn setup() -> Setup {
+    let mut setup = short_memory(3);
+    setup.broker.coordinator.partitions = 1;
+    setup.broker.coordinator.max_transaction_timeout = seconds(30);
+    setup
+}
+
+/// Brings an internal topic into being, and returns its partition.
+pub fn coordinate(sim: &mut Sim, topic: &str) -> PartitionId {
+    let key_type = i8::from(topic == Topic::TRANSACTIONS);
+    sim.request(A, &FindCoordinatorRequest::default().with_key_type(key_type), 3).unwrap();
+    sim.run_for(millis(200));
+    PartitionId { topic: sim.cluster().topic_named(topic).unwrap().id, index: 0 }
+}
+
+pub fn fetch_offset(sim: &mut Sim, node: NodeId, read: PartitionId) -> Result<i64, ErrorCode> {
+    let response = sim.request(node, &requests::offset_fetch(&GROUP, &sim.target(read)), 7)?;
+    match ErrorCode::try_from_code(requests::offset_fetch_code(&response)) {
+        Some(code) => Err(code),
+        None => Ok(response.topics[0].partitions[0].committed_offset),
+    }
+}
+
+fn commit_offset(
+    sim: &mut Sim,
+    node: NodeId,
+    read: PartitionId,
+    offset: i64,
+) -> Result<(), ErrorCode> {
+    let response =
+        sim.request(node, &requests::offset_commit(&GROUP, &sim.target(read), offset), 9)?;
+    ErrorCode::try_from_code(response.topics[0].partitions[0].error_code).map_or(Ok(()), Err)
+}
+
+/// A partition to read, the group's own, and who leads that.
+fn billing() -> (Sim, PartitionId, PartitionId, NodeId) {
+    let (mut sim, scans, _) = three_copies_in(setup());
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let coordinator = sim.leader(offsets).unwrap();
+    (sim, scans, offsets, coordinator)
+}
+
+fn successor(sim: &mut Sim, offsets: PartitionId, old: NodeId) -> NodeId {
+    let new = sim.run_until_led_by_another_than(offsets, old);
+    sim.run_for(seconds(1));
+    new
+}
+
+#[test]
+fn a_deposed_coordinator_neither_tells_an_old_offset_nor_takes_a_new_one() {
+    let (mut sim, scans, offsets, old) = billing();
+    commit_offset(&mut sim, old, scans, 10).unwrap();
+    cut_off(&mut sim, old);
+    let new = successor(&mut sim, offsets, old);
+    assert_eq!(fetch_offset(&mut sim, new, scans), Ok(10));
+    commit_offset(&mut sim, new, scans, 20).unwrap();
+
+    assert_eq!(fetch_offset(&mut sim, old, scans), Err(ErrorCode::NotCoordinator));
+    assert!(commit_offset(&mut sim, old, scans, 15).is_err());
+    sim.clear_all();
+    sim.audit();
+    let coordinator = sim.leader(offsets).unwrap();
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(20));
+}
+
+#[test]
+fn an_offset_that_is_not_yet_committed_is_not_told() {
+    let (mut sim, scans, _, coordinator) = billing();
+    commit_offset(&mut sim, coordinator, scans, 10).unwrap();
+    sim.lose(move |packet| packet.from == coordinator && is_feed(packet));
+    sim.begin(coordinator, &requests::offset_commit(&GROUP, &sim.target(scans), 20), 9);
+    sim.run_for(millis(10));
+    assert_ne!(fetch_offset(&mut sim, coordinator, scans), Ok(20));
+}
+
+#[test]
+fn a_member_carries_on_with_the_next_coordinator_in_the_same_generation() {
+    let (mut sim, _, offsets, old) = billing();
+    let join = JoinGroupRequest::default()
+        .with_group_id(GROUP.into())
+        .with_session_timeout_ms(10_000)
+        .with_protocol_type("connect".into())
+        .with_protocols(vec![JoinGroupRequestProtocol::default().with_name("default".into())]);
+    let joined = sim.request(old, &join, 3).unwrap();
+    let (member, generation) = (joined.member_id, joined.generation_id);
+    let sync = SyncGroupRequest::default().with_group_id(GROUP.into());
+    sim.request(old, &sync.with_member_id(member.clone()).with_generation_id(generation), 3)
+        .unwrap();
+
+    sim.kill(old, PowerLoss);
+    let new = successor(&mut sim, offsets, old);
+
+    let beat = HeartbeatRequest::default().with_group_id(GROUP.into());
+    let beat = beat.with_member_id(member).with_generation_id(generation);
+    assert_eq!(sim.request(new, &beat, 3).unwrap().error_code, 0);
+}
+
+#[test]
+fn offsets_get_three_copies_though_a_broker_is_down_at_first_use() {
+    let mut sim = Sim::with(setup());
+    sim.kill(C, Crash);
+    sim.run_for(seconds(3));
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    sim.start(C);
+    sim.run_until(|sim| sim.partition(offsets).in_sync().count() == 3);
+}
+
+#[test]
+fn offsets_get_three_copies_though_two_brokers_start_after_first_use() {
+    let mut sim = Sim::new(setup(), hawser_sim::Dice::new(0));
+    let unheard = [B, C].map(|node| cut_off(&mut sim, node));
+    sim.run_until(|sim| sim.is_ready(A));
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    unheard.into_iter().for_each(|obstacle| sim.clear(obstacle));
+    sim.run_until(|sim| sim.partition(offsets).in_sync().count() == 3);
+    sim.audit();
+    assert_eq!(sim.partition(offsets).min_in_sync, 2);
+}
+
+#[test]
+fn retention_cannot_be_turned_loose_on_offsets() {
+    let (mut sim, _, offsets, _) = billing();
+    let edits = vec![("cleanup.policy".into(), admin::Edit::Set("delete".into()))];
+    let topics = vec![admin::Alteration { topic: offsets.topic, replace_all: false, edits }];
+    let asked = sim.ask(A, admin::Request::AlterTopics { topics, validate_only: false });
+    sim.run_until(|sim| sim.answer_to(asked).is_some());
+    assert!(!sim.cluster().topic(offsets.topic).unwrap().settings.cleanup.delete);
+}

@@ -1,0 +1,265 @@
+//! No transaction hangs or tears, however late a write, an end or a marker arrives.
+
+use hawser_model::metadata::Topic;
+use hawser_model::{ProducerIdentity, Sequence};
+use hawser_protocol::batch::Outcome::{self, Abort, Commit};
+use hawser_protocol::batch::{Builder, Stamp};
+use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::client::Call;
+use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
+use hawser_protocol::kafka::messages::txn_offset_commit_request::{
+    TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
+};
+use hawser_protocol::kafka::messages::write_txn_markers_request::{
+    WritableTxnMarker, WritableTxnMarkerTopic,
+};
+use hawser_protocol::kafka::messages::{
+    AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest, TxnOffsetCommitRequest,
+    WriteTxnMarkersRequest,
+};
+use hawser_protocol::peer::transaction::{self, Protocol};
+use hawser_sim::clients::requests::{self, LATEST};
+
+use crate::groups::{GROUP, coordinate, fetch_offset, setup};
+use crate::stage::*;
+
+/// A transactional producer that writes to one partition, which its coordinator does not lead.
+struct Truck {
+    protocol: Protocol,
+    identity: ProducerIdentity,
+    sequence: Sequence,
+    scans: PartitionId,
+    log: PartitionId,
+}
+
+fn truck(protocol: Protocol) -> (Sim, Truck) {
+    let mut sim = Sim::with(setup());
+    let log = coordinate(&mut sim, Topic::TRANSACTIONS);
+    let brokers = if sim.leader(log) == Some(A) { [B, C, A] } else { [A, B, C] };
+    let scans = sim.create_partition(brokers);
+    let request = InitProducerIdRequest::default()
+        .with_transactional_id(Some(Truck::name()))
+        .with_transaction_timeout_ms(20_000);
+    let granted = at_leader(&mut sim, log, &request, 5);
+    let identity =
+        ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch).unwrap();
+    (sim, Truck { protocol, identity, sequence: Sequence::ZERO, scans, log })
+}
+
+fn at_leader<R: Call>(sim: &mut Sim, id: PartitionId, request: &R, version: i16) -> R::Response {
+    sim.request(sim.leader(id).unwrap(), request, version).unwrap()
+}
+
+fn result(code: i16) -> Result<(), ErrorCode> {
+    ErrorCode::try_from_code(code).map_or(Ok(()), Err)
+}
+
+impl Truck {
+    fn name<T: From<StrBytes>>() -> T {
+        T::from("truck".into())
+    }
+
+    fn begin(&self, sim: &mut Sim) {
+        let topic = AddPartitionsToTxnTopic::default().with_name(sim.target(self.scans).topic);
+        let request = AddPartitionsToTxnRequest::default()
+            .with_v3_and_below_transactional_id(Self::name())
+            .with_v3_and_below_producer_id(self.identity.id.to_wire().into())
+            .with_v3_and_below_producer_epoch(self.identity.epoch.to_wire())
+            .with_v3_and_below_topics(vec![topic.with_partitions(vec![0])]);
+        let added = at_leader(sim, self.log, &request, 3).results_by_topic_v3_and_below;
+        assert_eq!(added[0].results_by_partition[0].partition_error_code, 0);
+    }
+
+    fn send(&mut self, sim: &mut Sim, value: &str) -> Pending {
+        let ProducerIdentity { id, epoch } = self.identity;
+        let builder =
+            Builder::new().transactional(Stamp { id, epoch, sequence: Some(self.sequence) });
+        let batch = builder.record(sim.true_wall_time(), None, Some(value.as_bytes())).finish();
+        self.sequence = self.sequence.plus(1);
+        let request = requests::produce(&[(&sim.target(self.scans), &batch)], seconds(10));
+        let version = if self.protocol == Protocol::First { 9 } else { 12 };
+        let leader = sim.leader(self.scans).unwrap();
+        sim.begin(leader, &request.with_transactional_id(Some(Self::name())), version)
+    }
+
+    fn write(&mut self, sim: &mut Sim, value: &str) -> Result<u64, ErrorCode> {
+        let pending = self.send(sim, value);
+        sim.receipt(&pending)
+    }
+
+    fn end(&mut self, sim: &mut Sim, outcome: Outcome) -> Result<(), ErrorCode> {
+        let request = EndTxnRequest::default()
+            .with_transactional_id(Self::name())
+            .with_producer_id(self.identity.id.to_wire().into())
+            .with_producer_epoch(self.identity.epoch.to_wire())
+            .with_committed(outcome == Commit);
+        let version = if self.protocol == Protocol::First { 3 } else { 5 };
+        let ended = at_leader(sim, self.log, &request, version);
+        if let Some(renamed) = ProducerIdentity::from_wire(*ended.producer_id, ended.producer_epoch)
+        {
+            (self.identity, self.sequence) = (renamed, Sequence::ZERO);
+        }
+        result(ended.error_code)
+    }
+
+    /// The last stable offset, and the end.
+    fn bounds(&self, sim: &mut Sim) -> [i64; 2] {
+        sim.run_for(seconds(1));
+        [1, 0].map(|isolation| {
+            let request = requests::list_offset(&sim.target(self.scans), LATEST);
+            let response = at_leader(sim, self.scans, &request.with_isolation_level(isolation), 7);
+            response.topics[0].partitions[0].offset
+        })
+    }
+}
+
+fn is_marker(packet: &Packet) -> bool {
+    matches!(packet.message, Some(Message::Transaction(transaction::Message::Mark(_))))
+}
+
+fn vouches(packet: &Packet) -> bool {
+    matches!(packet.message, Some(Message::Transaction(transaction::Message::Enlisted(..))))
+}
+
+#[test]
+fn a_write_that_arrives_after_its_marker_is_refused() {
+    let (mut sim, mut truck) = truck(Protocol::First);
+    truck.begin(&mut sim);
+    truck.end(&mut sim, Abort).unwrap();
+    assert_eq!(truck.write(&mut sim, "late"), Err(ErrorCode::InvalidTxnState));
+    assert_eq!(truck.bounds(&mut sim), [1, 1]);
+}
+
+#[test]
+fn a_marker_that_overtakes_the_coordinators_word_keeps_the_write_out() {
+    let (mut sim, mut truck) = truck(Protocol::First);
+    truck.begin(&mut sim);
+    let delayed = sim.hold(vouches);
+    let write = truck.send(&mut sim, "vouched for");
+    sim.run_until(|sim| !sim.held(delayed).is_empty());
+
+    truck.end(&mut sim, Abort).unwrap();
+    sim.run_for(millis(100));
+    let word = sim.take_held(delayed).remove(0);
+    sim.clear(delayed);
+    sim.deliver(word);
+
+    assert!(sim.receipt(&write).is_err());
+    assert_eq!(truck.bounds(&mut sim), [1, 1]);
+}
+
+#[test]
+fn a_straggling_marker_does_not_end_the_next_transaction() {
+    let (mut sim, mut truck) = truck(Protocol::First);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "first").unwrap();
+    let delayed = sim.hold(is_marker);
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(millis(50));
+    let straggler = sim.take_held(delayed).remove(0);
+    sim.clear(delayed);
+
+    truck.begin(&mut sim);
+    assert_eq!(truck.write(&mut sim, "second"), Ok(2));
+    sim.deliver(straggler);
+
+    assert_eq!(truck.bounds(&mut sim), [2, 3]);
+}
+
+#[test]
+fn a_delayed_end_does_not_end_the_next_transaction_of_the_second_protocol() {
+    let (mut sim, mut truck) = truck(Protocol::Second);
+    truck.write(&mut sim, "first").unwrap();
+    let mut echo = Truck { ..truck };
+    truck.end(&mut sim, Commit).unwrap();
+    assert_eq!(truck.write(&mut sim, "second"), Ok(2));
+
+    assert_eq!(echo.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
+    assert_eq!(truck.bounds(&mut sim), [2, 3]);
+}
+
+#[test]
+fn a_sequence_reused_after_an_abort_is_not_taken_for_a_retry() {
+    let (mut sim, mut truck) = truck(Protocol::First);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "aborted").unwrap();
+    truck.end(&mut sim, Abort).unwrap();
+
+    truck.begin(&mut sim);
+    truck.sequence = Sequence::ZERO;
+    assert_eq!(truck.write(&mut sim, "new"), Err(ErrorCode::OutOfOrderSequenceNumber));
+}
+
+#[test]
+fn writes_that_wait_for_the_coordinator_keep_their_order() {
+    let (mut sim, mut truck) = truck(Protocol::Second);
+    let lost = sim.lose(vouches);
+    let writes = ["a", "b", "c"].map(|value| {
+        sim.run_for(millis(20));
+        truck.send(&mut sim, value)
+    });
+    sim.run_for(millis(500));
+    sim.clear(lost);
+    assert_eq!(writes.map(|write| sim.receipt(&write)), [Ok(0), Ok(1), Ok(2)]);
+}
+
+#[test]
+fn a_commit_that_was_answered_completes_though_its_coordinator_dies_with_the_markers() {
+    let (mut sim, mut truck) = truck(Protocol::Second);
+    truck.write(&mut sim, "billed").unwrap();
+    let coordinator = sim.leader(truck.log).unwrap();
+    sim.lose(move |packet| packet.from == coordinator && is_marker(packet));
+    truck.end(&mut sim, Commit).unwrap();
+    assert_eq!(truck.bounds(&mut sim), [0, 1]);
+
+    sim.kill(coordinator, Blackout);
+    sim.run_until_led_by_another_than(truck.log, coordinator);
+    assert_eq!(truck.bounds(&mut sim), [2, 2]);
+}
+
+#[test]
+fn an_offset_is_visible_by_the_time_the_next_transaction_can_write() {
+    let (mut sim, mut truck) = truck(Protocol::Second);
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let partition = TxnOffsetCommitRequestPartition::default().with_committed_offset(17);
+    let topic = TxnOffsetCommitRequestTopic::default().with_name(sim.target(truck.scans).topic);
+    let request = TxnOffsetCommitRequest::default()
+        .with_transactional_id(Truck::name())
+        .with_group_id(GROUP.into())
+        .with_producer_id(truck.identity.id.to_wire().into())
+        .with_producer_epoch(truck.identity.epoch.to_wire())
+        .with_topics(vec![topic.with_partitions(vec![partition])]);
+    assert_eq!(at_leader(&mut sim, offsets, &request, 5).topics[0].partitions[0].error_code, 0);
+    let coordinator = sim.leader(offsets).unwrap();
+    assert_eq!(
+        fetch_offset(&mut sim, coordinator, truck.scans),
+        Err(ErrorCode::UnstableOffsetCommit)
+    );
+
+    truck.end(&mut sim, Commit).unwrap();
+    truck.write(&mut sim, "next").unwrap();
+    assert_eq!(fetch_offset(&mut sim, coordinator, truck.scans), Ok(17));
+}
+
+#[test]
+fn an_operator_can_abort_only_a_transaction_that_should_be_long_over() {
+    let (mut sim, mut truck) = truck(Protocol::Second);
+    truck.write(&mut sim, "forgotten").unwrap();
+    sim.lose(is_marker);
+    let topic = WritableTxnMarkerTopic::default().with_name(sim.target(truck.scans).topic);
+    let marker = WritableTxnMarker::default()
+        .with_producer_id(truck.identity.id.to_wire().into())
+        .with_producer_epoch(truck.identity.epoch.to_wire())
+        .with_topics(vec![topic.with_partition_indexes(vec![0])]);
+    let request = WriteTxnMarkersRequest::default().with_markers(vec![marker]);
+    let abort = |sim: &mut Sim| {
+        result(
+            at_leader(sim, truck.scans, &request, 1).markers[0].topics[0].partitions[0].error_code,
+        )
+    };
+
+    assert_eq!(abort(&mut sim), Err(ErrorCode::ConcurrentTransactions));
+    sim.run_for(setup().broker.coordinator.max_transaction_timeout);
+    assert_eq!(abort(&mut sim), Ok(()));
+    assert_eq!(truck.bounds(&mut sim), [2, 2]);
+}
