@@ -7,19 +7,19 @@
 
 pub mod budget;
 mod disk;
+mod loss;
 mod network;
 mod process;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::NodeId;
-use hawser_storage::fs::Image;
 use tracing::info;
 
 use self::budget::Budget;
+use self::loss::Losses;
 use crate::agenda::{micros, millis, seconds};
-use crate::world::{Bay, Sim, Weather};
+use crate::world::{Sim, Weather};
 
 /// The moments at which a fault is most likely to find a bug, by their names in the coverage.
 const DELICATE_MOMENTS: [&str; 13] = [
@@ -54,6 +54,10 @@ pub enum Fault {
     DiskHang,
     DiskSlow,
     DiskFull,
+    DiskSwap,
+    DiskDeath,
+    DiskReplacement,
+    BrokerRemoval,
     Rot,
     Wipe,
     PutBack,
@@ -74,9 +78,16 @@ impl Fault {
         Self::LinkCut,
     ];
     /// Those that leave every disk's contents alone.
-    pub const OF_DISKS: [Self; 4] =
-        [Self::DiskFailure, Self::DiskHang, Self::DiskSlow, Self::DiskFull];
-    pub const DESTRUCTIVE: [Self; 3] = [Self::Rot, Self::Wipe, Self::PutBack];
+    pub const OF_DISKS: [Self; 5] =
+        [Self::DiskFailure, Self::DiskHang, Self::DiskSlow, Self::DiskFull, Self::DiskSwap];
+    pub const DESTRUCTIVE: [Self; 6] = [
+        Self::DiskDeath,
+        Self::DiskReplacement,
+        Self::BrokerRemoval,
+        Self::Rot,
+        Self::Wipe,
+        Self::PutBack,
+    ];
 }
 
 /// What is to go wrong in one run.
@@ -88,24 +99,20 @@ pub struct Forecast {
     pub pause: Duration,
     /// The most that one lasts.
     pub longest: Duration,
-    /// See [`Budget::spend`].
+    /// See [`Budget::new`].
     pub wipes_overlap: bool,
 }
 
 pub struct Storm {
     forecast: Forecast,
-    budget: Budget,
-    /// Older states of disks, to be put back.
-    images: BTreeMap<Bay, Image>,
-    rotten: Vec<Bay>,
+    losses: Losses,
 }
 
 impl Storm {
     /// Strikes again and again for `duration`, and then mends everything.
     pub fn rage(sim: &mut Sim, forecast: Forecast, duration: Duration) -> Self {
         sim.weather = forecast.weather;
-        let (budget, images, rotten) = Default::default();
-        let mut storm = Self { forecast, budget, images, rotten };
+        let mut storm = Self { losses: Losses::new(Budget::new(forecast.wipes_overlap)), forecast };
         let end = sim.now() + duration;
         while sim.now() < end {
             storm.wait(sim);
@@ -124,7 +131,7 @@ impl Storm {
     pub fn mend(&mut self, sim: &mut Sim) {
         for node in sim.setup.nodes() {
             sim.resume(node);
-            sim.bays(node).for_each(|bay| self.mend_disk(sim, bay));
+            sim.bays(node).for_each(|bay| self.losses.mend(sim, bay));
             sim.start(node);
         }
     }
@@ -163,13 +170,17 @@ impl Storm {
             Fault::Isolation => network::isolate(sim, node, lasts),
             Fault::Split => network::split(sim, lasts),
             Fault::LinkCut => network::cut_link(sim, node, lasts),
-            Fault::DiskFailure => self.fail(sim, bay, lasts),
+            Fault::DiskFailure => self.losses.fail(sim, bay, lasts),
             Fault::DiskHang => disk::hang(sim, bay, lasts),
             Fault::DiskSlow => disk::slow(sim, bay, lasts),
             Fault::DiskFull => disk::fill(sim, bay, lasts),
-            Fault::Rot => self.rot(sim, bay, lasts),
-            Fault::Wipe => self.wipe(sim, bay, lasts),
-            Fault::PutBack => self.put_back(sim, bay, lasts),
+            Fault::Rot => self.losses.rot(sim, bay, lasts),
+            Fault::Wipe => self.losses.wipe(sim, bay, lasts),
+            Fault::PutBack => self.losses.put_back(sim, bay, lasts),
+            Fault::DiskSwap => self.losses.swap(sim, node, lasts),
+            Fault::DiskDeath => self.losses.destroy(sim, bay),
+            Fault::DiskReplacement => self.losses.replace(sim, bay),
+            Fault::BrokerRemoval => self.losses.remove_broker(sim, node),
         }
     }
 }

@@ -34,6 +34,7 @@ pub struct Workload {
     pub transactional_ids: u32,
     /// Of each of two groups, one for each protocol.
     pub group_members: [u32; 2],
+    pub deletes_records: bool,
     /// The mean time between an operator's commands, if there is one.
     pub operator_pause: Option<Duration>,
     pub resizes: bool,
@@ -51,11 +52,13 @@ impl Plan {
 fn setup(dice: &mut Dice) -> Setup {
     let wire_time = dice.time(micros(50)..millis(4));
     let disk_time = dice.time(micros(200)..millis(10));
+    let (brokers, controllers) =
+        (dice.one_of([3, 3, 3, 4, 4, 5]), dice.one_of([1, 1, 3, 3, 3, 3, 3, 5]));
     Setup {
-        brokers: dice.one_of([3, 3, 3, 4, 4, 5]),
+        brokers,
         disks_per_broker: dice.one_of([1, 2, 2, 3]),
-        controllers: dice.one_of([1, 3, 3, 3]),
-        combined: dice.chance(0.25),
+        controllers,
+        combined: controllers <= brokers && dice.chance(0.25),
         racks: dice.one_of([0, 0, 2, 3]),
         broker: broker_settings(dice),
         controller: controller_settings(dice),
@@ -79,7 +82,11 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
 }
 
 fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
+    let usual = hawser_controller::Settings::default();
+    let is_hasty = dice.chance(0.25);
     hawser_controller::Settings {
+        broker_timeout: if is_hasty { millis(450) } else { usual.broker_timeout },
+        election_timeout: if is_hasty { millis(200) } else { usual.election_timeout },
         comparison_wait: dice.time(millis(200)..seconds(30)),
         repair_grace: dice.time(millis(500)..seconds(300)),
         auto_balance: dice.chance(0.3),
@@ -88,7 +95,7 @@ fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
         leadership_return_delay: dice.time(millis(200)..seconds(10)),
         moves_per_disk: dice.number(1..=3),
         snapshot_bytes: dice.size(100..=1 << 16),
-        ..Default::default()
+        ..usual
     }
 }
 
@@ -132,6 +139,7 @@ fn workload(dice: &mut Dice, setup: &Setup, forecast: &Forecast) -> Workload {
         idempotent_producers: dice.number(1..=4),
         plain_producers: dice.number(0..=1),
         producer_pause: dice.time(millis(40)..millis(500)),
+        deletes_records: dice.chance(0.2),
         consumers: dice.number(1..=2),
         transactional_ids: dice.one_of([0, 0, 1, 2]),
         group_members: [(); 2].map(|()| dice.one_of([0, 0, 0, 1, 3])),

@@ -61,7 +61,7 @@ impl Bug {
             originals.push((scratch.join(path), fs::read(scratch.join(path))?));
             fs::write(scratch.join(path), source)?;
         }
-        let output = Command::new(env!("CARGO"))
+        let output = Command::new("cargo")
             .current_dir(scratch)
             .env("CARGO_TARGET_DIR", scratch.join("target"))
             .args(["run", "--quiet", "--release", "-p", "hawser-sim", "--", "run"])

@@ -64,7 +64,7 @@ fn add_clients(sim: &mut Sim, workload: Workload) {
         sim.add_client(consumer);
     }
     add_coordinated_clients(sim, workload.transactional_ids, workload.group_members);
-    sim.add_client(Prober::default());
+    sim.add_client(Prober::new(workload.deletes_records));
     if let Some(pause) = workload.operator_pause {
         sim.add_client(Operator::new(pause, workload.resizes));
     }

@@ -25,6 +25,7 @@ pub use self::connection::{CallId, Reply};
 pub use self::drive::{Bay, Drive, Pace};
 pub use self::network::{ObstacleId, Packet, Weather};
 pub use self::node::{Death, FIRST_WALL_MILLIS, owner};
+pub use self::tampering::Backup;
 use crate::agenda::{Agenda, Time};
 use crate::checks::Checks;
 use crate::clients::Clients;

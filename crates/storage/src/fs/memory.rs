@@ -74,6 +74,12 @@ impl MemoryFileSystem {
         folder.names.values().for_each(|inode| inode.lock().lose_power(&mut random));
     }
 
+    /// As Linux does after a failed sync: buffered writes that were not synced can still be read,
+    /// but no later sync takes them to the device.
+    pub fn mark_clean(&self) {
+        self.folder.lock().names.values().for_each(|inode| inode.lock().mark_clean());
+    }
+
     /// After this many more operations, all fail until the next crash or power loss.
     pub fn die_after(&self, operations: u64) {
         let mut folder = self.folder.lock();
@@ -309,7 +315,7 @@ impl File for MemoryFile {
         self.check_alignment(position, bytes);
         let folder = self.operate()?;
         let fits = self.greatest_size(&folder).saturating_sub(position).min(bytes.len() as u64);
-        self.inode.lock().write(position as usize, &bytes[..fits as usize]);
+        self.inode.lock().write(position as usize, &bytes[..fits as usize], self.access);
         if fits < bytes.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
         }

@@ -10,8 +10,9 @@ use hawser_model::{NodeId, Offset, PartitionId, ProducerId, Timestamp, TopicId};
 use hawser_protocol::batch::{Batch, PREFIX_BYTES};
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::messages::{
-    ApiKey, FetchRequest, FetchResponse, InitProducerIdRequest, InitProducerIdResponse,
-    ListOffsetsRequest, ListOffsetsResponse, ProduceRequest, ProduceResponse,
+    ApiKey, DeleteRecordsRequest, DeleteRecordsResponse, FetchRequest, FetchResponse,
+    InitProducerIdRequest, InitProducerIdResponse, ListOffsetsRequest, ListOffsetsResponse,
+    ProduceRequest, ProduceResponse,
 };
 use hawser_protocol::kafka::{ErrorCode, Header};
 use kafka_protocol::protocol::decode_request_header_from_buffer;
@@ -37,6 +38,7 @@ enum Subject {
     Produce(Vec<Fingerprint>),
     Fetch,
     Offsets(Vec<OffsetQuery>),
+    Deletion,
     NewProducer,
     Other,
 }
@@ -45,6 +47,7 @@ struct OffsetQuery {
     partition: PartitionId,
     timestamp: i64,
     /// What some client had been told by then.
+    known_start: Offset,
     known_end: Offset,
 }
 
@@ -84,6 +87,7 @@ impl Checks {
             ApiKey::Produce => self.produce_asked(&request(header, frame)),
             ApiKey::Fetch => Subject::Fetch,
             ApiKey::ListOffsets => self.offsets_asked(&request(header, frame)),
+            ApiKey::DeleteRecords => self.deletion_asked(&request(header, frame)),
             ApiKey::InitProducerId => {
                 let asked: InitProducerIdRequest = request(header, frame);
                 let is_new = asked.transactional_id.is_none() && *asked.producer_id < 0;
@@ -106,6 +110,9 @@ impl Checks {
             Subject::Fetch => self.fetch_answered(response::<FetchRequest>(header, frame)),
             Subject::Offsets(queries) => {
                 self.offsets_answered(&queries, &response::<ListOffsetsRequest>(header, frame));
+            }
+            Subject::Deletion => {
+                self.deletion_answered(&response::<DeleteRecordsRequest>(header, frame))
             }
             Subject::NewProducer => {
                 self.producer_named(&response::<InitProducerIdRequest>(header, frame));
@@ -214,8 +221,9 @@ impl Checks {
         let asked = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |p| (it, p)));
         let queries = asked.filter_map(|(topic, asked)| {
             let partition = self.partition_of(&topic.name, Uuid::nil(), asked.partition_index)?;
-            let known_end = self.history(partition).map_or(Offset::ZERO, |it| it.told_end);
-            Some(OffsetQuery { partition, timestamp: asked.timestamp, known_end })
+            let told = self.history(partition).map(|it| (it.told_start, it.told_end));
+            let (known_start, known_end) = told.unwrap_or_default();
+            Some(OffsetQuery { partition, timestamp: asked.timestamp, known_start, known_end })
         });
         Subject::Offsets(queries.collect())
     }
@@ -234,7 +242,7 @@ impl Checks {
     }
 
     fn check_offset(&mut self, query: &OffsetQuery, answer: Option<Offset>) {
-        let OffsetQuery { partition, timestamp, known_end } = *query;
+        let OffsetQuery { partition, timestamp, known_start, known_end } = *query;
         let history = self.histories.entry(partition).or_default();
         match (timestamp, answer) {
             (LATEST, Some(end)) => {
@@ -246,6 +254,7 @@ impl Checks {
             }
             (EARLIEST, Some(start)) => {
                 assert!(start <= history.expired_end, "{partition} starts too late, at {start}");
+                assert!(start >= known_start, "{partition} is back to {start} from {known_start}");
             }
             (LATEST | EARLIEST, None) => panic!("{partition} has no bounds"),
             (..0, _) => {}
@@ -256,6 +265,32 @@ impl Checks {
                 let missed =
                     before.find(|it| it.contents.max_timestamp >= Timestamp::new(timestamp));
                 assert!(missed.is_none(), "seeking {timestamp} found {found:?} and not {missed:?}");
+            }
+        }
+    }
+
+    fn deletion_asked(&mut self, request: &DeleteRecordsRequest) -> Subject {
+        for topic in &request.topics {
+            for asked in &topic.partitions {
+                if let Some(id) = self.partition_of(&topic.name, Uuid::nil(), asked.partition_index)
+                {
+                    let history = self.histories.entry(id).or_default();
+                    history.expired_end = history.expired_end.max(offset(asked.offset));
+                }
+            }
+        }
+        Subject::Deletion
+    }
+
+    fn deletion_answered(&mut self, response: &DeleteRecordsResponse) {
+        for topic in &response.topics {
+            for result in &topic.partitions {
+                self.coverage.count_code("delete records:", result.error_code);
+                let id = self.partition_of(&topic.name, Uuid::nil(), result.partition_index);
+                if let Some(id) = id.filter(|_| result.error_code == 0) {
+                    let history = self.histories.entry(id).or_default();
+                    history.told_start = history.told_start.max(offset(result.low_watermark));
+                }
             }
         }
     }

@@ -33,20 +33,25 @@ pub struct Entry {
     pub fingerprint: Fingerprint,
 }
 
+/// The copies that have had a batch on disk.
+type Keepers = Vec<(NodeId, CopyId)>;
+
 #[derive(Default)]
 pub struct History {
     /// By base. It has gaps for as long as later batches have been claimed and earlier ones not.
     committed: BTreeMap<Offset, Entry>,
-    /// Every batch that any leader has appended, and the copies that have had it on disk.
-    appended: BTreeMap<(Offset, LeaderEpoch), (Entry, Vec<(NodeId, CopyId)>)>,
+    /// Every batch that any leader has appended.
+    appended: BTreeMap<(Offset, LeaderEpoch), (Entry, Keepers)>,
     /// There is no gap before this.
     gapless_end: Offset,
     /// Each producer's epoch and next sequence as of `gapless_end`.
     producers: Map<ProducerId, (ProducerEpoch, Sequence)>,
     /// The greatest offset that a client has been told is committed.
     pub told_end: Offset,
-    /// Retention has let go of all before this, on some copy.
+    /// All before this may go: retention has let go of it on some copy, or a client asked for that.
     pub expired_end: Offset,
+    /// A client has been told that all before this is gone.
+    pub told_start: Offset,
 }
 
 #[derive(Default)]
@@ -90,7 +95,7 @@ impl History {
         self.gapless_end == self.end()
     }
 
-    pub(super) fn keepers(&mut self, entry: &Entry) -> &mut Vec<(NodeId, CopyId)> {
+    pub(super) fn keepers(&mut self, entry: &Entry) -> &mut Keepers {
         let known = self.appended.get_mut(&(entry.base, entry.epoch));
         let known = known.filter(|(appended, _)| appended == entry);
         &mut known.unwrap_or_else(|| panic!("no leader ever appended {entry:?}")).1

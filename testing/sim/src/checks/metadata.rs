@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_model::metadata::{Change, Cluster, Member, Partition, Position, Record, Standing};
-use hawser_model::{Incarnation, Map, Offset, PartitionId};
+use hawser_model::{Incarnation, Map, NodeId, Offset, PartitionId};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
 use tracing::info;
 
@@ -28,6 +28,7 @@ pub struct Metadata {
     /// The latest for each partition.
     proposals: Map<PartitionId, Proposal>,
     deleted_names: Vec<String>,
+    removed_brokers: Vec<NodeId>,
 }
 
 impl Metadata {
@@ -40,6 +41,10 @@ impl Checks {
     /// Whether a topic of this name has ever been deleted.
     pub fn was_deleted(&self, name: &str) -> bool {
         self.metadata.deleted_names.iter().any(|deleted| deleted == name)
+    }
+
+    pub fn was_removed(&self, broker: NodeId) -> bool {
+        self.metadata.removed_brokers.contains(&broker)
     }
 
     /// The holders that no proposal on its way to the controller could release.
@@ -107,6 +112,10 @@ impl Checks {
         for topic in before.topics().filter(|topic| next.topic(topic.id).is_none()) {
             self.coverage.count("metadata: topic deleted");
             self.metadata.deleted_names.push(topic.name.clone());
+        }
+        for broker in before.brokers().filter(|broker| next.broker(broker.id).is_none()) {
+            self.coverage.count("metadata: broker removed");
+            self.metadata.removed_brokers.push(broker.id);
         }
         for (id, partition) in next.partitions() {
             let minimum = self.metadata.minimums.entry(id).or_insert(partition.min_in_sync);

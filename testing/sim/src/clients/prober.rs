@@ -1,5 +1,5 @@
-//! Asks for offsets and old records, of brokers that lead or once did, naming no epoch.
-//! So a leader that has been deposed gets every chance to give a stale answer.
+//! Asks for offsets and old records, and deletes some, at brokers that lead or once did. It names
+//! no epoch, so a leader that has been deposed gets every chance to give a stale answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,22 +15,24 @@ use crate::agenda::{millis, seconds};
 use crate::world::{CallId, Reply};
 
 pub struct Prober {
+    deletes_records: bool,
     routes: Routes,
     /// Each at an offset that some client had been told of.
     fetches: BTreeMap<CallId, (PartitionId, Offset)>,
 }
 
-impl Default for Prober {
-    fn default() -> Self {
-        Self { routes: Routes::new(false), fetches: BTreeMap::new() }
-    }
-}
-
 impl Prober {
+    pub fn new(deletes_records: bool) -> Self {
+        Self { deletes_records, routes: Routes::new(false), fetches: BTreeMap::new() }
+    }
+
     fn probe(&mut self, port: &mut Port, node: NodeId, target: &Target, id: PartitionId) {
         let end = port.sim.checks.history(id).map_or(Offset::ZERO, |history| history.told_end);
         let (now, dice) = (port.sim.true_wall_time(), &mut port.sim.dice);
-        if dice.chance(0.6) {
+        if self.deletes_records && dice.chance(0.03) {
+            let before = Offset::new(dice.number(0..=end.get()));
+            port.call(node, &requests::delete_records(target, before), 2);
+        } else if dice.chance(0.6) {
             let past = now.get() - dice.size(1..=30_000) as i64;
             let request =
                 requests::list_offset(target, dice.one_of([LATEST, LATEST, EARLIEST, past]));

@@ -39,6 +39,8 @@ pub struct Producer {
     queues: BTreeMap<Target, Queue>,
     calls: BTreeMap<CallId, Purpose>,
     batches_made: u64,
+    /// How many of them its predecessors made.
+    retired_at: u64,
 }
 
 struct Habits {
@@ -52,6 +54,8 @@ struct Habits {
     max_value_bytes: u64,
     /// The chance, at each burst, that it gives up on its batches and begins a new epoch.
     bumps: f64,
+    /// The chance, whenever it is idle, that another with a new id takes its place.
+    retires: f64,
 }
 
 enum Purpose {
@@ -110,6 +114,7 @@ impl Producer {
             timeouts: (dice.time(millis(300)..seconds(8)), dice.time(millis(200)..seconds(5))),
             max_value_bytes: dice.size(16..=6000),
             bumps: dice.one_of([0.0, 0.0, 0.01, 0.05]),
+            retires: dice.one_of([0.0, 0.0, 0.0, 0.05, 0.9]),
         };
         let (identity, queues, calls) = Default::default();
         Self {
@@ -119,6 +124,7 @@ impl Producer {
             queues,
             calls,
             batches_made: 0,
+            retired_at: 0,
         }
     }
 
@@ -211,9 +217,8 @@ impl Producer {
         let retries = code.is_some() && self.habits.idempotent;
         pending.state = if retries { State::Unsent } else { State::Settled };
         if let Some(code) = code {
-            let follows_a_failure = place > 0 && code == ErrorCode::OutOfOrderSequenceNumber;
             assert!(
-                RETRIABLE.contains(&code) || follows_a_failure,
+                RETRIABLE.contains(&code),
                 "a correct batch for {target:?} was refused with {code:?}: {:?}",
                 pending.batch.contents
             );
@@ -239,6 +244,13 @@ impl Client for Producer {
                 let call = port.call(node, &requests::new_producer(), version);
                 self.calls.insert(call, Purpose::Identify);
             }
+        } else if self.batches_made > self.retired_at
+            && self.is_done(port.sim).is_ok()
+            && port.sim.dice.chance(self.habits.retires)
+        {
+            (self.identity, self.retired_at) = (None, self.batches_made);
+            self.queues.clear();
+            return Duration::ZERO;
         } else if !port.is_finishing() {
             if port.sim.dice.chance(self.habits.bumps) {
                 self.bump_epoch(port);

@@ -6,6 +6,9 @@ use bytes::BytesMut;
 use hawser_model::Offset;
 use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::messages::delete_records_request::{
+    DeleteRecordsPartition, DeleteRecordsTopic,
+};
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
@@ -19,8 +22,9 @@ use hawser_protocol::kafka::messages::offset_for_leader_epoch_request::{
 };
 use hawser_protocol::kafka::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use hawser_protocol::kafka::messages::{
-    BrokerId, FetchRequest, InitProducerIdRequest, ListOffsetsRequest, OffsetCommitRequest,
-    OffsetFetchRequest, OffsetFetchResponse, OffsetForLeaderEpochRequest, ProduceRequest,
+    BrokerId, DeleteRecordsRequest, FetchRequest, InitProducerIdRequest, ListOffsetsRequest,
+    OffsetCommitRequest, OffsetFetchRequest, OffsetFetchResponse, OffsetForLeaderEpochRequest,
+    ProduceRequest,
 };
 
 use super::Target;
@@ -94,6 +98,16 @@ pub fn list_offset(target: &Target, timestamp: i64) -> ListOffsetsRequest {
         .with_name(target.topic.clone())
         .with_partitions(vec![partition]);
     ListOffsetsRequest::default().with_replica_id(CONSUMER).with_topics(vec![topic])
+}
+
+pub fn delete_records(target: &Target, before: Offset) -> DeleteRecordsRequest {
+    let partition = DeleteRecordsPartition::default()
+        .with_partition_index(target.index)
+        .with_offset(before.to_wire());
+    let topic = DeleteRecordsTopic::default()
+        .with_name(target.topic.clone())
+        .with_partitions(vec![partition]);
+    DeleteRecordsRequest::default().with_topics(vec![topic])
 }
 
 pub fn end_of_epoch(target: &Target, current: i32, epoch: i32) -> OffsetForLeaderEpochRequest {

@@ -26,8 +26,8 @@ pub enum Harm {
     Rot,
 }
 
-#[derive(Default)]
 pub struct Budget {
+    wipes_overlap: bool,
     debts: Vec<Debt>,
     /// The controller that has lost its disk.
     scapegoat: Option<NodeId>,
@@ -64,14 +64,19 @@ impl Debt {
 }
 
 impl Budget {
-    /// Books the harm, if it can be afforded. `overlaps` allows wipes on several of a partition's
-    /// brokers, which is safe only if nobody reduces its number of copies meanwhile.
-    pub fn spend(&mut self, checks: &Checks, disk: DiskId, harm: Harm, overlaps: bool) -> bool {
+    /// `wipes_overlap` allows wipes on several of a partition's brokers, which is safe only if
+    /// nobody reduces its number of copies meanwhile.
+    pub fn new(wipes_overlap: bool) -> Self {
+        Self { wipes_overlap, debts: Vec::new(), scapegoat: None }
+    }
+
+    /// Books the harm, if it can be afforded.
+    pub fn spend(&mut self, checks: &Checks, disk: DiskId, harm: Harm) -> bool {
         let cluster = checks.cluster();
         let (next_copy, openings) = (cluster.next_copy(), checks.openings(disk).len());
         self.debts.push(Debt { harm, disk, next_copy, openings });
         let mut partitions = cluster.partitions();
-        let affordable = partitions.all(|(id, it)| self.covers(checks, id, it, overlaps));
+        let affordable = partitions.all(|(id, it)| self.covers(checks, id, it));
         if !affordable {
             self.debts.pop();
         }
@@ -82,13 +87,7 @@ impl Budget {
         controllers >= 3 && *self.scapegoat.get_or_insert(node) == node
     }
 
-    fn covers(
-        &self,
-        checks: &Checks,
-        id: PartitionId,
-        partition: &Partition,
-        overlaps: bool,
-    ) -> bool {
+    fn covers(&self, checks: &Checks, id: PartitionId, partition: &Partition) -> bool {
         let harms = |member: Member| {
             let debts = self.debts.iter().filter(move |debt| debt.weighs_on(&member, checks));
             debts.map(move |debt| (member.node, debt.harm))
@@ -97,7 +96,7 @@ impl Budget {
         let clashes = |&(node, harm): &(NodeId, Harm)| {
             let mut elsewhere = all.iter().filter(|(other, _)| *other != node);
             elsewhere.any(|&(_, other)| {
-                harm.is_silent() || !overlaps && (harm, other) == (Harm::Wipe, Harm::Wipe)
+                harm.is_silent() || !self.wipes_overlap && (harm, other) == (Harm::Wipe, Harm::Wipe)
             })
         };
         let is_intact = |member: &&Member| harms(**member).all(|(_, harm)| harm == Harm::Failure);

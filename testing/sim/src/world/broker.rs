@@ -95,7 +95,8 @@ impl Sim {
                 assert!(!was_ready, "a broker became ready twice");
             }
             Effect::Exit(result) => {
-                assert!(result.is_ok(), "a broker gave up: {result:?}");
+                let was_removed = self.checks.was_removed(node);
+                assert!(result.is_ok() || was_removed, "a broker gave up: {result:?}");
                 self.coverage().count("node: stopped cleanly");
                 self.broker(node).exited = true;
                 self.finish_stopping(node);

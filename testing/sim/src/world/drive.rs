@@ -42,6 +42,7 @@ pub struct Drive {
     pub id: Option<DiskId>,
     /// It would not open when that was last tried, although it answered.
     pub is_unreadable: bool,
+    pub(super) is_beyond_repair: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +81,14 @@ impl Drive {
     pub(super) fn new() -> Self {
         let files = MemoryFileSystem::new();
         let faults = FaultyFileSystem::new(Arc::new(files.clone()));
-        Self { files, faults, pace: Pace::Normal, id: None, is_unreadable: false }
+        Self {
+            files,
+            faults,
+            pace: Pace::Normal,
+            id: None,
+            is_unreadable: false,
+            is_beyond_repair: false,
+        }
     }
 
     pub(super) fn note_opening(&mut self, opened: bool) {

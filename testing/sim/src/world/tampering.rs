@@ -1,14 +1,52 @@
 //! What can be done to a disk from outside its process.
 
+use hawser_model::{DiskId, NodeId};
 use hawser_storage::fs::{Fault, FileSystem, Image};
 use tracing::info;
 
 use super::{Bay, Death, Sim};
 
+/// What was durable on a disk at some moment.
+#[derive(Clone)]
+pub struct Backup {
+    pub id: Option<DiskId>,
+    image: Image,
+}
+
 impl Sim {
     pub fn break_disk(&mut self, bay: Bay, fault: Fault) {
         info!("{bay:?}: {fault:?}");
         self.drive(bay).faults.inject(fault).expect("these faults need no I/O");
+    }
+
+    pub fn destroy_disk(&mut self, bay: Bay) {
+        self.break_disk(bay, Fault::Eio);
+        self.drive(bay).is_beyond_repair = true;
+    }
+
+    /// If its process has given up on it, what that had not synced will never reach the device,
+    /// although it can still be read.
+    pub fn heal_disk(&mut self, bay: Bay) {
+        let drive = self.drive(bay);
+        if drive.is_beyond_repair || drive.faults.fault() == Fault::Heal {
+            return;
+        }
+        self.break_disk(bay, Fault::Heal);
+        if matches!(bay, Bay::Data(..)) && !self.is_in_use(bay) {
+            self.drive(bay).files.mark_clean();
+        }
+    }
+
+    /// The first two of a broker's, which must be down.
+    pub fn swap_disks(&mut self, node: NodeId) {
+        info!("swap the first two disks of node {node}");
+        self.node(node).drives.swap(0, 1);
+    }
+
+    pub fn back_up(&mut self, bay: Bay) -> Backup {
+        info!("back up {bay:?}");
+        let drive = self.drive(bay);
+        Backup { id: drive.id, image: drive.files.image() }
     }
 
     /// Puts a disk back to work, if its process has given up on it.
@@ -32,9 +70,11 @@ impl Sim {
     }
 
     /// The disk must not be in use.
-    pub fn put_back(&mut self, bay: Bay, image: &Image) {
-        info!("put back the image of {bay:?}");
-        self.drive(bay).files.restore(image);
+    pub fn put_back(&mut self, bay: Bay, backup: &Backup) {
+        info!("put back {bay:?}");
+        let drive = self.drive(bay);
+        drive.files.restore(&backup.image);
+        drive.id = backup.id;
         self.expect_losses(bay);
     }
 

@@ -33,7 +33,7 @@ fn a_controller_with_an_older_or_empty_disk_does_not_help_to_forget() {
     for emptied in [false, true] {
         let mut sim = Sim::with_brokers(3);
         let [forgetful, absent, knowing] = CONTROLLERS;
-        let image = sim.drive(Bay::Store(forgetful)).files.image();
+        let image = sim.back_up(Bay::Store(forgetful));
         sim.kill(absent, Crash);
         sim.run_for(seconds(5));
         let scans = sim.create_partition([A, B, C]);

@@ -42,7 +42,7 @@ fn commit_waits_for_a_joiner_whose_admission_is_in_doubt() {
 fn a_late_proposal_does_not_admit_a_broker_that_has_since_lost_its_data() {
     let (mut sim, scans, mut truck) = three_copies();
     let disk = sim.disk_holding(scans, C);
-    let empty_log = sim.drive(disk).files.image();
+    let empty_log = sim.back_up(disk);
     lose_follower(&mut sim, scans, C);
     sim.write(&truck.pack("kept"));
     let proposal = sim.hold(proposes_a_joiner);
@@ -80,7 +80,7 @@ fn the_last_in_sync_copy_does_not_win_with_a_shortened_log() {
     let (mut sim, scans, mut truck) = three_copies();
     let disk = sim.disk_holding(scans, A);
     lose_follower(&mut sim, scans, C);
-    let empty_log = sim.drive(disk).files.image();
+    let empty_log = sim.back_up(disk);
     sim.write(&truck.pack("kept"));
 
     // Alone, A takes no writes, so B still has everything.

@@ -157,7 +157,7 @@ fn survives(step: &'static str, victim: Victim, target: NodeId) {
     sim.run_for(seconds(3));
     start_all(&mut sim);
     for disk in [from, to] {
-        sim.break_disk(disk, Fault::Heal);
+        sim.heal_disk(disk);
         sim.reopen(disk);
     }
 

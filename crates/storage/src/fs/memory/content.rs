@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use rand::Rng;
 
+use crate::fs::Access;
+
 const SECTOR_BYTES: usize = 512;
 
 #[derive(Default)]
@@ -14,7 +16,7 @@ pub struct Content {
 }
 
 enum Unsynced {
-    Write { position: usize, bytes: Vec<u8> },
+    Write { position: usize, bytes: Vec<u8>, access: Access },
     Resize(usize),
 }
 
@@ -23,9 +25,9 @@ impl Content {
         Self { cached: durable.to_vec(), durable, unsynced: Vec::new() }
     }
 
-    pub fn write(&mut self, position: usize, bytes: &[u8]) {
+    pub fn write(&mut self, position: usize, bytes: &[u8], access: Access) {
         write(&mut self.cached, position, bytes);
-        self.unsynced.push(Unsynced::Write { position, bytes: bytes.to_vec() });
+        self.unsynced.push(Unsynced::Write { position, bytes: bytes.to_vec(), access });
     }
 
     pub fn resize(&mut self, size: usize) {
@@ -37,9 +39,13 @@ impl Content {
         self.settle(|| true);
     }
 
+    pub fn mark_clean(&mut self) {
+        self.unsynced.retain(|it| !matches!(it, Unsynced::Write { access: Access::Buffered, .. }));
+    }
+
     /// Keeps all, none or some of the unsynced sectors, whatever their order.
     pub fn lose_power(&mut self, random: &mut impl Rng) {
-        if self.unsynced.is_empty() {
+        if self.unsynced.is_empty() && self.cached == *self.durable {
             return;
         }
         let share = [0.0, 0.0, 0.5, 0.9, 1.0][random.random_range(0..5)];
@@ -61,7 +67,7 @@ impl Content {
             match change {
                 Unsynced::Resize(size) if survives() => durable.resize(size, 0),
                 Unsynced::Resize(_) => {}
-                Unsynced::Write { mut position, bytes } => {
+                Unsynced::Write { mut position, bytes, .. } => {
                     let mut rest = &bytes[..];
                     while !rest.is_empty() {
                         let size = rest.len().min(SECTOR_BYTES - position % SECTOR_BYTES);

@@ -1,0 +1,194 @@
+//! Faults that may cost a disk its contents, and are therefore paid for from the budget.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::{DiskId, NodeId};
+use hawser_protocol::peer::admin::{Operation, Request};
+use hawser_storage::fs::Fault;
+use tracing::info;
+
+use super::budget::{Budget, Harm};
+use crate::agenda::{millis, seconds};
+use crate::world::{Backup, Bay, Death, Pace, Sim};
+
+pub struct Losses {
+    budget: Budget,
+    backups: BTreeMap<Bay, Backup>,
+    rotten: Vec<Bay>,
+    /// The one disk that is never mended.
+    dead: Option<Bay>,
+}
+
+impl Losses {
+    pub fn new(budget: Budget) -> Self {
+        Self { budget, backups: BTreeMap::new(), rotten: Vec::new(), dead: None }
+    }
+
+    fn can_afford(&mut self, sim: &mut Sim, bay: Bay, harm: Harm) -> bool {
+        let disk = sim.drive(bay).id;
+        self.can_afford_on(sim, bay, disk, harm)
+    }
+
+    fn can_afford_on(&mut self, sim: &mut Sim, bay: Bay, disk: Option<DiskId>, harm: Harm) -> bool {
+        let affordable = match bay {
+            _ if self.dead == Some(bay) => false,
+            Bay::Store(_) if harm == Harm::Failure => true,
+            Bay::Store(node) => self.budget.spend_controller(node, sim.setup.controllers),
+            Bay::Data(..) => disk.is_some_and(|disk| self.budget.spend(&sim.checks, disk, harm)),
+        };
+        sim.coverage().count_if(!affordable, "fault: withheld, as beyond the budget");
+        affordable
+    }
+
+    /// It comes back with what was durable, in the same process or a new one.
+    pub fn fail(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
+        if !self.can_afford(sim, bay, Harm::Failure) {
+            return;
+        }
+        sim.coverage().count("fault: disk failure");
+        let fault = sim.dice.one_of([Fault::Eio, Fault::FailSync, Fault::TornWrite]);
+        sim.break_disk(bay, fault);
+        sim.after(lasts, move |sim| {
+            sim.heal_disk(bay);
+            if sim.dice.chance(0.5) {
+                take_down(sim, bay.node(), Duration::ZERO);
+            } else {
+                sim.reopen(bay);
+            }
+        });
+    }
+
+    /// For good. Its copies must find room on the broker's other disks, or elsewhere.
+    pub fn destroy(&mut self, sim: &mut Sim, bay: Bay) {
+        let has_room = matches!(bay, Bay::Store(_)) || sim.setup.disks_per_broker > 1;
+        if self.dead.is_none() && has_room && self.can_afford(sim, bay, Harm::Wipe) {
+            count(sim, bay, "fault: disk dead for good", "fault: controller gone for good");
+            sim.destroy_disk(bay);
+            self.dead = Some(bay);
+        }
+    }
+
+    pub fn rot(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
+        if !self.can_afford(sim, bay, Harm::Rot) {
+            return;
+        }
+        count(sim, bay, "fault: rot", "fault: rot on a controller");
+        self.rotten.push(bay);
+        // The scrub finds some rot, and recovery the rest.
+        if sim.dice.chance(0.4) {
+            take_down(sim, bay.node(), lasts);
+        }
+        for _ in 0..sim.dice.size(1..=4) {
+            let kinds = ["", "", ".segment", ".index", ".state", ".journal", ".checkpoint"];
+            let kind = sim.dice.one_of(kinds);
+            sim.rot(bay, kind);
+        }
+    }
+
+    /// One disk, or all of a machine's.
+    pub fn wipe(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
+        let whole_machine = sim.dice.chance(0.5);
+        for bay in sim.bays(bay.node()).filter(|other| whole_machine || *other == bay) {
+            if self.can_afford(sim, bay, Harm::Wipe) {
+                count(sim, bay, "fault: wipe", "fault: wipe of a controller");
+                take_down(sim, bay.node(), lasts);
+                sim.wipe(bay);
+            }
+        }
+    }
+
+    /// It fails, and an empty one is put in its place while the broker runs.
+    pub fn replace(&mut self, sim: &mut Sim, bay: Bay) {
+        if matches!(bay, Bay::Store(_)) || !self.can_afford(sim, bay, Harm::Wipe) {
+            return;
+        }
+        sim.break_disk(bay, Fault::Eio);
+        if sim.run_at_most(seconds(1), |sim| !sim.is_in_use(bay)) {
+            sim.coverage().count("fault: disk replaced without a restart");
+            sim.wipe(bay);
+        }
+        sim.heal_disk(bay);
+        sim.reopen(bay);
+    }
+
+    /// One strike makes a backup, and a later one puts it back, perhaps over the disk's successor.
+    pub fn put_back(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
+        let old = sim.dice.pick(&self.backups).map(|(bay, backup)| (*bay, backup.clone()));
+        let Some((bay, backup)) = old.filter(|_| sim.dice.chance(0.6)) else {
+            self.backups.insert(bay, sim.back_up(bay));
+            return;
+        };
+        let is_another = backup.id != sim.drive(bay).id;
+        if self.can_afford_on(sim, bay, backup.id, Harm::PutBack)
+            && (!is_another || self.can_afford(sim, bay, Harm::Wipe))
+        {
+            count(sim, bay, "fault: older disk", "fault: older disk on a controller");
+            sim.coverage().count_if(is_another, "fault: a replaced disk returns");
+            take_down(sim, bay.node(), lasts);
+            sim.put_back(bay, &backup);
+        }
+    }
+
+    /// Two disks are mounted in each other's place.
+    pub fn swap(&mut self, sim: &mut Sim, node: NodeId, lasts: Duration) {
+        let bays = [0, 1].map(|index| Bay::Data(node, index));
+        let is_plain = |bay: &Bay| {
+            sim.bays(node).any(|it| it == *bay)
+                && !self.backups.contains_key(bay)
+                && !self.rotten.contains(bay)
+        };
+        // Until both have arrived, each looks like a disk that has been replaced.
+        if bays.iter().all(is_plain)
+            && bays.iter().all(|&it| self.can_afford(sim, it, Harm::Failure))
+        {
+            sim.coverage().count("fault: disks swapped");
+            take_down(sim, node, lasts);
+            sim.swap_disks(node);
+        }
+    }
+
+    /// An operator gives a broker up for lost, and then it comes back after all.
+    pub fn remove_broker(&mut self, sim: &mut Sim, node: NodeId) {
+        let mut disks = sim.bays(node).filter(|bay| matches!(bay, Bay::Data(..))).peekable();
+        if disks.peek().is_none() || !disks.all(|bay| self.can_afford(sim, bay, Harm::Wipe)) {
+            return;
+        }
+        let lasts = sim.dice.time(millis(500)..seconds(5));
+        sim.kill(node, Death::Crash);
+        sim.after(lasts, move |sim| sim.start(node));
+        let ready = sim.setup.brokers().filter(|other| sim.is_ready(*other)).collect::<Vec<_>>();
+        let Some(asked) = sim.dice.pick(ready) else { return };
+        sim.run_for(millis(100));
+        sim.coverage().count("fault: broker given up");
+        let operations = vec![Operation::RemoveBroker(node)];
+        sim.ask(asked, Request::Operate { operations, dry_run: false });
+    }
+
+    /// Undoes what can be undone, and replaces a disk that is too rotten to open.
+    pub fn mend(&self, sim: &mut Sim, bay: Bay) {
+        sim.heal_disk(bay);
+        let drive = sim.drive(bay);
+        drive.pace = Pace::Normal;
+        drive.files.set_capacity(None);
+        if self.rotten.contains(&bay) && drive.is_unreadable {
+            info!("{bay:?} is too rotten to open");
+            sim.coverage().count("disk: replaced, as too rotten to open");
+            sim.kill(bay.node(), Death::Crash);
+            sim.wipe(bay);
+        }
+        if self.dead != Some(bay) {
+            sim.reopen(bay);
+        }
+    }
+}
+
+fn count(sim: &mut Sim, bay: Bay, on_broker: &'static str, on_controller: &'static str) {
+    sim.coverage().count(if matches!(bay, Bay::Store(_)) { on_controller } else { on_broker });
+}
+
+fn take_down(sim: &mut Sim, node: NodeId, lasts: Duration) {
+    let death = sim.dice.one_of([Death::Crash, Death::PowerLoss]);
+    sim.kill(node, death);
+    sim.after(lasts, move |sim| sim.start(node));
+}
