@@ -216,6 +216,9 @@ impl Quorum {
 
     fn tick_as_leader(&mut self, now: Instant) {
         self.timer.heard_leader(now, self.node.raft.term, &mut self.rng);
+        if !self.hears_a_majority(now) {
+            return self.step_down();
+        }
         self.node.tick();
         let missing = self.missing(now);
         let matched = |id| self.node.raft.prs().get(raft_id(id)).map_or(0, |peer| peer.matched);
@@ -231,6 +234,14 @@ impl Quorum {
             None if self.stopping => self.step_down(),
             _ => {}
         }
+    }
+
+    /// The library looks only once a period, and so can take two. That is long enough for a leader
+    /// that has gone deaf to fence every broker, and for its successor to commit that.
+    fn hears_a_majority(&self, now: Instant) -> bool {
+        let period = self.tick * CHECK_QUORUM_TICKS as u32;
+        let is_heard = |link: &&Link| link.last_heard.is_some_and(|at| now - at <= period);
+        2 * (self.links.values().filter(is_heard).count() + 1) > self.links.len() + 1
     }
 
     pub fn hand_over(&mut self, heir: NodeId) {

@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A leader only appends, and commits by [`commit::limit`] alone. It needs no lease: one that has
-//! been deposed without knowing it cannot commit, because its successor is among the copies that
-//! it waits for.
+//! A leader only appends, and commits nothing new but by [`commit::limit`]. It needs no lease: one
+//! that has been deposed without knowing it cannot commit, because its successor is among the
+//! copies that it waits for.
 
 mod in_sync;
 mod lag;
@@ -185,12 +185,24 @@ impl Leader {
 /// What followers say, and what they are sent.
 impl Leader {
     /// False if `copy` is not a member, as far as this leader knows yet.
-    pub fn subscribe(&mut self, log: &Log, copy: CopyId, by: Incarnation, follow: &Follow) -> bool {
+    pub fn subscribe(
+        &mut self,
+        log: &mut Log,
+        copy: CopyId,
+        by: Incarnation,
+        follow: &Follow,
+    ) -> bool {
         assert_eq!(follow.epoch, self.epoch());
         let epoch_start = self.epoch_start;
         let Some(peer) = self.peer_mut(copy) else { return false };
         let identity = Joiner { copy, incarnation: by, opening: follow.opening };
-        peer.subscription = Some(Subscription::new(log, epoch_start, identity, follow));
+        let subscription = Subscription::new(log, epoch_start, identity, follow);
+        if subscription.is_accepted() {
+            // An earlier leader may have committed more than it told us. The follower may need
+            // those records, or the ledger as of them, before it can help to commit any others.
+            log.commit(log.boundary_before(follow.committed));
+        }
+        peer.subscription = Some(subscription);
         true
     }
 

@@ -161,6 +161,12 @@ impl Log {
         self.committed_weight
     }
 
+    /// The end of the last whole batch before `offset`, or the commit point if that is later.
+    pub(crate) fn boundary_before(&self, offset: Offset) -> Offset {
+        let ends = self.tail.within(self.committed..offset).map(|batch| batch.header.end());
+        ends.filter(|end| *end <= offset).last().unwrap_or(self.committed)
+    }
+
     /// The batches that have an offset in `range`, unless the first has left memory.
     pub fn in_memory(&self, range: Range<Offset>) -> Option<impl Iterator<Item = &Batch>> {
         (range.start >= self.tail.start()).then(|| self.tail.within(range))

@@ -54,33 +54,40 @@ impl Bug {
         Ok(Self { name: path.file_stem().context("no name")?.display().to_string(), files })
     }
 
-    /// The first seed that fails, and why.
     fn hunt(&self, scratch: &Path, seeds: u64) -> Result<Option<String>> {
         let mut originals = Vec::new();
         for (path, source) in &self.files {
             originals.push((scratch.join(path), fs::read(scratch.join(path))?));
             fs::write(scratch.join(path), source)?;
         }
-        let output = Command::new("cargo")
-            .current_dir(scratch)
-            .env("CARGO_TARGET_DIR", scratch.join("target"))
-            .args(["run", "--quiet", "--release", "-p", "hawser-sim", "--", "run"])
-            .args(["--failures", "1", "--seeds", &seeds.to_string()])
-            .output()?;
+        let failure = first_failure(scratch, seeds);
         originals.into_iter().try_for_each(|(path, source)| fs::write(path, source))?;
-        let report = String::from_utf8(output.stdout)?;
-        ensure!(report.contains("seeds passed"), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(report.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
+        failure
     }
 }
 
-/// False if a bug went uncaught. It means something only while the same seeds pass without one.
+/// Builds the scratch copy and runs it. Returns the lowest seed that fails, and why.
+fn first_failure(scratch: &Path, seeds: u64) -> Result<Option<String>> {
+    let output = Command::new("cargo")
+        .current_dir(scratch)
+        .env("CARGO_TARGET_DIR", scratch.join("target"))
+        .args(["run", "--quiet", "--release", "-p", "hawser-sim", "--", "run"])
+        .args(["--failures", "1", "--seeds", &seeds.to_string()])
+        .output()?;
+    let report = String::from_utf8(output.stdout)?;
+    ensure!(report.contains("seeds passed"), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(report.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
+}
+
+/// False if a bug went uncaught.
 pub fn plant(names: &[String], seeds: u64) -> Result<bool> {
     let mut bugs = Bug::all()?;
     bugs.retain(|bug| names.is_empty() || names.contains(&bug.name));
     ensure!(bugs.len() >= names.len(), "each name must be that of a file in {PACKAGE}/planted");
     let (scratch, mut caught) = (repository().join("target/planted"), 0);
     copy_changes(&repository(), &scratch)?;
+    let failure = first_failure(&scratch, seeds)?;
+    ensure!(failure.is_none(), "even with no bug planted, {}", failure.unwrap_or_default());
     for bug in &bugs {
         let failure = bug.hunt(&scratch, seeds).with_context(|| bug.name.clone())?;
         caught += usize::from(failure.is_some());

@@ -72,16 +72,25 @@ impl Pending {
     }
 }
 
+impl Parcel {
+    /// One record, from no idempotent producer. No two parcels may have the same value.
+    pub fn plain(partition: PartitionId, value: &str) -> Self {
+        Self::built(Builder::new(), partition, value)
+    }
+
+    /// Like a scan from a truck that was out of reach, its record is old.
+    fn built(builder: Builder, partition: PartitionId, value: &str) -> Self {
+        let time = Timestamp::new(FIRST_WALL_MILLIS - RECORD_AGE_MILLIS);
+        Self { partition, batch: builder.record(time, None, Some(value.as_bytes())).finish() }
+    }
+}
+
 impl Sender {
-    /// Its next batch, of one record. Like a scan from a truck that was out of reach, that is old.
+    /// Its next batch, of one record.
     pub fn pack(&mut self, value: &str) -> Parcel {
         let builder = Builder::new().producer(self.stamp);
         self.stamp.sequence = self.stamp.sequence.map(|sequence| sequence.plus(1));
-        let time = Timestamp::new(FIRST_WALL_MILLIS - RECORD_AGE_MILLIS);
-        Parcel {
-            partition: self.partition,
-            batch: builder.record(time, None, Some(value.as_bytes())).finish(),
-        }
+        Parcel::built(builder, self.partition, value)
     }
 
     /// The same producer in its next epoch.

@@ -66,6 +66,10 @@ impl Subscription {
         }
     }
 
+    pub fn is_accepted(&self) -> bool {
+        !matches!(self.stage, Stage::Refusing | Stage::Refused)
+    }
+
     pub fn record(&mut self, progress: Progress) {
         assert!(progress.durable <= self.next, "a follower has only what it was sent");
         self.progress = Some(progress);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{NodeId, PartitionId};
+use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{Operation, Place, Request};
 
 use super::{Client, Port};
@@ -50,7 +50,7 @@ impl Operator {
 }
 
 /// Each drain is lifted a little later, finished or not.
-fn drain(sim: &mut Sim, broker: NodeId, disk: hawser_model::DiskId) -> Operation {
+fn drain(sim: &mut Sim, broker: NodeId, disk: DiskId) -> Operation {
     let disk = sim.dice.chance(0.5).then_some(disk);
     let lasts = sim.dice.time(Duration::from_millis(200)..Duration::from_secs(6));
     sim.after(lasts, move |sim| operate(sim, Operation::Undrain { broker, disk }));
@@ -66,7 +66,9 @@ fn operate(sim: &mut Sim, operation: Operation) {
 
 impl Client for Operator {
     fn tick(&mut self, port: &mut Port) -> Duration {
-        if let Some(operation) = self.choose(port.sim).filter(|_| !port.is_finishing()) {
+        if !port.is_finishing()
+            && let Some(operation) = self.choose(port.sim)
+        {
             operate(port.sim, operation);
         }
         port.sim.dice.time(self.pause / 16..self.pause * 4)

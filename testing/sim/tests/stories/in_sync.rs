@@ -187,3 +187,20 @@ fn a_cleanly_stopped_copy_leads_at_once_but_a_crashed_one_is_compared_first() {
         assert_eq!(sim.standing(scans, B), Some(standing));
     }
 }
+
+#[test]
+fn a_new_leader_serves_the_gap_of_a_follower_that_knows_more_to_be_committed() {
+    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    lose_follower(&mut sim, scans, C);
+    write_history(&mut sim, &mut truck, 5);
+
+    // C jumps to the commit point, which B never hears of, and A dies before filling C's gap.
+    sim.lose(|packet| packet.to == B && is_feed(packet) || is_backfill(packet));
+    sim.start(C);
+    sim.run_until(|sim| sim.on_disk(scans, C) == 5);
+    sim.kill(A, Crash);
+    sim.clear_all();
+
+    // B can commit nothing without C, and C cannot join without what B has.
+    assert_eq!(sim.write(&truck.pack("unstuck")), 5);
+}

@@ -8,6 +8,7 @@ mod in_sync;
 mod moves;
 mod producers;
 mod stage;
+mod stalls;
 mod transactions;
 mod truncation;
 
