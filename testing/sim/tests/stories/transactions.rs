@@ -212,7 +212,7 @@ fn a_commit_that_was_answered_completes_though_its_coordinator_dies_with_the_mar
     truck.end(&mut sim, Commit).unwrap();
     assert_eq!(truck.bounds(&mut sim), [0, 1]);
 
-    sim.kill(coordinator, Blackout);
+    sim.kill(coordinator, PowerLoss);
     sim.run_until_led_by_another_than(truck.log, coordinator);
     assert_eq!(truck.bounds(&mut sim), [2, 2]);
 }
