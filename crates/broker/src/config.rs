@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Address;
 use hawser_model::{NodeId, Nonce};
+use hawser_replication::Limits;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -39,6 +40,12 @@ pub struct Settings {
     /// The most that one backfill request fetches.
     pub backfill_chunk_bytes: u32,
     pub coordinator: hawser_coordinator::Settings,
+}
+
+impl Settings {
+    pub(crate) fn log_limits(&self) -> Limits {
+        Limits { replay_bytes: self.replay_bytes, producer_expiry: self.producer_expiry }
+    }
 }
 
 impl Default for Settings {

@@ -13,7 +13,7 @@ use hawser_model::metadata::Topic;
 use hawser_model::{CopyId, Map, Offset, PartitionId, Retention, Set};
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_protocol::peer::control::Proposal;
-use hawser_replication::{Leader, Limits, Log, Replica};
+use hawser_replication::{Leader, Log, Replica};
 use hawser_storage::{Change, Command};
 
 use crate::clock::Every;
@@ -22,6 +22,9 @@ use crate::{Broker, DiskSlot};
 
 /// How long the disk may go without knowing of the last commit of a burst.
 const NOTE_COMMITS_EVERY: Duration = Duration::from_secs(1);
+
+/// Copies with many producers tend to come due together. Saving them all in one step would stall it.
+const SAVED_BYTES_PER_TICK: usize = 2 << 20;
 
 pub struct Held {
     pub replica: Replica,
@@ -49,6 +52,8 @@ pub struct Copies {
     leaderless: BTreeSet<CopyId>,
     unnoted: Set<CopyId>,
     note_commits: Every,
+    /// In this tick.
+    saved_bytes: usize,
 }
 
 impl Copies {
@@ -119,11 +124,6 @@ impl Copies {
 }
 
 impl Broker {
-    pub(crate) fn log_limits(&self) -> Limits {
-        let settings = &self.config.settings;
-        Limits { replay_bytes: settings.replay_bytes, producer_expiry: settings.producer_expiry }
-    }
-
     /// Creates, deletes or reassigns a copy, as the metadata now says.
     pub(crate) fn reconcile(&mut self, id: PartitionId, copy: CopyId) {
         self.fetches.wake(id);
@@ -139,7 +139,7 @@ impl Broker {
         };
         let Some(slot) = self.disks.working(member.disk) else { return };
         if self.copies.get(copy).is_none() {
-            let log = Log::create(copy, id, self.log_limits());
+            let log = Log::create(copy, id, self.config.settings.log_limits());
             self.copies.add(Replica::new(copy, id, log), slot, 0);
         }
         self.assign(id, copy);
@@ -192,6 +192,7 @@ impl Broker {
     }
 
     pub(crate) fn tick_copies(&mut self) {
+        self.copies.saved_bytes = 0;
         for copy in std::mem::take(&mut self.copies.watched) {
             self.copies.touch(copy);
         }
@@ -243,6 +244,10 @@ impl Broker {
         }
 
         let log = &mut held.replica.log;
+        if log.is_save_due() && self.copies.saved_bytes < SAVED_BYTES_PER_TICK {
+            self.copies.saved_bytes += log.save();
+        }
+        needs_watching |= log.is_save_due();
         self.disks.stage_changes_of(held.slot, copy, log);
         if log.bounds() != held.settled_bounds {
             held.settled_bounds = log.bounds();

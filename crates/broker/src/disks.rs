@@ -6,6 +6,7 @@
 //! very opening of it as attached: by then the controller has weighed how far it can be trusted.
 //! A failed disk takes its own copies with it, and nothing else.
 
+mod found;
 mod health;
 mod reads;
 mod writes;
@@ -15,10 +16,11 @@ use std::collections::BTreeMap;
 use hawser_model::metadata::{Cluster, DiskState, Witness};
 use hawser_model::{CopyId, DiskId, Nonce};
 use hawser_protocol::peer::control::{Arrival, DiskReport};
-use hawser_replication::{Log, Replica};
-use hawser_storage::{Change, Command, Completion, Recovered};
+use hawser_replication::Log;
+use hawser_storage::{Change, Command, Completion};
 
 use crate::{Broker, DiskEvent, DiskSlot};
+pub use found::Found;
 use health::Health;
 use reads::Reads;
 use writes::Writes;
@@ -55,14 +57,6 @@ enum Stage {
     },
 }
 
-/// What a disk held when it was opened.
-struct Found {
-    arrival: Arrival,
-    witness: Option<Witness>,
-    /// Each with its size.
-    replicas: Vec<(Replica, u64)>,
-}
-
 impl Disk {
     fn found(&self) -> Option<&Found> {
         match &self.stage {
@@ -85,15 +79,6 @@ impl Disk {
         };
         let &Self { opening, position, total_bytes, free_bytes, .. } = self;
         Some(DiskReport { disk: self.id?, opening, state, position, total_bytes, free_bytes })
-    }
-}
-
-impl Found {
-    /// Whether the disk has seen metadata that `cluster` knows nothing of.
-    fn is_ahead_of(&self, cluster: &Cluster) -> bool {
-        self.witness.is_some_and(|seen| {
-            Some(seen.lineage) != cluster.lineage() || seen.position > cluster.position
-        })
     }
 }
 
@@ -125,8 +110,11 @@ impl Disks {
     }
 
     pub fn arrivals(&self, cluster: &Cluster) -> Vec<Arrival> {
-        let found = self.disks.values().filter_map(Disk::found);
-        found.filter(|it| !it.is_ahead_of(cluster)).map(|it| it.arrival.clone()).collect()
+        let arrival = |disk: &Disk| {
+            let found = disk.found().filter(|found| !found.is_ahead_of(cluster))?;
+            Some(found.arrival(disk.path.clone(), disk.opening))
+        };
+        self.disks.values().filter_map(arrival).collect()
     }
 
     pub fn reports(&self) -> Vec<DiskReport> {
@@ -175,32 +163,19 @@ impl Broker {
     pub(crate) fn hear_from_disk(&mut self, slot: DiskSlot, event: DiskEvent) {
         match event {
             DiskEvent::Opening { path, opening } => self.disks.begin_opening(slot, path, opening),
-            DiskEvent::Opened(recovered) => self.take_recovered(slot, *recovered),
+            DiskEvent::Opened(found) => self.take_opened(slot, found),
             DiskEvent::Unreadable { reason } => self.retire_disk(slot, &reason),
             DiskEvent::Completed(completion) => self.take_completion(slot, completion),
         }
     }
 
-    fn take_recovered(&mut self, slot: DiskSlot, recovered: Recovered) {
-        let Recovered { disk: id, position, closed_by, witness, lossy, copies } = recovered;
-        let mut damaged = Vec::new();
-        let mut replicas = Vec::new();
-        for found in copies {
-            let (copy, partition) = (found.copy, found.partition);
-            let (bytes, lost_tail) = (found.bytes, found.lost_tail);
-            let log = Log::recover(found, self.log_limits());
-            if lost_tail || log.ledger_is_lost() {
-                damaged.push(copy);
-            }
-            replicas.push((Replica::new(copy, partition, log), bytes));
-        }
+    fn take_opened(&mut self, slot: DiskSlot, found: Box<Found>) {
         let disk = self.disks.disk_mut(slot);
-        let (path, opening) = (disk.path.clone(), disk.opening);
-        let clean = closed_by.is_some();
-        tracing::info!(path, copies = replicas.len(), clean, lossy, ?damaged, "opened a disk");
-        let arrival = Arrival { disk: id, path, opening, position, closed_by, lossy, damaged };
-        (disk.id, disk.position) = (Some(id), position);
-        disk.stage = Stage::Arriving(Box::new(Found { arrival, witness, replicas }));
+        let Found { closed_by, lossy, ref damaged, ref replicas, .. } = *found;
+        let (path, copies, clean) = (&disk.path, replicas.len(), closed_by.is_some());
+        tracing::info!(path, copies, clean, lossy, ?damaged, "opened a disk");
+        (disk.id, disk.position) = (Some(found.disk), found.position);
+        disk.stage = Stage::Arriving(found);
         self.controller.has_news();
         self.attach_disks();
     }
@@ -218,7 +193,7 @@ impl Broker {
                     disk.path
                 )));
             }
-            if own.disks.get(&found.arrival.disk).is_some_and(|it| it.opening == disk.opening) {
+            if own.disks.get(&found.disk).is_some_and(|it| it.opening == disk.opening) {
                 attached.push(slot);
             }
         }

@@ -6,7 +6,9 @@ use hawser_model::metadata::Address;
 use hawser_model::{NodeId, Nonce};
 use hawser_protocol::kafka::{Request, Response};
 use hawser_protocol::peer::{Message, admin};
-use hawser_storage::{Command, Completion, Recovered};
+use hawser_storage::{Command, Completion};
+
+use crate::Found;
 
 /// A client's connection. Never reused by one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,7 +68,7 @@ pub enum DiskEvent {
         path: String,
         opening: Nonce,
     },
-    Opened(Box<Recovered>),
+    Opened(Box<Found>),
     Unreadable {
         reason: String,
     },

@@ -28,5 +28,6 @@ mod vitals;
 
 pub use broker::Broker;
 pub use config::{Config, Settings};
+pub use disks::Found;
 pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, RequestId};
 pub use vitals::{DiskVitals, Tally, Vitals, Waits};

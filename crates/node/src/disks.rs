@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Result, ensure};
-use hawser_broker::{DiskEvent, DiskSlot, Event};
+use hawser_broker::{DiskEvent, DiskSlot, Event, Found, Settings};
 use hawser_model::{DiskId, Nonce};
 use hawser_storage::{Command, Completion, Disk, Lane, OpenError, Options, Owner};
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use self::folders::Folders;
 use crate::api::{DiskHealth, DiskPhase};
+use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::{clock, threads};
@@ -26,6 +27,7 @@ use crate::{clock, threads};
 pub struct Disks {
     owner: Owner,
     options: Options,
+    settings: Settings,
     folders: Arc<Folders>,
     events: Mailbox<Event>,
     metrics: Arc<Metrics>,
@@ -46,12 +48,21 @@ pub type Outcome = oneshot::Receiver<Result<(), OpenError>>;
 impl Disks {
     pub fn new(
         owner: Owner,
-        options: Options,
+        config: &Config,
         folders: Arc<Folders>,
         events: Mailbox<Event>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
-        Arc::new(Self { owner, options, folders, events, metrics, openings: Mutex::default() })
+        let (options, settings) = (config.storage.clone(), config.broker.clone());
+        Arc::new(Self {
+            owner,
+            options,
+            settings,
+            folders,
+            events,
+            metrics,
+            openings: Mutex::default(),
+        })
     }
 
     /// Begins to open a disk.
@@ -107,11 +118,12 @@ impl Disks {
         let (disk, recovered) =
             Disk::open(folder, &self.owner, fresh_id, self.options.clone(), now)?;
 
+        let found = Box::new(Found::new(recovered, &self.settings));
         let disk = Arc::new(disk);
         let opening =
             Opening { path: path.into(), phase: DiskPhase::Open, disk: Arc::downgrade(&disk) };
         self.openings.lock()[slot.0 as usize] = opening;
-        self.report(slot, DiskEvent::Opened(Box::new(recovered)));
+        self.report(slot, DiskEvent::Opened(found));
         for lane in Lane::ALL {
             let (disks, disk) = (Arc::clone(self), Arc::clone(&disk));
             let name = format!("{lane:?}-{}", slot.0).to_lowercase();

@@ -169,8 +169,7 @@ impl<'a> Node<'a> {
 
     fn open_disks(&self, events: &Mailbox<hawser_broker::Event>) -> Result<Arc<Disks>> {
         let (folders, metrics) = (Arc::clone(&self.folders), Arc::clone(&self.metrics));
-        let options = self.config.storage.clone();
-        let disks = Disks::new(self.owner.clone(), options, folders, events.clone(), metrics);
+        let disks = Disks::new(self.owner.clone(), self.config, folders, events.clone(), metrics);
         for path in self.config.disks.clone() {
             let (outcome, lifecycle) = (disks.open(&path)?, self.lifecycle.clone());
             tokio::spawn(async move {

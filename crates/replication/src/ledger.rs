@@ -36,7 +36,10 @@ pub struct Ledger {
     pub transactions: Transactions,
     /// The greatest producer id that has expired here. Any up to it may have a past.
     forgotten: Option<ProducerId>,
-    swept_at: Timestamp,
+    /// By the leaders' clocks: when the last batch was appended, and the last search for silent
+    /// producers made.
+    log_time: Timestamp,
+    swept_at: Option<Timestamp>,
     /// How many more bytes of deltas may be saved before a full state is the shorter.
     delta_allowance: usize,
 }
@@ -50,7 +53,7 @@ struct Saved {
     open: Vec<(ProducerId, Offset)>,
     aborted: Vec<Aborted>,
     forgotten: Option<ProducerId>,
-    swept_at: Timestamp,
+    swept_at: Option<Timestamp>,
 }
 
 impl Ledger {
@@ -60,6 +63,8 @@ impl Ledger {
     }
 
     pub fn apply(&mut self, batch: &BatchHeader) {
+        self.log_time = batch.appended_at;
+        self.swept_at.get_or_insert(batch.appended_at);
         self.epochs.apply(batch);
         self.producers.apply(batch);
         self.transactions.apply(batch);
@@ -69,14 +74,18 @@ impl Ledger {
         Some(id) <= self.forgotten
     }
 
-    /// Forgets the producers that have been silent for `expiry`, going by the leaders' clocks.
-    pub fn expire(&mut self, log_time: Timestamp, expiry: Duration) {
-        if log_time - self.swept_at < expiry / SWEEPS_PER_EXPIRY {
+    pub fn is_sweep_due(&self, expiry: Duration) -> bool {
+        self.swept_at.is_some_and(|at| self.log_time - at > expiry / SWEEPS_PER_EXPIRY)
+    }
+
+    /// Forgets the producers that have been silent for `expiry`, if it is time to look for them.
+    pub fn expire(&mut self, expiry: Duration) {
+        if !self.is_sweep_due(expiry) {
             return;
         }
-        self.swept_at = log_time;
+        self.swept_at = Some(self.log_time);
         let forgotten = self.producers.remove_where(|producer| {
-            log_time - producer.last_seen > expiry
+            self.log_time - producer.last_seen > expiry
                 && self.transactions.open_since(producer.id).is_none()
         });
         if forgotten.is_some() {

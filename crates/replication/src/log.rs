@@ -16,7 +16,7 @@ use hawser_model::{
 };
 use hawser_protocol::batch::{Batch, Contents};
 use hawser_protocol::kafka::fetch::Bounds;
-use hawser_storage::{Change, RecoveredCopy, Ticket};
+use hawser_storage::{Change, RecoveredCopy, SavedState, Ticket};
 
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
@@ -226,35 +226,37 @@ impl Log {
     }
 
     pub(crate) fn commit(&mut self, up_to: Offset) {
-        let mut log_time = None;
         for batch in self.tail.within(self.committed..up_to) {
             assert!(batch.header.end() <= up_to, "a batch commits whole");
             self.ledger.apply(&batch.header);
             self.uncommitted.committed(&batch.header);
             self.committed = batch.header.end();
             self.committed_weight += batch.size() as u64 + BATCH_OVERHEAD_BYTES;
-            log_time = Some(batch.header.appended_at);
-        }
-        let Some(log_time) = log_time else { return };
-        self.ledger.expire(log_time, self.limits.producer_expiry);
-
-        // With very many producers, wait until the delta is small beside the log that it spares.
-        let delta_bytes = self.ledger.producers.changed_count() * size_of::<Producer>();
-        let unsaved = self.committed_weight - self.last_save.1;
-        if unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64) {
-            self.save();
         }
     }
 
-    /// Saves the ledger, so that recovery replays nothing that is committed now.
-    pub fn save(&mut self) {
+    /// Whether a recovery would replay more than it should.
+    pub fn is_save_due(&self) -> bool {
+        // With very many producers, wait until the delta is small beside the log that it spares.
+        let delta_bytes = self.ledger.producers.changed_count() * size_of::<Producer>();
+        let unsaved = self.committed_weight - self.last_save.1;
+        let is_long = unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64);
+        !self.ledger_is_lost && (is_long || self.ledger.is_sweep_due(self.limits.producer_expiry))
+    }
+
+    /// Saves the ledger, so that recovery replays nothing that is committed now. Returns the size.
+    pub fn save(&mut self) -> usize {
         if self.ledger_is_lost {
-            return;
+            return 0;
         }
+        self.ledger.expire(self.limits.producer_expiry);
         let state = self.ledger.save(self.last_save.0);
+        let (SavedState::Full(bytes) | SavedState::Delta(bytes)) = &state;
+        let size = bytes.len();
         self.changes.push(Change::Save { copy: self.copy, at: self.committed, state });
         self.last_save = (self.committed, self.committed_weight);
         self.noted = self.committed;
+        size
     }
 
     /// Replaces all that was saved, some of which has rotted.

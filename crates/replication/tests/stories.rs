@@ -118,6 +118,9 @@ impl Trio {
         for &who in some {
             self.feed(who);
             let log = &mut self.copies[who].log;
+            if log.is_save_due() {
+                log.save();
+            }
             log.take_changes(Ticket(1), &mut self.written[who]);
             log.synced(Ticket(1));
             let news = self.copies[who].as_follower().and_then(|(it, log)| it.news(log));

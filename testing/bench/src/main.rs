@@ -2,6 +2,7 @@
 
 mod admin;
 mod bad_day;
+mod crowd;
 mod generator;
 mod group;
 mod load;
@@ -55,6 +56,8 @@ enum Benchmark {
     Move(moves::Move),
     /// How soon a large consumer group settles.
     Group(group::Group),
+    /// What it costs for every producer to write to every partition.
+    Crowd(crowd::Crowd),
 }
 
 fn main() -> Result<()> {
@@ -66,6 +69,7 @@ fn main() -> Result<()> {
         Benchmark::Speed(speed) => speed.run(&out),
         Benchmark::Stalls(stalls) => stalls.run(&out),
         Benchmark::Restart(restart) => restart.run(&out),
+        Benchmark::Crowd(crowd) => crowd.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
         Benchmark::Group(group) => group.run(&out),
     }

@@ -35,7 +35,7 @@ impl Meter {
     pub fn read(&self) -> Usage {
         let elapsed = self.start.elapsed().as_secs_f64();
         let cores = |&(pid, before): &(u32, f64)| Some((cpu_seconds(pid)? - before) / elapsed);
-        let memory = self.nodes.iter().filter_map(|&(pid, _)| peak_memory_mb(pid));
+        let memory = self.nodes.iter().filter_map(|&(pid, _)| memory_mb(pid, "VmHWM:"));
         Usage {
             cluster_cores: self.nodes.iter().filter_map(cores).fold(0.0, f64::add),
             generator_cores: cores(&(std::process::id(), self.own_seconds)).unwrap_or_default(),
@@ -53,8 +53,12 @@ fn cpu_seconds(pid: u32) -> Option<f64> {
     Some(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
 
-fn peak_memory_mb(pid: u32) -> Option<f64> {
+pub fn resident_mb(pid: u32) -> Option<f64> {
+    memory_mb(pid, "VmRSS:")
+}
+
+fn memory_mb(pid: u32, field: &str) -> Option<f64> {
     let text = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kibibytes: f64 = text.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+    let kibibytes: f64 = text.split_once(field)?.1.split_whitespace().next()?.parse().ok()?;
     Some(kibibytes * 1024.0 / 1e6)
 }

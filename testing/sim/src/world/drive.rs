@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_broker::{DiskEvent, DiskSlot, Event};
+use hawser_broker::{DiskEvent, DiskSlot, Event, Found};
 use hawser_model::{DiskId, NodeId, Nonce};
 use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem};
 use hawser_storage::{Command, Completion, Disk, Lane};
@@ -187,7 +187,8 @@ impl Sim {
                 self.drive(bay).id = Some(id);
                 self.checks.disk_opened(node, opening, &recovered);
                 self.broker(node).disks.insert(slot, OpenDisk { id, disk, bay, busy: Vec::new() });
-                self.report(node, slot, DiskEvent::Opened(Box::new(recovered)));
+                let found = Found::new(recovered, &self.setup.broker);
+                self.report(node, slot, DiskEvent::Opened(Box::new(found)));
                 self.poll(node, slot);
             }
             Err(error) => {
