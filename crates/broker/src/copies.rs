@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::metadata::Topic;
-use hawser_model::{CopyId, Map, Offset, PartitionId, Retention, Set};
+use hawser_model::{CopyId, Instant, Map, Offset, PartitionId, Retention, Set};
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_protocol::peer::control::Proposal;
 use hawser_replication::{Leader, Log, Replica};
@@ -30,6 +30,7 @@ pub struct Held {
     pub replica: Replica,
     pub slot: DiskSlot,
     pub waits: CommitWaits,
+    pub leading_since: Instant,
     /// Its size on disk.
     pub bytes: u64,
     /// Retention would let go of all before this.
@@ -110,6 +111,7 @@ impl Copies {
         let held = Held {
             slot,
             waits: CommitWaits::default(),
+            leading_since: Instant::default(),
             bytes,
             expired: Offset::ZERO,
             reported_weight: weight,
@@ -163,6 +165,10 @@ impl Broker {
         if held.retention.replace(retention) != Some(retention) {
             held.expired = Offset::ZERO;
             self.disks.command(held.slot, Command::Retain { copy, retention });
+        }
+
+        if held.replica.leader().is_none_or(|leader| leader.epoch() != partition.epoch) {
+            held.leading_since = self.clock.now();
         }
 
         // The stream must hear of a new role at once, or it could deliver to it what was meant

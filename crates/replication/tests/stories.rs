@@ -211,7 +211,7 @@ fn a_successor_knows_each_of_the_last_five_batches() {
     for sequence in 1..6 {
         assert_eq!(trio.judge(&scan(sequence)), Verdict::Duplicate(at(sequence.into())));
     }
-    assert_eq!(trio.judge(&scan(0)), Verdict::OutOfOrder);
+    assert_eq!(trio.judge(&scan(0)), Verdict::OldDuplicate { before: at(1) });
     assert_eq!(trio.judge(&scan(6)), Verdict::Next);
     assert_eq!(trio.judge(&scan(7)), Verdict::OutOfOrder);
 }
@@ -300,6 +300,17 @@ fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
     trio.commit(batch(8, 0, 0));
     assert_eq!(trio.judge(&scan(1)), Verdict::Unverifiable);
     assert_eq!(trio.judge(&batch(9, 0, 1)), Verdict::OutOfOrder);
+}
+
+#[test]
+fn an_old_sequence_is_a_duplicate_only_back_to_where_the_producer_was_first_seen() {
+    let mut trio = Trio::led_by_a();
+    let (leader, log) = trio.copies[A].as_leader().unwrap();
+    leader.append(log, scan(100), Timestamp::new(0));
+    (101..120).for_each(|sequence| trio.commit(scan(sequence)));
+
+    assert_eq!(trio.judge(&scan(100)), Verdict::OldDuplicate { before: at(15) });
+    assert_eq!(trio.judge(&scan(99)), Verdict::OutOfOrder);
 }
 
 #[test]

@@ -5,20 +5,24 @@
 
 use std::time::Duration;
 
-use hawser_model::{CopyId, Offset, ProducerIdentity, Timestamp, TimestampKind};
+use hawser_model::{CopyId, LeaderEpoch, Offset, ProducerIdentity, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
-use hawser_replication::Verdict;
+use hawser_replication::{Producer, Verdict};
 
+use crate::commit_waits::InDoubt;
 use crate::coordinators::Writer;
 use crate::gather::Part;
-use crate::lookup::Named;
+use crate::lookup::{Leading, Named};
 use crate::{Broker, ConnectionId, RequestId};
 
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long after an election producers may still be finding their way to the new leader.
+const CHANGEOVER: Duration = Duration::from_secs(10);
 
 /// The versions that first know of TRANSACTION_ABORTABLE, and that first leave it to the leader to
 /// list its partition in a transaction.
@@ -106,6 +110,11 @@ enum Decision {
         copy: CopyId,
         base: Offset,
     },
+    /// So long ago that its offset is forgotten.
+    LongSinceThere {
+        copy: CopyId,
+        before: Offset,
+    },
     /// Final, if this copy really leads.
     Reject {
         copy: CopyId,
@@ -130,6 +139,14 @@ fn write(broker: &mut Broker, batch: Submitted, patience: Duration, reply: Reply
         Ok(Decision::AlreadyThere { copy, base }) => {
             broker.tally.batches_duplicate += 1;
             (copy, base, None)
+        }
+        Ok(Decision::LongSinceThere { copy, before }) => {
+            broker.tally.batches_duplicate += 1;
+            return broker.when_committed(copy, before, patience, move |broker, outcome| {
+                // Clients take this code for success.
+                let committed = ErrorCode::DuplicateSequenceNumber;
+                reply.refuse(broker, outcome.err().map_or(committed, InDoubt::code));
+            });
         }
         Ok(Decision::Reject { copy, code }) => {
             broker.tally.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);
@@ -162,6 +179,7 @@ fn decide(broker: &mut Broker, batch: &Submitted, reply: &Reply) -> Result<Decis
     }
     Ok(match verdict {
         Verdict::Duplicate(base) => Decision::AlreadyThere { copy, base },
+        Verdict::OldDuplicate { before } => Decision::LongSinceThere { copy, before },
         Verdict::Fenced => Decision::Reject { copy, code: ErrorCode::InvalidProducerEpoch },
         _ if leading.leader.is_cut_off() => {
             broker.connections.doubted(now);
@@ -170,6 +188,9 @@ fn decide(broker: &mut Broker, batch: &Submitted, reply: &Reply) -> Result<Decis
         _ if !leading.leader.has_enough_in_sync() => return Err(ErrorCode::NotEnoughReplicas),
         _ if !broker.disks.takes_records(leading.slot, now) => {
             return Err(ErrorCode::KafkaStorageError);
+        }
+        Verdict::OutOfOrder if may_have_overtaken(broker, &leading, batch) => {
+            return Err(ErrorCode::NotLeaderOrFollower);
         }
         Verdict::OutOfOrder => Decision::Reject { copy, code: ErrorCode::OutOfOrderSequenceNumber },
         _ if batch.contents.kind == Kind::Plain
@@ -181,6 +202,17 @@ fn decide(broker: &mut Broker, batch: &Submitted, reply: &Reply) -> Result<Decis
             Decision::Append { copy, timestamps: named.topic.settings.timestamps }
         }
     })
+}
+
+/// Whether the batches before this one may still be on their way back from an earlier leader.
+fn may_have_overtaken(broker: &Broker, leading: &Leading, batch: &Submitted) -> bool {
+    let Leading { copy, leader, log, .. } = *leading;
+    let assigned_at = broker.copies.get(copy).map(|held| held.leading_since);
+    let known = batch.contents.producer.and_then(|stamp| log.producer(stamp.id));
+    let latest_batch = known.and_then(Producer::latest_batch);
+    leader.epoch() > LeaderEpoch::default()
+        && assigned_at.is_some_and(|since| broker.clock.now() - since < CHANGEOVER)
+        && latest_batch.and_then(|base| log.epochs().at(base)) != Some(leader.epoch())
 }
 
 fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {
