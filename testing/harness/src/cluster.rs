@@ -205,6 +205,11 @@ impl Cluster {
         self.sweeper.keep_folder();
     }
 
+    /// For a caller that has its own way of showing what went wrong.
+    pub fn hide_logs(&mut self) {
+        self.shows_logs = false;
+    }
+
     /// Ends the cluster without printing its logs. Fails if any node ever panicked.
     pub fn finish(mut self) -> Result<()> {
         for node in self.nodes() {

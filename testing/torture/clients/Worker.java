@@ -1,0 +1,264 @@
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.*;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.CRC32;
+import org.apache.kafka.clients.consumer.*;
+import org.apache.kafka.clients.producer.*;
+import org.apache.kafka.common.*;
+import org.apache.kafka.common.serialization.*;
+
+/**
+ * Drives Kafka's own Java client, and prints what it sent and was given as lines of a history.
+ *
+ * <p>Only timeouts differ from the defaults: requests give up early, so that faults cause retries,
+ * and deliveries never do, so that every failed write is the cluster's fault.
+ */
+public class Worker {
+    static final String SCANS = "scans";
+    static final String LEDGER = "ledger";
+    static final int PRODUCERS = 3;
+    static final int TRANSACTORS = 2;
+    static final int MEMBERS = 2;
+
+    static String bootstrap;
+    static volatile boolean stopping;
+
+    public static void main(String[] arguments) throws Exception {
+        bootstrap = arguments[0];
+        String without = System.getenv().getOrDefault("WITHOUT", "");
+        List<Thread> writers = new ArrayList<>();
+        for (int i = 0; i < PRODUCERS; i++) writers.add(start("java-" + i, Worker::produce));
+        if (!without.contains("transactions"))
+        for (int i = 0; i < TRANSACTORS; i++) writers.add(start("java-clerk-" + i, id -> new Clerk(id).run()));
+        for (String topic : List.of(SCANS, LEDGER)) start("java-reader-" + topic, name -> readAlone(name, topic));
+        if (!without.contains("groups"))
+        for (String protocol : List.of("classic", "consumer")) {
+            if (without.contains(protocol)) continue;
+            String group = "java-group-" + protocol;
+            for (int i = 0; i < MEMBERS; i++) start(group + "-" + i, name -> readInGroup(name, group, protocol));
+        }
+
+        System.in.read();
+        stopping = true;
+        for (Thread writer : writers) writer.join();
+        note("finished", "client", "java");
+        System.in.readAllBytes();
+        Runtime.getRuntime().halt(0);
+    }
+
+    static void produce(String name) throws InterruptedException {
+        try (var producer = producer(Map.of("delivery.timeout.ms", Integer.MAX_VALUE, "max.block.ms", Long.MAX_VALUE))) {
+            for (long number = 0; !stopping; number++) {
+                send(producer, SCANS, name + "#" + number, null);
+                Thread.sleep(random(10));
+            }
+        }
+    }
+
+    /** Writes transactions, each of which also commits its own number as an offset. */
+    static class Clerk {
+        static final TopicPartition BOOKMARK = new TopicPartition(LEDGER, 0);
+
+        final String id;
+        KafkaProducer<byte[], byte[]> producer;
+        String writer;
+        long epochs, transactions, records;
+
+        Clerk(String id) {
+            this.id = id;
+        }
+
+        void run() throws InterruptedException {
+            takeOver();
+            while (!stopping) {
+                transact(++transactions);
+                Thread.sleep(random(100));
+            }
+            // Settles whatever the last epoch left open.
+            takeOver();
+        }
+
+        void transact(long number) throws InterruptedException {
+            String transaction = id + "#" + number;
+            String outcome = "aborted";
+            var current = producer;
+            try {
+                current.beginTransaction();
+                for (int i = random(5); i >= 0; i--) send(current, LEDGER, writer + "#" + records++, transaction);
+                current.sendOffsetsToTransaction(Map.of(BOOKMARK, new OffsetAndMetadata(number)), group());
+                int fate = random(20);
+                if (fate == 0) {
+                    haunt(transaction);
+                    return;
+                } else if (fate < 5) {
+                    current.flush();
+                    current.abortTransaction();
+                } else {
+                    outcome = "unknown";
+                    current.commitTransaction();
+                    outcome = "committed";
+                }
+                note("transaction_ended", "transaction", transaction, "outcome", outcome);
+            } catch (KafkaException | IllegalStateException error) {
+                System.err.println(transaction + " failed: " + error);
+                note("transaction_ended", "transaction", transaction, "outcome", outcome);
+                current.close(Duration.ZERO);
+                takeOver();
+            }
+        }
+
+        /** A successor takes over in mid-transaction, and the old producer tries to carry on. */
+        void haunt(String transaction) throws InterruptedException {
+            var zombie = producer;
+            String name = writer;
+            note("transaction_ended", "transaction", transaction, "outcome", "aborted");
+            takeOver();
+            try {
+                if (random(2) == 0) send(zombie, LEDGER, name + "#" + records++, transaction);
+                zombie.commitTransaction();
+                note("complaint", "client", name, "error", "it committed " + transaction + " though fenced");
+            } catch (KafkaException | IllegalStateException expected) {
+                // The history shows whether anything got in all the same.
+            }
+            zombie.close(Duration.ZERO);
+        }
+
+        void takeOver() throws InterruptedException {
+            while (!tryToTakeOver()) Thread.sleep(100);
+            if (writer != null) note("fenced", "writer", writer);
+            writer = id + "." + epochs++;
+        }
+
+        boolean tryToTakeOver() {
+            producer = producer(Map.of("transactional.id", id, "transaction.timeout.ms", 10_000, "max.block.ms", 10_000));
+            try (var consumer = consumer(Map.of("group.id", id, "enable.auto.commit", false))) {
+                producer.initTransactions();
+                var found = consumer.committed(Set.of(BOOKMARK)).get(BOOKMARK);
+                note("resumed", "owner", id, "number", found == null ? null : found.offset());
+                return true;
+            } catch (org.apache.kafka.common.errors.TimeoutException error) {
+                producer.close(Duration.ZERO);
+                return false;
+            }
+        }
+
+        @SuppressWarnings("removal")
+        ConsumerGroupMetadata group() {
+            return new ConsumerGroupMetadata(id);
+        }
+    }
+
+    static void send(Producer<byte[], byte[]> producer, String topic, String tag, String transaction) {
+        int partition = random(producer.partitionsFor(topic).size());
+        byte[] value = new byte[1 + random(500)];
+        ThreadLocalRandom.current().nextBytes(value);
+        var record = new ProducerRecord<byte[], byte[]>(topic, partition, null, value);
+        record.headers().add("tag", tag.getBytes(StandardCharsets.UTF_8));
+        note("sent", "record", tag, "partition", topic + "/" + partition, "digest", digest(value), "transaction", transaction);
+        producer.send(record, (written, error) -> {
+            if (error == null) note("acked", "record", tag, "offset", written.offset());
+            else if (transaction == null) note("complaint", "client", tag, "error", error.toString());
+        });
+    }
+
+    static void readAlone(String name, String topic) {
+        note("reader", "reader", name, "team", name, "topic", topic);
+        var consumer = consumer(Map.of("auto.offset.reset", "none"));
+        var partitions = consumer.partitionsFor(topic).stream().map(it -> new TopicPartition(topic, it.partition())).toList();
+        consumer.assign(partitions);
+        partitions.forEach(partition -> consumer.seek(partition, 0));
+        while (true) poll(name, consumer);
+    }
+
+    /** Leaves and joins again now and then, so that rebalances meet the faults. */
+    static void readInGroup(String name, String group, String protocol) {
+        note("reader", "reader", name, "team", group, "topic", SCANS);
+        var consumer = consumer(Map.of("group.id", group, "group.protocol", protocol, "auto.offset.reset", "earliest", "auto.commit.interval.ms", 200));
+        var listener = new ConsumerRebalanceListener() {
+            public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
+
+            public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+                for (var it : partitions) note("assigned", "reader", name, "partition", it.topic() + "/" + it.partition());
+            }
+        };
+        while (true) {
+            consumer.subscribe(List.of(SCANS), listener);
+            long leaveAt = System.nanoTime() + Duration.ofSeconds(5 + random(20)).toNanos();
+            while (stopping || System.nanoTime() < leaveAt) poll(name, consumer);
+            try {
+                consumer.unsubscribe();
+            } catch (org.apache.kafka.common.errors.TimeoutException unanswered) {
+                // Its session runs out instead.
+            }
+        }
+    }
+
+    static void poll(String name, Consumer<byte[], byte[]> consumer) {
+        for (var record : consumer.poll(Duration.ofMillis(100))) {
+            String tag = new String(record.headers().lastHeader("tag").value(), StandardCharsets.UTF_8);
+            String partition = record.topic() + "/" + record.partition();
+            note("read", "reader", name, "partition", partition, "offset", record.offset(), "record", tag, "digest", digest(record.value()));
+        }
+    }
+
+    static KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
+        return new KafkaProducer<>(withTimeouts(settings), new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    static KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> settings) {
+        var all = withTimeouts(settings);
+        all.put("isolation.level", "read_committed");
+        return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    static Map<String, Object> withTimeouts(Map<String, Object> settings) {
+        var all = new HashMap<>(settings);
+        all.put("bootstrap.servers", bootstrap);
+        all.put("request.timeout.ms", 2_000);
+        all.put("socket.connection.setup.timeout.ms", 1_000);
+        all.put("socket.connection.setup.timeout.max.ms", 2_000);
+        return all;
+    }
+
+    interface Role {
+        void play(String name) throws Exception;
+    }
+
+    static Thread start(String name, Role role) {
+        Thread thread = new Thread(() -> {
+            try {
+                role.play(name);
+            } catch (Exception error) {
+                error.printStackTrace();
+                note("complaint", "client", name, "error", error.toString());
+            }
+        }, name);
+        thread.start();
+        return thread;
+    }
+
+    /** Takes each field's name and then its value. */
+    static synchronized void note(String event, Object... fields) {
+        var line = new StringJoiner(",", "{\"at\":" + System.nanoTime() + ",\"" + event + "\":{", "}}");
+        for (int i = 0; i < fields.length; i += 2) {
+            Object value = fields[i + 1];
+            line.add("\"" + fields[i] + "\":" + (value instanceof String text ? quote(text) : value));
+        }
+        System.out.println(line);
+    }
+
+    static String quote(String text) {
+        return "\"" + text.replaceAll("[\"\\\\\\p{Cntrl}]", " ") + "\"";
+    }
+
+    static long digest(byte[] value) {
+        var crc = new CRC32();
+        crc.update(value);
+        return crc.getValue();
+    }
+
+    static int random(int bound) {
+        return ThreadLocalRandom.current().nextInt(bound);
+    }
+}

@@ -1,0 +1,242 @@
+"""Drives librdkafka, and prints what it sent and was given as lines of a history.
+
+Requests give up early, so that faults cause retries, and deliveries never do, so that every
+failed write is the cluster's fault.
+"""
+
+import itertools
+import json
+import os
+import random
+import sys
+import threading
+import time
+import traceback
+import zlib
+
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+
+SCANS, LEDGER = "scans", "ledger"
+PRODUCERS, MEMBERS = 2, 2
+REQUEST_TIMEOUT_S = 2
+
+COMMON = {
+    "bootstrap.servers": sys.argv[1],
+    "socket.timeout.ms": REQUEST_TIMEOUT_S * 1000,
+    "socket.connection.setup.timeout.ms": 1000,
+    "reconnect.backoff.max.ms": 1000,
+}
+READING = COMMON | {"check.crcs": True, "fetch.queue.backoff.ms": 50}
+
+stopping = threading.Event()
+printing = threading.Lock()
+
+
+def note(event, **fields):
+    with printing:
+        print(json.dumps({"at": time.monotonic_ns(), event: fields}), flush=True)
+
+
+def count_partitions(client, topic):
+    while True:
+        try:
+            if count := len(client.list_topics(topic, timeout=5).topics[topic].partitions):
+                return count
+        except KafkaException:
+            time.sleep(0.1)
+
+
+def send(producer, topic, partition, tag, transaction=None):
+    def delivered(error, message):
+        if error is None:
+            note("acked", record=tag, offset=message.offset())
+        elif transaction is None:
+            note("complaint", client=tag, error=str(error))
+
+    value = random.randbytes(random.randint(1, 500))
+    place = f"{topic}/{partition}"
+    note("sent", record=tag, partition=place, digest=zlib.crc32(value), transaction=transaction)
+    producer.produce(topic, value, partition=partition, headers={"tag": tag}, on_delivery=delivered)
+    producer.poll(0)
+
+
+def produce(name):
+    producer = Producer(COMMON | {"enable.idempotence": True, "message.timeout.ms": 0})
+    partitions = count_partitions(producer, SCANS)
+    for number in itertools.count():
+        if stopping.wait(random.uniform(0, 0.01)):
+            break
+        send(producer, SCANS, random.randrange(partitions), f"{name}#{number}")
+    producer.flush()
+
+
+class Clerk:
+    """Writes transactions, each of which also commits its own number as an offset."""
+
+    PATIENCE_S = 10
+
+    def __init__(self, name):
+        self.id = name
+        self.epochs, self.records = itertools.count(), itertools.count()
+        self.producer = self.writer = None
+        self.group = Consumer(READING | {"group.id": name, "enable.auto.commit": False})
+        self.partitions = count_partitions(self.group, LEDGER)
+
+    def run(self):
+        self.take_over()
+        for number in itertools.count(1):
+            if stopping.wait(random.uniform(0, 0.1)):
+                break
+            self.transact(number)
+        # Settles whatever the last epoch left open.
+        self.take_over()
+
+    def transact(self, number):
+        transaction, outcome, began = f"{self.id}#{number}", "aborted", time.monotonic()
+        try:
+            self.write(transaction, number)
+            fate = random.randrange(20)
+            if fate == 0:
+                return self.haunt(transaction)
+            if fate < 5:
+                self.producer.flush(self.PATIENCE_S)
+                self.producer.abort_transaction(self.PATIENCE_S)
+            else:
+                outcome = "unknown"
+                self.producer.commit_transaction(self.PATIENCE_S)
+                outcome = "committed"
+            # This client speaks the first transaction protocol, in which a request that timed
+            # out can still arrive and end the next transaction. Only a new epoch prevents that.
+            is_in_doubt = time.monotonic() - began > REQUEST_TIMEOUT_S
+        except KafkaException as error:
+            print(transaction, "failed:", error, file=sys.stderr)
+            is_in_doubt = True
+        note("transaction_ended", transaction=transaction, outcome=outcome)
+        if is_in_doubt:
+            self.take_over()
+
+    def write(self, transaction, number):
+        self.producer.begin_transaction()
+        for _ in range(random.randint(1, 5)):
+            self.send(self.producer, self.writer, transaction)
+        bookmark = [TopicPartition(LEDGER, 0, number)]
+        group = self.group.consumer_group_metadata()
+        self.producer.send_offsets_to_transaction(bookmark, group, self.PATIENCE_S)
+
+    def send(self, producer, writer, transaction):
+        tag = f"{writer}#{next(self.records)}"
+        send(producer, LEDGER, random.randrange(self.partitions), tag, transaction)
+
+    def haunt(self, transaction):
+        """A successor takes over in mid-transaction, and the old producer tries to carry on."""
+        zombie, name = self.producer, self.writer
+        note("transaction_ended", transaction=transaction, outcome="aborted")
+        self.take_over()
+        try:
+            if random.randrange(2):
+                self.send(zombie, name, transaction)
+            zombie.commit_transaction(self.PATIENCE_S)
+            note("complaint", client=name, error=f"it committed {transaction} though fenced")
+        except (KafkaException, SystemError):
+            pass  # The history shows whether anything got in all the same.
+
+    def take_over(self):
+        while not self.try_to_take_over():
+            time.sleep(0.1)
+        if self.writer:
+            note("fenced", writer=self.writer)
+        self.writer = f"{self.id}.{next(self.epochs)}"
+
+    def try_to_take_over(self):
+        settings = {"transactional.id": self.id, "transaction.timeout.ms": self.PATIENCE_S * 1000}
+        self.producer = Producer(COMMON | settings)
+        try:
+            self.producer.list_topics(LEDGER, timeout=self.PATIENCE_S)
+            self.producer.init_transactions(self.PATIENCE_S)
+            [found] = self.group.committed([TopicPartition(LEDGER, 0)], self.PATIENCE_S)
+        except KafkaException as error:
+            print(self.id, "cannot take over:", error, file=sys.stderr)
+            return False
+        if not found.error:
+            note("resumed", owner=self.id, number=found.offset if found.offset >= 0 else None)
+        return not found.error
+
+
+def read_alone(name, topic):
+    note("reader", reader=name, team=name, topic=topic)
+    settings = {"group.id": name, "enable.auto.commit": False, "auto.offset.reset": "error"}
+    consumer = Consumer(READING | settings)
+    partitions = range(count_partitions(consumer, topic))
+    consumer.assign([TopicPartition(topic, partition, 0) for partition in partitions])
+    while True:
+        poll(name, consumer)
+
+
+def read_in_group(name, group):
+    def assigned(_, partitions):
+        for it in partitions:
+            note("assigned", reader=name, partition=f"{it.topic}/{it.partition}")
+
+    note("reader", reader=name, team=group, topic=SCANS)
+    settings = {
+        "group.id": group,
+        "auto.offset.reset": "earliest",
+        "auto.commit.interval.ms": 200,
+        "partition.assignment.strategy": "cooperative-sticky",
+        "session.timeout.ms": 6000,
+        "heartbeat.interval.ms": 1000,
+    }
+    consumer = Consumer(READING | settings)
+    consumer.subscribe([SCANS], on_assign=assigned)
+    while True:
+        poll(name, consumer)
+
+
+def poll(name, consumer):
+    message = consumer.poll(0.1)
+    if message is None:
+        return
+    if message.error():
+        return note("complaint", client=name, error=str(message.error()))
+    note(
+        "read",
+        reader=name,
+        partition=f"{message.topic()}/{message.partition()}",
+        offset=message.offset(),
+        record=dict(message.headers())["tag"].decode(),
+        digest=zlib.crc32(message.value()),
+    )
+
+
+def start(role, name, *arguments):
+    def play():
+        try:
+            role(name, *arguments)
+        except Exception as error:
+            traceback.print_exc()
+            note("complaint", client=name, error=repr(error))
+
+    thread = threading.Thread(target=play)
+    thread.start()
+    return thread
+
+
+def main():
+    without = os.environ.get("WITHOUT", "")
+    writers = [start(produce, f"rdkafka-{number}") for number in range(PRODUCERS)]
+    if "transactions" not in without: writers.append(start(lambda name: Clerk(name).run(), "rdkafka-clerk"))
+    for topic in (SCANS, LEDGER):
+        start(read_alone, f"rdkafka-reader-{topic}", topic)
+    for number in range(0 if "groups" in without else MEMBERS):
+        start(read_in_group, f"rdkafka-group-{number}", "rdkafka-group")
+
+    sys.stdin.readline()
+    stopping.set()
+    for writer in writers:
+        writer.join()
+    note("finished", client="rdkafka")
+    sys.stdin.read()
+    os._exit(0)
+
+
+main()

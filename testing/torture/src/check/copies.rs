@@ -1,0 +1,62 @@
+//! Compares the copies on the stopped brokers' disks with what their leaders last served.
+
+use super::facts::{Copy, Facts};
+use crate::history::{Cleanup, Log, Stored};
+
+const COPIES: usize = 3;
+
+/// Each partition lies on the brokers that its metadata names and nowhere else, and each copy is
+/// undamaged and holds the same records.
+pub fn unsound(facts: &Facts) -> Vec<String> {
+    let mut evidence = Vec::new();
+    for (name, partition, log) in facts.logs() {
+        let faults = log.damage.iter().cloned().chain(misshapen(facts.cleanup(partition), log));
+        evidence.extend(faults.map(|fault| format!("{name}: {fault}")));
+    }
+    for (&partition, served) in &facts.served {
+        let copies: Vec<&Copy> =
+            facts.copies.iter().filter(|it| it.partition == *partition).collect();
+        let mut found: Vec<i32> = copies.iter().map(|copy| copy.broker).collect();
+        let mut named = served.brokers.to_vec();
+        found.sort_unstable();
+        named.sort_unstable();
+        named.dedup();
+        if found != named || named.len() < COPIES {
+            evidence.push(format!("{partition} is assigned to {named:?}, and lies on {found:?}"));
+        }
+        for copy in copies {
+            let fault = difference(facts.cleanup(partition), served.log, copy.log);
+            evidence.extend(fault.map(|fault| format!("{}: {fault}", copy.name())));
+        }
+    }
+    evidence
+}
+
+/// Offsets rise, and only compaction leaves gaps in them. Leader epochs never fall.
+fn misshapen(cleanup: Cleanup, log: &Log) -> Option<String> {
+    let is_disordered = |pair: &&[Stored]| {
+        pair[0].offset >= pair[1].offset || pair[0].leader_epoch > pair[1].leader_epoch
+    };
+    if let Some(pair) = log.records.windows(2).find(is_disordered) {
+        return Some(format!("{:?} is followed by {:?}", pair[0], pair[1]));
+    }
+    let gap = (log.start..log.end).find(|&offset| log.at(offset).is_none());
+    gap.filter(|_| cleanup != Cleanup::Compact).map(|offset| format!("offset {offset} is missing"))
+}
+
+fn difference(cleanup: Cleanup, served: &Log, copy: &Log) -> Option<String> {
+    if copy.end != served.end {
+        return Some(format!("it ends at {}, and the served log at {}", copy.end, served.end));
+    }
+    if cleanup != Cleanup::Expire && copy.start != served.start {
+        return Some(format!(
+            "it starts at {}, and the served log at {}",
+            copy.start, served.start
+        ));
+    }
+    // What either lacks is judged elsewhere, since copies expire and compact at their own pace.
+    copy.records.iter().find_map(|ours| {
+        let theirs = served.at(ours.offset).filter(|&theirs| theirs != ours)?;
+        Some(format!("it has {ours:?}, and the served log {theirs:?}"))
+    })
+}

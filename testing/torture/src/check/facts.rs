@@ -1,0 +1,125 @@
+//! A history, indexed for the checks.
+
+use std::collections::BTreeMap;
+
+use crate::history::{Cleanup, Entry, Event, Log, Moment, Partition, Tag};
+
+#[derive(Default)]
+pub struct Facts<'a> {
+    pub entries: &'a [Entry],
+    pub writes: BTreeMap<&'a Tag, Write<'a>>,
+    pub served: BTreeMap<&'a Partition, Served<'a>>,
+    /// Only those of the topics that the recorder made.
+    pub copies: Vec<Copy<'a>>,
+    cleanups: BTreeMap<&'a str, Cleanup>,
+    topics: BTreeMap<u32, &'a str>,
+}
+
+pub struct Write<'a> {
+    pub sent: Moment,
+    pub partition: &'a Partition,
+    pub key: &'a Option<String>,
+    pub digest: Option<u32>,
+    pub transaction: Option<&'a Tag>,
+    pub acks: Vec<(Moment, i64)>,
+    pub refusal: Option<&'a str>,
+}
+
+pub struct Served<'a> {
+    pub brokers: &'a [i32],
+    pub log: &'a Log,
+}
+
+pub struct Copy<'a> {
+    pub partition: Partition,
+    pub broker: i32,
+    pub disk: &'a str,
+    pub log: &'a Log,
+}
+
+impl<'a> Facts<'a> {
+    pub fn gather(entries: &'a [Entry]) -> Self {
+        let mut facts = Self { entries, ..Self::default() };
+        entries.iter().for_each(|entry| facts.note_premise(entry));
+        entries.iter().for_each(|entry| facts.note_result(entry));
+        facts
+    }
+
+    fn note_premise(&mut self, entry: &'a Entry) {
+        match &entry.event {
+            Event::Topic { name, number, cleanup } => {
+                self.cleanups.insert(name, *cleanup);
+                self.topics.insert(*number, name);
+            }
+            Event::Sent { record, partition, key, digest, transaction } => {
+                let write = Write {
+                    sent: entry.at,
+                    partition,
+                    key,
+                    digest: *digest,
+                    transaction: transaction.as_ref(),
+                    acks: Vec::new(),
+                    refusal: None,
+                };
+                assert!(self.writes.insert(record, write).is_none(), "{record} was made twice");
+            }
+            _ => {}
+        }
+    }
+
+    fn note_result(&mut self, entry: &'a Entry) {
+        match &entry.event {
+            Event::Acked { record, offset } => self.write(record).acks.push((entry.at, *offset)),
+            Event::Refused { record, error } => self.write(record).refusal = Some(error),
+            Event::Served { partition, brokers, log } => {
+                self.served.insert(partition, Served { brokers, log });
+            }
+            Event::Copy { topic, index, broker, disk, log } => {
+                let partition = self.topics.get(topic).map(|name| Partition::new(name, *index));
+                self.copies.extend(partition.map(|partition| Copy {
+                    partition,
+                    broker: *broker,
+                    disk,
+                    log,
+                }));
+            }
+            _ => {}
+        }
+    }
+
+    fn write(&mut self, record: &Tag) -> &mut Write<'a> {
+        self.writes.get_mut(record).expect("a client notes a write before its outcome")
+    }
+
+    pub fn cleanup(&self, partition: &Partition) -> Cleanup {
+        self.cleanups[partition.topic.as_str()]
+    }
+
+    /// Every log that was read at the end, served or on a disk, with a name for it.
+    pub fn logs(&self) -> impl Iterator<Item = (String, &Partition, &'a Log)> {
+        let served = self.served.iter().map(|(at, served)| (at.to_string(), *at, served.log));
+        served.chain(self.copies.iter().map(|copy| (copy.name(), &copy.partition, copy.log)))
+    }
+
+    /// Goes through the history, and dates whatever `judge` has to say.
+    pub fn evidence(
+        &self,
+        mut judge: impl FnMut(Moment, &'a Event) -> Option<String>,
+    ) -> Vec<String> {
+        let dated = |entry: &'a Entry| {
+            judge(entry.at, &entry.event).map(|text| format!("{}: {text}", self.clock(entry.at)))
+        };
+        self.entries.iter().filter_map(dated).collect()
+    }
+
+    /// A moment as the fault timeline shows it.
+    pub fn clock(&self, at: Moment) -> String {
+        format!("{:.3} s", at.since(self.entries[0].at).as_secs_f64())
+    }
+}
+
+impl Copy<'_> {
+    pub fn name(&self) -> String {
+        format!("{} on broker {} ({})", self.partition, self.broker, self.disk)
+    }
+}

@@ -1,0 +1,148 @@
+//! Compares what writers sent, and were told, with what the logs hold at the end.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use super::facts::{Facts, Write};
+use crate::history::{Cleanup, Content, Entry, Event, Log, Partition, Stored, Tag};
+
+struct Acked<'a> {
+    offset: i64,
+    record: &'a Tag,
+    write: &'a Write<'a>,
+}
+
+/// Every acknowledged record is at its offset, in the served log and in each copy, unless
+/// retention or compaction had the right to drop it.
+pub fn lost(facts: &Facts) -> Vec<String> {
+    let acked = acked_by_partition(facts);
+    let unread = acked.keys().filter(|partition| !facts.served.contains_key(*partition));
+    let mut evidence: Vec<_> = unread.map(|at| format!("{at} could not be read at all")).collect();
+    for (name, partition, log) in facts.logs() {
+        let acked = acked.get(partition).map_or(&[][..], Vec::as_slice);
+        let droppable = droppable(facts.cleanup(partition), acked, log);
+        for Acked { offset, record, write } in acked {
+            let found = log.at(*offset);
+            let is_excused = found.is_none() && *offset < log.end && droppable.contains(offset);
+            if found.and_then(Stored::tag) != Some(record) && !is_excused {
+                let when = facts.clock(write.acks[0].0);
+                evidence.push(format!(
+                    "{record} was acknowledged at {when} as offset {offset}, where {name} has {found:?}"
+                ));
+            }
+        }
+    }
+    evidence
+}
+
+fn acked_by_partition<'a>(facts: &'a Facts) -> BTreeMap<&'a Partition, Vec<Acked<'a>>> {
+    let mut acked = BTreeMap::<_, Vec<_>>::new();
+    for (record, write) in &facts.writes {
+        if let Some(&(_, offset)) = write.acks.first() {
+            acked.entry(write.partition).or_default().push(Acked { offset, record, write });
+        }
+    }
+    acked.values_mut().for_each(|acked| acked.sort_by_key(|acked| acked.offset));
+    acked
+}
+
+fn droppable(cleanup: Cleanup, acked: &[Acked], log: &Log) -> HashSet<i64> {
+    match cleanup {
+        Cleanup::KeepAll => HashSet::new(),
+        Cleanup::Expire => acked.iter().map(|it| it.offset).filter(|&at| at < log.start).collect(),
+        Cleanup::Compact => {
+            let latest: HashMap<_, _> = acked.iter().map(|it| (it.write.key, it.offset)).collect();
+            let key_of = |stored| match stored {
+                &Stored { content: Content::Data { ref key, .. }, .. } => Some(key),
+                _ => None,
+            };
+            let kept: HashSet<_> = log.records.iter().filter_map(key_of).collect();
+            // A tombstone that goes before the values under it brings one of them back to life.
+            let is_spent = |it: &Acked| it.write.digest.is_none() && !kept.contains(it.write.key);
+            let is_superseded = |it: &Acked| it.offset < latest[it.write.key];
+            acked
+                .iter()
+                .filter(|it| is_superseded(it) || is_spent(it))
+                .map(|it| it.offset)
+                .collect()
+        }
+    }
+}
+
+/// Each writer's records rise through a partition, and a repeat is given the original's offset.
+pub fn doubled_or_reordered(facts: &Facts) -> Vec<String> {
+    let mut evidence = Vec::new();
+    for (partition, served) in &facts.served {
+        let mut latest = HashMap::new();
+        for (stored, record) in served.log.data() {
+            if let Some((offset, number)) =
+                latest.insert(&record.owner, (stored.offset, record.number))
+                && number >= record.number
+            {
+                evidence.push(format!(
+                    "{partition} has {record} at {}, after #{number} at {offset}",
+                    stored.offset
+                ));
+            }
+        }
+    }
+    for (record, write) in &facts.writes {
+        let moved = write.acks.iter().filter(|(_, offset)| *offset != write.acks[0].1);
+        evidence.extend(moved.map(|&(at, offset)| {
+            let (first, when) = (write.acks[0].1, facts.clock(at));
+            format!("{record} was given offset {first}, and then {offset} at {when}")
+        }));
+    }
+    evidence
+}
+
+/// Whatever a log holds was sent, to that partition, with those bytes, and was not refused.
+pub fn invented(facts: &Facts) -> Vec<String> {
+    let mut evidence = Vec::new();
+    for (name, partition, log) in facts.logs() {
+        for Stored { offset, content, .. } in &log.records {
+            let Content::Data { record, key, digest, .. } = content else { continue };
+            let fault = match facts.writes.get(record) {
+                None => "nobody sent".into(),
+                Some(write) if write.partition != partition => {
+                    format!("went to {}", write.partition)
+                }
+                Some(write) if (write.key, write.digest) != (key, *digest) => "was altered".into(),
+                Some(Write { refusal: Some(error), .. }) => format!("was refused with {error}"),
+                Some(_) => continue,
+            };
+            evidence.push(format!("{name} has {record} at {offset}, which {fault}"));
+        }
+    }
+    evidence
+}
+
+/// Nothing that a writer sends once it is fenced can ever be read.
+pub fn by_zombies(facts: &Facts) -> Vec<String> {
+    let fence = |entry| match entry {
+        &Entry { at, event: Event::Fenced { ref writer } } => Some((writer, at)),
+        _ => None,
+    };
+    let fenced: HashMap<_, _> = facts.entries.iter().filter_map(fence).collect();
+    let logs = facts.served.values();
+    let visible: HashSet<_> =
+        logs.flat_map(|it| it.log.visible()).filter_map(Stored::tag).collect();
+    let judge = |(record, write): (&&Tag, &Write)| {
+        let since = fenced.get(&record.owner).filter(|&&since| since < write.sent)?;
+        // A partition may hear of a transaction's fence late, but then the write is aborted.
+        let is_accepted = write.transaction.is_none() && !write.acks.is_empty();
+        (is_accepted || visible.contains(record))
+            .then(|| format!("{record} got in, though fenced since {}", facts.clock(*since)))
+    };
+    facts.writes.iter().filter_map(judge).collect()
+}
+
+/// No write is both sent and acknowledged within an outage.
+pub fn acknowledged_in_an_outage(facts: &Facts) -> Vec<String> {
+    facts.evidence(|until, event| {
+        let Event::Outage { since } = event else { return None };
+        let is_inside =
+            |write: &Write| write.sent > *since && write.acks.iter().any(|(at, _)| *at < until);
+        let (record, _) = facts.writes.iter().find(|(_, write)| is_inside(write))?;
+        Some(format!("{record} was acknowledged in the outage since {}", facts.clock(*since)))
+    })
+}

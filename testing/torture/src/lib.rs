@@ -1,0 +1,16 @@
+//! Breaks a real cluster under load, records what clients saw, and checks every promise.
+//!
+//! Three parts know nothing of one another. [`record`] runs the clients and writes a [`history`],
+//! [`nemesis`] injects the faults, and [`check`] judges a history. A [`trial`] puts them together.
+
+pub mod check;
+pub mod history;
+pub mod nemesis;
+pub mod record;
+pub mod trial;
+mod wire;
+
+/// While a feature is being built, `WITHOUT` can name it.
+fn without(feature: &str) -> bool {
+    std::env::var("WITHOUT").is_ok_and(|list| list.contains(feature))
+}

@@ -1,0 +1,150 @@
+//! All that can be done to a cluster.
+
+use hawser_harness::Mishap;
+
+/// Each lasts from when it is injected until it is lifted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Kill(u32),
+    Terminate(u32),
+    Pause(u32),
+    Cut(Cut),
+    /// Played by the node's own fault-injecting wrapper.
+    Misbehave(DiskAt, Misbehaviour),
+    /// Happens to a real file system, without the node's help.
+    Mishap(DiskAt, Mishap),
+    /// The broker is restarted, and cannot open this disk.
+    DeadAtStart(DiskAt),
+    /// These nodes die together, and lose what they had not synced.
+    PowerLoss(Vec<u32>),
+    /// The node is killed, and returns with all its disks empty.
+    Wipe(u32),
+    WipeDisk(DiskAt),
+    /// Injecting it backs the node's disks up. Lifting it restarts the node from the backup.
+    Rewind {
+        node: u32,
+        from_clean_stop: bool,
+    },
+    Rot {
+        disk: DiskAt,
+        kind: FileKind,
+        seed: u64,
+    },
+    /// The broker is killed if the seed is even, and stopped cleanly if it is odd.
+    RotWhileDown {
+        disk: DiskAt,
+        kind: FileKind,
+        seed: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskAt {
+    pub node: u32,
+    pub index: usize,
+}
+
+/// Packets vanish silently. Clients are spared unless it says otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    /// From every other node.
+    Isolate(u32),
+    /// From every other node, and from clients.
+    Unplug(u32),
+    /// It cannot reach other nodes, but they reach it.
+    Mute(u32),
+    /// Other nodes cannot reach it, but it reaches them.
+    Deafen(u32),
+    Between(u32, u32),
+    /// The first cannot reach the second.
+    OneWay(u32, u32),
+    FromControllers(u32),
+    /// It gets clients' requests, and they never get its answers.
+    LoseAnswers(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Misbehaviour {
+    Eio,
+    FailSync,
+    TornWrite,
+    LoseUnsynced,
+    Hang,
+    /// Enough to be noticed, and too little to count as stalled.
+    Sluggish,
+    Crawl,
+    Full,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileKind {
+    Segment,
+    Index,
+    State,
+    Journal,
+    Checkpoint,
+}
+
+impl Fault {
+    /// Whether it can destroy data that was synced. Two such faults together may exceed the promises.
+    pub fn destroys_data(&self) -> bool {
+        matches!(self, Self::Wipe(_) | Self::WipeDisk(_) | Self::Rewind { .. })
+            || self.rotten_disk().is_some()
+    }
+
+    pub fn rotten_disk(&self) -> Option<DiskAt> {
+        match *self {
+            Self::Rot { disk, .. } | Self::RotWhileDown { disk, .. } => Some(disk),
+            _ => None,
+        }
+    }
+
+    /// Whether every partition must go on taking writes while it alone lasts.
+    pub fn must_be_ridden_out(&self) -> bool {
+        match self {
+            Self::PowerLoss(nodes) => nodes.len() == 1,
+            Self::Cut(cut) => !matches!(cut, Cut::LoseAnswers(_)),
+            _ => true,
+        }
+    }
+}
+
+impl Misbehaviour {
+    pub const ALL: [Self; 8] = {
+        use Misbehaviour::*;
+        [Eio, FailSync, TornWrite, LoseUnsynced, Hang, Sluggish, Crawl, Full]
+    };
+
+    /// As `hawser fault` takes it.
+    pub fn arguments(self) -> Vec<&'static str> {
+        match self {
+            Self::Eio => vec!["eio"],
+            Self::FailSync => vec!["fail-sync"],
+            Self::TornWrite => vec!["torn-write"],
+            Self::LoseUnsynced => vec!["lose-unsynced"],
+            Self::Hang => vec!["hang"],
+            Self::Sluggish => vec!["slow", "--delay-ms", "100"],
+            Self::Crawl => vec!["slow", "--delay-ms", "3000"],
+            Self::Full => vec!["full"],
+        }
+    }
+
+    pub fn retires_the_disk(self) -> bool {
+        matches!(self, Self::Eio | Self::FailSync | Self::TornWrite | Self::LoseUnsynced)
+    }
+}
+
+impl FileKind {
+    pub const ALL: [Self; 5] =
+        [Self::Segment, Self::Index, Self::State, Self::Journal, Self::Checkpoint];
+
+    pub fn suffix(self) -> &'static str {
+        match self {
+            Self::Segment => ".segment",
+            Self::Index => ".index",
+            Self::State => ".state",
+            Self::Journal => ".journal",
+            Self::Checkpoint => ".checkpoint",
+        }
+    }
+}

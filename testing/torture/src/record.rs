@@ -1,0 +1,202 @@
+//! Puts a cluster under load, and writes down all that is sent and answered.
+//!
+//! # Invariant
+//!
+//! The recorder needs only the brokers' addresses. It breaks nothing and judges nothing, so it
+//! runs as well against machines that something else is breaking.
+
+mod auditor;
+pub mod copies;
+mod gambler;
+mod health;
+mod offsets;
+mod pen;
+mod produce;
+mod producer;
+mod served;
+mod stock;
+mod topics;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
+use tokio::task::JoinHandle;
+
+pub use health::Health;
+pub use pen::Pen;
+pub use stock::Clients;
+use stock::StockClient;
+
+use crate::history::{Event, Moment, Partition};
+use crate::wire::Survey;
+
+/// Long enough for an overloaded machine: running out of it means stuck, not slow.
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a client waits before it tries again.
+const BACKOFF: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Load {
+    /// Idempotent producers, each with its own id and connection, beside the stock clients
+    #[arg(long, default_value_t = Load::default().producers)]
+    pub producers: usize,
+    /// What those producers send in all
+    #[arg(long, default_value_t = Load::default().rounds_per_second)]
+    pub rounds_per_second: u32,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self { producers: 100, rounds_per_second: 150 }
+    }
+}
+
+pub struct Recorder {
+    site: Site,
+    runtime: Runtime,
+    writers: Vec<JoinHandle<()>>,
+    stock: Vec<StockClient>,
+}
+
+/// What every client of the recorder shares.
+#[derive(Clone)]
+struct Site {
+    pen: Pen,
+    survey: Survey,
+    is_stopping: Arc<AtomicBool>,
+}
+
+impl Site {
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+}
+
+impl Recorder {
+    /// Creates the topics and starts every client. Their logs go into `dir`.
+    pub fn start(
+        brokers: &[String],
+        load: &Load,
+        clients: &Clients,
+        pen: Pen,
+        dir: &Path,
+    ) -> Result<Self> {
+        let limit = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let site = Site { pen, survey: Survey::of(brokers), is_stopping: Arc::default() };
+        runtime.block_on(topics::create(&site))?;
+        let mut recorder = Self { site, runtime, writers: Vec::new(), stock: Vec::new() };
+        recorder.start_own_clients(load)?;
+        recorder.stock = clients.start(&brokers.join(","), &recorder.site.pen, dir)?;
+        recorder.wait("the stock clients to write", || recorder.stock_clients_are_silent())?;
+        Ok(recorder)
+    }
+
+    fn start_own_clients(&mut self, load: &Load) -> Result<()> {
+        let site = &self.site;
+        for address in site.survey.addresses() {
+            self.runtime.spawn(auditor::watch_leaders(site.clone(), address.clone()));
+        }
+        let since = Moment::now();
+        self.wait("the topics", || Health::Settled.shortfall(&site.survey, since, &[]))?;
+        for (broker, address) in site.survey.brokers() {
+            self.runtime.spawn(auditor::question(site.clone(), broker, address.clone()));
+            if crate::without("groups") {
+                continue;
+            }
+            self.runtime.spawn(offsets::question(site.clone(), broker, address));
+        }
+        let pause = Duration::from_secs(load.producers as u64) / load.rounds_per_second;
+        for (number, partition) in (0..load.producers).zip(topics::without_transactions().cycle()) {
+            let producer = producer::run(site.clone(), number, partition, pause);
+            self.writers.push(self.runtime.spawn(producer));
+        }
+        self.writers
+            .extend(topics::all().map(|it| self.runtime.spawn(gambler::run(site.clone(), it))));
+        self.writers.extend(
+            offsets::groups()
+                .filter(|_| !crate::without("groups"))
+                .map(|it| self.runtime.spawn(offsets::commit(site.clone(), it))),
+        );
+        Ok(())
+    }
+
+    fn stock_clients_are_silent(&self) -> Option<String> {
+        let silent = self.stock.iter().find(|client| !client.has_written());
+        silent.map(|client| format!("{} has not", client.name()))
+    }
+
+    pub fn survey(&self) -> &Survey {
+        &self.site.survey
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
+    /// Names a partition that has not acknowledged any write sent after `since`.
+    pub fn stall(&self, since: Moment) -> Option<String> {
+        let is_stalled =
+            |it: &Partition| !self.site.pen.progress(|progress| progress.has_written(it, since));
+        let stalled = topics::all().find(is_stalled)?;
+        Some(format!("{stalled} has not: {:?}", self.survey().placement(&stalled)))
+    }
+
+    /// Tries to create a topic that nobody uses, and says why that failed.
+    pub fn refusal_of_new_topic(&self) -> Option<String> {
+        self.runtime
+            .block_on(topics::create_spare(&self.site))
+            .err()
+            .map(|error| format!("{error:#}"))
+    }
+
+    /// Polls until nothing is `lacking`, or notes in the history that the cluster is stuck.
+    pub fn wait(&self, what: &str, mut lacking: impl FnMut() -> Option<String>) -> Result<()> {
+        let start = Instant::now();
+        while let Some(lack) = lacking() {
+            if start.elapsed() > PATIENCE {
+                let waiting_for = format!("waited {PATIENCE:?} for {what}; {lack}");
+                self.site.pen.write(Event::Stuck { waiting_for: waiting_for.clone() });
+                bail!(waiting_for);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Lets every write in flight end, reads each partition, and lets the readers catch up.
+    pub fn finish(&mut self) -> Result<()> {
+        self.site.is_stopping.store(true, Ordering::Relaxed);
+        self.stock.iter_mut().for_each(StockClient::stop_writing);
+        self.wait("the last writes to be answered", || {
+            let own = self.writers.iter().filter(|writer| !writer.is_finished()).count();
+            let stock = self.stock.iter().filter(|client| !client.has_finished());
+            let stock: Vec<_> = stock.map(StockClient::name).collect();
+            (own + stock.len() > 0).then(|| format!("{own} producers and {stock:?} still wait"))
+        })?;
+        let mut last_visible = Vec::new();
+        for partition in topics::all() {
+            self.wait("a final reading", || {
+                let outcome = self.runtime.block_on(served::read(&self.site, &partition));
+                let outcome = outcome.map(|last| last_visible.push((partition.clone(), last)));
+                outcome.err().map(|error| format!("{partition}: {error:#}"))
+            })?;
+        }
+        self.wait("every reader to reach the end", || {
+            self.site.pen.progress(|progress| progress.laggard(&last_visible))
+        })
+    }
+}
+
+/// Where a run keeps its history.
+pub fn history_path(dir: &Path) -> PathBuf {
+    dir.join("history.jsonl")
+}

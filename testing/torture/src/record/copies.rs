@@ -1,0 +1,103 @@
+//! Reads every copy off a stopped broker's disk, with no cluster there to cover for it.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail};
+use bytes::{BufMut, BytesMut};
+use hawser_model::{CopyId, DiskId, NodeId, Now, Offset};
+use hawser_protocol::batch::Batch;
+use hawser_storage::fs::RealFileSystem;
+use hawser_storage::{
+    Command, Completion, Disk, Lane, Options, Owner, Priority, ReadId, RecoveredCopy,
+};
+
+use crate::history::{Event, Log};
+use crate::wire::records;
+
+const READ_BYTES: u32 = 1 << 20;
+
+/// Opening a disk may write to it, so give this a duplicate of one that is to be used again.
+pub fn read(path: &Path, cluster: &str, broker: u32) -> Result<Vec<Event>> {
+    let owner = Owner { cluster: cluster.to_owned(), node: NodeId::new(broker) };
+    let files = Arc::new(RealFileSystem::new(path));
+    let (disk, recovered) = Disk::open(files, &owner, DiskId::new(1), Options::default(), now())
+        .with_context(|| format!("cannot open {}", path.display()))?;
+    let event = |copy: &RecoveredCopy| Event::Copy {
+        topic: copy.partition.topic.get(),
+        index: copy.partition.index as i32,
+        broker: broker as i32,
+        disk: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+        log: read_copy(&disk, copy),
+    };
+    Ok(recovered.copies.iter().map(event).collect())
+}
+
+/// The first damage that [`read`] found, if any.
+pub fn damage(copies: &[Event]) -> Option<String> {
+    copies.iter().find_map(|copy| match copy {
+        Event::Copy { topic, index, log, .. } => {
+            Some(format!("{topic}/{index}: {}", log.damage.first()?))
+        }
+        _ => None,
+    })
+}
+
+fn read_copy(disk: &Disk, copy: &RecoveredCopy) -> Log {
+    let end = copy.uncommitted.last().map_or(copy.committed, |batch| batch.header.end());
+    let mut log = Log { start: copy.start.get() as i64, end: end.get() as i64, ..Log::default() };
+    log.damage.extend(copy.missing.iter().map(|range| format!("{range:?} is missing")));
+    log.damage.extend(copy.state.is_none().then(|| "its saved state is damaged".into()));
+    log.damage.extend(copy.lost_tail.then(|| "its tail is damaged".into()));
+    if let Err(error) = read_records(disk, copy, &mut log) {
+        log.damage.push(format!("{error:#}"));
+    }
+    log
+}
+
+fn read_records(disk: &Disk, copy: &RecoveredCopy, log: &mut Log) -> Result<()> {
+    let mut position = copy.start;
+    while position < copy.committed {
+        let (batches, after) = read_chunk(disk, copy.copy, position..copy.committed)?;
+        batches.iter().try_for_each(|batch| decode(batch, log))?;
+        position = after;
+    }
+    copy.uncommitted.iter().try_for_each(|batch| decode(batch, log))
+}
+
+fn read_chunk(disk: &Disk, copy: CopyId, range: Range<Offset>) -> Result<(Vec<Batch>, Offset)> {
+    let (id, from) = (ReadId(range.start.get()), range.start);
+    disk.submit(Command::Read {
+        id,
+        copy,
+        range,
+        max_bytes: READ_BYTES,
+        priority: Priority::Client,
+    });
+    let mut completions = Vec::new();
+    while disk.work(Lane::Reads, now(), &mut completions) {}
+    for completion in completions {
+        if let Completion::Read { result, .. } = completion {
+            let chunk = result.map_err(|error| anyhow!("reading from {from} gives {error:?}"))?;
+            return Ok((chunk.batches, chunk.range.end));
+        }
+    }
+    bail!("reading from {from} gives nothing")
+}
+
+fn decode(batch: &Batch, log: &mut Log) -> Result<()> {
+    let mut bytes = BytesMut::new();
+    bytes.put_u64(batch.header.base.get());
+    bytes.put_u32((size_of::<u32>() + batch.body.len()).try_into()?);
+    bytes.put_u32(batch.header.epoch.get());
+    bytes.put_slice(&batch.body);
+    let (records, _) = records::take_batch(&mut bytes.freeze())?.context("a batch is cut short")?;
+    log.records.extend(records.into_iter().filter(|stored| stored.offset >= log.start));
+    Ok(())
+}
+
+/// Time stands still, so nothing falls due but the reads.
+fn now() -> Now {
+    Now::default()
+}

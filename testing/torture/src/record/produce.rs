@@ -1,0 +1,154 @@
+//! Makes up batches, sends them once, and sorts the answers by what they say about the log.
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
+use rand::Rng;
+
+use super::{Pen, Site, topics};
+use crate::history::{Event, Partition, Tag};
+use crate::wire::records::{self, Payload, Stamp};
+use crate::wire::{Connection, topic_name};
+
+const PRODUCE_VERSION: i16 = 9;
+const BROKER_TIMEOUT_MS: i32 = 1_500;
+const KEYS: f64 = 500.0;
+/// How often a write goes to any broker, as from a client with old metadata.
+const STRAY_CHANCE: f64 = 0.1;
+
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub tags: Vec<Tag>,
+    bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Written {
+        base: i64,
+    },
+    MaybeWritten,
+    /// Not written; try again.
+    Refused(ResponseError),
+    /// Not written; trying again is useless.
+    Rejected(ResponseError),
+}
+
+/// One writer's way to one partition.
+pub struct Channel {
+    pub site: Site,
+    partition: Partition,
+    connection: Connection,
+    acks: i16,
+    records_made: u64,
+}
+
+impl Channel {
+    pub fn new(site: Site, partition: Partition, acks: i16) -> Self {
+        let connection = Connection::to(site.survey.any_address());
+        Self { site, partition, connection, acks, records_made: 0 }
+    }
+
+    /// Notes its records as sent.
+    pub fn make_batch(&mut self, writer: &str, stamp: Stamp) -> Batch {
+        let count = rand::random_range(1..=3);
+        let payloads: Vec<Payload> = (0..count).map(|_| self.make_payload(writer)).collect();
+        for Payload { tag, key, value } in &payloads {
+            self.site.pen.write(Event::Sent {
+                record: tag.clone(),
+                partition: self.partition.clone(),
+                key: key.clone(),
+                digest: records::digest(value.as_ref()),
+                transaction: None,
+            });
+        }
+        let bytes = records::encode(stamp, &payloads);
+        Batch { tags: payloads.into_iter().map(|payload| payload.tag).collect(), bytes }
+    }
+
+    fn make_payload(&mut self, writer: &str) -> Payload {
+        let mut rng = rand::rng();
+        self.records_made += 1;
+        let is_keyed = self.partition.topic == topics::LATEST;
+        // Now and then one is large enough to take another path to the disk.
+        let most_bytes = if rng.random_ratio(1, 1000) { 300_000 } else { 500 };
+        let mut value = vec![0; rng.random_range(1..most_bytes)];
+        rng.fill(&mut value[..]);
+        Payload {
+            tag: Tag::new(writer, self.records_made),
+            key: is_keyed.then(|| format!("key-{}", skewed_key(&mut rng))),
+            value: (!is_keyed || rng.random_ratio(3, 4)).then(|| value.into()),
+        }
+    }
+
+    /// One attempt at each batch, all in flight together.
+    pub async fn send(&mut self, batches: &[Batch]) -> Vec<Answer> {
+        let leader = self.site.survey.leader_address(&self.partition);
+        let leader = leader.filter(|_| !rand::random_bool(STRAY_CHANCE));
+        self.connection.point_at(leader.as_deref().unwrap_or(self.site.survey.any_address()));
+        let requests: Vec<_> = batches.iter().map(|batch| self.request(batch)).collect();
+        match self.connection.pipeline(PRODUCE_VERSION, &requests).await {
+            Ok(responses) => responses.iter().map(Answer::from).collect(),
+            Err(_) => vec![Answer::MaybeWritten; batches.len()],
+        }
+    }
+
+    fn request(&self, batch: &Batch) -> ProduceRequest {
+        let partition = PartitionProduceData::default()
+            .with_index(self.partition.index)
+            .with_records(Some(batch.bytes.clone()));
+        let topic = TopicProduceData::default()
+            .with_name(topic_name(&self.partition.topic))
+            .with_partition_data(vec![partition]);
+        ProduceRequest::default()
+            .with_acks(self.acks)
+            .with_timeout_ms(BROKER_TIMEOUT_MS)
+            .with_topic_data(vec![topic])
+    }
+}
+
+impl Batch {
+    pub fn note_acked(&self, pen: &Pen, base: i64) {
+        for (offset, tag) in (base..).zip(&self.tags) {
+            pen.write(Event::Acked { record: tag.clone(), offset });
+        }
+    }
+
+    pub fn note_refused(&self, pen: &Pen, error: ResponseError) {
+        for tag in &self.tags {
+            pen.write(Event::Refused { record: tag.clone(), error: format!("{error:?}") });
+        }
+    }
+
+    pub fn note_rejected(&self, pen: &Pen, error: ResponseError) {
+        let Tag { owner, number } = &self.tags[0];
+        let error = format!("the batch that begins with #{number} got {error:?}");
+        pen.write(Event::Complaint { client: owner.clone(), error });
+    }
+}
+
+impl From<&ProduceResponse> for Answer {
+    fn from(response: &ProduceResponse) -> Self {
+        use ResponseError::*;
+        let answer = &response.responses[0].partition_responses[0];
+        match ResponseError::try_from_code(answer.error_code) {
+            None => Self::Written { base: answer.base_offset },
+            // The only codes that librdkafka and franz-go take to mean so.
+            Some(RequestTimedOut | NotEnoughReplicasAfterAppend) => Self::MaybeWritten,
+            Some(
+                error @ (NotLeaderOrFollower
+                | LeaderNotAvailable
+                | NotEnoughReplicas
+                | KafkaStorageError
+                | UnknownTopicOrPartition),
+            ) => Self::Refused(error),
+            Some(error) => Self::Rejected(error),
+        }
+    }
+}
+
+/// Some keys are overwritten all the time, and others rest long enough for a tombstone to go.
+fn skewed_key(rng: &mut impl Rng) -> u32 {
+    KEYS.powf(rng.random()) as u32
+}

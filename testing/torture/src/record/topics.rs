@@ -1,0 +1,113 @@
+//! The topics that a run writes to. Their segments are small, so that they roll under the faults.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::CreateTopicsRequest;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+
+use super::{BACKOFF, PATIENCE, Site};
+use crate::history::{Cleanup, Event, Moment, Partition};
+use crate::wire::{Connection, View, text, topic_name};
+
+/// Kept whole, and used by every kind of client.
+pub const SCANS: &str = "scans";
+/// Written in transactions.
+pub const LEDGER: &str = "ledger";
+/// Compacted.
+pub const LATEST: &str = "latest";
+
+const COPIES: i16 = 3;
+const CREATE_TOPICS_VERSION: i16 = 5;
+
+struct Topic {
+    name: &'static str,
+    partitions: i32,
+    cleanup: Cleanup,
+}
+
+const TOPICS: &[Topic] = &[
+    Topic { name: SCANS, partitions: 12, cleanup: Cleanup::KeepAll },
+    Topic { name: LEDGER, partitions: 4, cleanup: Cleanup::KeepAll },
+    Topic { name: "recent", partitions: 3, cleanup: Cleanup::Expire },
+    Topic { name: LATEST, partitions: 3, cleanup: Cleanup::Compact },
+];
+
+pub fn all() -> impl Iterator<Item = Partition> + Clone {
+    TOPICS
+        .iter()
+        .flat_map(|topic| (0..topic.partitions).map(|index| Partition::new(topic.name, index)))
+}
+
+pub fn without_transactions() -> impl Iterator<Item = Partition> + Clone {
+    all().filter(|partition| partition.topic != LEDGER)
+}
+
+pub fn kept_whole() -> impl Iterator<Item = Partition> {
+    all().filter(|partition| [SCANS, LEDGER].contains(&partition.topic.as_str()))
+}
+
+pub(super) async fn create(site: &Site) -> Result<()> {
+    let start = Instant::now();
+    for topic in TOPICS {
+        let number = loop {
+            match topic.create(site.survey.any_address()).await {
+                Ok(number) => break number,
+                Err(error) if start.elapsed() > PATIENCE => return Err(error),
+                Err(_) => tokio::time::sleep(BACKOFF).await,
+            }
+        };
+        site.pen.write(Event::Topic { name: topic.name.into(), number, cleanup: topic.cleanup });
+    }
+    Ok(())
+}
+
+/// Only the controllers can say whether it exists, since its name is new.
+pub(super) async fn create_spare(site: &Site) -> Result<()> {
+    let topic = CreatableTopic::default()
+        .with_name(topic_name(&format!("spare-{}", Moment::now().0)))
+        .with_num_partitions(1)
+        .with_replication_factor(COPIES);
+    create_one(&mut Connection::to(site.survey.any_address()), topic).await
+}
+
+/// Succeeds also if it is there already.
+async fn create_one(connection: &mut Connection, topic: CreatableTopic) -> Result<()> {
+    let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(5_000);
+    let response = connection.call(CREATE_TOPICS_VERSION, request).await?;
+    let result = response.topics.first().context("the answer names no topic")?;
+    let is_there = [0, ResponseError::TopicAlreadyExists.code()].contains(&result.error_code);
+    ensure!(is_there, "cannot create {:?}: {:?}", result.name, result.error_message);
+    Ok(())
+}
+
+impl Topic {
+    async fn create(&self, address: &str) -> Result<u32> {
+        let mut connection = Connection::to(address).with_patience(Duration::from_secs(10));
+        let config = |&(name, value): &(&str, &str)| {
+            CreatableTopicConfig::default().with_name(text(name)).with_value(Some(text(value)))
+        };
+        let topic = CreatableTopic::default()
+            .with_name(topic_name(self.name))
+            .with_num_partitions(self.partitions)
+            .with_replication_factor(COPIES)
+            .with_configs(self.settings().iter().map(config).collect());
+        create_one(&mut connection, topic).await?;
+        let view = View::ask(&mut connection).await?;
+        view.topic_numbers.get(self.name).copied().context("the new topic is not listed")
+    }
+
+    fn settings(&self) -> &'static [(&'static str, &'static str)] {
+        match self.cleanup {
+            Cleanup::KeepAll => &[("segment.ms", "5000")],
+            Cleanup::Expire => &[("segment.ms", "1000"), ("retention.ms", "3000")],
+            Cleanup::Compact if crate::without("compaction") => &[],
+            Cleanup::Compact => &[
+                ("segment.ms", "1000"),
+                ("cleanup.policy", "compact"),
+                ("delete.retention.ms", "1000"),
+            ],
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! One run: a cluster under load, a story of faults, and a verdict on the history.
+//!
+//! Whatever the story, a trial ends alike: the cluster must heal, every write must be answered,
+//! every reader must catch up, and then each copy is read off its stopped broker's disk.
+
+mod setup;
+mod slots;
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use hawser_harness::Sandbox;
+use tokio::sync::OwnedMutexGuard;
+
+pub use setup::Setup;
+use slots::Slot;
+
+use crate::check::{Summary, check};
+use crate::history::{self, Event, Moment};
+use crate::nemesis::operator::{Desk, Operator};
+use crate::nemesis::plan::{self, Scope, Step};
+use crate::nemesis::{DiskAt, Fault, Nemesis};
+use crate::record::{Clients, Health, Pen, Recorder, copies, history_path};
+
+const LOG_LINES_SHOWN: usize = 12;
+
+pub struct Trial {
+    recorder: Recorder,
+    nemesis: Nemesis,
+    pen: Pen,
+    scope: Scope,
+    desk: Desk,
+    /// Disks that have rotted and not yet been seen sound.
+    rotten: Vec<DiskAt>,
+}
+
+/// Runs the faults that `seed` draws.
+pub fn random(seed: u64, rounds: u32) -> Result<Summary> {
+    let outcome = run(Setup::from_seed(seed), |trial| {
+        plan::draw(seed, trial.scope, rounds).iter().try_for_each(|step| trial.take(step))
+    });
+    outcome.with_context(|| {
+        format!("seed {seed} failed; to run it again: torture run --seed {seed} --rounds {rounds}")
+    })
+}
+
+/// Fails with the fault timeline and the evidence, and then keeps the run's folder.
+pub fn run(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) -> Result<Summary> {
+    let clients = Clients::install()?;
+    Sandbox::install_tools()?;
+    hawser_harness::binary()?;
+    let _slot = Slot::take();
+    let dir = tempfile::Builder::new().prefix("hawser-torture-").tempdir()?.keep();
+    let pen = Pen::create(&history_path(&dir))?;
+    // A thread of its own, since a sandbox is never left.
+    let told = std::thread::scope(|scope| {
+        scope.spawn(|| tell(&setup, &clients, &pen, &dir, story)).join()
+    });
+    pen.flush()?;
+    let entries = history::load(&[history_path(&dir)])?;
+    let verdict = check(&entries);
+    let told = told.unwrap_or_else(|_| Err(anyhow!("the harness panicked")));
+    if told.is_ok() && verdict.broken.is_empty() {
+        fs::remove_dir_all(&dir)?;
+        return Ok(verdict.summary);
+    }
+    let timeline = history::timeline(&entries);
+    let report = match told {
+        Ok(()) => format!("{setup:?}\n{timeline}{verdict}"),
+        Err(error) => format!("{setup:?}\n{timeline}{verdict}\nCUT SHORT: {error:#}"),
+    };
+    fs::write(dir.join("report.txt"), &report)?;
+    bail!("{report}\nThe history, logs and disks are kept in {}", dir.display())
+}
+
+fn tell(
+    setup: &Setup,
+    clients: &Clients,
+    pen: &Pen,
+    dir: &Path,
+    story: impl FnOnce(&mut Trial) -> Result<()>,
+) -> Result<()> {
+    let sandbox = Sandbox::enter()?;
+    if setup.needs_root && sandbox.is_none() {
+        eprintln!("SKIPPED: only root can cut networks and mount file systems");
+        return Ok(());
+    }
+    let mut trial = Trial::start(setup, clients, pen, dir, sandbox.as_ref())?;
+    let outcome = story(&mut trial).and_then(|()| trial.conclude());
+    if outcome.is_err() {
+        trial.keep_status(dir);
+    }
+    trial.note_crashes();
+    outcome
+}
+
+impl Trial {
+    fn start(
+        setup: &Setup,
+        clients: &Clients,
+        pen: &Pen,
+        dir: &Path,
+        sandbox: Option<&Sandbox>,
+    ) -> Result<Self> {
+        let network = sandbox.is_some();
+        let scope =
+            Scope { brokers: setup.brokers, network, real_disks: setup.real_disks && network };
+        let nemesis = Nemesis::start(setup.shape(), dir, scope, sandbox)?;
+        let brokers: Vec<_> =
+            nemesis.cluster().brokers().filter_map(|it| it.kafka.clone()).collect();
+        pen.note(format!("the load starts at {:?} since 1970", std::time::UNIX_EPOCH.elapsed()?));
+        let recorder = Recorder::start(&brokers, &setup.load, clients, pen.clone(), dir)?;
+        let desk = Desk::default();
+        if let Some(seed) = setup.moves {
+            let operator = Operator::new(recorder.survey().clone(), pen.clone(), seed);
+            recorder.runtime().spawn(operator.work(desk.clone()));
+        }
+        let trial = Self { recorder, nemesis, pen: pen.clone(), scope, desk, rotten: Vec::new() };
+        trial.progress()?;
+        Ok(trial)
+    }
+
+    fn take(&mut self, step: &Step) -> Result<()> {
+        match step {
+            Step::Inject(fault) => self.inject(fault),
+            Step::Lift(fault) => self.lift(fault),
+            Step::Sleep(time) => self.sleep(*time),
+            Step::Progress => self.progress(),
+            Step::Heal => self.heal(),
+        }
+    }
+
+    pub fn inject(&mut self, fault: &Fault) -> Result<()> {
+        self.pen.note(format!("inject {fault:?}"));
+        self.rotten.extend(fault.rotten_disk());
+        self.nemesis.inject(fault)
+    }
+
+    pub fn lift(&mut self, fault: &Fault) -> Result<()> {
+        self.pen.note(format!("lift   {fault:?}"));
+        self.nemesis.lift(fault)
+    }
+
+    pub fn sleep(&self, time: Duration) -> Result<()> {
+        std::thread::sleep(time);
+        self.expect_no_casualty()
+    }
+
+    /// Every partition must take a write.
+    pub fn progress(&self) -> Result<()> {
+        let since = Moment::now();
+        self.wait("every partition to take a write", || self.recorder.stall(since))
+    }
+
+    /// No partition may take a write for this long.
+    pub fn outage(&self, time: Duration) -> Result<()> {
+        let since = Moment::now();
+        self.sleep(time)?;
+        self.pen.write(Event::Outage { since });
+        Ok(())
+    }
+
+    /// The controllers must be able to make a change.
+    pub fn quorum(&self) -> Result<()> {
+        self.wait("the controllers to create a topic", || self.recorder.refusal_of_new_topic())
+    }
+
+    /// Every partition must get back to three copies in sync, on the brokers that are not `absent`.
+    pub fn protected_without(&self, absent: &[u32]) -> Result<()> {
+        // An acknowledgement proves that the metadata has caught up with any copy that is gone.
+        self.progress()?;
+        self.health(Health::Protected, absent)
+    }
+
+    /// Every node must be ready, all rot repaired, and every partition protected.
+    pub fn heal(&mut self) -> Result<()> {
+        let _seat = self.sit_down();
+        self.wait("every node to be ready", || {
+            let unready = self.nemesis.cluster().nodes().iter().find(|node| !node.is_ready())?;
+            Some(format!("node {} is not", unready.id))
+        })?;
+        self.protected_without(&[])?;
+        for disk in std::mem::take(&mut self.rotten) {
+            self.wait(&format!("the rot on {disk:?} to be repaired"), || self.rot_on(disk))?;
+        }
+        Ok(())
+    }
+
+    pub fn nemesis(&self) -> &Nemesis {
+        &self.nemesis
+    }
+
+    pub fn recorder(&self) -> &Recorder {
+        &self.recorder
+    }
+
+    /// Polls until nothing is `lacking`, for as long as no node has crashed.
+    pub fn wait(&self, what: &str, mut lacking: impl FnMut() -> Option<String>) -> Result<()> {
+        self.recorder.wait(what, || lacking().filter(|_| self.nemesis.casualty().is_none()))?;
+        self.pen.note(format!("       done waiting for {what}"));
+        self.expect_no_casualty()
+    }
+
+    fn health(&self, health: Health, absent: &[u32]) -> Result<()> {
+        let cluster = self.nemesis.cluster();
+        let absent: Vec<_> =
+            absent.iter().filter_map(|&id| cluster.node(id).kafka.clone()).collect();
+        let (since, survey) = (Moment::now(), self.recorder.survey());
+        self.wait(&format!("every partition to be {health:?}"), || {
+            health.shortfall(survey, since, &absent)
+        })
+    }
+
+    /// Looks at a duplicate, so that the broker must find the rot by itself.
+    fn rot_on(&self, disk: DiskAt) -> Option<String> {
+        const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+        let duplicate = self.nemesis.path(disk).with_extension("duplicate");
+        let found = self.nemesis.duplicate(disk, &duplicate).and_then(|()| {
+            copies::read(&duplicate, &self.recorder.survey().cluster_name(), disk.node)
+        });
+        let damage =
+            found.map_or_else(|error| Some(format!("{error:#}")), |found| copies::damage(&found));
+        damage.inspect(|_| std::thread::sleep(LOOK_INTERVAL))
+    }
+
+    fn sit_down(&self) -> OwnedMutexGuard<()> {
+        self.recorder.runtime().block_on(self.desk.clone().lock_owned())
+    }
+
+    fn conclude(&mut self) -> Result<()> {
+        self.heal()?;
+        std::mem::forget(self.sit_down());
+        self.quorum()?;
+        self.health(Health::Settled, &[])?;
+        self.recorder.finish()?;
+        self.expect_no_casualty()?;
+        self.pen.note("the cluster stops");
+        self.nemesis.stop_all()?;
+        let name = self.recorder.survey().cluster_name();
+        for broker in self.nemesis.cluster().brokers() {
+            for disk in &broker.disks {
+                copies::read(disk, &name, broker.id)?.into_iter().for_each(|it| self.pen.write(it));
+            }
+        }
+        Ok(())
+    }
+
+    fn expect_no_casualty(&self) -> Result<()> {
+        self.nemesis.casualty().map_or(Ok(()), |node| bail!("node {} has died", node.id))
+    }
+
+    fn note_crashes(&self) {
+        let casualty = self.nemesis.casualty().map(|node| node.id);
+        for node in self.nemesis.cluster().nodes() {
+            let log = node.log_text();
+            let evidence = match log.find("panicked") {
+                Some(at) => log[at..].lines().take(LOG_LINES_SHOWN).collect::<Vec<_>>().join("\n"),
+                None if casualty == Some(node.id) => node.log_tail(LOG_LINES_SHOWN),
+                None => continue,
+            };
+            self.pen.write(Event::Crashed { node: node.id, evidence });
+        }
+    }
+
+    /// Asks each node what it is waiting for, while it can still be asked.
+    fn keep_status(&self, dir: &Path) {
+        for node in self.nemesis.cluster().brokers() {
+            let status = self.nemesis.cluster().hawser(&["status", "--http", &node.http]);
+            let path = dir.join(format!("node-{}/status.txt", node.id));
+            let _ = fs::write(path, status.unwrap_or_else(|error| format!("{error:#}")));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The cluster and the load that a trial starts with.
+
+use hawser_harness::{Builder, Cluster};
+
+use crate::record::Load;
+
+/// A scrub must come round within a trial.
+const ALWAYS: &[(&str, &str)] =
+    &[("storage.scrub_pause", "2s"), ("storage.scrub_bytes_per_second", "8 MiB")];
+
+/// Small enough that followers fall off the memory tail, state is saved, journals are recycled and
+/// controllers take snapshots every few seconds; and impatient, so that repairs meet the faults.
+const CRAMPED: &[(&str, &str)] = &[
+    ("broker.tail_bytes", "262144"),
+    ("broker.replay_bytes", "16384"),
+    ("broker.backfill_chunk_bytes", "32768"),
+    ("storage.checkpoint_bytes", "1 MiB"),
+    ("storage.checkpoint_interval", "2s"),
+    ("storage.flush_bytes", "128 KiB"),
+    ("storage.index_interval_bytes", "4 KiB"),
+    ("controller.leadership_return_delay", "2s"),
+    ("controller.balance_delay", "5s"),
+    ("controller.snapshot_bytes", "16384"),
+    ("controller.repair_grace", "3s"),
+];
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub brokers: u32,
+    /// Otherwise the nodes run on their defaults.
+    pub cramped: bool,
+    /// Each disk is a loop-mounted ext4, if we are root.
+    pub real_disks: bool,
+    /// Without root, the story is skipped.
+    pub needs_root: bool,
+    /// The seed of an operator who keeps moving copies.
+    pub moves: Option<u64>,
+    pub load: Load,
+}
+
+impl Default for Setup {
+    /// With three brokers, any fault hits every partition.
+    fn default() -> Self {
+        let load = Load::default();
+        Self { brokers: 3, cramped: true, real_disks: false, needs_root: false, moves: None, load }
+    }
+}
+
+impl Setup {
+    pub fn from_seed(seed: u64) -> Self {
+        Self {
+            brokers: [5, 4, 5, 3, 5][seed as usize % 5],
+            cramped: !seed.is_multiple_of(3),
+            real_disks: seed.is_multiple_of(2),
+            moves: Some(seed).filter(|_| !crate::without("moves")),
+            ..Self::default()
+        }
+    }
+
+    pub fn as_root() -> Self {
+        Self { needs_root: true, ..Self::default() }
+    }
+
+    pub fn on_real_disks() -> Self {
+        Self { real_disks: true, ..Self::as_root() }
+    }
+
+    pub(super) fn shape(&self) -> Builder {
+        let settings = ALWAYS.iter().chain(if self.cramped { CRAMPED } else { &[] });
+        settings.fold(Cluster::builder(), |shape, (key, value)| shape.set(key, value))
+    }
+}

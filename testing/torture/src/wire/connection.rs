@@ -1,0 +1,108 @@
+//! One connection to a broker, made when first needed.
+//!
+//! # Invariant
+//!
+//! Any error or timeout closes the socket, so an answer is never paired with the wrong request.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::{BufMut, Bytes, BytesMut};
+use kafka_protocol::messages::{RequestHeader, ResponseHeader};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::text;
+
+/// Shorter than most faults, so that they cause retries.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_RESPONSE_BYTES: u32 = 64 << 20;
+
+#[derive(Debug)]
+pub struct Connection {
+    address: String,
+    socket: Option<TcpStream>,
+    patience: Duration,
+}
+
+impl Connection {
+    pub fn to(address: &str) -> Self {
+        Self { address: address.to_owned(), socket: None, patience: REQUEST_TIMEOUT }
+    }
+
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Keeps the socket if it leads there already.
+    pub fn point_at(&mut self, address: &str) {
+        if self.address != address {
+            (self.address, self.socket) = (address.to_owned(), None);
+        }
+    }
+
+    pub async fn call<R: Request>(&mut self, version: i16, request: R) -> Result<R::Response> {
+        Ok(self.pipeline(version, &[request]).await?.remove(0))
+    }
+
+    /// Sends every request before it reads any answer.
+    pub async fn pipeline<R: Request>(
+        &mut self,
+        version: i16,
+        requests: &[R],
+    ) -> Result<Vec<R::Response>> {
+        let (socket, address) = (self.socket.take(), &self.address);
+        let exchange = async {
+            let mut socket = match socket {
+                Some(socket) => socket,
+                None => TcpStream::connect(address).await?,
+            };
+            socket.set_nodelay(true)?;
+            socket.write_all(&encode(version, requests)?).await?;
+            let mut responses = Vec::new();
+            for correlation_id in 0..requests.len() {
+                responses.push(receive::<R>(&mut socket, version, correlation_id as i32).await?);
+            }
+            anyhow::Ok((socket, responses))
+        };
+        let outcome = timeout(self.patience, exchange).await;
+        let (socket, responses) =
+            outcome.with_context(|| format!("{address} did not answer"))??;
+        self.socket = Some(socket);
+        Ok(responses)
+    }
+}
+
+fn encode<R: Request>(version: i16, requests: &[R]) -> Result<BytesMut> {
+    let mut frames = BytesMut::new();
+    for (correlation_id, request) in (0..).zip(requests) {
+        let header = RequestHeader::default()
+            .with_request_api_key(R::KEY)
+            .with_request_api_version(version)
+            .with_correlation_id(correlation_id)
+            .with_client_id(Some(text("torture")));
+        let mut frame = BytesMut::new();
+        header.encode(&mut frame, R::header_version(version))?;
+        request.encode(&mut frame, version)?;
+        frames.put_u32(frame.len().try_into()?);
+        frames.put(frame);
+    }
+    Ok(frames)
+}
+
+async fn receive<R: Request>(
+    socket: &mut TcpStream,
+    version: i16,
+    correlation_id: i32,
+) -> Result<R::Response> {
+    let length = socket.read_u32().await?;
+    ensure!(length <= MAX_RESPONSE_BYTES, "an answer claims {length} bytes");
+    let mut frame = vec![0; length as usize];
+    socket.read_exact(&mut frame).await?;
+    let mut frame = Bytes::from(frame);
+    let header = ResponseHeader::decode(&mut frame, R::Response::header_version(version))?;
+    ensure!(header.correlation_id == correlation_id, "an answer came out of turn");
+    R::Response::decode(&mut frame, version)
+}

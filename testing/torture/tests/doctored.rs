@@ -1,0 +1,431 @@
+//! Shows that each check can fail: a sound history passes, and each lie told in it is caught.
+
+use hawser_torture::check::Promise::{self, *};
+use hawser_torture::check::check;
+use hawser_torture::history::{
+    Cleanup, Content, Entry, Event, Log, Moment, Outcome, Partition, Stored, Tag,
+};
+
+const TOPICS: [(&str, Cleanup); 4] = [
+    ("scans", Cleanup::KeepAll),
+    ("ledger", Cleanup::KeepAll),
+    ("recent", Cleanup::Expire),
+    ("latest", Cleanup::Compact),
+];
+const SCANS: usize = 0;
+const LEDGER: usize = 1;
+const RECENT: usize = 2;
+const LATEST: usize = 3;
+const DIGEST: Option<u32> = Some(7);
+
+/// A history in the making. Each topic has one partition.
+#[derive(Default)]
+struct Story {
+    events: Vec<Event>,
+    logs: [Log; 4],
+}
+
+fn tag(text: &str) -> Tag {
+    text.to_owned().try_into().unwrap()
+}
+
+fn partition(topic: usize) -> Partition {
+    Partition::new(TOPICS[topic].0, 0)
+}
+
+impl Story {
+    fn sound() -> Self {
+        let mut story = Self::default();
+        for (number, (name, cleanup)) in (0..).zip(TOPICS) {
+            story.say(Event::Topic { name: name.into(), number, cleanup });
+        }
+        for (reader, topic) in [("biller", "scans"), ("banker", "ledger")] {
+            story.say(Event::Reader {
+                reader: reader.into(),
+                team: reader.into(),
+                topic: topic.into(),
+            });
+        }
+        story.say(Event::Leader { partition: partition(SCANS), epoch: 1, broker: 1 });
+        for record in ["truck#0", "truck#1", "truck#2"] {
+            let offset = story.write(SCANS, record, None, DIGEST, None);
+            story.read("biller", SCANS, offset, record);
+        }
+        story.transact("clerk#1", ["clerk.0#0", "clerk.0#1"], Outcome::Committed, Content::Commit);
+        story.read("banker", LEDGER, 0, "clerk.0#0");
+        story.read("banker", LEDGER, 1, "clerk.0#1");
+        story.transact("clerk#2", ["clerk.0#2", "clerk.0#3"], Outcome::Aborted, Content::Abort);
+        story.write(RECENT, "van#0", None, DIGEST, None);
+        story.write(RECENT, "van#1", None, DIGEST, None);
+        story.write(LATEST, "bike#0", Some("a"), DIGEST, None);
+        story.write(LATEST, "bike#1", Some("a"), None, None);
+        story.write(LATEST, "bike#2", Some("b"), DIGEST, None);
+        for offset in [1, 2] {
+            story.say(Event::OffsetSent { group: "billing".into(), offset });
+            story.say(Event::OffsetAcked { group: "billing".into(), offset });
+        }
+        story
+    }
+
+    fn say(&mut self, event: Event) {
+        self.events.push(event);
+    }
+
+    /// The moment of the next event.
+    fn now(&self) -> Moment {
+        Moment(self.events.len() as u64)
+    }
+
+    fn send(
+        &mut self,
+        topic: usize,
+        record: &str,
+        key: Option<&str>,
+        digest: Option<u32>,
+        transaction: Option<&str>,
+    ) -> Content {
+        let (record, key, transaction) = (tag(record), key.map(String::from), transaction.map(tag));
+        let transactional = transaction.is_some();
+        let content =
+            Content::Data { record: record.clone(), key: key.clone(), digest, transactional };
+        self.say(Event::Sent { record, partition: partition(topic), key, digest, transaction });
+        content
+    }
+
+    fn store(&mut self, topic: usize, content: Content) -> i64 {
+        let log = &mut self.logs[topic];
+        log.records.push(Stored {
+            offset: log.end,
+            leader_epoch: 1,
+            producer: 1,
+            producer_epoch: 0,
+            content,
+        });
+        log.end += 1;
+        log.end - 1
+    }
+
+    fn write(
+        &mut self,
+        topic: usize,
+        record: &str,
+        key: Option<&str>,
+        digest: Option<u32>,
+        transaction: Option<&str>,
+    ) -> i64 {
+        let content = self.send(topic, record, key, digest, transaction);
+        let offset = self.store(topic, content);
+        self.say(Event::Acked { record: tag(record), offset });
+        offset
+    }
+
+    fn scan(&mut self, record: &str) -> i64 {
+        self.write(SCANS, record, None, DIGEST, None)
+    }
+
+    fn transact(
+        &mut self,
+        transaction: &str,
+        records: [&str; 2],
+        outcome: Outcome,
+        marker: Content,
+    ) {
+        for record in records {
+            self.write(LEDGER, record, None, DIGEST, Some(transaction));
+        }
+        self.store(LEDGER, marker);
+        self.say(Event::TransactionEnded { transaction: tag(transaction), outcome });
+    }
+
+    fn read(&mut self, reader: &str, topic: usize, offset: i64, record: &str) {
+        let (reader, partition) = (reader.into(), partition(topic));
+        self.say(Event::Read { reader, partition, offset, record: tag(record), digest: DIGEST });
+    }
+
+    fn end_offset(&mut self, asked: Moment, offset: i64) {
+        self.say(Event::EndOffset { asked, broker: 1, partition: partition(SCANS), offset });
+    }
+
+    fn group_offset(&mut self, offset: Option<i64>) {
+        self.say(Event::OffsetFetched {
+            asked: self.now(),
+            broker: 1,
+            group: "billing".into(),
+            offset,
+        });
+    }
+
+    /// Ends with each log served, and lying alike on three brokers.
+    fn ending(&self) -> Vec<Event> {
+        let mut events = Vec::new();
+        for (topic, log) in self.logs.iter().enumerate() {
+            events.push(Event::Served {
+                partition: partition(topic),
+                brokers: vec![1, 2, 3],
+                log: log.clone(),
+            });
+            events.extend((1..=3).map(|broker| Event::Copy {
+                topic: topic as u32,
+                index: 0,
+                broker,
+                disk: "disk-0".into(),
+                log: log.clone(),
+            }));
+        }
+        events
+    }
+
+    fn broken(self, ending: Vec<Event>) -> Vec<Promise> {
+        let events = self.events.into_iter().chain(ending);
+        let entries: Vec<_> =
+            (0..).zip(events).map(|(at, event)| Entry { at: Moment(at), event }).collect();
+        check(&entries).broken.into_iter().map(|(promise, _)| promise).collect()
+    }
+}
+
+fn broken_after(doctor: impl FnOnce(&mut Story)) -> Vec<Promise> {
+    let mut story = Story::sound();
+    doctor(&mut story);
+    let ending = story.ending();
+    story.broken(ending)
+}
+
+#[track_caller]
+fn catches(promise: Promise, doctor: impl FnOnce(&mut Story)) {
+    let broken = broken_after(doctor);
+    assert!(broken.contains(&promise), "{promise:?} is not among {broken:?}");
+}
+
+#[track_caller]
+fn allows(doctor: impl FnOnce(&mut Story)) {
+    assert_eq!(broken_after(doctor), []);
+}
+
+/// The ending opens with `scans` as served, then its three copies.
+#[track_caller]
+fn catches_in_the_ending(promise: Promise, doctor: impl FnOnce(&mut Vec<Event>)) {
+    let story = Story::sound();
+    let mut ending = story.ending();
+    doctor(&mut ending);
+    let broken = story.broken(ending);
+    assert!(broken.contains(&promise), "{promise:?} is not among {broken:?}");
+}
+
+#[track_caller]
+fn catches_in_one_copy(promise: Promise, doctor: impl FnOnce(&mut Log)) {
+    catches_in_the_ending(promise, |ending| match &mut ending[2] {
+        Event::Copy { log, .. } => doctor(log),
+        other => panic!("{other:?} is not a copy"),
+    });
+}
+
+#[test]
+fn a_sound_history_passes() {
+    allows(|_| {});
+}
+
+#[test]
+fn a_lost_write_is_caught_even_in_one_copy() {
+    catches(AcknowledgedWritesSurvive, |story| drop(story.logs[SCANS].records.pop()));
+    catches_in_one_copy(AcknowledgedWritesSurvive, |log| drop(log.records.remove(0)));
+    catches_in_the_ending(AcknowledgedWritesSurvive, |ending| drop(ending.remove(0)));
+}
+
+#[test]
+fn retention_may_drop_only_what_lies_before_the_start() {
+    let expire = |story: &mut Story, topic: usize| {
+        story.logs[topic].records.remove(0);
+        story.logs[topic].start = 1;
+    };
+    allows(|story| expire(story, RECENT));
+    catches(AcknowledgedWritesSurvive, |story| expire(story, SCANS));
+    catches(AcknowledgedWritesSurvive, |story| drop(story.logs[RECENT].records.remove(0)));
+}
+
+#[test]
+fn compaction_may_drop_neither_the_latest_value_nor_a_tombstone_that_still_covers_one() {
+    allows(|story| drop(story.logs[LATEST].records.remove(0)));
+    allows(|story| drop(story.logs[LATEST].records.drain(..2)));
+    catches(AcknowledgedWritesSurvive, |story| drop(story.logs[LATEST].records.remove(1)));
+    catches(AcknowledgedWritesSurvive, |story| drop(story.logs[LATEST].records.remove(2)));
+}
+
+#[test]
+fn a_doubled_or_reordered_write_is_caught() {
+    catches(EachWriteLandsOnceAndInOrder, |story| {
+        story.store(SCANS, story.logs[SCANS].records[2].content.clone());
+    });
+    catches(EachWriteLandsOnceAndInOrder, |story| {
+        story.scan("truck#4");
+        story.scan("truck#3");
+    });
+}
+
+#[test]
+fn a_repeat_must_get_its_first_offset() {
+    allows(|story| story.say(Event::Acked { record: tag("truck#1"), offset: 1 }));
+    catches(EachWriteLandsOnceAndInOrder, |story| {
+        story.say(Event::Acked { record: tag("truck#1"), offset: 3 })
+    });
+}
+
+#[test]
+fn a_record_that_was_never_sent_or_is_altered_or_astray_or_was_refused_is_caught() {
+    let data = |record, digest| Content::Data {
+        record: tag(record),
+        key: None,
+        digest,
+        transactional: false,
+    };
+    catches(NothingAppearsThatWasNotWritten, |story| {
+        _ = story.store(RECENT, data("ghost#0", DIGEST))
+    });
+    catches(NothingAppearsThatWasNotWritten, |story| {
+        _ = story.store(RECENT, data("truck#0", DIGEST))
+    });
+    catches_in_one_copy(NothingAppearsThatWasNotWritten, |log| {
+        log.records[0].content = data("truck#0", Some(8))
+    });
+    catches(NothingAppearsThatWasNotWritten, |story| {
+        let content = story.send(RECENT, "van#2", None, DIGEST, None);
+        story.say(Event::Refused { record: tag("van#2"), error: "NotEnoughReplicas".into() });
+        story.store(RECENT, content);
+    });
+}
+
+#[test]
+fn a_write_by_a_fenced_producer_is_caught_unless_it_is_aborted() {
+    catches(FencedWritersAreRefused, |story| {
+        story.say(Event::Fenced { writer: "truck".into() });
+        story.scan("truck#3");
+    });
+    let haunt = |story: &mut Story, marker| {
+        story.say(Event::Fenced { writer: "clerk.0".into() });
+        story.transact("clerk#3", ["clerk.0#4", "clerk.0#5"], Outcome::Unknown, marker);
+    };
+    allows(|story| haunt(story, Content::Abort));
+    catches(FencedWritersAreRefused, |story| haunt(story, Content::Commit));
+}
+
+#[test]
+fn a_rejection_is_caught_even_if_the_client_hides_it_behind_a_new_epoch() {
+    catches(NoCorrectRequestIsRejected, |story| {
+        story.say(Event::Complaint {
+            client: "truck".into(),
+            error: "OutOfOrderSequenceNumber".into(),
+        });
+    });
+    catches(NoCorrectRequestIsRejected, |story| story.logs[SCANS].records[2].producer_epoch = 1);
+}
+
+#[test]
+fn an_acknowledgement_in_an_outage_is_caught() {
+    allows(|story| story.say(Event::Outage { since: story.now() }));
+    catches(TooFewCopiesMeansNoAcknowledgement, |story| {
+        story.say(Event::Outage { since: Moment(0) })
+    });
+}
+
+#[test]
+fn a_reader_that_skips_or_goes_back_or_stops_short_is_caught() {
+    catches(ReadersSeeTheFinalLogInOrder, |story| story.read("biller", SCANS, 2, "truck#2"));
+    catches(ReadersSeeTheFinalLogInOrder, |story| _ = story.scan("truck#3"));
+    catches(ReadersSeeTheFinalLogInOrder, |story| {
+        let (third, fourth) = (story.scan("truck#3"), story.scan("truck#4"));
+        story.read("biller", SCANS, fourth, "truck#4");
+        story.say(Event::Assigned { reader: "biller".into(), partition: partition(SCANS) });
+        story.read("biller", SCANS, third, "truck#3");
+    });
+}
+
+#[test]
+fn a_new_assignment_lets_a_reader_go_back() {
+    allows(|story| {
+        story.say(Event::Assigned { reader: "biller".into(), partition: partition(SCANS) });
+        story.read("biller", SCANS, 1, "truck#1");
+    });
+}
+
+#[test]
+fn a_read_of_what_is_later_removed_or_replaced_or_aborted_is_caught() {
+    catches(ReadersSeeTheFinalLogInOrder, |story| story.read("biller", SCANS, 3, "truck#3"));
+    catches(ReadersSeeTheFinalLogInOrder, |story| {
+        story.read("biller", SCANS, 3, "truck#3");
+        story.scan("lorry#0");
+    });
+    catches(ReadersSeeTheFinalLogInOrder, |story| story.read("banker", LEDGER, 3, "clerk.0#2"));
+}
+
+#[test]
+fn an_end_offset_may_be_neither_behind_what_was_known_when_asked_nor_beyond_the_log() {
+    allows(|story| story.end_offset(story.now(), 3));
+    allows(|story| story.end_offset(Moment(0), 2));
+    catches(EndOffsetsAreNeverStale, |story| story.end_offset(story.now(), 2));
+    catches(EndOffsetsAreNeverStale, |story| story.end_offset(story.now(), 4));
+}
+
+#[test]
+fn a_group_offset_that_goes_back_or_was_never_committed_is_caught() {
+    allows(|story| story.group_offset(Some(2)));
+    for wrong in [None, Some(1), Some(3)] {
+        catches(GroupOffsetsNeverGoBack, |story| story.group_offset(wrong));
+    }
+}
+
+#[test]
+fn two_leaders_in_one_epoch_are_caught() {
+    catches(OneLeaderAnEpoch, |story| {
+        story.say(Event::Leader { partition: partition(SCANS), epoch: 1, broker: 2 })
+    });
+}
+
+#[test]
+fn a_transaction_that_ends_otherwise_than_its_writer_was_told_is_caught() {
+    let records = ["clerk.0#4", "clerk.0#5"];
+    catches(TransactionsAreAtomic, |story| {
+        story.transact("clerk#3", records, Outcome::Committed, Content::Abort)
+    });
+    catches(TransactionsAreAtomic, |story| {
+        story.transact("clerk#3", records, Outcome::Aborted, Content::Commit)
+    });
+    catches(TransactionsAreAtomic, |story| {
+        story.send(LEDGER, "clerk.0#6", None, DIGEST, Some("clerk#3"));
+        story.transact("clerk#3", records, Outcome::Unknown, Content::Commit);
+    });
+}
+
+#[test]
+fn offsets_in_a_transaction_share_its_fate() {
+    allows(|story| story.say(Event::Resumed { owner: "clerk".into(), number: Some(1) }));
+    for number in [None, Some(2)] {
+        catches(TransactionsAreAtomic, |story| {
+            story.say(Event::Resumed { owner: "clerk".into(), number })
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_differs_in_any_way_is_caught() {
+    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.records[2].leader_epoch = 2);
+    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.records.swap(0, 1));
+    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| drop(log.records.remove(1)));
+    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.end -= 1);
+    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.start += 1);
+    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.damage.push("rot".into()));
+}
+
+#[test]
+fn a_missing_copy_and_an_orphan_are_caught() {
+    catches_in_the_ending(EveryCopyIsWholeAndAlike, |ending| drop(ending.remove(1)));
+    catches_in_the_ending(EveryCopyIsWholeAndAlike, |ending| ending.push(ending[1].clone()));
+}
+
+#[test]
+fn a_stuck_cluster_and_a_crash_fail_the_run() {
+    catches(TheClusterHealsByItself, |story| {
+        story.say(Event::Stuck { waiting_for: "a leader".into() })
+    });
+    catches(NoNodeCrashes, |story| {
+        story.say(Event::Crashed { node: 1, evidence: "panicked".into() })
+    });
+}

@@ -1,0 +1,143 @@
+//! Data that vanishes: by power loss, with a disk that is emptied or put back, or by rot.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use hawser_torture::nemesis::{CONTROLLERS, DiskAt, Fault, FileKind};
+use hawser_torture::trial::Setup;
+
+use crate::{DISK, ride_out, seconds, tell};
+
+fn black_out(setup: Setup) -> Result<()> {
+    let blackout = Fault::PowerLoss([1, 2, 3].into_iter().chain(CONTROLLERS).collect());
+    tell(setup, |trial| {
+        trial.sleep(seconds(3))?;
+        for recovery_ms in [20, 100, 400, 1500, 4000] {
+            trial.inject(&blackout)?;
+            trial.lift(&blackout)?;
+            trial.sleep(Duration::from_millis(recovery_ms))?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn the_cluster_loses_power_and_again_while_it_recovers() -> Result<()> {
+    black_out(Setup::default())
+}
+
+#[test]
+fn the_cluster_loses_power_on_real_file_systems() -> Result<()> {
+    black_out(Setup::on_real_disks())
+}
+
+#[test]
+fn a_broker_returns_with_one_disk_empty_and_another_with_all() -> Result<()> {
+    ride_out(Setup::default(), &[Fault::WipeDisk(DISK), Fault::Wipe(2)])
+}
+
+#[test]
+fn a_broker_returns_with_older_disks() -> Result<()> {
+    let faults = [(1, false), (2, true)]
+        .map(|(node, from_clean_stop)| Fault::Rewind { node, from_clean_stop });
+    ride_out(Setup::default(), &faults)
+}
+
+#[test]
+fn a_broker_with_older_disks_does_not_lead_though_it_is_first_back_after_a_blackout() -> Result<()>
+{
+    let (rewind, others) =
+        (Fault::Rewind { node: 1, from_clean_stop: false }, Fault::PowerLoss(vec![2, 3]));
+    tell(Setup::default(), |trial| {
+        trial.inject(&rewind)?;
+        trial.progress()?;
+        trial.inject(&others)?;
+        trial.lift(&rewind)?;
+        trial.outage(seconds(5))?;
+        trial.lift(&others)
+    })
+}
+
+#[test]
+fn when_two_of_three_copies_are_wiped_the_third_wins() -> Result<()> {
+    let wipes = [1, 2].map(Fault::Wipe);
+    tell(Setup::default(), |trial| {
+        trial.sleep(seconds(2))?;
+        trial.heal()?;
+        wipes.iter().try_for_each(|wipe| trial.inject(wipe))?;
+        wipes.iter().try_for_each(|wipe| trial.lift(wipe))
+    })
+}
+
+#[test]
+fn when_two_copies_are_wiped_the_third_wins_though_it_crashed_too() -> Result<()> {
+    let faults = [Fault::PowerLoss(vec![3]), Fault::Wipe(1), Fault::Wipe(2)];
+    tell(Setup::default(), |trial| {
+        trial.sleep(seconds(2))?;
+        trial.heal()?;
+        // Held still, the others cannot leave the third behind.
+        [1, 2].map(Fault::Pause).iter().try_for_each(|pause| trial.inject(pause))?;
+        faults.iter().try_for_each(|fault| trial.inject(fault))?;
+        faults.iter().try_for_each(|fault| trial.lift(fault))
+    })
+}
+
+#[test]
+fn an_empty_copy_and_one_that_fell_behind_wait_for_the_one_that_has_it_all() -> Result<()> {
+    let (behind, whole, empty) = (Fault::Kill(3), Fault::Kill(2), Fault::Wipe(1));
+    tell(Setup::default(), |trial| {
+        trial.inject(&behind)?;
+        trial.progress()?;
+        trial.inject(&whole)?;
+        trial.inject(&empty)?;
+        trial.lift(&behind)?;
+        trial.lift(&empty)?;
+        // Longer than the controller waits for a copy that it could do without.
+        trial.outage(seconds(35))?;
+        trial.lift(&whole)
+    })
+}
+
+/// On a running broker, a killed one, and one that stopped cleanly.
+fn rot(kind: FileKind) -> Result<()> {
+    let disk = |node| DiskAt { node, index: 0 };
+    let faults = [
+        Fault::Rot { disk: disk(1), kind, seed: 1 },
+        Fault::RotWhileDown { disk: disk(2), kind, seed: 2 },
+        Fault::RotWhileDown { disk: disk(3), kind, seed: 3 },
+    ];
+    tell(Setup::default(), |trial| {
+        // Lets segments roll and states be saved.
+        trial.sleep(seconds(8))?;
+        faults.iter().try_for_each(|fault| {
+            trial.inject(fault)?;
+            trial.lift(fault)?;
+            trial.heal()
+        })
+    })
+}
+
+#[test]
+fn segments_rot() -> Result<()> {
+    rot(FileKind::Segment)
+}
+
+#[test]
+fn indexes_rot() -> Result<()> {
+    rot(FileKind::Index)
+}
+
+#[test]
+fn saved_states_rot() -> Result<()> {
+    rot(FileKind::State)
+}
+
+#[test]
+fn journals_rot() -> Result<()> {
+    rot(FileKind::Journal)
+}
+
+#[test]
+fn checkpoints_rot() -> Result<()> {
+    rot(FileKind::Checkpoint)
+}

@@ -1,0 +1,50 @@
+//! Each fault on its own, under load on real processes, and then a fixed set of random mixes.
+//!
+//! A story only breaks things and says what must hold meanwhile. Every promise is checked after it.
+
+mod controllers;
+mod disks;
+mod loss;
+mod network;
+mod processes;
+mod seeds;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use hawser_torture::nemesis::{DiskAt, Fault};
+use hawser_torture::trial::{self, Setup, Trial};
+
+const DISK: DiskAt = DiskAt { node: 1, index: 0 };
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn tell(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) -> Result<()> {
+    trial::run(setup, story).map(|summary| println!("{summary}"))
+}
+
+/// Each in turn: every partition must take writes while it lasts, and heal after it.
+fn ride_out(setup: Setup, faults: &[Fault]) -> Result<()> {
+    tell(setup, |trial| {
+        faults.iter().try_for_each(|fault| {
+            trial.sleep(seconds(1))?;
+            trial.inject(fault)?;
+            trial.sleep(seconds(2))?;
+            trial.progress()?;
+            trial.sleep(seconds(1))?;
+            trial.lift(fault)?;
+            trial.heal()
+        })
+    })
+}
+
+/// All together: no write may be acknowledged while they last.
+fn refuse_writes(setup: Setup, faults: &[Fault]) -> Result<()> {
+    tell(setup, |trial| {
+        faults.iter().try_for_each(|fault| trial.inject(fault))?;
+        trial.outage(seconds(5))?;
+        faults.iter().try_for_each(|fault| trial.lift(fault))
+    })
+}
