@@ -47,7 +47,7 @@ struct Reader {
 }
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRequest) {
-    let key = match open_session(broker, id.connection, &request) {
+    let key = match open_session(broker, id.connection, version, &request) {
         Ok(key) => key,
         Err(code) => {
             return broker.respond(id, fetch::Response { error: Some(code), ..Default::default() });
@@ -91,6 +91,7 @@ fn bytes(claimed: i32) -> usize {
 fn open_session(
     broker: &mut Broker,
     connection: ConnectionId,
+    version: i16,
     request: &FetchRequest,
 ) -> Result<SessionKey, ErrorCode> {
     let existing = broker.fetches.find(connection, request.session_id);
@@ -99,7 +100,8 @@ fn open_session(
     }
     if request.session_epoch > 0 {
         let key = existing.ok_or(ErrorCode::FetchSessionIdNotFound)?;
-        return broker.fetches.resume(key, request.session_epoch);
+        let uses_ids = version >= FIRST_VERSION_WITH_TOPIC_IDS;
+        return broker.fetches.resume(key, request.session_epoch, uses_ids);
     }
     if let Some(key) = existing {
         broker.fetches.close(key);

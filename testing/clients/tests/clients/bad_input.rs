@@ -7,7 +7,7 @@ use hawser_model::Timestamp;
 use hawser_protocol::batch::{Allowance, Builder, Compression};
 use hawser_protocol::kafka::{ErrorCode, client};
 
-use crate::requests::{batch, produce, produce_bytes, spoiled_batches};
+use crate::requests::{batch, fetch, produce, produce_bytes, spoiled_batches};
 
 fn framed(bytes: &[u8]) -> Vec<u8> {
     [&(bytes.len() as u32).to_be_bytes(), bytes].concat()
@@ -77,5 +77,17 @@ fn bad_input_is_refused_stores_nothing_and_harms_nobody() -> Result<()> {
     assert_eq!(admin.end_offsets("target")?, [0]);
     let peak = cluster.peak_memory_bytes(victim)?;
     assert!(peak < zeros.len(), "the broker grew to {peak} bytes");
+    cluster.finish()
+}
+
+/// Java's consumer does this when it has lost every broker and bootstrapped again.
+#[test]
+fn a_fetch_session_that_switches_from_names_to_ids_is_told_to_start_again() -> Result<()> {
+    let cluster = Subject::start(1)?;
+    cluster.admin().create_topic("scans", 1)?;
+    let mut connection = cluster.admin().connect(1)?;
+    let opened = connection.call(12, &fetch("scans", 0).with_session_epoch(0))?;
+    let by_id = fetch("scans", 0).with_session_id(opened.session_id).with_session_epoch(1);
+    assert_eq!(connection.call(13, &by_id)?.error_code, ErrorCode::FetchSessionTopicIdError.code());
     cluster.finish()
 }

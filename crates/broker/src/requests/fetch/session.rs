@@ -154,11 +154,23 @@ impl Fetches {
         key
     }
 
-    pub fn resume(&mut self, key: SessionKey, epoch: i32) -> Result<SessionKey, ErrorCode> {
+    pub fn resume(
+        &mut self,
+        key: SessionKey,
+        epoch: i32,
+        uses_ids: bool,
+    ) -> Result<SessionKey, ErrorCode> {
         let session = self.session(key);
         if session.entries.len() > PARTITIONS_PER_SESSION {
             self.close(key);
             return Err(ErrorCode::FetchSessionIdNotFound);
+        }
+        // Java's client switches between names and ids in mid-session, after it has bootstrapped
+        // again. An answer in one version cannot carry the other's kind.
+        let is_other_kind = |(_, it): (_, &Wanted)| matches!(it.topic, TopicRef::Id(_)) != uses_ids;
+        if session.all().next().is_some_and(is_other_kind) {
+            self.close(key);
+            return Err(ErrorCode::FetchSessionTopicIdError);
         }
         if epoch != session.last_epoch.checked_add(1).unwrap_or(1) {
             return Err(ErrorCode::InvalidFetchSessionEpoch);
