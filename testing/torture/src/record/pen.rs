@@ -22,6 +22,7 @@ pub struct Progress {
     team_of: HashMap<String, String>,
     team_topics: BTreeSet<(String, String)>,
     furthest_read: HashMap<(String, Partition), i64>,
+    has_complaints: bool,
 }
 
 impl Pen {
@@ -76,6 +77,7 @@ impl Progress {
                 let team = self.team_of[&reader].clone();
                 raise(self.furthest_read.entry((team, partition)).or_default(), offset);
             }
+            Event::Complaint { .. } => self.has_complaints = true,
             _ => {}
         }
     }
@@ -89,8 +91,9 @@ impl Progress {
     }
 
     /// Names a team of readers that has not come to the last visible offset of a partition.
+    /// After a complaint the run has failed anyway, and the reader may have given up.
     pub fn laggard(&self, last_visible: &[(Partition, Option<i64>)]) -> Option<String> {
-        self.team_topics.iter().find_map(|(team, topic)| {
+        self.team_topics.iter().filter(|_| !self.has_complaints).find_map(|(team, topic)| {
             let mut of_topic =
                 last_visible.iter().filter(|(partition, _)| partition.topic == *topic);
             of_topic.find_map(|(partition, last)| {
