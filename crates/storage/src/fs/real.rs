@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use super::{Access, Claim, File, FileSystem, Space};
+use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space};
 
 const OWNER_AND_GROUP_MAY_WRITE: u32 = 0o220;
 
@@ -30,7 +30,7 @@ impl RealFileSystem {
         if access == Access::Direct {
             bypass_cache(&file);
         }
-        Ok(Arc::new(RealFile(file)))
+        Ok(Arc::new(RealFile(file, access)))
     }
 
     fn create_folder(&self) -> io::Result<()> {
@@ -111,12 +111,14 @@ fn bypass_cache(file: &fs::File) {
 #[cfg(not(target_os = "linux"))]
 fn bypass_cache(_file: &fs::File) {}
 
-struct RealFile(fs::File);
+struct RealFile(fs::File, Access);
 
 impl File for RealFile {
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let mut filled = 0;
-        while filled < buffer.len() {
+        // Direct I/O cannot go on from within a block, even if the file has grown meanwhile.
+        let can_go_on = |filled| self.1 == Access::Buffered || filled % BLOCK_BYTES == 0;
+        while filled < buffer.len() && can_go_on(filled) {
             match self.0.read_at(&mut buffer[filled..], position + filled as u64) {
                 Ok(0) => break,
                 Ok(read) => filled += read,

@@ -8,7 +8,9 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use hawser_model::{DiskId, Instant, Now, Offset};
-use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, RealFileSystem};
+use hawser_storage::fs::{
+    Access, AlignedBuffer, Fault, FaultyFileSystem, FileSystem, RealFileSystem,
+};
 use hawser_storage::{Change, Command, Completion, Disk, Lane, OpenError, Options, Priority};
 use hawser_storage::{ReadId, Ticket, check_owner};
 
@@ -129,5 +131,20 @@ fn a_hung_disk_still_takes_commands_and_does_them_when_it_wakes() {
         assert!(!running.heard.try_iter().any(|it| matches!(it, Completion::Durable { .. })));
         faulty.inject(Fault::Heal).unwrap();
         running.wait_until_durable(1000);
+    });
+}
+
+#[test]
+fn a_direct_read_of_a_file_that_is_growing_does_not_fail() {
+    let folder = tempfile::tempdir().unwrap();
+    let fs = RealFileSystem::new(folder.path());
+    let writer = fs.create("growing", Access::Buffered).unwrap();
+    let reader = fs.open("growing", Access::Direct).unwrap();
+    std::thread::scope(|scope| {
+        let appends = scope.spawn(|| (0..200_000).try_for_each(|end| writer.write_at(end, b"x")));
+        let mut buffer = AlignedBuffer::default();
+        while !appends.is_finished() {
+            reader.read_at(0, buffer.get(1 << 20)).unwrap();
+        }
     });
 }
