@@ -26,15 +26,11 @@ public class Worker {
 
     public static void main(String[] arguments) throws Exception {
         bootstrap = arguments[0];
-        String without = System.getenv().getOrDefault("WITHOUT", "");
         List<Thread> writers = new ArrayList<>();
         for (int i = 0; i < PRODUCERS; i++) writers.add(start("java-" + i, Worker::produce));
-        if (!without.contains("transactions"))
         for (int i = 0; i < TRANSACTORS; i++) writers.add(start("java-clerk-" + i, id -> new Clerk(id).run()));
         for (String topic : List.of(SCANS, LEDGER)) start("java-reader-" + topic, name -> readAlone(name, topic));
-        if (!without.contains("groups"))
         for (String protocol : List.of("classic", "consumer")) {
-            if (without.contains(protocol)) continue;
             String group = "java-group-" + protocol;
             for (int i = 0; i < MEMBERS; i++) start(group + "-" + i, name -> readInGroup(name, group, protocol));
         }
@@ -157,7 +153,8 @@ public class Worker {
         record.headers().add("tag", tag.getBytes(StandardCharsets.UTF_8));
         note("sent", "record", tag, "partition", topic + "/" + partition, "digest", digest(value), "transaction", transaction);
         producer.send(record, (written, error) -> {
-            if (error == null) note("acked", "record", tag, "offset", written.offset());
+            if (error == null && !written.hasOffset()) note("acked_as_duplicate", "record", tag);
+            else if (error == null) note("acked", "record", tag, "offset", written.offset());
             else if (transaction == null) note("complaint", "client", tag, "error", error.toString());
         });
     }

@@ -4,6 +4,7 @@ Requests give up early, so that faults cause retries, and deliveries never do, s
 failed write is the cluster's fault.
 """
 
+import faulthandler
 import itertools
 import json
 import os
@@ -48,7 +49,9 @@ def count_partitions(client, topic):
 
 def send(producer, topic, partition, tag, transaction=None):
     def delivered(error, message):
-        if error is None:
+        if error is None and (message.offset() is None or message.offset() < 0):
+            note("acked_as_duplicate", record=tag)
+        elif error is None:
             note("acked", record=tag, offset=message.offset())
         elif transaction is None:
             note("complaint", client=tag, error=str(error))
@@ -61,7 +64,8 @@ def send(producer, topic, partition, tag, transaction=None):
 
 
 def produce(name):
-    producer = Producer(COMMON | {"enable.idempotence": True, "message.timeout.ms": 0})
+    settings = {"enable.idempotence": True, "message.timeout.ms": 0, "debug": "eos"}
+    producer = Producer(COMMON | settings)
     partitions = count_partitions(producer, SCANS)
     for number in itertools.count():
         if stopping.wait(random.uniform(0, 0.01)):
@@ -222,16 +226,16 @@ def start(role, name, *arguments):
 
 
 def main():
-    without = os.environ.get("WITHOUT", "")
     writers = [start(produce, f"rdkafka-{number}") for number in range(PRODUCERS)]
-    if "transactions" not in without: writers.append(start(lambda name: Clerk(name).run(), "rdkafka-clerk"))
+    writers.append(start(lambda name: Clerk(name).run(), "rdkafka-clerk"))
     for topic in (SCANS, LEDGER):
         start(read_alone, f"rdkafka-reader-{topic}", topic)
-    for number in range(0 if "groups" in without else MEMBERS):
+    for number in range(MEMBERS):
         start(read_in_group, f"rdkafka-group-{number}", "rdkafka-group")
 
     sys.stdin.readline()
     stopping.set()
+    faulthandler.dump_traceback_later(60)
     for writer in writers:
         writer.join()
     note("finished", client="rdkafka")

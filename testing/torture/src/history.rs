@@ -49,6 +49,10 @@ pub enum Event {
         record: Tag,
         offset: i64,
     },
+    /// A retry was told that the record is in the log, but not where.
+    AckedAsDuplicate {
+        record: Tag,
+    },
     /// The only attempt, or every attempt, got an answer that means "not written".
     Refused {
         record: Tag,

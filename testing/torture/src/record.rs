@@ -109,9 +109,7 @@ impl Recorder {
         self.wait("the topics", || Health::Settled.shortfall(&site.survey, since, &[]))?;
         for (broker, address) in site.survey.brokers() {
             self.runtime.spawn(auditor::question(site.clone(), broker, address.clone()));
-            if crate::without("groups") {
-                continue;
-            }
+
             self.runtime.spawn(offsets::question(site.clone(), broker, address));
         }
         let pause = Duration::from_secs(load.producers as u64) / load.rounds_per_second;
@@ -122,9 +120,7 @@ impl Recorder {
         self.writers
             .extend(topics::all().map(|it| self.runtime.spawn(gambler::run(site.clone(), it))));
         self.writers.extend(
-            offsets::groups()
-                .filter(|_| !crate::without("groups"))
-                .map(|it| self.runtime.spawn(offsets::commit(site.clone(), it))),
+            offsets::groups().map(|it| self.runtime.spawn(offsets::commit(site.clone(), it))),
         );
         Ok(())
     }

@@ -232,6 +232,20 @@ fn a_lost_write_is_caught_even_in_one_copy() {
 }
 
 #[test]
+fn a_record_that_is_called_a_duplicate_must_be_there() {
+    let call_duplicate = |story: &mut Story| {
+        let content = story.send(RECENT, "van#2", None, DIGEST, None);
+        story.say(Event::AckedAsDuplicate { record: tag("van#2") });
+        content
+    };
+    allows(|story| {
+        let content = call_duplicate(story);
+        story.store(RECENT, content);
+    });
+    catches(AcknowledgedWritesSurvive, |story| drop(call_duplicate(story)));
+}
+
+#[test]
 fn retention_may_drop_only_what_lies_before_the_start() {
     let expire = |story: &mut Story, topic: usize| {
         story.logs[topic].records.remove(0);
@@ -418,6 +432,21 @@ fn a_copy_that_differs_in_any_way_is_caught() {
 fn a_missing_copy_and_an_orphan_are_caught() {
     catches_in_the_ending(EveryCopyIsWholeAndAlike, |ending| drop(ending.remove(1)));
     catches_in_the_ending(EveryCopyIsWholeAndAlike, |ending| ending.push(ending[1].clone()));
+}
+
+#[test]
+fn copies_of_the_coordinators_topics_are_compared_with_one_another() {
+    let copies = |ends: &'static [i64]| {
+        move |story: &mut Story| {
+            for (broker, &end) in (1..).zip(ends) {
+                let log = Log { end, ..Log::default() };
+                story.say(Event::Copy { topic: 9, index: 0, broker, disk: "disk-0".into(), log });
+            }
+        }
+    };
+    allows(copies(&[5, 5, 5]));
+    catches(EveryCopyIsWholeAndAlike, copies(&[5, 5, 4]));
+    catches(EveryCopyIsWholeAndAlike, copies(&[5, 5]));
 }
 
 #[test]

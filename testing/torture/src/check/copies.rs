@@ -8,7 +8,11 @@ const COPIES: usize = 3;
 /// Each partition lies on the brokers that its metadata names and nowhere else, and each copy is
 /// undamaged and holds the same records.
 pub fn unsound(facts: &Facts) -> Vec<String> {
-    let mut evidence = Vec::new();
+    if facts.copies.is_empty() {
+        return vec!["no copy was read".into()];
+    }
+    let mut evidence: Vec<_> =
+        facts.other_copies.values().flat_map(|copies| unlike(copies)).collect();
     for (name, partition, log) in facts.logs() {
         let faults = log.damage.iter().cloned().chain(misshapen(facts.cleanup(partition), log));
         evidence.extend(faults.map(|fault| format!("{name}: {fault}")));
@@ -32,6 +36,18 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
     evidence
 }
 
+/// Copies of a topic that nobody read can only be compared with one another.
+fn unlike(copies: &[Copy]) -> Vec<String> {
+    let judge = |copy: &Copy| {
+        let fault = copy.log.damage.first().cloned();
+        let fault = fault.or_else(|| difference(Cleanup::Compact, copies[0].log, copy.log))?;
+        Some(format!("{}, beside broker {}'s: {fault}", copy.name(), copies[0].broker))
+    };
+    let too_few =
+        (copies.len() < COPIES).then(|| format!("{} has too few copies", copies[0].partition));
+    copies.iter().filter_map(judge).chain(too_few).collect()
+}
+
 /// Offsets rise, and only compaction leaves gaps in them. Leader epochs never fall.
 fn misshapen(cleanup: Cleanup, log: &Log) -> Option<String> {
     let is_disordered = |pair: &&[Stored]| {
@@ -46,17 +62,14 @@ fn misshapen(cleanup: Cleanup, log: &Log) -> Option<String> {
 
 fn difference(cleanup: Cleanup, served: &Log, copy: &Log) -> Option<String> {
     if copy.end != served.end {
-        return Some(format!("it ends at {}, and the served log at {}", copy.end, served.end));
+        return Some(format!("it ends at {}, and the other at {}", copy.end, served.end));
     }
     if cleanup != Cleanup::Expire && copy.start != served.start {
-        return Some(format!(
-            "it starts at {}, and the served log at {}",
-            copy.start, served.start
-        ));
+        return Some(format!("it starts at {}, and the other at {}", copy.start, served.start));
     }
     // What either lacks is judged elsewhere, since copies expire and compact at their own pace.
     copy.records.iter().find_map(|ours| {
         let theirs = served.at(ours.offset).filter(|&theirs| theirs != ours)?;
-        Some(format!("it has {ours:?}, and the served log {theirs:?}"))
+        Some(format!("it has {ours:?}, and the other {theirs:?}"))
     })
 }

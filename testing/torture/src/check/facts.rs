@@ -9,8 +9,10 @@ pub struct Facts<'a> {
     pub entries: &'a [Entry],
     pub writes: BTreeMap<&'a Tag, Write<'a>>,
     pub served: BTreeMap<&'a Partition, Served<'a>>,
-    /// Only those of the topics that the recorder made.
+    /// Those of the topics that the recorder made.
     pub copies: Vec<Copy<'a>>,
+    /// Those of other topics, such as the coordinators' own, by partition.
+    pub other_copies: BTreeMap<Partition, Vec<Copy<'a>>>,
     cleanups: BTreeMap<&'a str, Cleanup>,
     topics: BTreeMap<u32, &'a str>,
 }
@@ -22,6 +24,7 @@ pub struct Write<'a> {
     pub digest: Option<u32>,
     pub transaction: Option<&'a Tag>,
     pub acks: Vec<(Moment, i64)>,
+    pub is_acked_as_duplicate: bool,
     pub refusal: Option<&'a str>,
 }
 
@@ -59,6 +62,7 @@ impl<'a> Facts<'a> {
                     digest: *digest,
                     transaction: transaction.as_ref(),
                     acks: Vec::new(),
+                    is_acked_as_duplicate: false,
                     refusal: None,
                 };
                 assert!(self.writes.insert(record, write).is_none(), "{record} was made twice");
@@ -70,18 +74,19 @@ impl<'a> Facts<'a> {
     fn note_result(&mut self, entry: &'a Entry) {
         match &entry.event {
             Event::Acked { record, offset } => self.write(record).acks.push((entry.at, *offset)),
+            Event::AckedAsDuplicate { record } => self.write(record).is_acked_as_duplicate = true,
             Event::Refused { record, error } => self.write(record).refusal = Some(error),
             Event::Served { partition, brokers, log } => {
                 self.served.insert(partition, Served { brokers, log });
             }
             Event::Copy { topic, index, broker, disk, log } => {
-                let partition = self.topics.get(topic).map(|name| Partition::new(name, *index));
-                self.copies.extend(partition.map(|partition| Copy {
-                    partition,
-                    broker: *broker,
-                    disk,
-                    log,
-                }));
+                let name = self.topics.get(topic);
+                let partition = Partition::new(name.unwrap_or(&&*format!("topic-{topic}")), *index);
+                let copies = match name {
+                    Some(_) => &mut self.copies,
+                    None => self.other_copies.entry(partition.clone()).or_default(),
+                };
+                copies.push(Copy { partition, broker: *broker, disk, log });
             }
             _ => {}
         }

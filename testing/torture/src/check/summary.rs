@@ -40,6 +40,7 @@ impl Summary {
 fn name_of(event: &Event) -> Option<&'static str> {
     Some(match event {
         Event::Acked { .. } => "acks",
+        Event::AckedAsDuplicate { .. } => "late repeats",
         Event::Refused { .. } => "refusals",
         Event::Fenced { .. } => "fences",
         Event::Read { .. } => "reads",

@@ -12,6 +12,10 @@ struct Tally {
 }
 
 pub fn torn(facts: &Facts) -> Vec<String> {
+    if facts.served.is_empty() {
+        // That no log could be read is evidence enough, and is given elsewhere.
+        return Vec::new();
+    }
     let tallies = tally(facts);
     let mut last_visible = HashMap::new();
     facts.evidence(|_, event| match event {

@@ -17,6 +17,7 @@ pub fn lost(facts: &Facts) -> Vec<String> {
     let acked = acked_by_partition(facts);
     let unread = acked.keys().filter(|partition| !facts.served.contains_key(*partition));
     let mut evidence: Vec<_> = unread.map(|at| format!("{at} could not be read at all")).collect();
+    evidence.extend(false_duplicates(facts));
     for (name, partition, log) in facts.logs() {
         let acked = acked.get(partition).map_or(&[][..], Vec::as_slice);
         let droppable = droppable(facts.cleanup(partition), acked, log);
@@ -32,6 +33,17 @@ pub fn lost(facts: &Facts) -> Vec<String> {
         }
     }
     evidence
+}
+
+/// Those that were never given an offset must be somewhere in the served log.
+fn false_duplicates(facts: &Facts) -> Vec<String> {
+    let judge = |(record, write): (&&Tag, &Write)| {
+        let is_unplaced = write.is_acked_as_duplicate && write.acks.is_empty();
+        let served = facts.served.get(write.partition).filter(|_| is_unplaced)?;
+        let is_there = served.log.data().any(|(_, stored)| stored == *record);
+        (!is_there).then(|| format!("{record} was called a duplicate, and is not in the log"))
+    };
+    facts.writes.iter().filter_map(judge).collect()
 }
 
 fn acked_by_partition<'a>(facts: &'a Facts) -> BTreeMap<&'a Partition, Vec<Acked<'a>>> {

@@ -1,7 +1,7 @@
 //! An idempotent producer, light enough to run in thousands, that does all that the rules allow.
 //!
 //! It keeps up to five batches in flight and retries until each is acknowledged. Now and then it
-//! repeats one of its last five, or takes a new epoch and lets its old self try to write.
+//! repeats an earlier batch, or takes a new epoch and lets its old self try to write.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +20,9 @@ const INIT_PRODUCER_ID_VERSION: i16 = 4;
 const ALL_IN_SYNC: i16 = -1;
 /// How many batches a broker must remember of each producer.
 const WINDOW: usize = 5;
+/// Java's client retries this far back when a silent old leader holds some of its batches and a
+/// new one has taken those after them.
+const REPEATABLE: usize = 8;
 /// Every so manyth producer is this much slower, so that its batches age out between its rounds.
 const SLEEPER_RATIO: usize = 10;
 
@@ -93,24 +96,39 @@ impl Producer {
             self.next.sequence += batch.tags.len() as i32;
             batches.push(batch);
         }
-        self.deliver(&batches).await?;
+        self.deliver(&batches, false).await?;
         self.remembered.extend(batches);
-        self.remembered.drain(..self.remembered.len().saturating_sub(WINDOW));
+        self.remembered.drain(
+            ..self.remembered.len().saturating_sub(if crate::without("old-repeats") {
+                WINDOW
+            } else {
+                REPEATABLE
+            }),
+        );
         Ok(())
     }
 
     async fn repeat(&mut self) -> Result<(), Rejected> {
-        let batch = self.remembered[rand::random_range(0..self.remembered.len())].clone();
-        self.deliver(&[batch]).await
+        let place = rand::random_range(0..self.remembered.len());
+        let is_forgettable = self.remembered.len() - place > WINDOW;
+        self.deliver(&[self.remembered[place].clone()], is_forgettable).await
     }
 
-    async fn deliver(&mut self, mut batches: &[Batch]) -> Result<(), Rejected> {
+    /// A batch that the broker may have forgotten need not be given its offset.
+    async fn deliver(
+        &mut self,
+        mut batches: &[Batch],
+        is_forgettable: bool,
+    ) -> Result<(), Rejected> {
         loop {
             // Once one has failed, those behind it are sent again whatever they were told.
             for answer in self.channel.send(batches).await {
                 match answer {
                     Answer::Written { base } => batches[0].note_acked(&self.channel.site.pen, base),
                     Answer::MaybeWritten | Answer::Refused(_) => break,
+                    Answer::Rejected(ResponseError::DuplicateSequenceNumber) if is_forgettable => {
+                        batches[0].note_duplicate(&self.channel.site.pen);
+                    }
                     Answer::Rejected(error) => {
                         batches[0].note_rejected(&self.channel.site.pen, error);
                         return Err(Rejected);

@@ -52,7 +52,7 @@ impl Setup {
             brokers: [5, 4, 5, 3, 5][seed as usize % 5],
             cramped: !seed.is_multiple_of(3),
             real_disks: seed.is_multiple_of(2),
-            moves: Some(seed).filter(|_| !crate::without("moves")),
+            moves: Some(seed),
             ..Self::default()
         }
     }

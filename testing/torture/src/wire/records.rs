@@ -1,6 +1,6 @@
 //! Turns tagged records into Kafka's batches, and back.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::records::{
     Compression, Record, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions, TimestampType,
@@ -84,7 +84,9 @@ fn stored(record: &Record) -> Result<Stored> {
     let content = if !record.control {
         let tag = record.headers.get(&text(Tag::HEADER)).and_then(Option::as_ref);
         Content::Data {
-            record: string(tag.context("a record has no tag")?).try_into()?,
+            record: tag
+                .and_then(|tag| string(tag).try_into().ok())
+                .unwrap_or_else(|| Tag::new("untagged", 0)),
             key: record.key.as_ref().map(string),
             digest: digest(record.value.as_ref()),
             transactional: record.transactional,
