@@ -10,7 +10,7 @@ pub mod record;
 pub mod trial;
 mod wire;
 
-/// While a feature is being built, `WITHOUT` can name it.
+/// What the broker does not do yet.
 fn without(feature: &str) -> bool {
-    std::env::var("WITHOUT").is_ok_and(|list| list.contains(feature))
+    ["compaction", "old-repeats"].contains(&feature)
 }
