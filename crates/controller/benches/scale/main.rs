@@ -1,0 +1,120 @@
+//! What the controller's own work costs as the cluster grows: `cargo bench -p hawser-controller`.
+//!
+//! Brokers have 12 disks and 600 copies each. Sending, and encoding for the wire, are not counted.
+
+mod rig;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_controller::Settings;
+use hawser_model::NodeId;
+use hawser_model::metadata::Partition;
+use hawser_protocol::peer::admin::{Layout, NewTopic, Operation, Request};
+
+use crate::rig::{Cost, Rig};
+
+const PARTITIONS_PER_BROKER: u32 = 200;
+const PARTITIONS_PER_TOPIC: u32 = 1000;
+const SECOND: Duration = Duration::from_secs(1);
+const GRACE: Duration = Duration::from_secs(10);
+
+fn main() {
+    [150, 500, 1000].into_iter().for_each(costs);
+    [Settings::default().copyset_peers, 0].into_iter().for_each(placement);
+}
+
+fn costs(brokers: u32) {
+    println!("\n{brokers} brokers, {} partitions", brokers * PARTITIONS_PER_BROKER);
+    println!("{:<38}{:>10}{:>18}{:>20}", "", "CPU, ms", "longest step, ms", "to each broker, KB");
+    let mut rig = Rig::new(brokers, Settings { repair_grace: GRACE, ..Settings::default() });
+    let rig = &mut rig;
+    measure(rig, "register, 2 s", |rig| rig.run_for(2 * SECOND));
+    measure(rig, "idle, 1 s", |rig| rig.run_for(SECOND));
+    measure(rig, "create all partitions", |rig| create(rig, brokers * PARTITIONS_PER_BROKER));
+    rig.start_reporting();
+    rig.run_for(2 * SECOND);
+    measure(rig, "every copy growing, 2 s", |rig| rig.run_for(2 * SECOND));
+    measure(rig, "a broker dies, 60 ms", |rig| kill(rig, 1..2));
+    measure(rig, "15 more of its rack die, 60 ms", |rig| kill(rig, (11..=151).step_by(10)));
+    measure(rig, "status", |rig| drop(rig.ask(Request::Status)));
+    rig.catching_up = false;
+    rig.run_for(GRACE);
+    measure(rig, "their repairs wait their turn, 2 s", |rig| rig.run_for(2 * SECOND));
+    let drain = Operation::Drain { broker: NodeId::new(2), disk: None };
+    measure(rig, "plan a drain", |rig| operate(rig, drain));
+    measure(rig, "plan a rebalance", |rig| operate(rig, Operation::Rebalance));
+    measure(rig, "restart and take over, 2 s", |rig| {
+        rig.restart();
+        rig.run_for(2 * SECOND);
+    });
+    println!("a snapshot is {} KB", postcard::to_stdvec(rig.cluster()).unwrap().len() / 1000);
+}
+
+fn measure(rig: &mut Rig, what: &str, work: impl FnOnce(&mut Rig)) {
+    rig.cost = Cost::default();
+    work(rig);
+    let Cost { cpu, longest_step, bytes_to_each_broker } = rig.cost;
+    let [cpu, longest] = [cpu, longest_step].map(|time| time.as_secs_f64() * 1e3);
+    println!("{what:<38}{cpu:>10.1}{longest:>18.1}{:>20}", bytes_to_each_broker / 1000);
+}
+
+fn create(rig: &mut Rig, partitions: u32) {
+    for topic in 0..partitions / PARTITIONS_PER_TOPIC {
+        let layout = Layout::Counts { partitions: Some(PARTITIONS_PER_TOPIC), copies: None };
+        let topic = NewTopic { name: format!("scans-{topic}"), layout, settings: BTreeMap::new() };
+        rig.ask(Request::CreateTopics { topics: vec![topic], validate_only: false });
+    }
+}
+
+fn kill(rig: &mut Rig, brokers: impl Iterator<Item = u32>) {
+    brokers.for_each(|id| rig.kill(NodeId::new(id)));
+    (0..3).for_each(|_| rig.step());
+}
+
+fn operate(rig: &mut Rig, operation: Operation) {
+    rig.ask(Request::Operate { operations: vec![operation], dry_run: true });
+}
+
+/// What bounding the copysets buys and costs, with 150 brokers and 20,000 partitions.
+fn placement(copyset_peers: u32) {
+    let mut rig =
+        Rig::new(150, Settings { copyset_peers, repair_grace: GRACE, ..Settings::default() });
+    rig.run_for(2 * SECOND);
+    create(&mut rig, 20_000);
+    rig.start_reporting();
+    let brokers = |it: &Partition| it.members.iter().map(|it| it.node).collect::<BTreeSet<_>>();
+    let sets: BTreeSet<_> = rig.cluster().partitions().map(|(_, it)| brokers(it)).collect();
+    let peers = |id| sets.iter().filter(|set| set.contains(id)).flatten().collect::<BTreeSet<_>>();
+    println!("\ncopyset_peers = {copyset_peers}: {} distinct sets of brokers", sets.len());
+    println!("  peers of a broker {}", spread(rig.running.iter().map(|id| peers(id).len() - 1)));
+    let (leaders, copies) = (tally(&rig, true), tally(&rig, false));
+    println!("  copies {}", spread(copies.values().copied()));
+    println!("  leaders {}", spread(leaders.values().copied()));
+
+    kill(&mut rig, 1..2);
+    println!("  a dead broker's leaders go to {}", gains(&leaders, &tally(&rig, true)));
+    rig.run_for(3 * GRACE);
+    println!("  its copies are rebuilt on {}", gains(&copies, &tally(&rig, false)));
+}
+
+fn tally(rig: &Rig, only_leaders: bool) -> BTreeMap<NodeId, usize> {
+    let mut counts = BTreeMap::new();
+    for (_, partition) in rig.cluster().partitions() {
+        let counted = partition.members.iter();
+        for member in counted.filter(|it| !only_leaders || partition.leader == Some(it.copy)) {
+            *counts.entry(member.node).or_default() += 1;
+        }
+    }
+    counts
+}
+
+fn gains(before: &BTreeMap<NodeId, usize>, after: &BTreeMap<NodeId, usize>) -> String {
+    let gains =
+        after.iter().map(|(id, count)| count.saturating_sub(before[id])).filter(|&it| it > 0);
+    format!("{} brokers, {} each", gains.clone().count(), spread(gains))
+}
+
+fn spread(values: impl Iterator<Item = usize> + Clone) -> String {
+    format!("{} to {}", values.clone().min().unwrap_or(0), values.max().unwrap_or(0))
+}

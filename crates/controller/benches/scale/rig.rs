@@ -1,0 +1,259 @@
+//! One controller, and a fleet that exists only as the heartbeats that it would send.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_controller::{Controller, Effect, Event, Settings, Store};
+use hawser_model::metadata::{Address, Cluster, DiskState, Member, Record, Standing};
+use hawser_model::{DiskId, Instant, NodeId, Nonce, Now, PartitionId};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::admin::{Reply, Request};
+use hawser_protocol::peer::control::*;
+use hawser_storage::Owner;
+use hawser_storage::fs::MemoryFileSystem;
+
+const CONTROLLER: NodeId = NodeId::new(10_001);
+const DISKS: u64 = 12;
+const RACKS: u32 = 10;
+const STEP: Duration = Duration::from_millis(20);
+const STEPS_PER_HEARTBEAT: u64 = 10;
+const HEARTBEATS_PER_REPORT: u64 = 5;
+const COPY_BYTES: u64 = 1 << 30;
+
+pub struct Rig {
+    controller: Controller,
+    store: Option<Store>,
+    disk: MemoryFileSystem,
+    settings: Settings,
+    steps: u64,
+    pub running: BTreeSet<NodeId>,
+    /// The copies that each broker reports on.
+    copies: BTreeMap<NodeId, Vec<CopyReport>>,
+    /// Partitions whose leaders may have something to propose.
+    changed: BTreeSet<PartitionId>,
+    /// Whether copies that are behind catch up. If so, they do it at once.
+    pub catching_up: bool,
+    pub inbox: Vec<Event>,
+    reply: Option<Reply>,
+    pub cost: Cost,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Cost {
+    pub cpu: Duration,
+    pub longest_step: Duration,
+    pub bytes_to_each_broker: usize,
+}
+
+impl Rig {
+    pub fn new(brokers: u32, settings: Settings) -> Self {
+        let disk = MemoryFileSystem::new();
+        let (controller, store) = open(&disk, &settings, Now::default());
+        Self {
+            controller,
+            store: Some(store),
+            disk,
+            settings,
+            steps: 0,
+            running: (1..=brokers).map(NodeId::new).collect(),
+            copies: BTreeMap::new(),
+            changed: BTreeSet::new(),
+            catching_up: true,
+            inbox: Vec::new(),
+            reply: None,
+            cost: Cost::default(),
+        }
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        self.controller.cluster()
+    }
+
+    pub fn restart(&mut self) {
+        self.store = None;
+        let before = thread_cpu();
+        let (controller, store) = open(&self.disk, &self.settings, self.now());
+        self.cost.cpu += thread_cpu() - before;
+        (self.controller, self.store) = (controller, Some(store));
+    }
+
+    pub fn kill(&mut self, broker: NodeId) {
+        self.running.remove(&broker);
+        self.inbox.push(Event::PeerDown(broker));
+    }
+
+    pub fn ask(&mut self, request: Request) -> Reply {
+        let id = AskId { boot: Nonce::default(), serial: self.steps };
+        self.inbox.push(from_broker(self.observer(), FromBroker::Ask { id, request }));
+        self.step();
+        self.reply.take().expect("it is answered at once")
+    }
+
+    pub fn start_reporting(&mut self) {
+        for (partition, state) in self.controller.cluster().partitions() {
+            for &Member { copy, node, .. } in &state.members {
+                let (bytes, bytes_per_second, in_conflict) = (COPY_BYTES, 75_000, false);
+                let report = CopyReport {
+                    partition,
+                    copy,
+                    bytes,
+                    bytes_per_second,
+                    backfill: None,
+                    in_conflict,
+                };
+                self.copies.entry(node).or_default().push(report);
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        (0..span.div_duration_f64(STEP) as u64).for_each(|_| self.step());
+    }
+
+    pub fn step(&mut self) {
+        self.steps += 1;
+        let mut proposals = self.proposals();
+        for &id in &self.running {
+            let turn = self.steps + u64::from(id.get());
+            if turn.is_multiple_of(STEPS_PER_HEARTBEAT) || proposals.contains_key(&id) {
+                let reports = turn.is_multiple_of(STEPS_PER_HEARTBEAT * HEARTBEATS_PER_REPORT);
+                let said = self.speak(id, proposals.remove(&id).unwrap_or_default(), reports);
+                self.inbox.push(from_broker(id, said));
+            }
+        }
+        let mut spent = Duration::ZERO;
+        loop {
+            let (now, events, mut effects) =
+                (self.now(), std::mem::take(&mut self.inbox), Vec::new());
+            let before = thread_cpu();
+            self.controller.step(now, events, &mut effects);
+            spent += thread_cpu() - before;
+            effects.into_iter().for_each(|effect| self.carry_out(effect));
+            if self.inbox.is_empty() {
+                break;
+            }
+        }
+        self.cost.cpu += spent;
+        self.cost.longest_step = self.cost.longest_step.max(spent);
+    }
+
+    fn now(&self) -> Now {
+        Now { instant: Instant::default() + STEP * self.steps as u32, ..Now::default() }
+    }
+
+    fn observer(&self) -> NodeId {
+        *self.running.last().expect("a broker runs")
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Persist(write) => {
+                self.store.as_mut().expect("it is open").persist(write).expect("memory holds it");
+                self.inbox.push(Event::Persisted);
+            }
+            Effect::Send { to, message: Message::ToBroker(message) } if to == self.observer() => {
+                self.observe(message);
+            }
+            _ => {}
+        }
+    }
+
+    fn observe(&mut self, message: FromController) {
+        match message {
+            FromController::Answer { reply, .. } => self.reply = Some(reply),
+            FromController::Changes { changes, .. } => {
+                self.cost.bytes_to_each_broker += postcard::to_stdvec(&changes).unwrap().len();
+                for record in changes.iter().flat_map(|change| &change.records) {
+                    if let Record::Partition(id, _) = record {
+                        self.changed.insert(*id);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn proposals(&mut self) -> BTreeMap<NodeId, Vec<Proposal>> {
+        let (cluster, mut proposals) = (self.controller.cluster(), BTreeMap::<_, Vec<_>>::new());
+        for id in std::mem::take(&mut self.changed) {
+            let partition = cluster.partition(id).expect("no topic is deleted");
+            let outside = partition.members.iter().filter(|it| it.standing != Standing::InSync);
+            let joiner = |member: &Member| Joiner {
+                copy: member.copy,
+                incarnation: cluster.broker(member.node).expect("it is healthy").incarnation,
+                opening: Nonce::default(),
+            };
+            let joiners = outside.clone().filter(|it| self.catching_up && cluster.is_healthy(it));
+            let join: Vec<_> = joiners.map(joiner).collect();
+            let releases =
+                partition.has_enough_in_sync() && outside.clone().any(|it| it.standing.is_holder());
+            if let Some(leader) =
+                partition.leading_member().filter(|_| releases || !join.is_empty())
+            {
+                let (version, keep) = (partition.version, partition.in_sync().map(|it| it.copy));
+                let proposal = Proposal { partition: id, version, join, keep: keep.collect() };
+                proposals.entry(leader.node).or_default().push(proposal);
+            }
+        }
+        proposals
+    }
+
+    fn speak(&self, id: NodeId, proposals: Vec<Proposal>, reports: bool) -> FromBroker {
+        let testimony = Testimony::Seen(self.cluster().witness());
+        let Some(known) = self.cluster().broker(id) else {
+            let kafka = Address { host: format!("broker-{id}.example.com"), port: 9092 };
+            let (rack, peer) = (Some(format!("rack-{}", id.get() % RACKS)), kafka.clone());
+            let (boot, replaces) = (Nonce::default(), None);
+            let registration = Registration { boot, replaces, rack, kafka, peer, testimony };
+            return FromBroker::Register(Box::new(registration));
+        };
+        let disks = (0..DISKS).map(|slot| DiskId::new(u64::MAX - slot));
+        let growing = |it: &CopyReport| CopyReport { bytes: it.bytes + self.steps, ..*it };
+        let copies = self.copies.get(&id).filter(|_| reports).into_iter().flatten().map(growing);
+        FromBroker::Heartbeat(Box::new(Heartbeat {
+            incarnation: known.incarnation,
+            serial: self.steps,
+            applied: self.cluster().position,
+            unanswered_for: Duration::ZERO,
+            testimony,
+            stopping: false,
+            arrivals: disks
+                .clone()
+                .filter(|it| !known.disks.contains_key(it))
+                .map(arrival)
+                .collect(),
+            disks: disks.map(|disk| disk_report(disk, self.steps)).collect(),
+            unreadable: Vec::new(),
+            proposals,
+            candidates: Vec::new(),
+            copies: copies.collect(),
+        }))
+    }
+}
+
+fn arrival(disk: DiskId) -> Arrival {
+    let (path, opening) = (format!("/data/{}", u64::MAX - disk.get()), Nonce::default());
+    Arrival { disk, path, opening, position: 0, closed_by: None, lossy: false, damaged: Vec::new() }
+}
+
+fn disk_report(disk: DiskId, position: u64) -> DiskReport {
+    let (opening, state) = (Nonce::default(), DiskState::Online);
+    DiskReport { disk, opening, state, position, total_bytes: 4 << 40, free_bytes: 2 << 40 }
+}
+
+fn from_broker(from: NodeId, message: FromBroker) -> Event {
+    Event::Message { from, message: Message::ToController(message) }
+}
+
+fn open(disk: &MemoryFileSystem, settings: &Settings, now: Now) -> (Controller, Store) {
+    let owner = Owner { cluster: "scale".to_owned(), node: CONTROLLER };
+    let (store, stored) = Store::open(Arc::new(disk.clone()), &owner).expect("memory opens");
+    (Controller::new(CONTROLLER, &[CONTROLLER], settings.clone(), stored, 0, now), store)
+}
+
+/// Unlike the wall clock, it leaves out the time that other processes take.
+fn thread_cpu() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
