@@ -13,7 +13,7 @@ use hawser_protocol::peer::admin::Reply;
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
 use hawser_protocol::peer::control::{Registration, Testimony};
 
-use crate::decider::{Admission, Decider};
+use crate::decider::{Admission, Decider, Draft};
 use crate::feed::Feed;
 use crate::ledger::Ledger;
 use crate::quorum::Quorum;
@@ -52,7 +52,7 @@ impl Active {
     /// `lineage` is used if the log is new.
     pub fn take_over(
         id: NodeId,
-        now: Instant,
+        draft: Draft,
         ledger: &Ledger,
         settings: &Settings,
         lineage: Lineage,
@@ -66,8 +66,8 @@ impl Active {
         Self {
             id,
             term: ledger.applied.term,
-            since: now,
-            decider: Decider::new(now, ledger, settings.clone(), lineage),
+            since: draft.now,
+            decider: Decider::new(draft, ledger, settings.clone(), lineage),
             feed: Feed::default(),
             welcomes: BTreeMap::new(),
             decided: Vec::new(),
@@ -124,7 +124,10 @@ impl Active {
             Admission::Challenged(latest) => {
                 out.push(Effect::tell(from, FromController::Challenge { boot, latest }));
             }
-            Admission::Occupied => {}
+            Admission::Postponed => {}
+            Admission::Refused(reason) => {
+                out.push(Effect::tell(from, FromController::Refused { boot, reason }));
+            }
         }
     }
 

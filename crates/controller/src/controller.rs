@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::active::Active;
+use crate::decider::Draft;
 use crate::quorum::Quorum;
 use crate::{Settings, Stored, Write};
 
@@ -22,6 +23,9 @@ pub struct Controller {
     clock: AwakeClock,
     quorum: Quorum,
     active: Option<Active>,
+    /// Kept by a standby. With 200,000 partitions, building it takes longer than the others would
+    /// wait for a new leader's first heartbeat.
+    spare_draft: Option<Draft>,
     rng: StdRng,
 }
 
@@ -94,7 +98,7 @@ impl Controller {
         let mut rng = StdRng::seed_from_u64(seed);
         let quorum = Quorum::new(id, voters, &settings, stored, rng.random(), now.instant);
         let clock = AwakeClock { asleep: Duration::ZERO, expected_by: now.instant };
-        Self { id, settings, clock, quorum, active: None, rng }
+        Self { id, settings, clock, quorum, active: None, spare_draft: None, rng }
     }
 
     /// Whether this is the controller that decides. After [`Event::Stop`], exit once it is not.
@@ -192,13 +196,17 @@ impl Controller {
     fn follow_quorum(&mut self, now: Instant, out: &mut Vec<Effect>) {
         self.resign_if_deposed();
         let ledger = self.quorum.ledger();
-        if self.active.is_none()
-            && self.quorum.leading_term().is_some()
-            && ledger.applied == self.quorum.last()
-        {
-            let lineage = Lineage::new(self.rng.random());
-            self.active =
-                Some(Active::take_over(self.id, now, ledger, &self.settings, lineage, out));
+        // A leader that has just been deposed is needed for the election first.
+        if self.active.is_some() || self.quorum.leader().is_none() {
+            return;
+        }
+        let draft = (self.spare_draft.take().and_then(|draft| draft.follow(now, ledger)))
+            .unwrap_or_else(|| Draft::new(now, ledger, self.settings.comparison_wait));
+        if self.quorum.leading_term().is_some() && ledger.applied == self.quorum.last() {
+            let (settings, lineage) = (&self.settings, Lineage::new(self.rng.random()));
+            self.active = Some(Active::take_over(self.id, draft, ledger, settings, lineage, out));
+        } else {
+            self.spare_draft = Some(draft);
         }
     }
 }

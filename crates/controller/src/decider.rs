@@ -32,7 +32,7 @@ use hawser_protocol::peer::control::{AskId, CopyReport};
 
 use self::balance::Balancer;
 pub use self::brokers::Admission;
-use self::draft::Draft;
+pub use self::draft::Draft;
 use self::liveness::Contact;
 use self::repair::Repair;
 use crate::Settings;
@@ -77,11 +77,13 @@ struct Chore {
 
 impl Decider {
     /// `lineage` is used if the log is new.
-    pub fn new(now: Instant, ledger: &Ledger, settings: Settings, lineage: Lineage) -> Self {
+    pub fn new(mut draft: Draft, ledger: &Ledger, settings: Settings, lineage: Lineage) -> Self {
+        draft.take_over(ledger);
+        let now = draft.now;
         let contact = |id| (id, Contact::new(now, settings.broker_timeout));
         let mut decider = Self {
             topic_defaults: settings.default_topic_settings().expect("the settings were checked"),
-            draft: Draft::new(now, ledger, settings.comparison_wait),
+            draft,
             contacts: ledger.cluster.brokers().map(|broker| contact(broker.id)).collect(),
             positions: BTreeMap::new(),
             progress: BTreeMap::new(),
@@ -109,6 +111,7 @@ impl Decider {
         }
         if self.position_noting.is_due(now) {
             self.note_positions();
+            self.forget_dropped_copies();
         }
         if self.repair_round.is_due(now) {
             self.repair();

@@ -91,6 +91,10 @@ impl Notes {
         self.pinned.contains(&partition)
     }
 
+    pub fn pinned_count(&self) -> usize {
+        self.pinned.len()
+    }
+
     pub fn is_rebalancing(&self) -> bool {
         self.rebalancing
     }

@@ -147,7 +147,7 @@ impl State {
         let copy = self.copy(broker);
         let (common, log) = (copy.disk.log.common_end(&reign.log), &mut copy.disk.log);
         let may_adopt = copy.disk.adopted != reign.epoch && common >= reign.epoch_start;
-        let is_hasty = check.has(Weakness::CommitBeforeAdoption);
+        let is_hasty = check.has(Weakness::FollowWithoutAdopting);
         if common < log.end || (may_adopt && !is_hasty) {
             *log = log.up_to(common);
         } else if let Some(&next) = reign.log.records().get(usize::from(common)) {

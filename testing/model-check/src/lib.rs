@@ -48,7 +48,7 @@ pub enum Weakness {
     CommitBelowTheMinimum,
     CommitWithoutSuspects,
     CommitWithoutJoiners,
-    CommitBeforeAdoption,
+    FollowWithoutAdopting,
     AdmitARestartedJoiner,
     ResumeAnEpochAfterRestart,
     TrustAnUncleanDisk,

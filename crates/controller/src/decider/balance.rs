@@ -63,13 +63,12 @@ impl Decider {
         let tolerance = if is_at_work { Tolerance::AT_WORK } else { Tolerance::AT_REST };
         let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Last);
         plan_balance(&mut mover, tolerance, MOVES_PER_ROUND);
-        let draft = &self.draft;
+        let (was_held_up, draft) = (mover.was_held_up.get(), &self.draft);
         let is_balancing = |&id: &PartitionId| {
             draft.partition(id).moving.as_ref().is_some_and(|it| it.reason == MoveReason::Balance)
         };
-        self.balancer.is_at_work = draft.index.moving.iter().any(is_balancing);
-        // Other moves may be what it was waiting for.
-        if !self.balancer.is_at_work && (draft.index.moving.is_empty() || !was_asked) {
+        self.balancer.is_at_work = was_held_up || draft.index.moving.iter().any(is_balancing);
+        if !self.balancer.is_at_work {
             self.balancer.rested_at = now;
             if was_asked {
                 self.draft.note(Note::Rebalancing(false));

@@ -17,8 +17,9 @@ pub enum Admission {
     Repeated,
     /// It must show that it is newer than this incarnation, by naming it.
     Challenged(Incarnation),
-    /// A broker at another address is running under this id.
-    Occupied,
+    /// A broker at another address has this id, and may yet turn out to be dead.
+    Postponed,
+    Refused(String),
 }
 
 impl Decider {
@@ -33,8 +34,12 @@ impl Decider {
             Some(known)
                 if known.peer != registration.peer && known.state != BrokerState::Fenced =>
             {
-                tracing::warn!(%id, running = %known.peer, other = %registration.peer, "two brokers claim one id");
-                return Admission::Occupied;
+                let why =
+                    format!("broker {id} is running at {}; give this one another id", known.peer);
+                return match self.contact(id).outlasts_rival(now, registration.boot) {
+                    true => Admission::Refused(why),
+                    false => Admission::Postponed,
+                };
             }
             Some(known) if registration.replaces != Some(known.incarnation) => {
                 return Admission::Challenged(known.incarnation);
@@ -74,7 +79,7 @@ impl Decider {
         }
         heartbeat.proposals.iter().for_each(|proposal| self.consider_proposal(id, proposal));
         heartbeat.candidates.iter().for_each(|candidate| self.consider_candidate(id, candidate));
-        heartbeat.copies.iter().for_each(|report| self.take_figures(id, report));
+        heartbeat.copies.iter().for_each(|report| self.take_figures(report));
     }
 
     pub fn peer_down(&mut self, now: Instant, id: NodeId) {

@@ -1,7 +1,7 @@
 //! What brokers say about single copies: proposals, candidacies and figures.
 
 use hawser_model::NodeId;
-use hawser_model::metadata::{Member, Standing};
+use hawser_model::metadata::{Member, Partition};
 use hawser_protocol::peer::control::{Candidate, CopyReport, Joiner, Proposal};
 
 use super::Decider;
@@ -56,20 +56,29 @@ impl Decider {
         }
     }
 
-    pub(super) fn take_figures(&mut self, from: NodeId, report: &CopyReport) {
-        let id = report.partition;
-        let Some(partition) = self.draft.cluster().partition(id) else { return };
-        let Some(member) = partition.member(report.copy).filter(|it| it.node == from) else {
-            return;
-        };
+    /// Every busy copy reports every second, so the usual case must cost next to nothing.
+    pub(super) fn take_figures(&mut self, report: &CopyReport) {
         if report.backfill.is_some() || report.in_conflict {
             self.progress.insert(report.copy, *report);
         } else {
             self.progress.remove(&report.copy);
         }
+        let (id, known) = (report.partition, self.draft.index.size(report.partition));
         let size = Size { bytes: report.bytes, bytes_per_second: report.bytes_per_second };
-        if member.standing != Standing::Behind {
+        let speaks_for = |partition: &Partition| match partition.leader {
+            Some(leader) if known != Size::default() => leader == report.copy,
+            _ => partition.member(report.copy).is_some_and(|it| it.standing.is_holder()),
+        };
+        if !known.is_near(size) && self.draft.cluster().partition(id).is_some_and(speaks_for) {
             self.draft.resize(id, size);
         }
+    }
+
+    /// A copy that is dropped while it backfills never reports that it has finished.
+    pub(super) fn forget_dropped_copies(&mut self) {
+        let cluster = self.draft.cluster();
+        self.progress.retain(|&copy, report| {
+            cluster.partition(report.partition).is_some_and(|it| it.member(copy).is_some())
+        });
     }
 }

@@ -6,6 +6,8 @@
 //! cluster. Every partition here is at rest under the [`rules`]: whoever changes a broker or a disk
 //! revises the partitions on it in the same batch.
 
+mod trial;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -19,11 +21,12 @@ use crate::ledger::{Decisions, Ledger};
 use crate::notes::{Note, Notes};
 use crate::rules::{self, Fitness, Report, Surroundings};
 
-#[derive(Clone)]
 pub struct Draft {
     cluster: Cluster,
     notes: Notes,
     pending: Decisions,
+    /// Present during a trial.
+    undo: Option<Vec<trial::Undo>>,
     pub index: Index,
     pub now: Instant,
     pub brokers_changed_at: Instant,
@@ -54,8 +57,9 @@ impl Draft {
     pub fn new(now: Instant, ledger: &Ledger, comparison_wait: Duration) -> Self {
         let mut draft = Self {
             cluster: Cluster::clone(&ledger.cluster),
-            notes: ledger.notes.clone(),
+            notes: Notes::default(),
             pending: Decisions::default(),
+            undo: None,
             index: Index::default(),
             now,
             brokers_changed_at: now,
@@ -69,6 +73,28 @@ impl Draft {
             draft.watch(id, Some(partition));
         }
         draft
+    }
+
+    /// Keeps a standby's draft level with the ledger, so that taking over costs nothing. Fails if
+    /// the ledger has jumped to a snapshot.
+    pub fn follow(mut self, now: Instant, ledger: &Ledger) -> Option<Self> {
+        self.now = now;
+        let position = self.cluster.position;
+        if position == ledger.cluster.position {
+            return Some(self);
+        }
+        for change in ledger.changes_after(position.index).filter(|_| ledger.contains(position))? {
+            change.records.iter().for_each(|record| self.apply(record));
+            self.cluster.position = change.position;
+        }
+        Some(self)
+    }
+
+    /// From here on it runs ahead of the ledger.
+    pub fn take_over(&mut self, ledger: &Ledger) {
+        assert_eq!(self.cluster.position, ledger.cluster.position);
+        self.notes = ledger.notes.clone();
+        self.brokers_changed_at = self.now;
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -129,7 +155,15 @@ impl Draft {
     }
 
     pub fn record(&mut self, record: Record) {
-        match &record {
+        let undo = self.undo.is_some().then(|| self.undo_for(&record));
+        self.undo.iter_mut().zip(undo).for_each(|(list, undo)| list.push(undo));
+        self.apply(&record);
+        self.notes.follow(&record);
+        self.pending.records.push(record);
+    }
+
+    fn apply(&mut self, record: &Record) {
+        match record {
             Record::Partition(id, new) => {
                 self.index.replace(*id, self.cluster.partition(*id), Some(new));
                 self.watch(*id, Some(new));
@@ -144,14 +178,11 @@ impl Draft {
             Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
             Record::Genesis(_) | Record::Topic { .. } | Record::Throttle(_) => {}
         }
-        self.cluster.apply(&record);
-        self.notes.follow(&record);
-        self.pending.records.push(record);
+        self.cluster.apply(record);
     }
 
     pub fn resize(&mut self, id: PartitionId, size: Size) {
-        if let Some(partition) = self.cluster.partition(id).filter(|_| self.index.size(id) != size)
-        {
+        if let Some(partition) = self.cluster.partition(id) {
             self.index.resize(id, partition, size);
         }
     }

@@ -20,7 +20,10 @@ const COPY_WEIGHT_BYTES: u64 = 256 << 20;
 /// Traffic weighs as much as the bytes that it writes in this time.
 const TRAFFIC_HORIZON_SECONDS: u64 = 600;
 
-#[derive(Clone, Default)]
+/// A size is kept to about one part in this many.
+const SIZE_PRECISION: u64 = 32;
+
+#[derive(Default)]
 pub struct Index {
     disks: BTreeMap<Place, DiskTally>,
     brokers: Map<NodeId, BrokerTally>,
@@ -31,7 +34,7 @@ pub struct Index {
     pub moving: BTreeSet<PartitionId>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct DiskTally {
     /// Every partition with a member here, whether it is coming, staying or leaving.
     pub partitions: BTreeSet<PartitionId>,
@@ -39,7 +42,7 @@ pub struct DiskTally {
     pub bytes: u64,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct BrokerTally {
     pub leaders: u32,
     pub preferred: u32,
@@ -64,6 +67,12 @@ enum Direction {
 }
 
 impl Size {
+    /// Whether the difference is too small to sway any decision.
+    pub fn is_near(self, other: Self) -> bool {
+        self.bytes.abs_diff(other.bytes) <= self.bytes / SIZE_PRECISION
+            && self.weight().abs_diff(other.weight()) <= self.weight() / SIZE_PRECISION
+    }
+
     pub fn weight(self) -> u64 {
         COPY_WEIGHT_BYTES + self.bytes + self.bytes_per_second * TRAFFIC_HORIZON_SECONDS
     }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use hawser_model::Instant;
+use hawser_model::{Instant, Nonce};
 
 /// A broker is allowed this many times its worst recent gap between heartbeats,
 const GAPS_ALLOWED: u32 = 2;
@@ -21,12 +21,15 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(15);
 pub struct Contact {
     least_timeout: Duration,
     last_serial: Option<u64>,
+    spoke_at: Instant,
     /// When it was last known both to speak and to hear.
     heard_at: Instant,
     steady_since: Option<Instant>,
     worst_gap: (Instant, Duration),
     fenced_at: Option<Instant>,
     probation: Duration,
+    /// Another process that claims the same id, and since when.
+    rival: Option<(Nonce, Instant)>,
 }
 
 impl Contact {
@@ -35,11 +38,13 @@ impl Contact {
         Self {
             least_timeout,
             last_serial: None,
+            spoke_at: now,
             heard_at: now,
             steady_since: None,
             worst_gap: (now, Duration::ZERO),
             fenced_at: None,
             probation: FIRST_PROBATION,
+            rival: None,
         }
     }
 
@@ -51,7 +56,9 @@ impl Contact {
     }
 
     pub fn hear(&mut self, now: Instant, unanswered_for: Duration) {
-        if unanswered_for >= self.least_timeout / 2 {
+        // One that was paused has had no answer only because it asked for none.
+        let excused = now - std::mem::replace(&mut self.spoke_at, now) + self.least_timeout / 4;
+        if unanswered_for >= excused.max(self.least_timeout / 2) {
             return;
         }
         let gap = now - self.heard_at;
@@ -86,6 +93,13 @@ impl Contact {
 
     pub fn has_served_probation(&self) -> bool {
         self.steady_since.is_some_and(|since| self.heard_at - since >= self.probation)
+    }
+
+    /// Whether a rival has waited so long that this process would be fenced, were it dead.
+    pub fn outlasts_rival(&mut self, now: Instant, boot: Nonce) -> bool {
+        let known = self.rival.filter(|&(rival, _)| rival == boot);
+        let (_, since) = *self.rival.insert(known.unwrap_or((boot, now)));
+        self.heard_at - since > self.longest_timeout()
     }
 
     fn usual_gap(&self, now: Instant) -> Duration {

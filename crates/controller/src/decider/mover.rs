@@ -1,5 +1,7 @@
 //! Finds a new home for a copy, and starts moves within the limits on each disk and broker.
 
+use std::cell::Cell;
+
 use hawser_model::metadata::{Member, MoveReason, Partition, Standing};
 use hawser_model::{CopyId, Map, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{Place, PlannedMove};
@@ -26,8 +28,12 @@ pub struct Mover<'a> {
     peer_limit: Option<usize>,
     disks: Map<Place, DiskTraffic>,
     broker_slots: Map<NodeId, u32>,
+    /// The brokers that have healthy disks, and how many.
+    disk_counts: Map<NodeId, u64>,
     light_brokers: Vec<NodeId>,
     pub started: Vec<PartitionId>,
+    /// Whether the limits have stood in the way of anything.
+    pub was_held_up: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,9 +63,11 @@ pub enum Queue {
 
 impl<'a> Mover<'a> {
     pub fn new(draft: &'a mut Draft, settings: &Settings, queue: Queue) -> Self {
-        let mut brokers: Vec<_> = (draft.cluster().brokers())
-            .filter_map(|broker| Some((load_per_disk(draft, broker.id)?, broker.id)))
-            .collect();
+        let disks = |broker| healthy_disks(draft, broker).count() as u64;
+        let counts = draft.cluster().brokers().map(|broker| (broker.id, disks(broker)));
+        let disk_counts: Map<_, _> = counts.filter(|&(_, disks)| disks > 0).collect();
+        let level = |(&id, disks): (&NodeId, &u64)| (draft.index.broker(id).load / disks, id);
+        let mut brokers: Vec<_> = disk_counts.iter().map(level).collect();
         brokers.sort();
         let slots = |moves: u32| match queue {
             Queue::Jump => u32::MAX,
@@ -72,7 +80,9 @@ impl<'a> Mover<'a> {
             disks: Map::default(),
             broker_slots: Map::default(),
             light_brokers: brokers.iter().take(LIGHT_BROKERS_CONSIDERED).map(|it| it.1).collect(),
+            disk_counts,
             started: Vec::new(),
+            was_held_up: Cell::new(false),
             draft,
         };
         for id in mover.draft.index.moving.clone() {
@@ -153,18 +163,25 @@ impl<'a> Mover<'a> {
         suits: impl Fn(Place) -> bool + Copy,
     ) -> Result<Place, Obstacle> {
         let peers = staying.iter().flat_map(|&node| self.draft.index.broker(node).peers.keys());
-        let mut brokers: Vec<_> = peers.chain(&self.light_brokers).copied().collect();
-        brokers.sort();
-        brokers.dedup();
-        let offer = |broker| {
-            let found = self.find_disk(id, broker, suits);
+        let rank = |&broker: &NodeId| {
+            let level = self.draft.index.broker(broker).load / self.disk_counts.get(&broker)?;
             let fit =
                 (rack_clashes(self.draft, broker, staying), self.is_crowding(broker, staying));
-            let ease = (found.is_err(), load_per_disk(self.draft, broker));
-            (found != Err(Obstacle::Nowhere)).then_some((fit, ease, found))
+            Some((fit, level, broker))
         };
-        let best = brokers.into_iter().filter_map(offer).min_by_key(|&(fit, ease, _)| (fit, ease));
-        best.map_or(Err(Obstacle::Nowhere), |(.., found)| found)
+        let others = peers.chain(&self.light_brokers).filter(|broker| !staying.contains(broker));
+        let mut ranked: Vec<_> = others.filter_map(rank).collect();
+        ranked.sort();
+        ranked.dedup();
+        // It is better to wait for a broker that fits than to take a free one that does not.
+        for equally_fit in ranked.chunk_by(|a, b| a.0 == b.0) {
+            let offers = equally_fit.iter().map(|&(.., broker)| self.find_disk(id, broker, suits));
+            let mut offers = offers.filter(|offer| *offer != Err(Obstacle::Nowhere)).peekable();
+            if offers.peek().is_some() {
+                return offers.find(Result::is_ok).unwrap_or(Err(Obstacle::Busy));
+            }
+        }
+        Err(Obstacle::Nowhere)
     }
 
     /// Whether joining `others` would give a broker that has enough peers only strangers.
@@ -185,7 +202,10 @@ impl<'a> Mover<'a> {
         let disks =
             healthy_disks(self.draft, broker).filter(|&it| suits(it) && self.has_room(id, it));
         match disks.min_by_key(|&it| (self.is_busy(it), self.draft.index.disk(it).load)) {
-            Some(disk) if self.is_busy(disk) => Err(Obstacle::Busy),
+            Some(disk) if self.is_busy(disk) => {
+                self.was_held_up.set(true);
+                Err(Obstacle::Busy)
+            }
             disk => disk.ok_or(Obstacle::Nowhere),
         }
     }
@@ -215,12 +235,6 @@ impl<'a> Mover<'a> {
     fn traffic(&self, place: Place) -> DiskTraffic {
         self.disks.get(&place).copied().unwrap_or_default()
     }
-}
-
-/// `None` if the broker has no disk that can take copies.
-fn load_per_disk(draft: &Draft, broker: NodeId) -> Option<u64> {
-    let disks = healthy_disks(draft, draft.cluster().broker(broker)?).count() as u64;
-    draft.index.broker(broker).load.checked_div(disks)
 }
 
 pub fn target_places(partition: &Partition) -> Vec<Place> {

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! A rejected operation changes nothing. A dry run is the same code, run on a copy of the draft.
+//! A rejected operation changes nothing. A dry run is the same code, run and then taken back.
 
 use hawser_model::metadata::{BrokerState, MoveReason, Record, Standing};
 use hawser_model::{DiskId, NodeId, PartitionId};
@@ -30,7 +30,7 @@ impl Decider {
         operations: &[Operation],
         dry_run: bool,
     ) -> Vec<Outcome<Plan>> {
-        let real = dry_run.then(|| self.draft.clone());
+        let trial = dry_run.then(|| self.draft.begin_trial());
         let mut plans = Vec::new();
         // Reassignments come by the thousand, and share one account of the room on each disk.
         let is_reassignment =
@@ -41,8 +41,8 @@ impl Decider {
                 _ => plans.extend(self.reassign_all(run)),
             }
         }
-        match real {
-            Some(real) => self.draft = real,
+        match trial {
+            Some(trial) => self.draft.end_trial(trial),
             None => log_outcomes(operations, &plans),
         }
         plans
@@ -125,9 +125,10 @@ impl Decider {
 
     fn drain(&mut self, broker: NodeId, disk: Option<DiskId>) -> Outcome<Plan> {
         let places = self.known_places(broker, disk)?;
-        let mut forecast = self.draft.clone();
-        forecast.note(Note::Draining { broker, disk, draining: true });
-        let (plan, homeless) = self.forecast_evacuation(forecast, &places, MoveReason::Drain);
+        let trial = self.draft.begin_trial();
+        self.draft.note(Note::Draining { broker, disk, draining: true });
+        let (plan, homeless) = self.evacuate_all(&places, MoveReason::Drain);
+        self.draft.end_trial(trial);
         if let Some(&first) = homeless.first() {
             let (count, name) = (homeless.len(), self.draft.name(first));
             let why = format!(
@@ -188,8 +189,9 @@ impl Decider {
             self.draft.note(Note::ForgetDisk(place));
         }
         self.draft.review_broker(broker);
-        let (mut plan, homeless) =
-            self.forecast_evacuation(self.draft.clone(), &places, MoveReason::Repair);
+        let trial = self.draft.begin_trial();
+        let (mut plan, homeless) = self.evacuate_all(&places, MoveReason::Repair);
+        self.draft.end_trial(trial);
         let waits =
             |&id| format!("{} is a copy short until a broker is added", self.draft.name(id));
         plan.remarks.extend(homeless.iter().map(waits));
@@ -197,16 +199,11 @@ impl Decider {
     }
 
     /// Also returns the partitions that have nowhere to go.
-    fn forecast_evacuation(
-        &self,
-        mut draft: Draft,
-        places: &[Place],
-        reason: MoveReason,
-    ) -> (Plan, Vec<PartitionId>) {
-        let mut mover = Mover::new(&mut draft, &self.settings, Queue::Jump);
+    fn evacuate_all(&mut self, places: &[Place], reason: MoveReason) -> (Plan, Vec<PartitionId>) {
+        let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
         let mut homeless = Vec::new();
         for &place in places {
-            let partitions = self.draft.index.disk(place).partitions.iter().copied();
+            let partitions = mover.draft.index.disk(place).partitions.clone().into_iter();
             let doomed = [(place, reason)].into();
             homeless.extend(partitions.filter(|&id| evacuate(&mut mover, id, &doomed).is_err()));
         }
@@ -215,10 +212,14 @@ impl Decider {
 
     fn rebalance(&mut self) -> Plan {
         self.draft.note(Note::Rebalancing(true));
-        let mut forecast = self.draft.clone();
-        let mut mover = Mover::new(&mut forecast, &self.settings, Queue::Jump);
+        let trial = self.draft.begin_trial();
+        let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
         plan_balance(&mut mover, Tolerance::AT_WORK, LONGEST_FORECAST);
         let mut plan = plan_of(mover.draft, &mover.started);
+        self.draft.end_trial(trial);
+        if let pinned @ 1.. = self.draft.notes().pinned_count() {
+            plan.remarks.push(format!("{pinned} partitions that an operator placed stay put"));
+        }
         if plan.moves.len() >= LONGEST_FORECAST {
             plan.remarks.push("these are only the first of the moves".to_owned());
         }

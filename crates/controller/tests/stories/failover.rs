@@ -1,7 +1,11 @@
 //! Brokers and disks die, ail and return.
 
+use hawser_controller::Event;
+use hawser_model::Nonce;
 use hawser_model::metadata::Standing::{Behind, Doubtful, Eligible, InSync};
-use hawser_model::metadata::{BrokerState, DiskState, Record};
+use hawser_model::metadata::{Address, BrokerState, DiskState, Record};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::{FromBroker, Registration, Testimony};
 
 use crate::world::*;
 
@@ -204,4 +208,38 @@ fn brokers_converge_on_a_lossy_network() {
     for broker in world.brokers.values() {
         assert_eq!(&broker.run.as_ref().unwrap().cluster, world.cluster());
     }
+}
+
+#[test]
+fn a_broker_may_come_back_at_another_address() {
+    let mut world = World::with_brokers(1);
+    let scans = world.create_partition(&[A]);
+
+    world.unplug(A);
+    world.broker(A).host = "elsewhere".to_owned();
+    world.start(A);
+    world.run_for(seconds(3));
+
+    assert_eq!(world.cluster().broker(A).unwrap().kafka.host, "elsewhere");
+    assert_eq!(world.leader(scans), Some(A));
+}
+
+#[test]
+fn a_second_process_cannot_take_the_id_of_a_running_broker() {
+    let mut world = World::with_brokers(1);
+    let running = world.cluster().broker(A).unwrap().clone();
+    let peer = Address { host: "impostor".to_owned(), port: 1 };
+    let (boot, replaces) = (Nonce::new(1), Some(running.incarnation));
+    let (kafka, testimony) = (peer.clone(), Testimony::Seen(None));
+    let registration =
+        Box::new(Registration { boot, replaces, rack: None, kafka, peer, testimony });
+
+    for _ in 0..3 {
+        let message = Message::ToController(FromBroker::Register(registration.clone()));
+        world.tell(world.active().unwrap(), Event::Message { from: A, message });
+        world.run_for(millis(1500));
+    }
+
+    assert_eq!(world.cluster().broker(A), Some(&running));
+    assert!(world.broker(A).run.as_ref().unwrap().refusal.as_ref().unwrap().contains("another id"));
 }

@@ -13,6 +13,7 @@ const CALL_EVERYONE_AFTER: Duration = Duration::from_millis(400);
 
 pub struct Broker {
     pub id: NodeId,
+    pub host: String,
     pub rack: Option<String>,
     pub disks: Vec<Disk>,
     pub witness: Option<Witness>,
@@ -96,7 +97,7 @@ impl Broker {
         let to = run.active.filter(|_| now - run.answered_at < CALL_EVERYONE_AFTER);
         let testimony = Testimony::Seen(self.witness);
         let Some(incarnation) = self.incarnation() else {
-            let address = Address { host: format!("broker-{}", self.id), port: 1 };
+            let address = Address { host: self.host.clone(), port: 1 };
             let (boot, replaces, rack) = (run.boot, run.replaces, self.rack.clone());
             let (kafka, peer) = (address.clone(), address);
             let registration = Registration { boot, replaces, rack, kafka, peer, testimony };

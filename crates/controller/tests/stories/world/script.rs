@@ -65,8 +65,16 @@ impl World {
     pub fn add_broker(&mut self, rack: Option<&str>) {
         let id = NodeId::new(self.brokers.len() as u32 + 1);
         let (rack, disks) = (rack.map(str::to_owned), vec![self.new_disk(), self.new_disk()]);
-        let broker =
-            Broker { id, rack, disks, witness: None, log_end: 0, lagging: false, run: None };
+        let broker = Broker {
+            id,
+            host: format!("broker-{id}"),
+            rack,
+            disks,
+            witness: None,
+            log_end: 0,
+            lagging: false,
+            run: None,
+        };
         self.brokers.insert(id, broker);
         self.start(id);
     }
