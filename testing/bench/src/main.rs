@@ -54,6 +54,8 @@ enum Benchmark {
     Restart(restart::Restart),
     /// How fast a busy copy moves, and how much the other partitions feel it.
     Move(moves::Move),
+    /// Draws the curves of several speed runs together.
+    Plot(plot::Plot),
     /// How soon a large consumer group settles.
     Group(group::Group),
     /// What it costs for every producer to write to every partition.
@@ -71,6 +73,7 @@ fn main() -> Result<()> {
         Benchmark::Restart(restart) => restart.run(&out),
         Benchmark::Crowd(crowd) => crowd.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
+        Benchmark::Plot(plot) => plot.run(&out),
         Benchmark::Group(group) => group.run(&out),
     }
 }
@@ -81,6 +84,11 @@ fn publish(out: &Path, name: &str, table: &Table, figures: &impl Serialize) -> R
     fs::write(out.join(format!("{name}.md")), table.to_string())?;
     println!("\n{table}");
     Ok(())
+}
+
+/// Keeps any sandbox that a trial enters from outlasting it.
+fn in_own_thread<T: Send>(trial: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(trial).join()).expect("the trial panicked")
 }
 
 /// What the command line calls it.

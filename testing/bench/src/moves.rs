@@ -1,14 +1,18 @@
 //! The move benchmark: how fast a large, busy copy moves, and what that does to the fleet.
 
+mod link;
+
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use hawser_harness::wait_for;
+use hawser_harness::{Sandbox, wait_for};
+use kafka_protocol::messages::BrokerId;
 use serde::Serialize;
 
+use self::link::Link;
 use crate::generator::{Generator, Pace, Second, Shared};
 use crate::load::Load;
 use crate::rig::{Rig, RigOptions, System};
@@ -17,6 +21,8 @@ use crate::{page_cache, traffic};
 
 /// The fleet is measured this long before the move begins.
 const CALM_SECONDS: u64 = 10;
+/// Which of the three copies moves: a follower.
+const MOVED: usize = 2;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Args)]
@@ -36,6 +42,10 @@ pub struct Move {
     /// Empties the page cache of the history first.
     #[arg(long)]
     cold: bool,
+    /// Narrows the link into the new copy's broker until it has only this share to spare beyond
+    /// the live traffic, the new copy's included. Needs root, and works on Hawser alone.
+    #[arg(long, value_name = "SHARE")]
+    link_spare: Option<f64>,
     #[command(flatten)]
     rig: RigOptions,
 }
@@ -56,8 +66,13 @@ struct Outcome {
 
 impl Move {
     pub fn run(&self, out: &Path) -> Result<()> {
-        let outcomes: Vec<_> =
-            self.rig.systems.iter().map(|&it| self.trial(it)).collect::<Result<_>>()?;
+        self.rig.prepare_for_sandbox()?;
+        let outcomes: Vec<_> = self
+            .rig
+            .systems
+            .iter()
+            .map(|&it| crate::in_own_thread(|| self.trial(it)))
+            .collect::<Result<_>>()?;
         let mut table = Table::new([
             "system",
             "GB",
@@ -87,6 +102,8 @@ impl Move {
 
     fn trial(&self, system: System) -> Result<Outcome> {
         let (load, dir) = (Load::fleet(6), self.rig.scratch()?);
+        let sandbox =
+            self.link_spare.map(|_| Sandbox::enter()?.context("this needs root")).transpose()?;
         let rig = Rig::start(system, &load, &self.rig, dir.path())?;
         let start = |load, retention| {
             traffic::generator(&rig, load, retention, traffic::STOCK_REQUEST_TIMEOUT)
@@ -99,18 +116,30 @@ impl Move {
             page_cache::evict(dir.path())?;
         }
         traffic::warm_up(&rig, &mut fleet, Pace::PerSecond(self.rate))?;
-        let outcome = self.measure(&rig, &mut fleet, &mut busy)?;
+        let holders = with_a_follower_replaced(busy.shared())?;
+        let link = sandbox
+            .map(|it| Link::to(&it, rig.peer_port(holders[MOVED].0.cast_unsigned())?))
+            .transpose()?;
+        let outcome = self.measure(&rig, &mut fleet, &mut busy, &holders, link.as_ref())?;
         rig.finish().map(|()| outcome)
     }
 
-    fn measure(&self, rig: &Rig, fleet: &mut Generator, busy: &mut Generator) -> Result<Outcome> {
+    fn measure(
+        &self,
+        rig: &Rig,
+        fleet: &mut Generator,
+        busy: &mut Generator,
+        holders: &[BrokerId],
+        link: Option<&Link>,
+    ) -> Result<Outcome> {
         let plan = |rate| traffic::plan(Pace::PerSecond(rate), CALM_SECONDS + self.seconds);
         let busy_rate = self.megabytes_per_second * 1e6 / busy.shared().load.event_bytes as f64;
         let mut moved = None;
         let (fleet, busy) = thread::scope(|scope| {
             let fleet = scope.spawn(|| traffic::measure(rig, fleet, plan(self.rate), |_| Ok(())));
             let busy = traffic::measure(rig, busy, plan(busy_rate), |shared| {
-                self.move_a_follower(shared).map(|it| moved = Some(it))
+                self.bide(link)?;
+                self.time_move(shared, holders).map(|it| moved = Some(it))
             });
             (fleet.join().expect("the fleet panicked"), busy)
         });
@@ -130,20 +159,34 @@ impl Move {
         })
     }
 
-    /// Returns the copy's size in gigabytes, and the seconds that it took.
-    fn move_a_follower(&self, shared: &Shared) -> Result<(f64, f64)> {
+    /// Lets the calm pass, and then narrows the link to fit what it carried meanwhile.
+    fn bide(&self, link: Option<&Link>) -> Result<()> {
+        let before = link.map_or(Ok(0.0), Link::bytes_carried)?;
         thread::sleep(Duration::from_secs(CALM_SECONDS));
-        let mut layout = shared.admin.layout(&shared.topic)?;
-        let mut holders = layout.partitions.remove(0).replica_nodes;
-        let target = layout.brokers.into_keys().find(|broker| !holders.contains(broker));
-        holders[2] = target.context("every broker holds the copy")?;
+        let Some((link, spare)) = link.zip(self.link_spare) else { return Ok(()) };
+        let fleet = (link.bytes_carried()? - before) / CALM_SECONDS as f64;
+        let live = fleet + self.megabytes_per_second * 1e6;
+        eprintln!("the link has {:.1} MB/s to spare beyond {:.1}", live * spare / 1e6, live / 1e6);
+        link.cap(live * (1.0 + spare))
+    }
+
+    /// Returns the copy's size in gigabytes, and the seconds that it took.
+    fn time_move(&self, shared: &Shared, holders: &[BrokerId]) -> Result<(f64, f64)> {
         let (gigabytes, start) = (shared.gigabytes_acknowledged(), Instant::now());
-        shared.admin.reassign(&shared.topic, &[(0, holders.clone())])?;
+        shared.admin.reassign(&shared.topic, &[(0, holders.to_vec())])?;
         let seconds = wait_for("the move", Duration::from_secs(self.seconds), || {
             thread::sleep(LOOK_INTERVAL);
             let in_sync = shared.admin.layout(&shared.topic).ok()?.partitions.remove(0).isr_nodes;
-            in_sync.contains(&holders[2]).then(|| start.elapsed().as_secs_f64())
+            in_sync.contains(&holders[MOVED]).then(|| start.elapsed().as_secs_f64())
         });
         Ok((gigabytes, seconds.unwrap_or(f64::INFINITY)))
     }
+}
+
+fn with_a_follower_replaced(shared: &Shared) -> Result<Vec<BrokerId>> {
+    let mut layout = shared.admin.layout(&shared.topic)?;
+    let mut holders = layout.partitions.remove(0).replica_nodes;
+    let target = layout.brokers.into_keys().find(|broker| !holders.contains(broker));
+    holders[MOVED] = target.context("every broker holds the copy")?;
+    Ok(holders)
 }

@@ -1,47 +1,80 @@
-//! Draws the acknowledgement p99 as SVG, with a colour for each system.
+//! Draws the acknowledgement p99 as SVG, with a colour for each label.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use clap::Args;
 use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
 use plotters::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::measurement::ACK_P99_LIMIT_MS;
-use crate::rig::System;
-use crate::speed::Series;
 
 const SIZE: (u32, u32) = (760, 420);
+const FONT: (&str, u32) = ("sans-serif", 15);
 const SHORTEST_MS: f64 = 1.0;
 /// Longer waits, and infinite ones, are drawn at the top edge.
-const LONGEST_MS: f64 = 10_000.0;
+pub const LONGEST_MS: f64 = 10_000.0;
+/// From Okabe and Ito's palette, which the colour-blind can tell apart.
+const COLOURS: [RGBColor; 4] =
+    [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(213, 94, 0), RGBColor(0, 158, 115)];
 
-type Line = (System, Vec<(f64, f64)>);
-
-pub fn waits_by_rate(all: &[Series], path: &Path) -> Result<()> {
-    let line = |series: &Series| {
-        let points = series.measurements.iter().map(|it| (it.offered_per_second, it.ack_p99_ms));
-        let mut points = Vec::from_iter(points);
-        points.sort_by(|a, b| a.0.total_cmp(&b.0));
-        (series.system, points)
-    };
-    let lines = Vec::from_iter(all.iter().map(line));
-    let rates = || lines.iter().flat_map(|(_, points)| points).map(|point| point.0);
-    let range = rates().fold(f64::MAX, f64::min).max(1.0) / 1.5..rates().fold(1.0, f64::max) * 1.5;
-    draw(&lines, "events offered a second", range.log_scale(), path)
+#[derive(Debug, Args)]
+pub struct Plot {
+    /// What the drawings' file names start with.
+    name: String,
+    /// The `-curves.json` files that speed runs left.
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
 }
 
-/// Shows each cluster's best run, or else its last.
-pub fn waits_by_second(all: &[Series], path: &Path) -> Result<()> {
-    let line = |series: &Series| {
-        let waits = &series.best().or(series.measurements.last())?.ack_p99_ms_by_second;
-        Some((series.system, (0..).map(f64::from).zip(waits.iter().copied()).collect()))
-    };
-    let lines: Vec<Line> = all.iter().filter_map(line).collect();
-    let seconds = lines.iter().map(|(_, points)| points.len()).fold(1, usize::max);
-    draw(&lines, "seconds", 0.0..seconds as f64, path)
+/// One cluster's p99 in milliseconds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Curves {
+    pub label: String,
+    /// Against the rate that was offered, rising.
+    #[serde(default)]
+    pub by_rate: Vec<(f64, f64)>,
+    /// Through one run.
+    #[serde(default)]
+    pub by_second: Vec<f64>,
 }
 
-fn draw<X>(lines: &[Line], x_name: &str, x_range: X, path: &Path) -> Result<()>
+type Line<'a> = (&'a str, Vec<(f64, f64)>);
+
+impl Plot {
+    pub fn run(&self, out: &Path) -> Result<()> {
+        let mut all = Vec::new();
+        for file in &self.files {
+            let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+            all.extend(serde_json::from_slice::<Vec<Curves>>(&text)?);
+        }
+        draw_all(&all, out, &self.name)
+    }
+}
+
+pub fn draw_all(all: &[Curves], out: &Path, name: &str) -> Result<()> {
+    let rates = || all.iter().flat_map(|it| &it.by_rate).map(|point| point.0.max(1.0));
+    if let Some((least, most)) = rates().reduce(f64::min).zip(rates().reduce(f64::max)) {
+        let lines = all.iter().map(|it| (&*it.label, it.by_rate.clone()));
+        let path = out.join(format!("{name}-by-rate.svg"));
+        draw(lines, "events offered a second", (least / 1.5..most * 1.5).log_scale(), &path)?;
+    }
+    if let Some(seconds @ 1..) = all.iter().map(|it| it.by_second.len()).max() {
+        let points = |it: &Curves| (0..).map(f64::from).zip(it.by_second.clone()).collect();
+        let lines = all.iter().map(|it| (&*it.label, points(it)));
+        draw(lines, "seconds", 0.0..seconds as f64, &out.join(format!("{name}-by-second.svg")))?;
+    }
+    Ok(())
+}
+
+fn draw<'a, X>(
+    lines: impl Iterator<Item = Line<'a>>,
+    x_name: &str,
+    x_range: X,
+    path: &Path,
+) -> Result<()>
 where
     X: AsRangedCoord<Value = f64>,
     X::CoordDescType: ValueFormatter<f64>,
@@ -55,30 +88,23 @@ where
         .build_cartesian_2d(x_range, (SHORTEST_MS..LONGEST_MS).log_scale())?;
     let whole = |value: &f64| format!("{value:.0}");
     let mut mesh = chart.configure_mesh();
-    mesh.x_desc(x_name).y_desc("ack p99, ms").label_style(("sans-serif", 15));
+    mesh.x_desc(x_name).y_desc("ack p99, ms").label_style(FONT);
     mesh.x_label_formatter(&whole).y_label_formatter(&whole).max_light_lines(0).draw()?;
     let limit = [chart.x_range().start, chart.x_range().end].map(|x| (x, ACK_P99_LIMIT_MS));
     chart.draw_series(LineSeries::new(limit, BLACK))?;
-    for (index, (system, points)) in lines.iter().enumerate() {
-        let style = colour(*system).stroke_width(2);
+    let mut labels = Vec::new();
+    for (label, points) in lines.filter(|(_, points)| !points.is_empty()) {
+        let known = labels.iter().position(|&it| it == label);
+        let style = COLOURS[known.unwrap_or(labels.len()) % COLOURS.len()].stroke_width(2);
         let points = points.iter().map(|&(x, wait)| (x, wait.clamp(SHORTEST_MS, LONGEST_MS)));
         let drawn = chart.draw_series(LineSeries::new(points, style).point_size(1))?;
-        if lines[..index].iter().all(|(earlier, _)| earlier != system) {
-            let swatch = move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style);
-            drawn.label(system.to_string()).legend(swatch);
+        if known.is_none() {
+            labels.push(label);
+            drawn.label(label).legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
         }
     }
     let mut legend = chart.configure_series_labels();
-    legend.position(SeriesLabelPosition::UpperLeft).label_font(("sans-serif", 15));
+    legend.position(SeriesLabelPosition::UpperLeft).label_font(FONT);
     legend.background_style(WHITE).draw()?;
     Ok(canvas.present()?)
-}
-
-fn colour(system: System) -> RGBColor {
-    match system {
-        System::Hawser => RGBColor(0, 114, 178),
-        System::Kafka => RGBColor(230, 159, 0),
-        System::KafkaSynced => RGBColor(213, 94, 0),
-        System::Outside => RGBColor(0, 158, 115),
-    }
 }

@@ -1,12 +1,14 @@
 //! The cluster that is being measured, whichever system it is.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
-use hawser_harness::{Cluster, Kafka, KafkaShape};
+use hawser_harness::{Cluster, Kafka, KafkaShape, Sandbox};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tempfile::TempDir;
@@ -48,6 +50,9 @@ pub struct RigOptions {
     /// A folder on the disk to measure. It is cleared of our data afterwards.
     #[arg(long, default_value = "target")]
     data: PathBuf,
+    /// Seconds of load before anything is measured [default: 3 for Hawser, else 40]
+    #[arg(long)]
+    warm_up: Option<u64>,
     /// A setting for every node that is started, so best used with one system.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
@@ -55,6 +60,8 @@ pub struct RigOptions {
 
 pub struct Rig {
     pub system: System,
+    /// A JVM needs long to compile its hot paths.
+    pub warm_up: Duration,
     nodes: Nodes,
 }
 
@@ -65,6 +72,16 @@ enum Nodes {
 }
 
 impl RigOptions {
+    /// Builds and installs ahead of time, for trials in a sandbox, which reaches no registry.
+    pub fn prepare_for_sandbox(&self) -> Result<()> {
+        Sandbox::install_tools()?;
+        self.systems.iter().try_for_each(|system| match system {
+            System::Hawser => hawser_harness::binary().map(drop),
+            System::Kafka | System::KafkaSynced => hawser_stock::kafka_class_path().map(drop),
+            System::Outside => Ok(()),
+        })
+    }
+
     /// Must outlive the rig that is started in it.
     pub fn scratch(&self) -> Result<TempDir> {
         std::fs::create_dir_all(&self.data)?;
@@ -89,7 +106,8 @@ impl Rig {
                 Nodes::Outside(options.bootstrap.clone().context("give --bootstrap")?)
             }
         };
-        Ok(Self { system, nodes })
+        let warm_up = options.warm_up.unwrap_or(if system == System::Hawser { 3 } else { 40 });
+        Ok(Self { system, warm_up: Duration::from_secs(warm_up), nodes })
     }
 
     pub fn bootstrap(&self) -> String {
@@ -107,6 +125,12 @@ impl Rig {
             Nodes::Kafka(kafka) => kafka.pids().collect(),
             Nodes::Outside(_) => Vec::new(),
         }
+    }
+
+    /// Where a node hears from the others. Kafka has no such port: its followers fetch.
+    pub fn peer_port(&self, node: u32) -> Result<u16> {
+        let Nodes::Hawser(cluster) = &self.nodes else { bail!("only Hawser has a port for peers") };
+        Ok(cluster.node(node).peer.parse::<SocketAddr>()?.port())
     }
 
     pub fn signal(&self, node: u32, signal: Signal) -> Result<()> {

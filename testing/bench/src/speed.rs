@@ -11,6 +11,7 @@ use crate::bad_day::BadDay;
 use crate::generator::{Generator, Pace};
 use crate::load::{Load, LoadName};
 use crate::measurement::Measurement;
+use crate::plot::Curves;
 use crate::rig::{Rig, RigOptions, System};
 use crate::search::Search;
 use crate::table::Table;
@@ -44,9 +45,9 @@ pub struct Speed {
 
 /// All that was measured on one cluster.
 #[derive(Debug, Serialize)]
-pub struct Series {
-    pub system: System,
-    pub measurements: Vec<Measurement>,
+struct Series {
+    system: System,
+    measurements: Vec<Measurement>,
 }
 
 impl Speed {
@@ -121,8 +122,9 @@ impl Speed {
             headlines += &format!("{}: {rate:.0} events/s\n", series.system);
         }
         let name = crate::name_of(self.load);
-        plot::waits_by_rate(all, &out.join(format!("{name}-by-rate.svg")))?;
-        plot::waits_by_second(all, &out.join(format!("{name}-by-second.svg")))?;
+        let curves = Vec::from_iter(all.iter().map(Series::curves));
+        std::fs::write(out.join(format!("{name}-curves.json")), serde_json::to_vec(&curves)?)?;
+        plot::draw_all(&curves, out, &name)?;
         crate::publish(out, &name, &table, &serde_json::json!({ "load": load, "series": all }))?;
         print!("{headlines}");
         Ok(())
@@ -130,8 +132,19 @@ impl Speed {
 }
 
 impl Series {
+    /// The seconds are those of the best run, or else of the last.
+    fn curves(&self) -> Curves {
+        let drawn = |wait: f64| (wait.min(plot::LONGEST_MS) * 10.0).round() / 10.0;
+        let point = |it: &Measurement| (it.offered_per_second.round(), drawn(it.ack_p99_ms));
+        let mut by_rate = Vec::from_iter(self.measurements.iter().map(point));
+        by_rate.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let shown = self.best().or(self.measurements.last());
+        let by_second = shown.iter().flat_map(|it| &it.ack_p99_ms_by_second).map(|&it| drawn(it));
+        Curves { label: self.system.to_string(), by_rate, by_second: by_second.collect() }
+    }
+
     /// The highest rate that met the limits.
-    pub fn best(&self) -> Option<&Measurement> {
+    fn best(&self) -> Option<&Measurement> {
         let passed = self.measurements.iter().filter(|it| it.meets_limits());
         passed.max_by(|a, b| a.offered_per_second.total_cmp(&b.offered_per_second))
     }

@@ -72,19 +72,13 @@ struct Waits {
 
 impl Stalls {
     pub fn run(&self, out: &Path) -> Result<()> {
-        // A sandbox reaches no registry.
-        hawser_harness::Sandbox::install_tools()?;
+        self.rig.prepare_for_sandbox()?;
         Probe::class_path()?;
-        if self.rig.systems.contains(&System::Hawser) {
-            hawser_harness::binary()?;
-        }
         let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
         let mut outcomes = Vec::new();
         for &fault in faults {
             for &system in &self.rig.systems {
-                let in_own_thread =
-                    thread::scope(|it| it.spawn(|| self.trial(system, fault, out)).join());
-                outcomes.push(in_own_thread.expect("the trial panicked")?);
+                outcomes.push(crate::in_own_thread(|| self.trial(system, fault, out))?);
             }
         }
         crate::publish(out, "stalls", &table(&outcomes), &outcomes)
@@ -118,7 +112,10 @@ impl Stalls {
             stock_timeouts,
             load: tally.worst_stall / 1000,
         };
-        eprintln!("{outcome:?}");
+        eprintln!(
+            "{system}: {fault:?} stalled writes for {} ms",
+            short_timeouts.led.max(short_timeouts.others)
+        );
         drop(probes);
         rig.finish().map(|()| outcome)
     }

@@ -9,7 +9,7 @@ use crate::admin::Admin;
 use crate::generator::{Generator, Pace, Plan, Shared, Tally};
 use crate::load::Load;
 use crate::measurement::Measurement;
-use crate::rig::{Rig, System};
+use crate::rig::Rig;
 use crate::unrest;
 use crate::usage::Meter;
 
@@ -48,9 +48,8 @@ pub fn plan(pace: Pace, seconds: u64) -> Plan {
 pub fn warm_up(rig: &Rig, generator: &mut Generator, pace: Pace) -> Result<()> {
     /// Short, so that a cold JVM does not pile up a backlog.
     const SPELL_SECONDS: u64 = 3;
-    let duration = Duration::from_secs(if rig.system == System::Hawser { 3 } else { 40 });
     let start = Instant::now();
-    while start.elapsed() < duration {
+    while start.elapsed() < rig.warm_up {
         generator.run(plan(pace, SPELL_SECONDS), |_| Ok(()))?;
     }
     Ok(())
