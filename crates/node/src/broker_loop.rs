@@ -18,12 +18,14 @@ use crate::disks::Disks;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::pace::Pace;
 use crate::peers::Peers;
 
 const CHECKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct BrokerLoop {
     pub events: Mailbox<Event>,
+    pub pace: Pace,
     pub responses: Responses,
     pub questions: Arc<Questions>,
     pub disks: Arc<Disks>,
@@ -49,6 +51,7 @@ impl BrokerLoop {
         self.events.receive_now(&mut events);
         loop {
             let now = clock::now();
+            self.pace.begin_round(&events, now.instant);
             self.metrics.broker_steps.inc();
             self.metrics.broker_events.inc_by(events.len() as u64);
             let next = broker.step(now, events.drain(..), &mut effects);
@@ -62,8 +65,7 @@ impl BrokerLoop {
             if has_exited {
                 return;
             }
-            // The sockets on this thread get their turn, however busy the disks keep us.
-            tokio::task::yield_now().await;
+            self.pace.between_rounds().await;
             tokio::select! {
                 biased;
                 () = self.events.receive(&mut events) => {}

@@ -28,6 +28,7 @@ use crate::config::ClientLimits;
 use crate::log_throttle::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::pace::Pace;
 use crate::socket;
 use crate::tls::Tls;
 
@@ -59,7 +60,7 @@ impl Clients {
     pub fn new(
         limits: ClientLimits,
         (broker, events): (&Handle, &Mailbox<Event>),
-        network: &[Handle],
+        (network, pace): (&[Handle], Pace),
         tls: Option<Arc<Tls>>,
         metrics: Arc<Metrics>,
     ) -> anyhow::Result<Self> {
@@ -68,7 +69,10 @@ impl Clients {
         let commons = Arc::new(Commons { limits, budget, decoder, tls, metrics, complaints });
         let workers = match network {
             [] => vec![Worker::beside(broker, events, &commons)],
-            _ => network.iter().map(|thread| Worker::apart(thread, events, &commons)).collect(),
+            _ => network
+                .iter()
+                .map(|thread| Worker::apart(thread, pace.clone(), events, &commons))
+                .collect(),
         };
         Ok(Self { commons, workers })
     }

@@ -91,6 +91,8 @@ pub struct ClientLimits {
 pub struct ProcessSettings {
     pub log_level: tracing::Level,
     pub network_threads: u32,
+    /// The least time from one of the broker's rounds to the next, while many clients are busy.
+    pub round_interval: Duration,
     /// How long a hand-over may take before the node exits regardless.
     pub stop_timeout: Duration,
 }
@@ -159,7 +161,12 @@ impl Default for ClientLimits {
 impl Default for ProcessSettings {
     fn default() -> Self {
         let stop_timeout = Duration::from_secs(15);
-        Self { log_level: tracing::Level::INFO, network_threads: 0, stop_timeout }
+        Self {
+            log_level: tracing::Level::INFO,
+            network_threads: 0,
+            round_interval: Duration::from_millis(1),
+            stop_timeout,
+        }
     }
 }
 

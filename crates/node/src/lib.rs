@@ -27,6 +27,7 @@ mod log_throttle;
 mod mailbox;
 mod metrics;
 mod node;
+mod pace;
 mod peers;
 mod process;
 mod socket;

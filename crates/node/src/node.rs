@@ -26,6 +26,7 @@ use crate::http::Http;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::pace::Pace;
 use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
 use crate::socket::Port;
@@ -148,11 +149,12 @@ impl<'a> Node<'a> {
         let clients = Clients::new(
             limits,
             (&threads.broker, &events),
-            &threads.network,
+            (&threads.network, Pace::new(self.config.process.round_interval)),
             self.tls.clone(),
             metrics,
         )?;
         let broker = BrokerLoop {
+            pace: Pace::new(self.config.process.round_interval),
             responses: clients.responses(),
             questions: Questions::new(events.clone()),
             disks: self.open_disks(&events)?,
@@ -205,7 +207,7 @@ impl<'a> Node<'a> {
     async fn run(&self, mut signals: StopSignals) -> Result<()> {
         let stop = async {
             signals.next().await;
-            tracing::info!("handing over, then stopping");
+            tracing::info!("told to stop");
             tokio::select! {
                 () = self.hand_over() => Ok(()),
                 () = signals.next() => bail!("told again to stop, so not waiting for the hand-over"),

@@ -34,7 +34,14 @@ impl Rig {
         adjust(&mut limits);
         let (events, metrics) = (Mailbox::new(), Arc::new(Metrics::default()));
         let broker = (&Handle::current(), &events);
-        let clients = Clients::new(limits, broker, &[], None, Arc::clone(&metrics)).unwrap();
+        let clients = Clients::new(
+            limits,
+            broker,
+            (&[], Pace::new(Duration::ZERO)),
+            None,
+            Arc::clone(&metrics),
+        )
+        .unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, responses) = (listener.local_addr().unwrap(), clients.responses());
         tokio::spawn(clients.accept(listener, u64::MAX));

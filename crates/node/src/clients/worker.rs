@@ -13,7 +13,9 @@ use super::Commons;
 use super::admission::Seat;
 use super::connection::Connection;
 use super::pipeline::Pipeline;
+use crate::clock;
 use crate::mailbox::Mailbox;
+use crate::pace::Pace;
 
 pub struct Worker {
     thread: Handle,
@@ -39,14 +41,21 @@ impl Worker {
     }
 
     /// On another thread, from which the requests of a whole round cross together.
-    pub fn apart(thread: &Handle, events: &Mailbox<Event>, commons: &Arc<Commons>) -> Arc<Self> {
+    pub fn apart(
+        thread: &Handle,
+        mut pace: Pace,
+        events: &Mailbox<Event>,
+        commons: &Arc<Commons>,
+    ) -> Arc<Self> {
         let (round, events) = (Mailbox::new(), events.clone());
         let worker = Self::beside(thread, &round, commons);
         thread.spawn(async move {
             let mut batch = Vec::new();
             loop {
                 round.receive(&mut batch).await;
+                pace.begin_round(&batch, clock::now().instant);
                 events.send_all(batch.drain(..));
+                pace.between_rounds().await;
             }
         });
         worker

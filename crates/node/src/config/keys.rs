@@ -44,6 +44,7 @@ keys! {
     clients.idle_timeout,
     process.log_level,
     process.network_threads,
+    process.round_interval,
     process.stop_timeout,
     testing.fault_injection,
     testing.memory_disks,
