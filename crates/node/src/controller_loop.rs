@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use hawser_controller::{Controller, Effect, Event, Settings, Store, Stored, Write};
 use hawser_model::NodeId;
-use hawser_storage::fs::FileSystem;
 use hawser_storage::{OpenError, Owner};
 use tokio::sync::oneshot;
 
 use crate::api::Phase;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
+use crate::disks::folders::Folders;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -37,12 +37,13 @@ pub struct ControllerLoop {
 }
 
 impl ControllerLoop {
-    pub async fn run(self, folder: Arc<dyn FileSystem>) {
+    pub async fn run(self, folders: Arc<Folders>) {
         let (opened, stored) = oneshot::channel();
         let (writes, to_persist) = mpsc::channel();
         let (failed, failure) = oneshot::channel();
         let (owner, events) = (self.owner.clone(), self.events.clone());
         let keep_store = move || {
+            let folder = folders.vetted(folders.controller().expect("a controller has a folder"));
             let outcome = Store::open(folder, &owner).and_then(|(store, stored)| {
                 let _ = opened.send(stored);
                 persist(store, &to_persist, &events)

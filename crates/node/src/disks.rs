@@ -114,7 +114,7 @@ impl Disks {
 
     fn recover(self: &Arc<Self>, slot: DiskSlot, path: &Path) -> Result<(), OpenError> {
         let (now, fresh_id) = (clock::now(), DiskId::new(rand::random()));
-        let folder = self.folders.disk(path);
+        let folder = self.folders.vetted(path);
         let (disk, recovered) =
             Disk::open(folder, &self.owner, fresh_id, self.options.clone(), now)?;
 

@@ -121,10 +121,7 @@ impl<'a> Node<'a> {
     }
 
     fn start_controller(&self) -> Result<()> {
-        let Some((events, folder)) = self.roles.controller.clone().zip(self.folders.controller())
-        else {
-            return Ok(());
-        };
+        let Some(events) = self.roles.controller.clone() else { return Ok(()) };
         let controller = ControllerLoop {
             owner: self.owner.clone(),
             voters: self.config.voters(),
@@ -134,7 +131,7 @@ impl<'a> Node<'a> {
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
         };
-        threads::spawn_event_loop("controller")?.spawn(controller.run(folder));
+        threads::spawn_event_loop("controller")?.spawn(controller.run(Arc::clone(&self.folders)));
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::BytesMut;
@@ -15,6 +15,9 @@ use tokio::net::{TcpListener, TcpStream};
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: i32 = 65_535;
+/// A process that has just been killed takes a moment to let go of its ports.
+const BIND_PATIENCE: Duration = Duration::from_secs(3);
+const BIND_RETRY: Duration = Duration::from_millis(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(200);
 /// Finds connections whose other end vanished without a word.
 const KEEPALIVE: TcpKeepalive =
@@ -38,7 +41,18 @@ impl Port {
             socket.bind(&place.into())?;
             io::Result::Ok(socket)
         };
-        Ok(Self { socket: bind().context(complaint.clone())?, complaint })
+        let start = Instant::now();
+        loop {
+            match bind() {
+                Err(error)
+                    if error.kind() == io::ErrorKind::AddrInUse
+                        && start.elapsed() < BIND_PATIENCE =>
+                {
+                    std::thread::sleep(BIND_RETRY);
+                }
+                bound => return Ok(Self { socket: bound.context(complaint.clone())?, complaint }),
+            }
+        }
     }
 
     pub fn open(self) -> Result<TcpListener> {

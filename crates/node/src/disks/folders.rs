@@ -29,6 +29,7 @@ struct Folder {
     path: PathBuf,
     files: Arc<dyn FileSystem>,
     faults: Option<FaultyFileSystem>,
+    vetting: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Folders {
@@ -43,29 +44,38 @@ impl Folders {
         });
         let folders =
             Self { testing: config.testing.clone(), controller, folders: Mutex::default() };
-        config.disks.iter().chain(&folders.controller).for_each(|path| drop(folders.disk(path)));
+        config.disks.iter().chain(&folders.controller).for_each(|path| drop(folders.folder(path)));
         Arc::new(folders)
     }
 
-    pub fn disk(&self, path: &Path) -> Arc<dyn FileSystem> {
+    /// Blocks until its vetting is over, which would otherwise look like someone else's use of it.
+    pub fn vetted(&self, path: &Path) -> Arc<dyn FileSystem> {
+        let Folder { files, vetting, .. } = self.folder(path);
+        drop(vetting.blocking_lock());
+        files
+    }
+
+    fn folder(&self, path: &Path) -> Folder {
         let mut folders = self.folders.lock();
         let index = folders.iter().position(|folder| folder.path == path).unwrap_or_else(|| {
             folders.push(Folder::new(path, &self.testing));
             folders.len() - 1
         });
-        Arc::clone(&folders[index].files)
+        folders[index].clone()
     }
 
-    pub fn controller(&self) -> Option<Arc<dyn FileSystem>> {
-        self.controller.as_deref().map(|path| self.disk(path))
+    pub fn controller(&self) -> Option<&Path> {
+        self.controller.as_deref()
     }
 
     /// Fails if any folder is another's, before anything has been written to any of them.
     pub fn vet(&self, owner: &Owner) -> Result<()> {
         let (sender, verdicts) = mpsc::channel();
-        for Folder { path, files, .. } in self.folders.lock().clone() {
+        for Folder { path, files, vetting, .. } in self.folders.lock().clone() {
             let (sender, owner) = (sender.clone(), owner.clone());
+            let vetting = vetting.try_lock_owned()?;
             threads::spawn_small("vet".to_owned(), move || {
+                let _vetting = vetting;
                 let _ = sender.send((path, check_owner(&*files, &owner)));
             })?;
         }
@@ -112,6 +122,6 @@ impl Folder {
         }
         let faults = testing.fault_injection.then(|| FaultyFileSystem::new(Arc::clone(&files)));
         let files = faults.clone().map_or(files, |faults| Arc::new(faults));
-        Self { path: path.to_owned(), files, faults }
+        Self { path: path.to_owned(), files, faults, vetting: Arc::default() }
     }
 }
