@@ -17,6 +17,10 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 
+/// Much that one thread allocates another frees, which the system's allocator does slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A message broker that speaks Kafka's protocol and keeps what it acknowledges.
 #[derive(Parser)]
 #[command(name = "hawser", version)]
