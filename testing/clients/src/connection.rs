@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
@@ -38,6 +39,11 @@ impl Connection {
 
     pub fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         Ok(self.socket.write_all(bytes)?)
+    }
+
+    /// From now on [`Self::receive`] fails after this long.
+    pub fn set_patience(&mut self, patience: Duration) -> Result<()> {
+        Ok(self.socket.set_read_timeout(Some(patience))?)
     }
 
     /// The next frame, or `None` if the broker closes the connection instead.

@@ -16,7 +16,7 @@ pub use fleet::Fleet;
 pub use ledger::{Ledger, read_committed, scan};
 pub use program::Program;
 pub use subject::Subject;
-pub use transcript::{Transcript, compare};
+pub use transcript::{Script, Transcript, compare};
 
 use std::time::Duration;
 

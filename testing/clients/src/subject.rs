@@ -1,7 +1,10 @@
 //! The cluster under test: Hawser, or with `AGAINST=kafka` the real thing, to test the tests.
 
-use anyhow::{Context, Result, bail};
-use hawser_harness::{Cluster, Kafka, KafkaShape};
+use std::collections::BTreeSet;
+use std::fs;
+
+use anyhow::{Context, Result, bail, ensure};
+use hawser_harness::{Cluster, Kafka, KafkaShape, Node};
 use tempfile::TempDir;
 
 use crate::Admin;
@@ -80,20 +83,37 @@ impl Subject {
         self.restart_together(&ids)
     }
 
+    /// Restarts a broker in a rack.
+    pub fn move_to_rack(&mut self, id: u32, rack: &str) -> Result<()> {
+        let cluster = self.as_hawser()?;
+        let path = cluster.node(id).command.last().context("no configuration")?;
+        fs::write(path, format!("rack = \"{rack}\"\n{}", fs::read_to_string(path)?))?;
+        cluster.terminate(id)?;
+        self.restart(id)
+    }
+
     pub fn peak_memory_bytes(&self, id: u32) -> Result<usize> {
-        let Self::Hawser(cluster) = self else { bail!("a JVM's memory tells little") };
-        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node(id).pid))?;
+        let cluster = self.as_hawser()?;
+        let status = fs::read_to_string(format!("/proc/{}/status", cluster.node(id).pid))?;
         let line =
             status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no peak")?;
         Ok(line.trim_end_matches("kB").trim().parse::<usize>()? << 10)
     }
 
-    /// Fails if a node ever panicked.
+    /// Fails if a node ever panicked, or made an answer that its version could not hold.
     pub fn finish(self) -> Result<()> {
-        match self {
-            Self::Hawser(cluster) => cluster.finish(),
-            Self::Kafka(..) => Ok(()),
+        let Self::Hawser(cluster) = self else { return Ok(()) };
+        for log in cluster.brokers().map(Node::log_text) {
+            let bugs: BTreeSet<_> =
+                log.lines().filter_map(|it| it.split_once("a bug")).map(|it| it.1).collect();
+            ensure!(bugs.is_empty(), "{bugs:#?}");
         }
+        cluster.finish()
+    }
+
+    fn as_hawser(&self) -> Result<&Cluster> {
+        let Self::Hawser(cluster) = self else { bail!("only Hawser can do this") };
+        Ok(cluster)
     }
 
     fn restart_together(&mut self, ids: &[u32]) -> Result<()> {

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
 use anyhow::{Result, ensure};
-use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::client::Call;
+use bytes::{Bytes, BytesMut};
+use hawser_protocol::kafka::client::{self, Call};
+use hawser_protocol::kafka::{ErrorCode, SERVED};
 
 use crate::{Admin, Subject, retry};
 
@@ -15,7 +16,9 @@ const INCIDENTAL: &[&str] = &[
     "cluster_id",
     "error_message",
     "batch_index_error_message",
+    "last_timestamp",
     "leader",
+    "log_dir",
     "member_id",
     "port",
     "producer_id",
@@ -38,9 +41,19 @@ pub struct Transcript {
     pub admin: Admin,
     /// By "question: path.of.field".
     answers: BTreeMap<String, String>,
+    /// Each request so far, in every served version that can express it.
+    pub frames: Vec<Bytes>,
 }
 
+pub type Script = fn(&mut Transcript) -> Result<()>;
+
 impl Transcript {
+    pub fn of(script: Script, cluster: &Subject) -> Result<Self> {
+        let (answers, frames) = Default::default();
+        let mut transcript = Self { admin: cluster.admin(), answers, frames };
+        script(&mut transcript).map(|()| transcript)
+    }
+
     /// Asks on a new connection, and notes the answer. `None` if the broker hangs up.
     pub fn ask<C: Call<Response: Debug>>(
         &mut self,
@@ -48,6 +61,13 @@ impl Transcript {
         version: i16,
         request: &C,
     ) -> Option<C::Response> {
+        let served = SERVED.iter().filter(|(key, _)| *key as i16 == C::KEY);
+        for version in served.flat_map(|(_, versions)| versions.clone()) {
+            let mut frame = BytesMut::new();
+            if client::encode_request(request, version, 0, &mut frame).is_ok() {
+                self.frames.push(frame.freeze());
+            }
+        }
         let outcome = retry(|| {
             let response = self.admin.connect(1)?.call(version, request).ok();
             let fields = flatten(&format!("{response:#?}"));
@@ -67,10 +87,9 @@ impl Transcript {
 
 /// Fails on any difference but the `known` ones, and on any of those that is no more. Each is a
 /// question, and a part of the paths of its fields that differ. Either may be empty, for any.
-pub fn compare(script: fn(&mut Transcript) -> Result<()>, known: &[(&str, &str)]) -> Result<()> {
+pub fn compare(script: Script, known: &[(&str, &str)]) -> Result<()> {
     let play = |cluster: Subject| -> Result<_> {
-        let mut transcript = Transcript { admin: cluster.admin(), answers: BTreeMap::new() };
-        script(&mut transcript)?;
+        let transcript = Transcript::of(script, &cluster)?;
         cluster.finish().map(|()| transcript.answers)
     };
     let (theirs, ours) = (play(Subject::kafka(1)?)?, play(Subject::start(1)?)?);

@@ -3,31 +3,37 @@
 mod bad_input;
 mod beside_kafka;
 mod franz_suite;
+mod mutants;
 mod requests;
 mod scenarios;
 mod streams;
 mod tools;
 
+/// All play the first three.
 macro_rules! plays {
     ($($module:ident($client:ident): $($scenario:ident),+;)*) => {$(
-        mod $module {$(
-            #[test]
-            fn $scenario() -> anyhow::Result<()> {
-                crate::scenarios::$scenario(hawser_clients::Client::$client)
-            }
-        )+}
+        mod $module {
+            plays!(@each $client: every_codec, through_a_blackout, eager_group, $($scenario),+);
+        }
     )*};
+    (@each $client:ident: $($scenario:ident),+) => {$(
+        #[test]
+        fn $scenario() -> anyhow::Result<()> {
+            crate::scenarios::$scenario(hawser_clients::Client::$client)
+        }
+    )+};
 }
 
 plays! {
-    java(Java): every_codec, through_a_blackout, eager_group, cooperative_group,
-        broker_assigned_group, transactions;
-    kcat(Kcat): every_codec, through_a_blackout, eager_group, cooperative_group;
-    confluent_kafka(ConfluentKafka): every_codec, through_a_blackout, eager_group,
-        cooperative_group, broker_assigned_group, transactions;
-    franz_go(FranzGo): every_codec, through_a_blackout, eager_group, cooperative_group,
-        broker_assigned_group, transactions;
-    sarama(Sarama): every_codec, eager_group, transactions;
-    kafka_python(KafkaPython): every_codec, eager_group, transactions;
-    kafkajs(KafkaJs): every_codec, eager_group, transactions;
+    java(Java): cooperative_group, broker_assigned_group, transactions_outlive_their_coordinator,
+        transactions_outlive_another_broker;
+    kcat(Kcat): cooperative_group;
+    confluent_kafka(ConfluentKafka): cooperative_group, broker_assigned_group,
+        transactions_outlive_their_coordinator;
+    franz_go(FranzGo): cooperative_group, broker_assigned_group,
+        transactions_outlive_their_coordinator;
+    sarama(Sarama): transactions_outlive_their_coordinator;
+    kafkajs(KafkaJs): transactions_outlive_their_coordinator;
+    // Once its coordinator refuses a connection it drops the request and hangs, also with Kafka.
+    kafka_python(KafkaPython): transactions_outlive_another_broker;
 }

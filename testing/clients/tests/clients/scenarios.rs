@@ -99,8 +99,16 @@ fn group_through_deaths_and_a_move(client: Client, protocol: &str) -> Result<()>
     cluster.finish()
 }
 
-/// The coordinator dies in the middle of the last one.
-pub fn transactions(client: Client) -> Result<()> {
+pub fn transactions_outlive_their_coordinator(client: Client) -> Result<()> {
+    transactions_through_a_death(client, |coordinator| coordinator)
+}
+
+pub fn transactions_outlive_another_broker(client: Client) -> Result<()> {
+    transactions_through_a_death(client, |coordinator| coordinator % 3 + 1)
+}
+
+/// A broker, picked by the coordinator's id, dies in the middle of the last transaction.
+fn transactions_through_a_death(client: Client, victim: fn(u32) -> u32) -> Result<()> {
     let mut cluster = Subject::start(3)?;
     let admin = cluster.admin();
     admin.create_topic(TOPIC, PARTITIONS)?;
@@ -117,7 +125,7 @@ pub fn transactions(client: Client) -> Result<()> {
     })?;
     Ledger::read(&cluster, TOPIC)?.check_holds_exactly(0..50)?;
 
-    cluster.kill(coordinator)?;
+    cluster.kill(victim(coordinator))?;
     producer.write(&format!("{}commit\n", lines(150..200)))?;
     producer.finish()?;
 

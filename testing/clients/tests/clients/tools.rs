@@ -113,6 +113,72 @@ fn reading_by_offset_and_by_time() -> Result<()> {
 }
 
 #[test]
+fn reading_from_the_copy_in_ones_own_rack() -> Result<()> {
+    let mut shell = Shell::with_records(1)?;
+    let follower = shell.0.admin().leader("scans", 0)? % 3 + 1;
+    shell.0.move_to_rack(follower, "west")?;
+    shell.0.admin().wait_until_in_sync("scans")?;
+
+    let read = "kcat -C -t scans -e -J -X client.rack=west";
+    shell.expect(read, &format!(r#""broker":{follower},"key":null,"payload":"0""#))?;
+    shell.0.finish()
+}
+
+#[test]
+fn compaction() -> Result<()> {
+    let shell = Shell::new(1)?;
+    let settings = "cleanup.policy=compact,segment.ms=100,delete.retention.ms=100";
+    shell.run(&format!("ConfigCommand --topic scans --alter --add-config {settings}"))?;
+    for codec in Client::Kcat.codecs() {
+        let records = format!("{codec}:kept\na:{}\nb:gone\n", scan(0));
+        shell.pipe(&records, &format!("kcat -P -t scans -K: -z {codec}"))?;
+    }
+    shell.pipe("a:last\nb:\n", "kcat -P -t scans -K: -Z")?;
+
+    let kept = "0=kept,3=kept,6=kept,9=kept,12=kept,15=last,";
+    retry(|| {
+        // A segment is compacted only once a later one has begun.
+        shell.pipe("clock:tick\n", "kcat -P -t scans -K:")?;
+        let log = shell.run("kcat -C -t scans -e -f %o=%s,")?;
+        ensure!(log.starts_with(kept) && !log.contains(",16="), "{log}");
+        Ok(())
+    })?;
+    let console = "consumer.ConsoleConsumer --topic scans --from-beginning --max-messages 6";
+    assert_eq!(shell.run(console)?, "kept kept kept kept kept last");
+    shell.0.finish()
+}
+
+#[test]
+fn reassignments_log_folders_and_elections() -> Result<()> {
+    let shell = Shell::with_records(10)?;
+    let folders = shell.run("LogDirsCommand --describe --broker-list 1 --topic-list scans")?;
+    let folders: Vec<_> = folders.split(r#""logDir":""#).skip(1).collect();
+    assert_eq!(folders.len(), 2);
+
+    // One of the two folders is a move from disk to disk.
+    for (folder, [first, last]) in folders.iter().zip([[2, 3], [3, 2]]) {
+        let folder = folder.split('"').next().unwrap_or_default();
+        let plan = format!(
+            r#"{{"version":1,"partitions":[{{"topic":"scans","partition":0,
+                "replicas":[{first},1,{last}],"log_dirs":["any","{folder}","any"]}}]}}"#
+        );
+        let mut file = tempfile::NamedTempFile::new()?;
+        file.write_all(plan.as_bytes())?;
+        let reassign = "reassign.ReassignPartitionsCommand --reassignment-json-file";
+        let reassign = format!("{reassign} {}", file.path().display());
+        shell
+            .expect(&format!("{reassign} --execute --throttle 9999999"), "Successfully started")?;
+        shell.eventually(&format!("{reassign} --verify"), "completed successfully")?;
+
+        shell.run("LeaderElectionCommand --election-type preferred --all-topic-partitions")?;
+        let wanted = format!("Leader: {first} Replicas: {first},1,{last}");
+        shell.eventually("TopicCommand --describe --topic scans", &wanted)?;
+    }
+    assert_eq!(shell.run("kcat -C -t scans -o 8 -e")?, "8 9");
+    shell.0.finish()
+}
+
+#[test]
 fn delete_records() -> Result<()> {
     let shell = Shell::with_records(10)?;
     let mut file = tempfile::NamedTempFile::new()?;

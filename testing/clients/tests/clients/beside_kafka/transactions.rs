@@ -3,13 +3,11 @@ use hawser_clients::*;
 use hawser_model::{ProducerEpoch, ProducerId as Id, Sequence};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
+use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::txn_offset_commit_request::*;
 use hawser_protocol::kafka::messages::*;
 
 use crate::requests::*;
-
-/// The brokers keep the group in different partitions of `__consumer_offsets`.
-const OFFSETS_PARTITION: (&str, &str) = ("open, described", "topics.1.partitions");
 
 /// One run of the producer whose transactional id is "truck".
 #[derive(Clone, Copy)]
@@ -73,6 +71,10 @@ fn inspect(t: &mut Transcript, state: &str) {
     let ids = vec![name("truck"), name("nobody")];
     let describe = DescribeTransactionsRequest::default().with_transactional_ids(ids);
     t.ask(&format!("{state}, described"), 0, &describe);
+    let partitions =
+        TopicRequest::default().with_name(name("scans")).with_partition_indexes(vec![0]);
+    let describe = DescribeProducersRequest::default().with_topics(vec![partitions]);
+    t.ask(&format!("{state}, the producers"), 0, &describe);
     t.ask(&format!("{state}, listed"), 1, &ListTransactionsRequest::default());
     t.ask(
         &format!("{state}, the stable end"),
@@ -83,72 +85,64 @@ fn inspect(t: &mut Transcript, state: &str) {
     t.ask(&format!("{state}, the stable offsets"), 7, &offset_fetch().with_require_stable(true));
 }
 
-#[test]
-fn the_first_protocol() -> Result<()> {
-    let script = |t: &mut Transcript| {
-        t.admin.create_topic("scans", 1)?;
-        let truck = Truck::boot(t, "the first boot")?;
-        t.ask("an empty id", 4, &init().with_transactional_id(Some(name(""))));
-        t.ask("an endless timeout", 4, &init().with_transaction_timeout_ms(i32::MAX));
-        t.ask("an epoch without an id", 4, &init().with_producer_epoch(0));
-        t.ask("ending before beginning", 3, &truck.end(true));
-        for version in [9, 11] {
-            t.ask(&format!("writing unannounced in version {version}"), version, &truck.write(0));
-        }
-        t.ask("offsets unannounced", 3, &truck.commit_offset());
-        t.ask("writing without the id", 9, &truck.write(0).with_transactional_id(None));
-        t.ask("adding an unknown topic", 3, &truck.add("nowhere"));
-        t.ask("adding as another", 3, &Truck { id: ProducerId(999), ..truck }.add("scans"));
+pub fn the_first_protocol(t: &mut Transcript) -> Result<()> {
+    t.admin.create_topic("scans", 1)?;
+    let truck = Truck::boot(t, "the first boot")?;
+    t.ask("an empty id", 4, &init().with_transactional_id(Some(name(""))));
+    t.ask("an endless timeout", 4, &init().with_transaction_timeout_ms(i32::MAX));
+    t.ask("an epoch without an id", 4, &init().with_producer_epoch(0));
+    t.ask("ending before beginning", 3, &truck.end(true));
+    for version in [9, 11] {
+        t.ask(&format!("writing unannounced in version {version}"), version, &truck.write(0));
+    }
+    t.ask("offsets unannounced", 3, &truck.commit_offset());
+    t.ask("writing without the id", 9, &truck.write(0).with_transactional_id(None));
+    t.ask("adding an unknown topic", 3, &truck.add("nowhere"));
+    t.ask("adding as another", 3, &Truck { id: ProducerId(999), ..truck }.add("scans"));
 
-        t.ask("adding", 3, &truck.add("scans"));
-        t.ask("writing", 9, &truck.write(0));
-        t.ask("adding offsets", 3, &truck.add_offsets());
-        t.ask("offsets", 3, &truck.commit_offset());
-        inspect(t, "open");
-        t.ask("committing", 3, &truck.end(true));
-        t.ask("committing again", 3, &truck.end(true));
-        t.ask("aborting what is committed", 3, &truck.end(false));
-        inspect(t, "committed");
-        t.ask("writing too late", 9, &truck.write(1));
+    t.ask("adding", 3, &truck.add("scans"));
+    t.ask("writing", 9, &truck.write(0));
+    t.ask("adding offsets", 3, &truck.add_offsets());
+    t.ask("offsets", 3, &truck.commit_offset());
+    inspect(t, "open");
+    t.ask("committing", 3, &truck.end(true));
+    t.ask("committing again", 3, &truck.end(true));
+    t.ask("aborting what is committed", 3, &truck.end(false));
+    inspect(t, "committed");
+    t.ask("writing too late", 9, &truck.write(1));
 
-        t.ask("adding once more", 3, &truck.add("scans"));
-        t.ask("writing once more", 9, &truck.write(1));
-        Truck::boot(t, "a reboot")?;
-        inspect(t, "rebooted");
-        t.ask("a zombie writes", 9, &truck.write(2));
-        t.ask("a zombie's offsets", 3, &truck.commit_offset());
-        for version in [1, 3] {
-            t.ask(&format!("a zombie adds in version {version}"), version, &truck.add("scans"));
-            t.ask(&format!("a zombie commits in version {version}"), version, &truck.end(true));
-        }
-        let resume = init().with_producer_id(truck.id).with_producer_epoch(truck.epoch);
-        t.ask("a zombie asks for a new epoch", 4, &resume);
-        Ok(())
-    };
-    compare(script, &[OFFSETS_PARTITION])
+    t.ask("adding once more", 3, &truck.add("scans"));
+    t.ask("writing once more", 9, &truck.write(1));
+    Truck::boot(t, "a reboot")?;
+    inspect(t, "rebooted");
+    t.ask("a zombie writes", 9, &truck.write(2));
+    t.ask("a zombie's offsets", 3, &truck.commit_offset());
+    for version in [1, 3] {
+        t.ask(&format!("a zombie adds in version {version}"), version, &truck.add("scans"));
+        t.ask(&format!("a zombie commits in version {version}"), version, &truck.end(true));
+    }
+    let resume = init().with_producer_id(truck.id).with_producer_epoch(truck.epoch);
+    t.ask("a zombie asks for a new epoch", 4, &resume);
+    Ok(())
 }
 
-#[test]
-fn the_second_protocol() -> Result<()> {
-    let script = |t: &mut Transcript| {
-        t.admin.create_topic("scans", 1)?;
-        let first = Truck::boot(t, "the first boot")?;
-        t.ask("committing nothing", 5, &first.end(true));
-        t.ask("writing", 12, &first.write(0));
-        t.ask("offsets", 5, &first.commit_offset());
-        inspect(t, "open");
-        t.ask("committing", 5, &first.end(true));
-        t.ask("committing again", 5, &first.end(true));
-        t.ask("aborting what is committed", 5, &first.end(false));
-        inspect(t, "committed");
-        t.ask("writing too late", 12, &first.write(1));
+pub fn the_second_protocol(t: &mut Transcript) -> Result<()> {
+    t.admin.create_topic("scans", 1)?;
+    let first = Truck::boot(t, "the first boot")?;
+    t.ask("committing nothing", 5, &first.end(true));
+    t.ask("writing", 12, &first.write(0));
+    t.ask("offsets", 5, &first.commit_offset());
+    inspect(t, "open");
+    t.ask("committing", 5, &first.end(true));
+    t.ask("committing again", 5, &first.end(true));
+    t.ask("aborting what is committed", 5, &first.end(false));
+    inspect(t, "committed");
+    t.ask("writing too late", 12, &first.write(1));
 
-        let second = Truck { epoch: first.epoch + 1, ..first };
-        t.ask("writing in the next", 12, &second.write(0));
-        t.ask("a late commit of the last", 5, &first.end(true));
-        t.ask("aborting", 5, &second.end(false));
-        t.ask("aborting nothing", 5, &Truck { epoch: second.epoch + 1, ..first }.end(false));
-        Ok(())
-    };
-    compare(script, &[OFFSETS_PARTITION, ("aborting what is committed", "error_code")])
+    let second = Truck { epoch: first.epoch + 1, ..first };
+    t.ask("writing in the next", 12, &second.write(0));
+    t.ask("a late commit of the last", 5, &first.end(true));
+    t.ask("aborting", 5, &second.end(false));
+    t.ask("aborting nothing", 5, &Truck { epoch: second.epoch + 1, ..first }.end(false));
+    Ok(())
 }
