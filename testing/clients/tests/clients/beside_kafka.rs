@@ -48,8 +48,12 @@ scripts! {
         ("joining", "member_epoch"),
         ("empty, described as a consumer group", "_epoch"),
     ];
-    transactions::the_first_protocol [("open, described", "topics.1.partitions")];
+    transactions::the_first_protocol [
+        ("", "coordinator_epoch"),
+        ("open, described", "topics.1.partitions"),
+    ];
     transactions::the_second_protocol [
+        ("", "coordinator_epoch"),
         ("open, described", "topics.1.partitions"),
         ("aborting what is committed", "error_code"),
     ];

@@ -1,4 +1,4 @@
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hawser_clients::*;
 use hawser_model::{ProducerEpoch, ProducerId as Id, Sequence};
 use hawser_protocol::batch::Stamp;
@@ -67,9 +67,15 @@ impl Truck {
     }
 }
 
-fn inspect(t: &mut Transcript, state: &str) {
+fn inspect(t: &mut Transcript, state: &str) -> Result<()> {
     let ids = vec![name("truck"), name("nobody")];
     let describe = DescribeTransactionsRequest::default().with_transactional_ids(ids);
+    // Both brokers answer EndTxn before its markers are written.
+    retry(|| {
+        let states = t.admin.connect(1)?.call(0, &describe)?.transaction_states;
+        ensure!(!states.iter().any(|it| it.transaction_state.starts_with("Prepare")));
+        Ok(())
+    })?;
     t.ask(&format!("{state}, described"), 0, &describe);
     let partitions =
         TopicRequest::default().with_name(name("scans")).with_partition_indexes(vec![0]);
@@ -83,6 +89,7 @@ fn inspect(t: &mut Transcript, state: &str) {
     );
     t.ask(&format!("{state}, the offsets"), 7, &offset_fetch());
     t.ask(&format!("{state}, the stable offsets"), 7, &offset_fetch().with_require_stable(true));
+    Ok(())
 }
 
 pub fn the_first_protocol(t: &mut Transcript) -> Result<()> {
@@ -104,17 +111,17 @@ pub fn the_first_protocol(t: &mut Transcript) -> Result<()> {
     t.ask("writing", 9, &truck.write(0));
     t.ask("adding offsets", 3, &truck.add_offsets());
     t.ask("offsets", 3, &truck.commit_offset());
-    inspect(t, "open");
+    inspect(t, "open")?;
     t.ask("committing", 3, &truck.end(true));
     t.ask("committing again", 3, &truck.end(true));
     t.ask("aborting what is committed", 3, &truck.end(false));
-    inspect(t, "committed");
+    inspect(t, "committed")?;
     t.ask("writing too late", 9, &truck.write(1));
 
     t.ask("adding once more", 3, &truck.add("scans"));
     t.ask("writing once more", 9, &truck.write(1));
     Truck::boot(t, "a reboot")?;
-    inspect(t, "rebooted");
+    inspect(t, "rebooted")?;
     t.ask("a zombie writes", 9, &truck.write(2));
     t.ask("a zombie's offsets", 3, &truck.commit_offset());
     for version in [1, 3] {
@@ -132,11 +139,11 @@ pub fn the_second_protocol(t: &mut Transcript) -> Result<()> {
     t.ask("committing nothing", 5, &first.end(true));
     t.ask("writing", 12, &first.write(0));
     t.ask("offsets", 5, &first.commit_offset());
-    inspect(t, "open");
+    inspect(t, "open")?;
     t.ask("committing", 5, &first.end(true));
     t.ask("committing again", 5, &first.end(true));
     t.ask("aborting what is committed", 5, &first.end(false));
-    inspect(t, "committed");
+    inspect(t, "committed")?;
     t.ask("writing too late", 12, &first.write(1));
 
     let second = Truck { epoch: first.epoch + 1, ..first };
