@@ -79,7 +79,7 @@ impl Broker {
             connections: Connections::default(),
             fetches: Fetches::new(config.boot),
             metadata_cache: MetadataCache::default(),
-            producer_ids: ProducerIds::default(),
+            producer_ids: ProducerIds::new(config.boot),
             coordinators: Coordinators::default(),
             loopback: VecDeque::new(),
             effects: Vec::new(),

@@ -182,7 +182,7 @@ impl Quorum {
     }
 
     fn survey(&mut self, now: Instant) {
-        let Some(term) = self.guard.conclude(now, &self.report()) else { return };
+        let Some(term) = self.guard.conclude(now, &self.report(), &mut self.rng) else { return };
         let raft = &mut self.node.raft;
         raft.become_follower(term, raft::INVALID_ID);
         if raft.vote == raft::INVALID_ID {

@@ -23,6 +23,7 @@ use hawser_protocol::peer::control::{FromBroker, FromController};
 use hawser_protocol::peer::pull::{Feed, Step};
 
 pub use self::answers::Question;
+pub use self::disks::Tampering;
 pub use self::history::{Entry, Fingerprint, History};
 pub use self::transactions::{TransactionId, Transactions};
 use crate::coverage::Coverage;

@@ -43,8 +43,9 @@ pub struct Workload {
 impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
         let setup = setup(dice);
-        let forecast = forecast(dice);
+        let mut forecast = forecast(dice);
         let workload = workload(dice, &setup, &forecast);
+        forecast.wipes_overlap &= workload.topics.iter().all(|topic| topic.copies >= 3);
         Self { setup, workload, forecast, storm: millis(dice.number(5_000..=25_000)) }
     }
 }

@@ -14,7 +14,8 @@ use crate::faults::Storm;
 use crate::plan::{Plan, Workload};
 use crate::world::Sim;
 
-/// How long each stage of recovery may take, once faults have stopped.
+/// How long each stage of recovery may take once faults have stopped, beyond what it would take to
+/// copy all that was written, one batch at a time.
 const RECOVERY_BOUND: Duration = seconds(90);
 
 pub struct Outcome {
@@ -87,12 +88,15 @@ fn add_coordinated_clients(sim: &mut Sim, transactional_ids: u32, group_members:
 
 fn recover(sim: &mut Sim, storm: &mut Storm, goal: impl Fn(&mut Sim) -> Result<(), String>) {
     let (began, mut pause) = (sim.now(), millis(250));
+    let (wire, disk) = (sim.setup.wire_time.end, sim.setup.disk_time.end);
+    let batches = sim.checks.coverage.times("log: batch committed") as u32;
+    let bound = RECOVERY_BOUND + (wire + disk) * 2 * batches;
     loop {
         sim.run_for(pause);
         storm.mend(sim);
         let Err(lack) = goal(sim) else { return };
         info!("waiting, since {lack}");
-        assert!(sim.now() - began < RECOVERY_BOUND, "the cluster did not recover: {lack}");
+        assert!(sim.now() - began < bound, "the cluster did not recover: {lack}");
         pause += pause / 4;
     }
 }

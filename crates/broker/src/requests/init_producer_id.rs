@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use hawser_coordinator::transactions::Call;
-use hawser_model::{Incarnation, ProducerEpoch, ProducerId, ProducerIdentity};
+use hawser_model::{Incarnation, Nonce, ProducerEpoch, ProducerId, ProducerIdentity};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{InitProducerIdRequest, InitProducerIdResponse};
 
@@ -18,12 +18,17 @@ const FENCED_VERSION: i16 = 4;
 /// told to go to another broker.
 const RESERVED_IDS: u32 = 1 << 24;
 
-#[derive(Default)]
 pub struct ProducerIds {
     issued: u32,
 }
 
 impl ProducerIds {
+    /// Each process starts at a number of its own. Controllers that lose a disk at the worst moment
+    /// may give out again the incarnation of a process that died before it wrote anything.
+    pub fn new(boot: Nonce) -> Self {
+        Self { issued: boot.get() as u32 / 2 }
+    }
+
     /// An id that no broker has issued or ever will.
     pub fn issue(&mut self, incarnation: Incarnation) -> ProducerId {
         self.issued += 1;

@@ -8,10 +8,12 @@
 //! may have voted in, nor for any log, its own included, that falls short of what it learnt.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::{Position, Witness};
 use hawser_model::{Instant, Lineage, NodeId};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 /// Reports and testimony are repeated several times in this span, and lapse after it.
@@ -23,7 +25,9 @@ const WAIT_FOR_ALL_WITNESSES: Duration = Duration::from_secs(5);
 /// After this, one does.
 const WAIT_FOR_MOST_WITNESSES: Duration = Duration::from_secs(30);
 /// We may have voted for a missing voter in terms that left no trace with anyone else.
-const TERMS_SKIPPED: u64 = 8;
+/// The number is drawn: if we have forgotten an earlier skip, the same again would give one term two
+/// leaders, whose different entries no one could tell apart.
+const TERMS_SKIPPED: Range<u64> = 8..1 << 20;
 
 /// What a voter knows of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -103,7 +107,7 @@ impl Guard {
     }
 
     /// Ends the survey if enough is known. Returns the last term in which we must not vote.
-    pub fn conclude(&mut self, now: Instant, own: &Report) -> Option<u64> {
+    pub fn conclude(&mut self, now: Instant, own: &Report, rng: &mut impl Rng) -> Option<u64> {
         let Stage::Surveying { reports, majority_since } = &mut self.stage else { return None };
         reports.retain(|_, (at, _)| now - *at < EVIDENCE_LIFE);
         let majority = self.voters / 2 + 1;
@@ -123,7 +127,7 @@ impl Guard {
             if !self.has_enough_witnesses(now, waited, &Vec::from_iter(witnesses)) {
                 return None;
             }
-            term += TERMS_SKIPPED;
+            term += rng.random_range(TERMS_SKIPPED);
         }
         self.stage = Stage::Voting { floor };
         Some(term)

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use hawser_model::metadata::Position;
 use hawser_model::{CopyId, DiskId, NodeId, Nonce, Offset, PartitionId};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, ReadId, Recovered, RecoveredCopy, Ticket};
@@ -22,10 +23,26 @@ pub struct Shadow {
     /// With every change that the disk has been given.
     given: BTreeMap<CopyId, Log>,
     durable: BTreeMap<CopyId, Log>,
-    writing: VecDeque<(Ticket, Vec<Change>)>,
+    /// Without the last round that it called durable, and then that round's changes.
+    last_round: (BTreeMap<CopyId, Log>, Vec<Change>),
+    writing: VecDeque<(Ticket, Position, Vec<Change>)>,
     reading: BTreeMap<ReadId, PartitionId>,
-    /// It has rotted or been put back, so it may hold less than it said.
-    tampered_with: bool,
+    /// The latest metadata that it has durably noted.
+    witnessed: Position,
+    tampering: Tampering,
+}
+
+/// What has been done to a disk behind its back, mildest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tampering {
+    #[default]
+    None,
+    /// It may lose data, but must say so.
+    Rot,
+    /// The same, except for its last round, where rot cannot be told from a torn write.
+    JournalRot,
+    /// It may hold less than it said, and not know.
+    Anything,
 }
 
 /// How far a copy has ever come, whatever has befallen it since.
@@ -136,14 +153,17 @@ fn apply(logs: &mut BTreeMap<CopyId, Log>, change: &Change) -> Vec<Entry> {
 
 impl Shadow {
     fn check_reopening(&self, found: &BTreeMap<CopyId, Log>) {
-        let mut logs = self.durable.clone();
+        let (mut logs, last_round) = match self.tampering {
+            Tampering::JournalRot => self.last_round.clone(),
+            _ => (self.durable.clone(), Vec::new()),
+        };
         let fits = |logs: &BTreeMap<CopyId, Log>, copy| match (logs.get(copy), found.get(copy)) {
             (Some(log), Some(found)) => log.may_reopen_as(found),
             (log, found) => log.is_none() && found.is_none(),
         };
         let mut unexplained: Vec<&CopyId> = self.durable.keys().chain(found.keys()).collect();
         unexplained.retain(|copy| !fits(&logs, copy));
-        for change in self.writing.iter().flat_map(|(_, changes)| changes) {
+        for change in last_round.iter().chain(self.writing.iter().flat_map(|write| &write.2)) {
             apply(&mut logs, change);
             unexplained.retain(|copy| !fits(&logs, copy));
         }
@@ -155,8 +175,18 @@ impl Shadow {
 }
 
 impl Checks {
-    pub fn expect_losses_on(&mut self, disk: DiskId) {
-        self.disks.entry(disk).or_default().tampered_with = true;
+    pub fn tampered(&mut self, disk: DiskId, tampering: Tampering) {
+        let so_far = &mut self.disks.entry(disk).or_default().tampering;
+        // A second flaw may hide the round that would have shown up the first.
+        let again = (*so_far, tampering) == (Tampering::JournalRot, Tampering::JournalRot);
+        *so_far = if again { Tampering::Anything } else { tampering.max(*so_far) };
+    }
+
+    /// Whether some disk of this broker has noted the latest metadata.
+    pub fn is_witness(&self, node: NodeId) -> bool {
+        let disks = self.cluster().broker(node).into_iter().flat_map(|it| it.disks.keys());
+        let mut shadows = disks.filter_map(|disk| self.disks.get(disk));
+        shadows.any(|shadow| shadow.witnessed >= self.cluster().position)
     }
 
     /// Every opening of a disk so far.
@@ -169,18 +199,21 @@ impl Checks {
         Some(self.disks.get(&disk)?.durable.get(&copy)?.end())
     }
 
-    /// What a broker has at an offset: the committed batch, or else those in its own logs.
+    /// What a broker may mean by an offset, likeliest first: the committed batch, those in its own
+    /// logs, and, since its copy may be gone by the time that it answers, those in any other.
     pub(super) fn batches_at(&self, node: NodeId, id: PartitionId, base: Offset) -> Vec<Entry> {
         let committed = self.history(id).and_then(|history| history.from(base).next());
-        let members = self.cluster().partition(id).into_iter().flat_map(|it| &it.members);
-        // A copy that has left may still be acknowledging its last writes.
-        let mut own: Vec<(&CopyId, &Log)> = (self.disks.values().filter(|it| it.node == node))
-            .flat_map(|shadow| shadow.given.iter().filter(|(_, log)| log.partition == id))
-            .collect();
-        own.sort_by_key(|(copy, _)| {
-            !members.clone().any(|it| it.copy == **copy && it.standing.is_holder())
-        });
-        let uncommitted = own.into_iter().flat_map(|(_, log)| &log.uncommitted);
+        let is_holder = |copy| {
+            let member = self.cluster().partition(id).and_then(|it| it.member(copy));
+            member.is_some_and(|it| it.standing.is_holder())
+        };
+        let mut logs = Vec::new();
+        for shadow in self.disks.values() {
+            let given = shadow.given.iter().filter(|(_, log)| log.partition == id);
+            logs.extend(given.map(|(copy, log)| ((shadow.node != node, !is_holder(*copy)), log)));
+        }
+        logs.sort_by_key(|(rank, _)| *rank);
+        let uncommitted = logs.into_iter().flat_map(|(_, log)| &log.uncommitted);
         committed.into_iter().chain(uncommitted).filter(|it| it.base == base).copied().collect()
     }
 
@@ -190,10 +223,16 @@ impl Checks {
         let shadow = self.disks.entry(recovered.disk).or_default();
         let is_hurt = |copy: &RecoveredCopy| copy.lost_tail || copy.state.is_none();
         let hurt = recovered.lossy || recovered.copies.iter().any(is_hurt);
-        if !shadow.tampered_with {
-            assert!(!hurt, "a crash alone damaged {recovered:?}");
+        assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone damaged {recovered:?}");
+        if !hurt && shadow.tampering < Tampering::Anything {
             shadow.check_reopening(&found);
         }
+        // What was found may again be the journal's last round.
+        if shadow.tampering == Tampering::JournalRot {
+            shadow.tampering = Tampering::Anything;
+        }
+        shadow.last_round = (found.clone(), Vec::new());
+        shadow.witnessed = recovered.witness.map(|it| it.position).unwrap_or_default();
         self.coverage.count_if(hurt, "disk: reopened with damage");
         self.coverage.count_if(!shadow.writing.is_empty(), "disk: reopened with writes in doubt");
         shadow.node = node;
@@ -210,8 +249,8 @@ impl Checks {
     pub(crate) fn disk_given(&mut self, disk: DiskId, command: &Command) {
         let shadow = self.disks.entry(disk).or_default();
         match command {
-            Command::Write { ticket, changes, .. } => {
-                shadow.writing.push_back((*ticket, changes.clone()));
+            Command::Write { ticket, witness, changes } => {
+                shadow.writing.push_back((*ticket, witness.position, changes.clone()));
                 changes.iter().for_each(|change| self.change_given(disk, change));
             }
             Command::Read { id, copy, .. } => {
@@ -290,7 +329,10 @@ impl Checks {
                 self.coverage.count("log: backfilled a chunk");
             }
             Completion::Damaged { copy, range } => {
-                assert!(shadow.tampered_with, "{range:?} of copy {copy} is damaged without cause");
+                assert!(
+                    shadow.tampering > Tampering::None,
+                    "{range:?} of copy {copy} is damaged without cause"
+                );
                 self.coverage.count("disk: found rot");
             }
             Completion::Expired { copy, before } => {
@@ -307,7 +349,12 @@ impl Checks {
     fn became_durable(&mut self, disk: DiskId, through: Ticket) {
         let shadow = self.disks.entry(disk).or_default();
         let mut changed = Vec::new();
-        while let Some((_, changes)) = shadow.writing.pop_front_if(|(it, _)| *it <= through) {
+        for change in std::mem::take(&mut shadow.last_round.1) {
+            apply(&mut shadow.last_round.0, &change);
+        }
+        while let Some((_, seen, changes)) = shadow.writing.pop_front_if(|it| it.0 <= through) {
+            shadow.witnessed = seen;
+            shadow.last_round.1.extend(changes.iter().cloned());
             for change in &changes {
                 apply(&mut shadow.durable, change);
                 changed.extend(copy_of(change));

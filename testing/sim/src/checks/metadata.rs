@@ -136,6 +136,14 @@ impl Checks {
         let standing = after.leading_member().map(|leader| leader.standing);
         assert!(standing == after.leader.map(|_| Standing::InSync), "a bad leader: {}", change());
 
+        if let Some(moving) = before.moving.as_ref().filter(|_| after.moving.is_none()) {
+            let holds =
+                |it: &Partition, copy| it.member(copy).is_some_and(|it| it.standing.is_holder());
+            let mut new = after.members.iter().filter(|it| !moving.original.contains(&it.copy));
+            let arrived = new.all(|it| holds(before, it.copy) || holds(after, it.copy));
+            assert!(arrived, "a move ended before its new copies were in sync: {}", change());
+        }
+
         let committed = self.history(id).map_or(Offset::ZERO, super::History::end);
         for member in after.members.iter().filter(|member| member.standing.is_holder()) {
             let was_holder = before.member(member.copy).is_some_and(|it| it.standing.is_holder());

@@ -8,15 +8,18 @@
 //! - A *silent* harm (an older disk put back, or rot) can pass for a sound copy, and only a
 //!   comparison shows it up. So while one is outstanding, the copies on other brokers are spared,
 //!   and it is done only when they are all unharmed.
-//! - Of three or more controllers, one and the same may lose its disk, as often as chance has it.
+//! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
+//! - Of three or more controllers, one and the same may lose its disk, as often as chance has it,
+//!   but only while most brokers have the latest metadata on disk, and so can bear witness to it.
 //!
 //! A failure or an older disk is forgiven once the copy is in sync again. Rot may lie undiscovered
 //! for any time, so it is held against a copy for as long as that is a member.
 
-use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::metadata::{Broker, DiskState, Member, Partition, Standing};
 use hawser_model::{CopyId, DiskId, NodeId, PartitionId};
 
 use crate::checks::Checks;
+use crate::setup::Setup;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
@@ -65,7 +68,7 @@ impl Debt {
 
 impl Budget {
     /// `wipes_overlap` allows wipes on several of a partition's brokers, which is safe only if
-    /// nobody reduces its number of copies meanwhile.
+    /// every topic has three copies or more, and keeps them.
     pub fn new(wipes_overlap: bool) -> Self {
         Self { wipes_overlap, debts: Vec::new(), scapegoat: None }
     }
@@ -76,15 +79,28 @@ impl Budget {
         let (next_copy, openings) = (cluster.next_copy(), checks.openings(disk).len());
         self.debts.push(Debt { harm, disk, next_copy, openings });
         let mut partitions = cluster.partitions();
-        let affordable = partitions.all(|(id, it)| self.covers(checks, id, it));
+        let affordable = partitions.all(|(id, it)| self.covers(checks, id, it))
+            && self.brokers_wiped_unnoticed(checks) <= 1 + usize::from(self.wipes_overlap);
         if !affordable {
             self.debts.pop();
         }
         affordable
     }
 
-    pub fn spend_controller(&mut self, node: NodeId, controllers: u32) -> bool {
-        controllers >= 3 && *self.scapegoat.get_or_insert(node) == node
+    pub fn spend_controller(&mut self, checks: &Checks, node: NodeId, setup: &Setup) -> bool {
+        let witnesses = setup.brokers().filter(|broker| checks.is_witness(*broker)).count();
+        setup.controllers >= 3
+            && 2 * witnesses > setup.brokers().count()
+            && *self.scapegoat.get_or_insert(node) == node
+    }
+
+    fn brokers_wiped_unnoticed(&self, checks: &Checks) -> usize {
+        let is_wiped = |disk| self.debts.iter().any(|it| (it.harm, it.disk) == (Harm::Wipe, disk));
+        let hides_a_wipe = |broker: &&Broker| {
+            let mut disks = broker.disks.iter();
+            disks.any(|(id, disk)| disk.state == DiskState::Online && is_wiped(*id))
+        };
+        checks.cluster().brokers().filter(hides_a_wipe).count()
     }
 
     fn covers(&self, checks: &Checks, id: PartitionId, partition: &Partition) -> bool {

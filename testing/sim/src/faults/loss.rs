@@ -34,7 +34,7 @@ impl Losses {
         let affordable = match bay {
             _ if self.dead == Some(bay) => false,
             Bay::Store(_) if harm == Harm::Failure => true,
-            Bay::Store(node) => self.budget.spend_controller(node, sim.setup.controllers),
+            Bay::Store(node) => self.budget.spend_controller(&sim.checks, node, &sim.setup),
             Bay::Data(..) => disk.is_some_and(|disk| self.budget.spend(&sim.checks, disk, harm)),
         };
         sim.coverage().count_if(!affordable, "fault: withheld, as beyond the budget");
@@ -75,8 +75,9 @@ impl Losses {
         }
         count(sim, bay, "fault: rot", "fault: rot on a controller");
         self.rotten.push(bay);
-        // The scrub finds some rot, and recovery the rest.
-        if sim.dice.chance(0.4) {
+        // The scrub finds some rot, and recovery the rest. A controller's would lie in wait, and
+        // cost it all that it wrote meanwhile.
+        if matches!(bay, Bay::Store(_)) || sim.dice.chance(0.4) {
             take_down(sim, bay.node(), lasts);
         }
         for _ in 0..sim.dice.size(1..=4) {

@@ -5,6 +5,7 @@ use hawser_storage::fs::{Fault, FileSystem, Image};
 use tracing::info;
 
 use super::{Bay, Death, Sim};
+use crate::checks::Tampering;
 
 /// What was durable on a disk at some moment.
 #[derive(Clone)]
@@ -75,7 +76,7 @@ impl Sim {
         let drive = self.drive(bay);
         drive.files.restore(&backup.image);
         drive.id = backup.id;
-        self.expect_losses(bay);
+        self.confess(bay, Tampering::Anything);
     }
 
     /// Flips a bit of some file whose name contains `kind`. False if there is none.
@@ -109,12 +110,15 @@ impl Sim {
         info!("rot byte {position} of {name} on {bay:?}");
         let bit = position as u64 * 8 + self.dice.number(0..=7);
         self.drive(bay).files.flip_bit(name, bit);
-        self.expect_losses(bay);
+        self.confess(
+            bay,
+            if name.ends_with(".journal") { Tampering::JournalRot } else { Tampering::Rot },
+        );
     }
 
-    fn expect_losses(&mut self, bay: Bay) {
+    fn confess(&mut self, bay: Bay, tampering: Tampering) {
         if let Some(disk) = self.drive(bay).id {
-            self.checks.expect_losses_on(disk);
+            self.checks.tampered(disk, tampering);
         }
     }
 }
