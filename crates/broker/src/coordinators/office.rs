@@ -7,6 +7,7 @@
 //! of the log's end.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_coordinator::{Entry, Reply, Ticket, Unreadable};
@@ -21,7 +22,9 @@ use crate::broker::Then;
 use crate::timers::Timer;
 
 const LOAD_CHUNK_BYTES: u32 = 1 << 20;
-const LOAD_RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Ends the step, so that a long load holds nothing else up.
+const BREATHER: Duration = Duration::from_millis(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// One leadership of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,53 +135,49 @@ impl Broker {
         }
     }
 
-    /// Replays the log from `next` on, and then opens the office.
+    /// Replays the log from `next` on, a chunk at a time, and then opens the office.
     fn load<M: Kind>(&mut self, term: Term, next: Offset) {
         let Some(_) = self.office::<M>(term) else { return };
         let log = self.as_leading(term.copy).expect("an office has its leader").log;
         let rest = next.max(log.start())..log.end();
         if log.committed() < rest.end {
-            return self.when_committed(
-                term.copy,
-                last(rest.end),
-                PATIENCE,
-                move |broker, outcome| {
-                    broker.load_on::<M>(term, next, outcome.is_ok());
-                },
-            );
-        }
-        if let Some(batches) =
-            log.in_memory(rest.clone()).map(|all| all.cloned().collect::<Vec<_>>())
-        {
-            if self.replay::<M>(term, &batches) {
-                self.office::<M>(term).expect("it was just found").is_open = true;
-                self.prompt(term, M::resume);
+            self.when_committed(term.copy, last(rest.end), PATIENCE, move |broker, _| {
+                broker.load_after::<M>(BREATHER, term, next);
+            });
+        } else if rest.is_empty() {
+            self.office::<M>(term).expect("it was just found").is_open = true;
+            self.prompt(term, M::resume);
+        } else if let Some(chunk) = log.in_memory(rest.clone()).map(first_chunk) {
+            let end = chunk.last().expect("the range is not empty").header.end();
+            if self.replay::<M>(term, &chunk) {
+                self.load_after::<M>(BREATHER, term, end);
             }
-            return;
+        } else {
+            self.load_from_disk::<M>(term, rest);
         }
-        let (copy, priority) = (term.copy, Priority::Client);
+    }
+
+    fn load_from_disk<M: Kind>(&mut self, term: Term, rest: Range<Offset>) {
+        let next = rest.start;
         self.read_from_disk(
-            copy,
+            term.copy,
             rest,
             LOAD_CHUNK_BYTES,
-            priority,
-            move |broker, read| match read {
-                Ok(chunk) if broker.replay::<M>(term, &chunk.batches) => {
-                    broker.load_on::<M>(term, chunk.range.end, true);
+            Priority::Client,
+            move |broker, read| {
+                // What is missing, backfill is fetching.
+                let Ok(chunk) = read else {
+                    return broker.load_after::<M>(RETRY_PAUSE, term, next);
+                };
+                if broker.replay::<M>(term, &chunk.batches) {
+                    broker.load::<M>(term, chunk.range.end);
                 }
-                Ok(_) => {}
-                // Backfill is fetching what is missing.
-                Err(_) => broker.load_on::<M>(term, next, false),
             },
         );
     }
 
-    fn load_on<M: Kind>(&mut self, term: Term, next: Offset, at_once: bool) {
-        if at_once {
-            return self.load::<M>(term, next);
-        }
-        let due = self.clock.now() + LOAD_RETRY_PAUSE;
-        self.timers.set(due, move |broker| broker.load::<M>(term, next));
+    fn load_after<M: Kind>(&mut self, pause: Duration, term: Term, next: Offset) {
+        self.timers.set(self.clock.now() + pause, move |broker| broker.load::<M>(term, next));
     }
 
     /// False if the load cannot go on.
@@ -211,4 +210,14 @@ impl Broker {
             self.timers.cancel(later);
         }
     }
+}
+
+fn first_chunk<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<Batch> {
+    let mut bytes = 0;
+    let fitting = batches.take_while(|batch| {
+        let fits = bytes < LOAD_CHUNK_BYTES as usize;
+        bytes += batch.size();
+        fits
+    });
+    fitting.cloned().collect()
 }

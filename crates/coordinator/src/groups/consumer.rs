@@ -17,6 +17,7 @@ pub use heartbeat::{Heartbeat, Rejection};
 pub use member::Profile;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, PartitionId, Set, Timestamp, TopicId};
@@ -32,6 +33,10 @@ use super::record::{Item, Value};
 use super::scope::Scope;
 use crate::Name;
 
+/// Assigning runs on the broker's one thread, and costs in proportion to the partitions. So a group
+/// rests for a millisecond for each this many, and a crowd that arrives at once is assigned once.
+const PARTITIONS_PER_MILLISECOND_OF_REST: usize = 50;
+
 #[derive(Debug, Default)]
 pub struct Consumer {
     revision: Revision,
@@ -41,6 +46,8 @@ pub struct Consumer {
     resolver: Resolver,
     /// When the targets last changed under this coordinator.
     reassigned_at: Option<Instant>,
+    /// Members or their wishes have changed since then, and will be heeded at this time.
+    advance_at: Option<Instant>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,7 +80,7 @@ impl Consumer {
         let lost = self.members.iter().filter(|(_, member)| member.due_at() <= scope.now.instant);
         let lost: Vec<_> = lost.map(|(id, _)| id.clone()).collect();
         lost.iter().for_each(|id| self.remove(scope, id));
-        if !lost.is_empty() {
+        if !lost.is_empty() || self.advance_at.is_some() {
             self.advance(scope);
         }
         if let Some(next) = self.members.values().map(Member::due_at).min() {
@@ -120,8 +127,15 @@ impl Consumer {
         scope.erase(Item::Member(id.clone()));
     }
 
-    /// Starts a new epoch, because the members or their wishes have changed.
+    /// Starts a new epoch, because the members or their wishes have changed. It may have to wait.
     fn advance(&mut self, scope: &mut Scope) {
+        let partitions: usize = self.members.values().map(|it| it.profile.target.len()).sum();
+        let rest = Duration::from_millis((partitions / PARTITIONS_PER_MILLISECOND_OF_REST) as u64);
+        let rested_at = self.reassigned_at.map(|at| at + rest);
+        self.advance_at = rested_at.filter(|at| *at > scope.now.instant);
+        if let Some(at) = self.advance_at {
+            return scope.wake_by(at);
+        }
         self.retarget(scope);
         self.begin_epoch(scope);
     }
@@ -141,8 +155,7 @@ impl Consumer {
 
     /// Whether any member's target changed.
     fn retarget(&mut self, scope: &mut Scope) -> bool {
-        let profiles = self.members.values().map(|member| &member.profile);
-        self.resolver.refresh(profiles.map(|profile| &profile.subscription), scope.cluster);
+        self.resolve(scope.cluster);
         let readers = self.members.iter().map(|(id, Member { profile, .. })| Reader {
             name: profile.instance.as_ref().unwrap_or(id),
             topics: self.resolver.topics(&profile.subscription),
@@ -159,6 +172,11 @@ impl Consumer {
             }
         }
         changed
+    }
+
+    fn resolve(&mut self, cluster: &Cluster) {
+        let profiles = self.members.values().map(|member| &member.profile);
+        self.resolver.refresh(profiles.map(|profile| &profile.subscription), cluster);
     }
 
     fn assignor(&self) -> Assignor {
@@ -197,6 +215,7 @@ impl Consumer {
 
     pub fn topics_read(&mut self, scope: &mut Scope) -> BTreeSet<TopicId> {
         self.follow_topics(scope);
+        self.resolve(scope.cluster);
         self.resolver.all_topics()
     }
 
@@ -204,6 +223,8 @@ impl Consumer {
         let mut profiles = self.members.values().map(|member| &member.profile);
         if !self.has_members() {
             "Empty"
+        } else if self.advance_at.is_some() {
+            "Assigning"
         } else if profiles.all(|profile| profile.is_settled(self.revision.epoch)) {
             "Stable"
         } else {

@@ -124,6 +124,23 @@ fn a_group_follows_its_topics_as_they_appear_and_grow() {
 }
 
 #[test]
+fn a_crowd_that_arrives_at_once_is_assigned_once() {
+    for is_interrupted in [false, true] {
+        let mut stage = stage_with(5000);
+        let mut crowd: Vec<_> = (0..200).map(Member::new).collect();
+        crowd.iter_mut().for_each(|member| stage.call_in(member).unwrap());
+        assert_eq!(stage.state(), "Assigning");
+        if is_interrupted {
+            stage.fail_over();
+        }
+
+        stage.pass(SECOND / 10);
+        assert_eq!(stage.settle(&mut crowd), [25; 200]);
+        assert!(crowd.iter().all(|member| member.epoch == 2));
+    }
+}
+
+#[test]
 fn a_failover_changes_no_epoch_and_moves_no_partition() {
     let mut stage = stage_with(7);
     let mut members = [Member::new("a"), Member::new("b"), Member::new("c")];

@@ -245,7 +245,8 @@ impl Consumer {
     fn interval(&self, scope: &Scope, profile: &Profile) -> Duration {
         let usual = scope.settings.consumer_heartbeat_interval;
         let recent = self.reassigned_at.is_some_and(|at| scope.now.instant - at < usual);
-        let settled = !recent && profile.is_settled(self.revision.epoch);
+        let settled =
+            !recent && self.advance_at.is_none() && profile.is_settled(self.revision.epoch);
         if settled { usual } else { usual.min(BRISK_INTERVAL) }
     }
 }
