@@ -17,6 +17,8 @@ use crate::config::ClientLimits;
 const REQUEST_OVERHEAD_BYTES: u32 = 512;
 
 pub struct Budget {
+    /// The size of each pool.
+    pool_bytes: u32,
     whole: Arc<Semaphore>,
     arriving: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
@@ -38,20 +40,33 @@ struct Waiting<'a>(&'a watch::Sender<usize>);
 
 impl Budget {
     pub fn new(limits: &ClientLimits) -> Self {
-        let pool = || Arc::new(Semaphore::new(limits.request_memory_bytes as usize));
+        let pool_bytes = limits.request_memory_bytes;
+        let pool = || Arc::new(Semaphore::new(pool_bytes as usize));
         let overdraft = Arc::new(Semaphore::new(1));
-        Self { whole: pool(), arriving: pool(), overdraft, waiting: watch::Sender::new(0) }
+        Self {
+            pool_bytes,
+            whole: pool(),
+            arriving: pool(),
+            overdraft,
+            waiting: watch::Sender::new(0),
+        }
     }
 
     pub fn try_charge(&self, bytes: u32) -> Option<Charge> {
-        Arc::clone(&self.whole).try_acquire_many_owned(bytes + REQUEST_OVERHEAD_BYTES).ok()
+        Arc::clone(&self.whole).try_acquire_many_owned(self.cost(bytes)).ok()
     }
 
     pub async fn charge(&self, bytes: u32) -> Charge {
-        acquire(&self.whole, bytes + REQUEST_OVERHEAD_BYTES).await
+        acquire(&self.whole, self.cost(bytes)).await
+    }
+
+    /// A request larger than the pool takes all of it.
+    fn cost(&self, bytes: u32) -> u32 {
+        (bytes + REQUEST_OVERHEAD_BYTES).min(self.pool_bytes)
     }
 
     pub async fn extend(&self, advance: &mut Advance, bytes: u32) {
+        let bytes = bytes.min(self.pool_bytes);
         if advance.overdraft.is_some() {
             return;
         }

@@ -10,6 +10,7 @@ use super::{BadSetting, Config, Role, TlsFiles};
 
 const MAX_CLUSTER_NAME_BYTES: usize = 100;
 const MIN_REQUEST_BYTES: u32 = 1 << 10;
+const MIN_REQUEST_MEMORY_BYTES: u32 = 1 << 20;
 const MAX_BACKFILL_CHUNK_BYTES: u32 = 64 << 20;
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_NETWORK_THREADS: u32 = 64;
@@ -84,8 +85,8 @@ fn limits(config: &Config) -> Checked {
     positive.into_iter().try_for_each(|(key, count)| require(count > 0, key, "give at least 1"))?;
     let fits = clients.max_request_bytes >= MIN_REQUEST_BYTES;
     require(fits, "clients.max_request_bytes", "give at least \"1 KiB\"")?;
-    let fits = clients.request_memory_bytes / 2 >= clients.max_request_bytes;
-    require(fits, "clients.request_memory_bytes", "give at least twice clients.max_request_bytes")?;
+    let fits = clients.request_memory_bytes >= MIN_REQUEST_MEMORY_BYTES;
+    require(fits, "clients.request_memory_bytes", "give at least \"1 MiB\"")?;
     let fits = config.broker.backfill_chunk_bytes <= MAX_BACKFILL_CHUNK_BYTES;
     require(fits, "broker.backfill_chunk_bytes", "give at most \"64 MiB\"")?;
     let fits = config.process.round_interval <= MAX_ROUND_INTERVAL;
