@@ -80,7 +80,7 @@ pub struct ClientLimits {
     pub max_request_bytes: u32,
     /// On one connection, from when a request is read until its answer is written.
     pub max_requests_in_flight: u32,
-    /// For requests that the broker has not answered, and as much again for those still arriving.
+    /// For unanswered writes; as much again for other requests, and for those still arriving.
     pub request_memory_bytes: u32,
     pub max_connections: u32,
     pub max_connections_per_address: Option<u32>,

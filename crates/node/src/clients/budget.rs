@@ -2,13 +2,15 @@
 //!
 //! # Invariant
 //!
-//! Whole requests and large ones still arriving draw on separate pools. The first always drains,
-//! because the broker answers everything. The second is charged for what was sent and not for what
-//! was claimed, and when it is empty one frame at a time may finish on an overdraft, so frames
-//! that each hold a part of it cannot wait for one another for ever.
+//! There are three pools. Writes have one, and all other requests another, so that readers and
+//! groups never queue behind producers that are being held back. Both always drain, because the
+//! broker answers everything. The third is for large frames that are still arriving. It is charged
+//! for what was sent and not for what was claimed, and when it is empty one frame at a time may
+//! finish on an overdraft, so frames that each hold a part cannot wait for one another for ever.
 
 use std::sync::Arc;
 
+use hawser_protocol::kafka::messages::ApiKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::config::ClientLimits;
@@ -19,7 +21,8 @@ const REQUEST_OVERHEAD_BYTES: u32 = 512;
 pub struct Budget {
     /// The size of each pool.
     pool_bytes: u32,
-    whole: Arc<Semaphore>,
+    writes: Arc<Semaphore>,
+    others: Arc<Semaphore>,
     arriving: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
     /// How many frames are waiting for memory to arrive into.
@@ -45,19 +48,24 @@ impl Budget {
         let overdraft = Arc::new(Semaphore::new(1));
         Self {
             pool_bytes,
-            whole: pool(),
+            writes: pool(),
+            others: pool(),
             arriving: pool(),
             overdraft,
             waiting: watch::Sender::new(0),
         }
     }
 
-    pub fn try_charge(&self, bytes: u32) -> Option<Charge> {
-        Arc::clone(&self.whole).try_acquire_many_owned(self.cost(bytes)).ok()
+    pub fn try_charge(&self, key: Option<ApiKey>, bytes: u32) -> Option<Charge> {
+        Arc::clone(self.pool_for(key)).try_acquire_many_owned(self.cost(bytes)).ok()
     }
 
-    pub async fn charge(&self, bytes: u32) -> Charge {
-        acquire(&self.whole, self.cost(bytes)).await
+    pub async fn charge(&self, key: Option<ApiKey>, bytes: u32) -> Charge {
+        acquire(self.pool_for(key), self.cost(bytes)).await
+    }
+
+    fn pool_for(&self, key: Option<ApiKey>) -> &Arc<Semaphore> {
+        if key == Some(ApiKey::Produce) { &self.writes } else { &self.others }
     }
 
     /// A request larger than the pool takes all of it.

@@ -90,8 +90,7 @@ impl Connection<'_> {
             let frame = frames.next().await?;
             metrics.client_requests.inc();
             metrics.client_received_bytes.inc_by(frame.bytes.len() as u64);
-            let room =
-                self.pipeline.room_for(frame.is_fetch(), limits.max_requests_in_flight as usize);
+            let room = self.pipeline.room_for(frame.key(), limits.max_requests_in_flight as usize);
             tokio::select! {
                 biased;
                 () = room => {}

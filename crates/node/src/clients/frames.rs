@@ -53,8 +53,8 @@ pub struct Frame {
 }
 
 impl Frame {
-    pub fn is_fetch(&self) -> bool {
-        self.bytes.starts_with(&(ApiKey::Fetch as i16).to_be_bytes())
+    pub fn key(&self) -> Option<ApiKey> {
+        i16::from_be_bytes(*self.bytes.first_chunk()?).try_into().ok()
     }
 }
 
@@ -86,13 +86,13 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     /// Waits for the memory to keep a frame until it is answered. Meanwhile nothing is read.
     pub async fn charge(&mut self, frame: Frame) -> (Bytes, Charge) {
         let Commons { budget, metrics, .. } = self.commons;
-        let size = frame.bytes.len() as u32;
-        if let Some(charge) = budget.try_charge(size) {
+        let (key, size) = (frame.key(), frame.bytes.len() as u32);
+        if let Some(charge) = budget.try_charge(key, size) {
             return (frame.bytes, charge);
         }
         metrics.client_requests_delayed.inc();
         socket::shrink(&mut self.unread);
-        let charge = Box::pin(budget.charge(size)).await;
+        let charge = Box::pin(budget.charge(key, size)).await;
         (frame.bytes, charge)
     }
 

@@ -41,7 +41,8 @@ enum Stage {
 impl Pipeline {
     /// A Fetch also waits for any earlier one, so that a client that does not read its answers
     /// keeps few records in memory.
-    pub async fn room_for(&self, is_fetch: bool, max_in_flight: usize) {
+    pub async fn room_for(&self, key: Option<ApiKey>, max_in_flight: usize) {
+        let is_fetch = key == Some(ApiKey::Fetch);
         self.when(|state| {
             state.wants_room = state.slots.len() >= max_in_flight
                 || (is_fetch && state.slots.iter().any(|slot| slot.header.key == ApiKey::Fetch));

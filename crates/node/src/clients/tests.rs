@@ -210,7 +210,7 @@ async fn what_was_sent_just_before_closing_is_all_served() {
 }
 
 #[tokio::test]
-async fn a_full_broker_pushes_back_and_takes_turns_between_clients() {
+async fn a_full_broker_makes_producers_take_turns_and_lets_readers_pass() {
     let mut rig = Rig::cramped().await;
     let big = produce(Compression::None, &[3 * MIB / 2]);
     rig.send_meanwhile(big.repeat(8));
@@ -221,6 +221,8 @@ async fn a_full_broker_pushes_back_and_takes_turns_between_clients() {
     while rig.metrics.client_requests_delayed.get() < 2 {
         rig.expect_no_request().await;
     }
+    let _reader = rig.client_sending(&frame(&FetchRequest::default(), 4, 0)).await;
+    assert!(matches!(rig.request().await.1.body, RequestBody::Fetch(_)));
 
     rig.answer(first);
     rig.answer(second);
