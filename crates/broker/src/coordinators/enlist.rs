@@ -91,10 +91,15 @@ impl Broker {
     pub(super) fn send_enlistments(&mut self) {
         for (writer, partitions) in std::mem::take(&mut self.coordinators.enlistments.unsent) {
             let Writer { transactional_id, producer, protocol } = writer;
-            self.coordinators.enlistments.last_serial += 1;
-            let serial = self.coordinators.enlistments.last_serial;
-            let enlist = Enlist { transactional_id, producer, protocol, partitions };
-            self.send_enlist(serial, enlist, self.clock.now() + PATIENCE);
+            // In the first protocol one partition may be refused and another not.
+            let together = if protocol == Protocol::First { 1 } else { partitions.len() };
+            for partitions in partitions.chunks(together).map(Vec::from) {
+                self.coordinators.enlistments.last_serial += 1;
+                let serial = self.coordinators.enlistments.last_serial;
+                let transactional_id = transactional_id.clone();
+                let enlist = Enlist { transactional_id, producer, protocol, partitions };
+                self.send_enlist(serial, enlist, self.clock.now() + PATIENCE);
+            }
         }
     }
 
@@ -159,12 +164,16 @@ impl Broker {
         }
     }
 
+    /// A final refusal holds only for the write that asked. Those behind it may have come after
+    /// the coordinator spoke, and belong to a transaction that had not yet begun.
     fn release(&mut self, enlist: &Enlist, answer: Result<TransactionSerial, ErrorCode>) {
+        let is_final = answer.is_err_and(|code| !code.is_retriable());
         for &partition in &enlist.partitions {
             let queue =
                 self.coordinators.enlistments.queues.remove(&(partition, enlist.producer.id));
-            for (writer, then) in queue.expect("a queue lasts as long as its question") {
-                if writer.producer != enlist.producer {
+            let queue = queue.expect("a queue lasts as long as its question");
+            for (place, (writer, then)) in queue.into_iter().enumerate() {
+                if writer.producer != enlist.producer || is_final && place > 0 {
                     self.when_enlisted(writer, partition, then);
                     continue;
                 }

@@ -263,3 +263,20 @@ fn an_operator_can_abort_only_a_transaction_that_should_be_long_over() {
     assert_eq!(abort(&mut sim), Ok(()));
     assert_eq!(truck.bounds(&mut sim), [2, 2]);
 }
+
+#[test]
+fn a_correct_write_does_not_share_the_refusal_of_a_straggler_ahead_of_it() {
+    let (mut sim, mut truck) = truck(Protocol::First);
+    let delayed = sim.hold(vouches);
+    Truck { ..truck }.send(&mut sim, "outside any transaction");
+    sim.run_until(|sim| !sim.held(delayed).is_empty());
+
+    truck.begin(&mut sim);
+    let write = truck.send(&mut sim, "correct");
+    sim.run_for(millis(10));
+    let refusal = sim.take_held(delayed).remove(0);
+    sim.clear(delayed);
+    sim.deliver(refusal);
+
+    assert_eq!(sim.receipt(&write), Ok(0));
+}
