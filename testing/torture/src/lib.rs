@@ -12,5 +12,5 @@ mod wire;
 
 /// What the broker does not do yet.
 fn without(feature: &str) -> bool {
-    ["compaction", "old-repeats"].contains(&feature)
+    ["compaction"].contains(&feature)
 }

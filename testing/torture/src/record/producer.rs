@@ -98,13 +98,7 @@ impl Producer {
         }
         self.deliver(&batches, false).await?;
         self.remembered.extend(batches);
-        self.remembered.drain(
-            ..self.remembered.len().saturating_sub(if crate::without("old-repeats") {
-                WINDOW
-            } else {
-                REPEATABLE
-            }),
-        );
+        self.remembered.drain(..self.remembered.len().saturating_sub(REPEATABLE));
         Ok(())
     }
 
