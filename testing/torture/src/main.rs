@@ -11,7 +11,7 @@ use clap::Parser;
 use hawser_torture::check::{Summary, check};
 use hawser_torture::history::{self, Moment};
 use hawser_torture::nemesis::operator::{Desk, Operator};
-use hawser_torture::record::{Clients, Health, Load, Pen, Recorder, copies, history_path};
+use hawser_torture::record::{Clients, Load, Pen, Recorder, copies, history_path};
 use hawser_torture::trial;
 
 const ROUNDS: u32 = 12;
@@ -160,10 +160,6 @@ impl Record {
         operator.inspect(|operator| operator.abort());
         let since = Moment::now();
         recorder.wait("every partition to take a write", || recorder.stall(since))?;
-        let since = Moment::now();
-        recorder.wait("the cluster to heal", || {
-            Health::Settled.shortfall(recorder.survey(), since, &[])
-        })?;
         recorder.finish()
     }
 }

@@ -9,6 +9,7 @@ mod auditor;
 pub mod copies;
 mod gambler;
 mod health;
+mod layout;
 mod offsets;
 mod pen;
 mod produce;
@@ -168,7 +169,16 @@ impl Recorder {
         Ok(())
     }
 
-    /// Lets every write in flight end, reads each partition, and lets the readers catch up.
+    fn wait_for_rest(&self) -> Result<()> {
+        let (mut rest, since) = (layout::Rest::default(), Moment::now());
+        self.wait("every copy to be in sync and to stay where it is", || {
+            let unrest = self.runtime.block_on(rest.look(self.survey())).err();
+            let shortfall = Health::Settled.shortfall(self.survey(), since, &[]);
+            shortfall.or(unrest.map(|error| format!("{error:#}")))
+        })
+    }
+
+    /// Lets every write and move in flight end, reads each partition, and lets the readers catch up.
     pub fn finish(&mut self) -> Result<()> {
         self.site.is_stopping.store(true, Ordering::Relaxed);
         self.stock.iter_mut().for_each(StockClient::stop_writing);
@@ -178,6 +188,7 @@ impl Recorder {
             let stock: Vec<_> = stock.map(StockClient::name).collect();
             (own + stock.len() > 0).then(|| format!("{own} producers and {stock:?} still wait"))
         })?;
+        self.wait_for_rest()?;
         let mut last_visible = Vec::new();
         for partition in topics::all() {
             self.wait("a final reading", || {

@@ -171,7 +171,13 @@ impl Trial {
     pub fn protected_without(&self, absent: &[u32]) -> Result<()> {
         // An acknowledgement proves that the metadata has caught up with any copy that is gone.
         self.progress()?;
-        self.health(Health::Protected, absent)
+        let cluster = self.nemesis.cluster();
+        let absent: Vec<_> =
+            absent.iter().filter_map(|&id| cluster.node(id).kafka.clone()).collect();
+        let (since, survey) = (Moment::now(), self.recorder.survey());
+        self.wait("three copies of every partition", || {
+            Health::Protected.shortfall(survey, since, &absent)
+        })
     }
 
     /// Every node must be ready, all rot repaired, and every partition protected.
@@ -203,16 +209,6 @@ impl Trial {
         self.expect_no_casualty()
     }
 
-    fn health(&self, health: Health, absent: &[u32]) -> Result<()> {
-        let cluster = self.nemesis.cluster();
-        let absent: Vec<_> =
-            absent.iter().filter_map(|&id| cluster.node(id).kafka.clone()).collect();
-        let (since, survey) = (Moment::now(), self.recorder.survey());
-        self.wait(&format!("every partition to be {health:?}"), || {
-            health.shortfall(survey, since, &absent)
-        })
-    }
-
     /// Looks at a duplicate, so that the broker must find the rot by itself.
     fn rot_on(&self, disk: DiskAt) -> Option<String> {
         const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -233,7 +229,6 @@ impl Trial {
         self.heal()?;
         std::mem::forget(self.sit_down());
         self.quorum()?;
-        self.health(Health::Settled, &[])?;
         self.recorder.finish()?;
         self.expect_no_casualty()?;
         self.pen.note("the cluster stops");
@@ -267,7 +262,11 @@ impl Trial {
     /// Asks each node what it is waiting for, while it can still be asked.
     fn keep_status(&self, dir: &Path) {
         for node in self.nemesis.cluster().brokers() {
-            let status = self.nemesis.cluster().hawser(&["status", "--http", &node.http]);
+            let status = self.nemesis.cluster().hawser(&[
+                "status",
+                "--bootstrap",
+                node.kafka.as_deref().unwrap_or_default(),
+            ]);
             let path = dir.join(format!("node-{}/status.txt", node.id));
             let _ = fs::write(path, status.unwrap_or_else(|error| format!("{error:#}")));
         }

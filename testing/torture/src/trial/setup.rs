@@ -4,9 +4,12 @@ use hawser_harness::{Builder, Cluster};
 
 use crate::record::Load;
 
-/// A scrub must come round within a trial.
-const ALWAYS: &[(&str, &str)] =
-    &[("storage.scrub_pause", "2s"), ("storage.scrub_bytes_per_second", "8 MiB")];
+/// The scrub must come round, and the balancer come to rest, within a trial.
+const ALWAYS: &[(&str, &str)] = &[
+    ("controller.balance_delay", "2s"),
+    ("storage.scrub_pause", "2s"),
+    ("storage.scrub_bytes_per_second", "8 MiB"),
+];
 
 /// Small enough that followers fall off the memory tail, state is saved, journals are recycled and
 /// controllers take snapshots every few seconds; and impatient, so that repairs meet the faults.
@@ -19,7 +22,6 @@ const CRAMPED: &[(&str, &str)] = &[
     ("storage.flush_bytes", "128 KiB"),
     ("storage.index_interval_bytes", "4 KiB"),
     ("controller.leadership_return_delay", "2s"),
-    ("controller.balance_delay", "5s"),
     ("controller.snapshot_bytes", "16384"),
     ("controller.repair_grace", "3s"),
 ];

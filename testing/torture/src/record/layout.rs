@@ -1,0 +1,54 @@
+//! Which disk holds which copy, by each broker's own account.
+//!
+//! Metadata does not show a move between two disks of one broker. This does.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use kafka_protocol::messages::DescribeLogDirsRequest;
+
+use crate::history::Partition;
+use crate::wire::{Connection, Survey};
+
+const DESCRIBE_LOG_DIRS_VERSION: i16 = 2;
+/// Longer than the balancer waits in a trial.
+const REST: Duration = Duration::from_secs(3);
+
+/// Each copy: its broker's address, its partition and its disk.
+type Layout = BTreeSet<(String, Partition, String)>;
+
+/// Watches for the copies to stay where they are.
+#[derive(Default)]
+pub struct Rest(Option<(Layout, Instant)>);
+
+impl Rest {
+    /// Fails until they have.
+    pub async fn look(&mut self, survey: &Survey) -> Result<()> {
+        let before = self.0.take();
+        let layout = describe(survey).await?;
+        let since = before.filter(|(old, _)| *old == layout).map_or_else(Instant::now, |it| it.1);
+        self.0 = Some((layout, since));
+        ensure!(since.elapsed() > REST, "they have moved lately");
+        Ok(())
+    }
+}
+
+async fn describe(survey: &Survey) -> Result<Layout> {
+    let mut layout = Layout::new();
+    for address in survey.addresses() {
+        let request = DescribeLogDirsRequest::default().with_topics(None);
+        for disk in Connection::to(address).call(DESCRIBE_LOG_DIRS_VERSION, request).await?.results
+        {
+            ensure!(disk.error_code == 0, "{} of {address} has failed by itself", disk.log_dir);
+            for topic in &disk.topics {
+                for copy in &topic.partitions {
+                    let partition = Partition::new(&topic.name, copy.partition_index);
+                    ensure!(!copy.is_future_key, "{partition} is moving to {}", disk.log_dir);
+                    layout.insert((address.clone(), partition, disk.log_dir.to_string()));
+                }
+            }
+        }
+    }
+    Ok(layout)
+}
