@@ -14,6 +14,7 @@ import threading
 import time
 import traceback
 import zlib
+from concurrent import futures
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
@@ -112,7 +113,7 @@ class Clerk:
             # This client speaks the first transaction protocol, in which a request that timed
             # out can still arrive and end the next transaction. Only a new epoch prevents that.
             is_in_doubt = time.monotonic() - began > REQUEST_TIMEOUT_S
-        except KafkaException as error:
+        except (KafkaException, futures.TimeoutError) as error:
             print(transaction, "failed:", error, file=sys.stderr)
             is_in_doubt = True
         note("transaction_ended", transaction=transaction, outcome=outcome)
@@ -125,7 +126,11 @@ class Clerk:
             self.send(self.producer, self.writer, transaction)
         bookmark = [TopicPartition(LEDGER, 0, number)]
         group = self.group.consumer_group_metadata()
-        self.producer.send_offsets_to_transaction(bookmark, group, self.PATIENCE_S)
+        # This call can ignore its timeout and hang for good when the group's coordinator dies
+        # (librdkafka's issues 5456 and 5511), so it is left behind on a thread of its own.
+        call = self.producer.send_offsets_to_transaction
+        helper = futures.ThreadPoolExecutor(1)
+        helper.submit(call, bookmark, group, self.PATIENCE_S).result(self.PATIENCE_S + 1)
 
     def send(self, producer, writer, transaction):
         tag = f"{writer}#{next(self.records)}"
@@ -235,6 +240,7 @@ def main():
 
     sys.stdin.readline()
     stopping.set()
+    # If a writer is stuck, the log shows where.
     faulthandler.dump_traceback_later(60)
     for writer in writers:
         writer.join()

@@ -78,6 +78,11 @@ impl Nemesis {
             Fault::Mishap(disk, mishap) => self.volumes()?.suffer(&self.path(disk), mishap),
             Fault::DeadAtStart(disk) => self.start_with_dead(disk),
             Fault::PowerLoss(ref ids) => self.cut_power(ids),
+            Fault::Drain { node, disk } => {
+                // With three brokers there may be nowhere to put the copies.
+                let _ = self.drain(node, disk, "--no-wait");
+                Ok(())
+            }
             Fault::Wipe(id) => self.kill(id).and_then(|()| self.cluster.wipe(id)),
             Fault::WipeDisk(disk) => {
                 self.kill(disk.node)?;
@@ -119,6 +124,9 @@ impl Nemesis {
             Fault::PowerLoss(ref ids) => ids.iter().try_for_each(|&id| self.start_node(id)),
             Fault::Rewind { node, .. } => self.restore(node),
             Fault::Rot { .. } => Ok(()),
+            Fault::Drain { node, disk } => {
+                wait_until("a drain to be called off", || self.drain(node, disk, "--undo").is_ok())
+            }
         }
     }
 
@@ -183,6 +191,13 @@ impl Nemesis {
             Some(volumes) => volumes.suffer(&this.path(disk), Mishap::ShutDown),
             None => folder::block(&this.path(disk)),
         })
+    }
+
+    fn drain(&self, node: u32, disk: Option<usize>, option: &str) -> Result<String> {
+        let (broker, disk) = (node.to_string(), disk.map(|index| format!("--disk=disk-{index}")));
+        let mut arguments = vec!["drain", &broker, option, "--bootstrap", self.cluster.bootstrap()];
+        arguments.extend(disk.as_deref());
+        self.cluster.hawser(&arguments)
     }
 
     fn cut_power(&mut self, ids: &[u32]) -> Result<()> {

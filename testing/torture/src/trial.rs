@@ -18,7 +18,7 @@ pub use setup::Setup;
 use slots::Slot;
 
 use crate::check::{Summary, check};
-use crate::history::{self, Event, Moment};
+use crate::history::{self, Event, Moment, Partition};
 use crate::nemesis::operator::{Desk, Operator};
 use crate::nemesis::plan::{self, Scope, Step};
 use crate::nemesis::{DiskAt, Fault, Nemesis};
@@ -194,16 +194,19 @@ impl Trial {
         Ok(())
     }
 
-    pub fn nemesis(&self) -> &Nemesis {
-        &self.nemesis
-    }
-
-    pub fn recorder(&self) -> &Recorder {
-        &self.recorder
+    /// No partition may be left with a copy on this broker.
+    pub fn emptied(&self, broker: u32) -> Result<()> {
+        let survey = self.recorder.survey();
+        let is_there = |partition: &Partition| {
+            survey.placement(partition).is_some_and(|it| it.brokers.contains(&(broker as i32)))
+        };
+        self.wait(&format!("broker {broker} to be empty"), || {
+            survey.partitions().into_iter().find(is_there).map(|it| format!("{it} is still there"))
+        })
     }
 
     /// Polls until nothing is `lacking`, for as long as no node has crashed.
-    pub fn wait(&self, what: &str, mut lacking: impl FnMut() -> Option<String>) -> Result<()> {
+    fn wait(&self, what: &str, mut lacking: impl FnMut() -> Option<String>) -> Result<()> {
         self.recorder.wait(what, || lacking().filter(|_| self.nemesis.casualty().is_none()))?;
         self.pen.note(format!("       done waiting for {what}"));
         self.expect_no_casualty()
@@ -231,6 +234,7 @@ impl Trial {
         self.quorum()?;
         self.recorder.finish()?;
         self.expect_no_casualty()?;
+        self.verify()?;
         self.pen.note("the cluster stops");
         self.nemesis.stop_all()?;
         let name = self.recorder.survey().cluster_name();
@@ -240,6 +244,15 @@ impl Trial {
             }
         }
         Ok(())
+    }
+
+    /// The cluster's own comparison of its copies must find no fault where ours finds none.
+    fn verify(&self) -> Result<()> {
+        let cluster = self.nemesis.cluster();
+        self.wait("`hawser verify` to pass", || {
+            let outcome = cluster.hawser(&["verify", "--bootstrap", cluster.bootstrap()]);
+            outcome.err().map(|error| format!("{error:#}"))
+        })
     }
 
     fn expect_no_casualty(&self) -> Result<()> {

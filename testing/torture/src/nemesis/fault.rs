@@ -17,6 +17,11 @@ pub enum Fault {
     DeadAtStart(DiskAt),
     /// These nodes die together, and lose what they had not synced.
     PowerLoss(Vec<u32>),
+    /// An operator drains the broker, or one of its disks. The cluster may refuse.
+    Drain {
+        node: u32,
+        disk: Option<usize>,
+    },
     /// The node is killed, and returns with all its disks empty.
     Wipe(u32),
     WipeDisk(DiskAt),

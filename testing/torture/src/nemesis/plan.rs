@@ -41,6 +41,8 @@ struct Planner {
 pub fn draw(seed: u64, scope: Scope, rounds: u32) -> Vec<Step> {
     let mut planner = Planner { scope, rng: StdRng::seed_from_u64(seed), steps: Vec::new() };
     for _ in 0..rounds {
+        let drain = planner.drain();
+        planner.steps.extend(drain.clone().map(Step::Inject));
         match planner.rng.random_range(0..10) {
             0..2 => planner.one_fault(),
             2..6 => planner.pile_up(),
@@ -48,11 +50,19 @@ pub fn draw(seed: u64, scope: Scope, rounds: u32) -> Vec<Step> {
             _ => planner.blackout(),
         }
         planner.sleep();
+        planner.steps.extend(drain.map(Step::Lift));
     }
     planner.steps
 }
 
 impl Planner {
+    /// Some rounds happen in the middle of one.
+    fn drain(&mut self) -> Option<Fault> {
+        let node = self.rng.random_range(1..=self.scope.brokers);
+        let disk = Some(self.disk(node).index).filter(|_| self.rng.random());
+        self.rng.random_ratio(1, 3).then_some(Fault::Drain { node, disk })
+    }
+
     /// A healthy cluster must serve on through it.
     fn one_fault(&mut self) {
         let node = self.victims()[0];
@@ -202,7 +212,7 @@ mod tests {
                     drop(active.remove(active.iter().position(|it| *it == fault).unwrap()))
                 }
                 Step::Heal => {
-                    assert_eq!(active, []);
+                    assert!(active.iter().all(|it| matches!(it, Fault::Drain { .. })));
                     is_damaged = false;
                 }
                 Step::Sleep(_) | Step::Progress => {}

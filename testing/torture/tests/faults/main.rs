@@ -5,6 +5,7 @@
 mod controllers;
 mod disks;
 mod loss;
+mod moves;
 mod network;
 mod processes;
 mod seeds;
