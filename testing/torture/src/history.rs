@@ -156,6 +156,7 @@ pub enum Event {
         index: i32,
         broker: i32,
         disk: String,
+        committed: i64,
         log: Log,
     },
 }

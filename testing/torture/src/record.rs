@@ -199,7 +199,9 @@ impl Recorder {
         }
         self.wait("every reader to reach the end", || {
             self.site.pen.progress(|progress| progress.laggard(&last_visible))
-        })
+        })?;
+        self.stock.clear();
+        Ok(())
     }
 }
 

@@ -169,6 +169,7 @@ impl Story {
                 index: 0,
                 broker,
                 disk: "disk-0".into(),
+                committed: log.end,
                 log: log.clone(),
             }));
         }
@@ -436,17 +437,18 @@ fn a_missing_copy_and_an_orphan_are_caught() {
 
 #[test]
 fn copies_of_the_coordinators_topics_are_compared_with_one_another() {
-    let copies = |ends: &'static [i64]| {
+    let copies = |epochs: &'static [i32]| {
         move |story: &mut Story| {
-            for (broker, &end) in (1..).zip(ends) {
-                let log = Log { end, ..Log::default() };
-                story.say(Event::Copy { topic: 9, index: 0, broker, disk: "disk-0".into(), log });
+            for (broker, &epoch) in (1..).zip(epochs) {
+                let (mut log, disk) = (story.logs[SCANS].clone(), "disk-0".into());
+                log.records[2].leader_epoch = epoch;
+                story.say(Event::Copy { topic: 9, index: 0, broker, disk, committed: 3, log });
             }
         }
     };
-    allows(copies(&[5, 5, 5]));
-    catches(EveryCopyIsWholeAndAlike, copies(&[5, 5, 4]));
-    catches(EveryCopyIsWholeAndAlike, copies(&[5, 5]));
+    allows(copies(&[1, 1, 1]));
+    catches(EveryCopyIsWholeAndAlike, copies(&[1, 1, 2]));
+    catches(EveryCopyIsWholeAndAlike, copies(&[1, 1]));
 }
 
 #[test]

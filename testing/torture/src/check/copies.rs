@@ -36,11 +36,12 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
     evidence
 }
 
-/// Copies of a topic that nobody read can only be compared with one another.
+/// Copies of a topic that nobody read can only be compared with one another. Coordinators write
+/// when they please, even as the cluster stops, so only what both know to be committed counts.
 fn unlike(copies: &[Copy]) -> Vec<String> {
     let judge = |copy: &Copy| {
-        let fault = copy.log.damage.first().cloned();
-        let fault = fault.or_else(|| difference(Cleanup::Compact, copies[0].log, copy.log))?;
+        let shared = copy.log.within(0..copy.committed.min(copies[0].committed));
+        let fault = copy.log.damage.first().cloned().or_else(|| conflict(copies[0].log, shared))?;
         Some(format!("{}, beside broker {}'s: {fault}", copy.name(), copies[0].broker))
     };
     let too_few =
@@ -67,9 +68,13 @@ fn difference(cleanup: Cleanup, served: &Log, copy: &Log) -> Option<String> {
     if cleanup != Cleanup::Expire && copy.start != served.start {
         return Some(format!("it starts at {}, and the other at {}", copy.start, served.start));
     }
-    // What either lacks is judged elsewhere, since copies expire and compact at their own pace.
-    copy.records.iter().find_map(|ours| {
-        let theirs = served.at(ours.offset).filter(|&theirs| theirs != ours)?;
+    conflict(served, &copy.records)
+}
+
+/// What either lacks is judged elsewhere, since copies expire and compact at their own pace.
+fn conflict(other: &Log, records: &[Stored]) -> Option<String> {
+    records.iter().find_map(|ours| {
+        let theirs = other.at(ours.offset).filter(|&theirs| theirs != ours)?;
         Some(format!("it has {ours:?}, and the other {theirs:?}"))
     })
 }

@@ -37,6 +37,7 @@ pub struct Copy<'a> {
     pub partition: Partition,
     pub broker: i32,
     pub disk: &'a str,
+    pub committed: i64,
     pub log: &'a Log,
 }
 
@@ -79,14 +80,14 @@ impl<'a> Facts<'a> {
             Event::Served { partition, brokers, log } => {
                 self.served.insert(partition, Served { brokers, log });
             }
-            Event::Copy { topic, index, broker, disk, log } => {
+            Event::Copy { topic, index, broker, disk, committed, log } => {
                 let name = self.topics.get(topic);
                 let partition = Partition::new(name.unwrap_or(&&*format!("topic-{topic}")), *index);
                 let copies = match name {
                     Some(_) => &mut self.copies,
                     None => self.other_copies.entry(partition.clone()).or_default(),
                 };
-                copies.push(Copy { partition, broker: *broker, disk, log });
+                copies.push(Copy { partition, broker: *broker, disk, committed: *committed, log });
             }
             _ => {}
         }

@@ -87,7 +87,9 @@ pub enum FileKind {
     Index,
     State,
     Journal,
-    Checkpoint,
+    /// A disk keeps its checkpoint twice.
+    FirstCheckpoint,
+    SecondCheckpoint,
 }
 
 impl Fault {
@@ -140,8 +142,14 @@ impl Misbehaviour {
 }
 
 impl FileKind {
-    pub const ALL: [Self; 5] =
-        [Self::Segment, Self::Index, Self::State, Self::Journal, Self::Checkpoint];
+    pub const ALL: [Self; 6] = [
+        Self::Segment,
+        Self::Index,
+        Self::State,
+        Self::Journal,
+        Self::FirstCheckpoint,
+        Self::SecondCheckpoint,
+    ];
 
     pub fn suffix(self) -> &'static str {
         match self {
@@ -149,7 +157,8 @@ impl FileKind {
             Self::Index => ".index",
             Self::State => ".state",
             Self::Journal => ".journal",
-            Self::Checkpoint => ".checkpoint",
+            Self::FirstCheckpoint => "a.checkpoint",
+            Self::SecondCheckpoint => "b.checkpoint",
         }
     }
 }

@@ -29,6 +29,7 @@ pub fn read(path: &Path, cluster: &str, broker: u32) -> Result<Vec<Event>> {
         index: copy.partition.index as i32,
         broker: broker as i32,
         disk: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+        committed: copy.committed.get() as i64,
         log: read_copy(&disk, copy),
     };
     Ok(recovered.copies.iter().map(event).collect())

@@ -138,6 +138,21 @@ fn journals_rot() -> Result<()> {
 }
 
 #[test]
-fn checkpoints_rot() -> Result<()> {
-    rot(FileKind::Checkpoint)
+fn a_checkpoint_rots() -> Result<()> {
+    rot(FileKind::FirstCheckpoint)
+}
+
+#[test]
+fn a_disk_whose_checkpoints_have_both_rotted_is_given_up_and_its_copies_rebuilt() -> Result<()> {
+    let first = Fault::RotWhileDown { disk: DISK, kind: FileKind::FirstCheckpoint, seed: 2 };
+    let second = Fault::Rot { disk: DISK, kind: FileKind::SecondCheckpoint, seed: 2 };
+    tell(Setup::default(), |trial| {
+        trial.sleep(seconds(3))?;
+        trial.inject(&first)?;
+        trial.inject(&second)?;
+        trial.lift(&first)?;
+        trial.protected_without(&[])?;
+        trial.inject(&Fault::WipeDisk(DISK))?;
+        trial.lift(&Fault::WipeDisk(DISK))
+    })
 }
