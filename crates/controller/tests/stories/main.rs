@@ -1,5 +1,6 @@
 //! Real controllers and their stores, among stand-in brokers, on a seeded network.
 
+mod chaos;
 mod failover;
 mod healing;
 mod moves;
