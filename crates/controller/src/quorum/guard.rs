@@ -158,3 +158,46 @@ impl Stage {
         Self::Surveying { reports: BTreeMap::new(), majority_since: None }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BROKERS: [NodeId; 3] = [NodeId::new(1), NodeId::new(2), NodeId::new(3)];
+
+    fn report(term: u64) -> Report {
+        Report { term, witnesses: BROKERS.to_vec(), ..Report::default() }
+    }
+
+    /// Hears from the same voters and brokers until it concludes. Returns the second and the term.
+    fn survey(terms: &[u64], brokers: &[NodeId]) -> Option<(u64, u64)> {
+        let mut guard = Guard::new(3);
+        (0..100).find_map(|second| {
+            let now = Instant::default() + Duration::from_secs(second);
+            for (voter, &term) in (1001..).zip(terms) {
+                guard.report(now, NodeId::new(voter), report(term));
+            }
+            brokers.iter().for_each(|&broker| guard.testify(now, broker, None));
+            Some((second, guard.conclude(now, &report(1))?))
+        })
+    }
+
+    #[test]
+    fn both_other_voters_settle_it_at_once() {
+        assert_eq!(survey(&[4, 7], &[]), Some((0, 7)));
+    }
+
+    #[test]
+    fn the_fewer_the_witnesses_for_a_missing_voter_the_longer_the_wait() {
+        let term = 4 + TERMS_SKIPPED;
+        assert_eq!(survey(&[4], &BROKERS), Some((1, term)));
+        assert_eq!(survey(&[4], &BROKERS[..2]), Some((5, term)));
+        assert_eq!(survey(&[4], &BROKERS[..1]), Some((30, term)));
+        assert_eq!(survey(&[4], &[]), None);
+    }
+
+    #[test]
+    fn witnesses_are_no_substitute_for_a_majority() {
+        assert_eq!(survey(&[], &BROKERS), None);
+    }
+}

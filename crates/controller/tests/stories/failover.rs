@@ -243,3 +243,16 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
     assert_eq!(world.cluster().broker(A), Some(&running));
     assert!(world.broker(A).run.as_ref().unwrap().refusal.as_ref().unwrap().contains("another id"));
 }
+
+#[test]
+fn an_ailing_leader_that_hands_over_releases_nobody() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+    [B, C].into_iter().for_each(|id| world.kill(id));
+    world.disk(A, scans).state = DiskState::Full;
+
+    world.start(B);
+    world.run_for(seconds(2));
+
+    assert_eq!(world.standings(scans), [Eligible, InSync, Eligible]);
+}

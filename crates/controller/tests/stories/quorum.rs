@@ -156,6 +156,25 @@ fn a_voter_that_forgot_an_entry_does_not_help_elect_one_that_never_had_it() {
 }
 
 #[test]
+fn nor_does_it_when_nobody_left_knows_that_the_entry_was_committed() {
+    let mut world = three_controllers(0);
+    let (leader, standbys) = (world.active().unwrap(), world.standbys());
+    let (forgetful, ignorant) = (standbys[0], standbys[1]);
+    cut_apart(&mut world, leader, ignorant);
+    world.create_topic("scans", 1);
+    [A, B, C, leader, forgetful].into_iter().for_each(|id| world.unplug(id));
+    world.controllers[&forgetful].disk.wipe();
+
+    // The only one that has the entry is the slowest to stand.
+    world.controllers.get_mut(&leader).unwrap().sync_time = millis(300);
+    world.cuts.clear();
+    [leader, forgetful].into_iter().for_each(|id| world.start(id));
+    world.run_for(seconds(10));
+
+    assert!(world.controller_ids().iter().all(|&id| has_topic(&world, id, "scans")));
+}
+
+#[test]
 fn an_entry_that_only_a_cut_off_leader_remembers_is_given_up() {
     let mut world = three_controllers(0);
     let (leader, standbys) = (world.active().unwrap(), world.standbys());
