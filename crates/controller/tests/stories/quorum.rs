@@ -165,6 +165,8 @@ fn nor_does_it_when_nobody_left_knows_that_the_entry_was_committed() {
     [A, B, C, leader, forgetful].into_iter().for_each(|id| world.unplug(id));
     world.controllers[&forgetful].disk.wipe();
 
+    world.run_for(seconds(1));
+
     // The only one that has the entry is the slowest to stand.
     world.controllers.get_mut(&leader).unwrap().sync_time = millis(300);
     world.cuts.clear();
