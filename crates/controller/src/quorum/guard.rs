@@ -161,6 +161,9 @@ impl Stage {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
     use super::*;
 
     const BROKERS: [NodeId; 3] = [NodeId::new(1), NodeId::new(2), NodeId::new(3)];
@@ -178,7 +181,7 @@ mod tests {
                 guard.report(now, NodeId::new(voter), report(term));
             }
             brokers.iter().for_each(|&broker| guard.testify(now, broker, None));
-            Some((second, guard.conclude(now, &report(1))?))
+            Some((second, guard.conclude(now, &report(1), &mut StdRng::seed_from_u64(0))?))
         })
     }
 
@@ -189,7 +192,8 @@ mod tests {
 
     #[test]
     fn the_fewer_the_witnesses_for_a_missing_voter_the_longer_the_wait() {
-        let term = 4 + TERMS_SKIPPED;
+        let (_, term) = survey(&[4], &BROKERS).unwrap();
+        assert!(TERMS_SKIPPED.contains(&(term - 4)));
         assert_eq!(survey(&[4], &BROKERS), Some((1, term)));
         assert_eq!(survey(&[4], &BROKERS[..2]), Some((5, term)));
         assert_eq!(survey(&[4], &BROKERS[..1]), Some((30, term)));

@@ -18,13 +18,14 @@ pub struct ElectionTimer {
     /// Until when the last leader deserves our loyalty.
     lease_end: Instant,
     pub deadline: Instant,
-    /// The term of the last leader. Each term since is an election that failed.
-    led_term: Option<u64>,
+    term: u64,
+    /// The terms that have begun since there was last a leader.
+    elections: u32,
 }
 
 impl ElectionTimer {
     pub fn new(now: Instant, timeout: Duration, turn: u32) -> Self {
-        Self { timeout, turn, lease_end: now, deadline: now, led_term: None }
+        Self { timeout, turn, lease_end: now, deadline: now, term: 0, elections: 0 }
     }
 
     pub fn leaderless_for(&self, now: Instant) -> Duration {
@@ -38,7 +39,7 @@ impl ElectionTimer {
     pub fn heard_leader(&mut self, now: Instant, term: u64, rng: &mut impl Rng) {
         self.lease_end = now + self.timeout;
         self.deadline = self.lease_end + self.stagger(rng);
-        self.led_term = Some(term);
+        (self.term, self.elections) = (term, 0);
     }
 
     /// No leader is known to be alive, so there is nobody to wait for.
@@ -49,8 +50,10 @@ impl ElectionTimer {
 
     /// Gives an election that has just begun, ours or another's, time to finish.
     pub fn await_election(&mut self, now: Instant, term: u64, rng: &mut impl Rng) {
-        let failures = term.saturating_sub(*self.led_term.get_or_insert(term));
-        let span = self.timeout / 4 * (1 << failures.min(MOST_DOUBLINGS.into()));
+        if std::mem::replace(&mut self.term, term) != term {
+            self.elections = MOST_DOUBLINGS.min(self.elections + 1);
+        }
+        let span = self.timeout / 4 * (1 << self.elections);
         self.deadline = now + span + jitter(span, rng);
     }
 

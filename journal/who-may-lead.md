@@ -1,0 +1,77 @@
+# Who may lead
+
+**Problem.** Fast failover drops copies from the in-sync set on mere suspicion. When a rack loses power,
+three brokers die milliseconds apart. If each death shrank the set, only the last could ever lead again,
+and its disk might be the one that does not come back. And a disk that does come back may be an older
+image of itself.
+
+**Choice.** Keep two things apart: *keeping up*, and *having been given every committed record*. The
+second makes a member a **holder**, and commit waits for every holder. The controller may take away the
+first whenever it likes. Only the leader gives up the second, while enough others follow it.
+
+The leader is, in this order (`crates/controller/src/rules/election.rs`):
+
+1. An in-sync or eligible holder that kept running or stopped cleanly. Clean means that the disk's
+   shutdown mark names the last run that attached it. Healthy ones come before stalled, full or stopping ones.
+2. Otherwise the doubtful holder that has come furthest (epoch, then length), once every holder that is
+   not known to be gone has reported. After 30 s two suffice. One does only if all others are gone.
+3. Otherwise nobody, and `hawser status` says for whom the partition waits.
+
+Gone means a failed or replaced disk, or a removed broker. A disk that opens behind its noted position,
+or admits to damage, holds nothing. Positions are noted every 2 s.
+
+Only reasoned about: trusting any restarted copy, since we sync before we acknowledge (one old disk
+then loses records, as the model shows); and always waiting for every holder (one dead machine then
+blocks a cluster's restart).
+
+## Exactly what cannot be caught
+
+Call a disk *quietly old* if it was put back to an earlier state that is not behind its noted position:
+it lost the last 2 s or so, or what was written while no controller was active. A disk that lies about
+its syncs is the same thing.
+
+Acknowledged records are lost without an operator's command only when no trusted holder can be reached
+and **every copy that is compared is quietly old**:
+
+1. All holders are quietly old.
+2. Some are quietly old, and all the others are gone or known to be old.
+3. Two are quietly old, and the rest stay away for 30 s.
+
+Each takes two bad disks of one partition, unless the topic asked for one copy or for
+`min.insync.replicas=1`. Any number of emptied disks, with no quietly old one, never gives a wrong
+leader. In the third case, and with a failed disk that returns, a copy that knows more was committed stops,
+keeps its bytes and is shown by `hawser status`.
+
+## The model check
+
+`testing/model-check` tries every order of events for one partition on three brokers. It calls the real
+election, proposal, move and commit functions; logs and messages are modelled. It checks that the leader
+has every acknowledged record, that no offset is acknowledged twice differently, and that two disks had
+each record.
+
+| writes | last epoch | restarts | bad disks | move | states | run |
+|---|---|---|---|---|---|---|
+| 2 | 2 | 1 | none | | 569,000 | in the tests |
+| 1 | 2 | 1 | one old | | 851,000 | in the tests |
+| 1 | 2 | 1 | one old | yes | 632,000 | in the tests |
+| 2 | 4 | 3 | none | | 19 million | once |
+| 2 | 3 | 1 | one old | | 32 million | once |
+| 2 | 3 | 1 | one old | yes | 22 million | once |
+
+No promise was broken, nor with two disks lost. With an old disk and a second bad one it finds the loss
+described above, and a test keeps that so.
+
+It has teeth. The tests leave out seven rules in turn, and each gives a counterexample. Two more need
+wider bounds and were run once: comparing by length alone (found after 14 million states), and followers
+not recording the epoch that they follow (22 million).
+
+    cargo run --release -p hawser-model-check -- --restarts 1 --weakness compare-by-length-alone
+
+The first model kept each leader's whole stale view and its open proposal, and did not finish the
+smallest case in 100 s. Keeping only what a stale leader waits for, and granting a proposal in the step
+that makes it, brought that to 2 million states and 8 s; clearing what can no longer matter, to 851,000.
+
+**What it missed.** Random stories of the controller found that a leader on an ailing disk could admit a
+follower, release the other holders on the strength of the two, and be demoted in the same change. No
+promise was broken, but a good holder was given up for a bad one. Such a leader now releases nobody.
+The model has no ailing disks.
