@@ -11,6 +11,7 @@ mod disks;
 mod groups;
 mod history;
 mod metadata;
+mod shadow_log;
 mod transactions;
 
 use std::collections::BTreeMap;

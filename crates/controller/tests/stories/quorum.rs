@@ -199,6 +199,30 @@ fn an_entry_that_only_a_cut_off_leader_remembers_is_given_up() {
 }
 
 #[test]
+fn a_voter_that_forgot_a_whole_term_does_not_help_to_lead_it_again() {
+    let mut world = three_controllers(0);
+    let voters = world.controller_ids();
+    let (first, forgetful, last) = (voters[0], voters[1], voters[2]);
+    voters.iter().for_each(|&id| world.kill(id));
+    let old_image = world.controllers[&forgetful].disk.image();
+    [A, B, C].into_iter().for_each(|id| world.kill(id));
+
+    // Twice, two voters start from the same state, and no broker remembers the first time.
+    let mut terms = Vec::new();
+    for partner in [first, last] {
+        world.controllers[&forgetful].disk.restore(&old_image);
+        [A, B, C].into_iter().for_each(|id| world.wipe(id));
+        [forgetful, partner, A, B, C].into_iter().for_each(|id| world.start(id));
+        assert!(decides(&mut world, 60_000));
+        terms.push(world.cluster().position.term);
+        [forgetful, partner, A, B, C].into_iter().for_each(|id| world.kill(id));
+        world.run_for(seconds(1));
+    }
+
+    assert_ne!(terms[0], terms[1]);
+}
+
+#[test]
 fn a_lone_controller_on_an_old_disk_decides_nothing() {
     let mut world = World::with_brokers(3);
     let only = world.active().unwrap();

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use hawser_model::metadata::{BrokerState, Member, Standing};
-use hawser_model::{DiskId, NodeId, Offset, PartitionId};
+use hawser_model::{CopyId, DiskId, NodeId, Offset, PartitionId};
 use hawser_storage::fs::MemoryFileSystem;
 use hawser_storage::{Command, Completion, Disk, Lane, Priority, ReadId, RecoveredCopy};
 
@@ -58,6 +58,7 @@ fn audit_disk(sim: &mut Sim, bay: Bay) -> Result<(), String> {
     let (disk, recovered) = opened.map_err(|error| format!("the disk would not open: {error}"))?;
 
     let mut copies = recovered.copies;
+    let held: Vec<CopyId> = copies.iter().map(|found| found.copy).collect();
     for (id, partition) in sim.cluster().partitions() {
         let here = |member: &&Member| (member.node, member.disk) == (node, recovered.disk);
         for member in partition.members.iter().filter(here) {
@@ -66,7 +67,14 @@ fn audit_disk(sim: &mut Sim, bay: Bay) -> Result<(), String> {
             compare(sim, id, node, &disk, &copies.swap_remove(place))?;
         }
     }
-    copies.first().map_or(Ok(()), |orphan| Err(format!("copy {} is an orphan", orphan.copy)))
+    if let Some(orphan) = copies.first() {
+        return Err(format!("copy {} is an orphan", orphan.copy));
+    }
+    // The files of a copy are named after it.
+    let mut names = sim.drive(bay).files.files().into_iter().map(|(name, _)| name);
+    let owner = |name: &str| name.split_once('-')?.0.parse().ok().map(CopyId::new);
+    let orphan = names.find(|name| owner(name).is_some_and(|it| !held.contains(&it)));
+    orphan.map_or(Ok(()), |name| Err(format!("the file {name} is an orphan")))
 }
 
 fn compare(

@@ -12,9 +12,30 @@ mod stalls;
 mod transactions;
 mod truncation;
 
+use std::fs;
+use std::path::Path;
+
 #[test]
 fn a_seed_replays_exactly_and_another_goes_differently() {
     let [first, again, other] = [1, 1, 2].map(|seed| hawser_sim::run(seed).trace);
     assert_eq!(first, again);
     assert_ne!(first, other);
+}
+
+#[test]
+fn every_test_in_the_index_of_hazards_exists() {
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let sources = ["crates", "testing/sim"].map(|folder| read_sources(&repository.join(folder)));
+    let (sources, index) = (sources.concat(), include_str!("../../../../docs/hazards.md"));
+    let quoted = index.split('`').skip(1).step_by(2);
+    for name in quoted.filter(|text| !text.contains('.')) {
+        assert!(sources.contains(&format!("fn {name}()")), "there is no test named {name}");
+    }
+}
+
+fn read_sources(path: &Path) -> String {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.map(|entry| read_sources(&entry.unwrap().path())).collect(),
+        Err(_) => fs::read_to_string(path).unwrap_or_default(),
+    }
 }

@@ -1,0 +1,110 @@
+//! What a copy on a disk must look like, going by the changes that it was given.
+//!
+//! # Invariant
+//!
+//! Appends continue the log, and nothing that it has noted as committed is ever cut.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use hawser_model::{CopyId, Offset, PartitionId};
+use hawser_storage::{Change, RecoveredCopy};
+
+use super::Entry;
+
+#[derive(Clone, Debug)]
+pub struct Log {
+    pub partition: PartitionId,
+    pub start: Offset,
+    pub committed: Offset,
+    pub uncommitted: VecDeque<Entry>,
+    pub missing: Vec<Range<Offset>>,
+}
+
+impl Log {
+    pub fn recovered(copy: &RecoveredCopy) -> Self {
+        let RecoveredCopy { partition, start, committed, .. } = *copy;
+        let uncommitted = copy.uncommitted.iter().map(Entry::of).collect();
+        Self { partition, start, committed, uncommitted, missing: copy.missing.clone() }
+    }
+
+    pub fn end(&self) -> Offset {
+        self.uncommitted.back().map_or(self.committed, Entry::end)
+    }
+
+    /// Returns the batches that are newly committed.
+    fn commit(&mut self, up_to: Offset) -> Vec<Entry> {
+        self.committed = self.committed.max(up_to);
+        let count = self.uncommitted.partition_point(|entry| entry.base < up_to);
+        self.uncommitted.drain(..count).collect()
+    }
+
+    pub fn fill(&mut self, range: Range<Offset>) {
+        let around = |gap: Range<Offset>| {
+            [gap.start..gap.end.min(range.start), gap.start.max(range.end)..gap.end]
+        };
+        let left = std::mem::take(&mut self.missing).into_iter().flat_map(around);
+        self.missing = left.filter(|gap| !gap.is_empty()).collect();
+    }
+
+    fn trim(&mut self, start: Offset) {
+        self.start = self.start.max(start);
+        self.fill(Offset::ZERO..self.start);
+    }
+
+    /// A disk may note a commit point late, but never early.
+    pub fn may_reopen_as(&self, found: &Self) -> bool {
+        let skipped = found.uncommitted.len().checked_sub(self.uncommitted.len());
+        found.end() == self.end()
+            && skipped.is_some_and(|skip| found.uncommitted.range(skip..).eq(&self.uncommitted))
+    }
+}
+
+pub fn copy_of(change: &Change) -> Option<CopyId> {
+    match *change {
+        Change::Create { copy, .. }
+        | Change::Append { copy, .. }
+        | Change::Truncate { copy, .. }
+        | Change::Adopt { copy, .. }
+        | Change::Save { copy, .. }
+        | Change::Jump { copy, .. }
+        | Change::Trim { copy, .. }
+        | Change::Delete { copy } => Some(copy),
+        Change::Close { .. } => None,
+    }
+}
+
+/// Returns the batches that the change says are committed.
+pub fn apply(logs: &mut BTreeMap<CopyId, Log>, change: &Change) -> Vec<Entry> {
+    let Some(copy) = copy_of(change) else { return Vec::new() };
+    if let Change::Create { partition, .. } = *change {
+        let (start, committed, uncommitted, missing) = Default::default();
+        let earlier = logs.insert(copy, Log { partition, start, committed, uncommitted, missing });
+        assert!(earlier.is_none(), "copy {copy} was created over {earlier:?}");
+    }
+    let log = logs.get_mut(&copy).unwrap_or_else(|| panic!("{change:?} is for no known copy"));
+    match *change {
+        Change::Append { ref batches, committed, .. } => {
+            for entry in batches.iter().map(Entry::of) {
+                assert!(entry.base == log.end(), "{entry:?} does not continue {log:?}");
+                log.uncommitted.push_back(entry);
+            }
+            assert!(committed <= log.end(), "{log:?} cannot be committed up to {committed}");
+            return log.commit(committed);
+        }
+        Change::Save { at, .. } => return log.commit(at),
+        Change::Jump { at, start, .. } => {
+            log.missing.push(log.end()..at);
+            log.trim(start);
+            return log.commit(at).into_iter().filter(|entry| entry.end() > start).collect();
+        }
+        Change::Truncate { end, .. } => {
+            assert!(end >= log.committed, "{log:?} was truncated to {end}");
+            log.uncommitted.retain(|entry| entry.base < end);
+        }
+        Change::Trim { start, .. } => log.trim(start),
+        Change::Delete { .. } => drop(logs.remove(&copy)),
+        Change::Create { .. } | Change::Adopt { .. } | Change::Close { .. } => {}
+    }
+    Vec::new()
+}
