@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use hawser_model::{CopyId, Instant, NodeId, Offset};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
+use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
 use hawser_protocol::peer::control::BackfillReport;
 use hawser_replication::{Backfill, Log};
 use hawser_storage::{Command, Priority};
@@ -192,13 +192,15 @@ impl Broker {
         true
     }
 
-    pub(crate) fn take_range_reply(&mut self, RangeReply { request, chunk }: RangeReply) {
+    pub(crate) fn take_range_reply(&mut self, reply: RangeReply) {
+        let RangeReply { request, chunk, provenance } = reply;
         let copy = request.target;
         let Some(job) = self.backfills.jobs.get_mut(&copy) else { return };
         if !matches!(&job.stage, Stage::Asked { request: asked, .. } if *asked == request) {
             return;
         }
-        let Some(chunk) = chunk else {
+        let log = &mut self.copies.edit(copy).expect("a job ends with its copy").replica.log;
+        let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) else {
             job.plan.failed_by(request.source);
             return self.backfills.enqueue(copy);
         };
@@ -237,14 +239,23 @@ impl Broker {
             && self.backfills.pacer.may_serve()
             && let Some((node, request)) = self.next_to_serve()
         {
-            self.backfills.reading += 1;
-            let RangeRequest { source, range, max_bytes, .. } = request.clone();
-            self.read_from_disk(source, range, max_bytes, Priority::Bulk, move |broker, read| {
-                broker.backfills.reading -= 1;
-                broker.backfills.may_proceed = true;
-                broker.reply_with_range(node, request, read.ok());
-            });
+            self.serve_range(node, request);
         }
+    }
+
+    fn serve_range(&mut self, to: NodeId, request: RangeRequest) {
+        let RangeRequest { source, range, max_bytes, .. } = request.clone();
+        let Some(log) = self.copies.get(source).map(|held| &held.replica.log) else {
+            return self.reply_with_range(to, request, None);
+        };
+        let (range, earlier) = (log.up_to_gap(range), log.marks());
+        self.backfills.reading += 1;
+        self.read_from_disk(source, range, max_bytes, Priority::Bulk, move |broker, read| {
+            broker.backfills.reading -= 1;
+            broker.backfills.may_proceed = true;
+            let provenance = broker.copies.get(source).map(|it| it.replica.log.provenance(earlier));
+            broker.reply_with_range(to, request, read.ok().zip(provenance));
+        });
     }
 
     /// The oldest request that no throttle holds back.
@@ -265,8 +276,15 @@ impl Broker {
         requests.remove(place?).map(|(node, request, _)| (node, request))
     }
 
-    fn reply_with_range(&mut self, to: NodeId, request: RangeRequest, chunk: Option<Chunk>) {
+    fn reply_with_range(
+        &mut self,
+        to: NodeId,
+        request: RangeRequest,
+        read: Option<(Chunk, Provenance)>,
+    ) {
+        let (chunk, provenance) = read.unzip();
+        let provenance = provenance.unwrap_or_default();
         self.backfills.pacer.served(chunk.as_ref().map_or(0, Chunk::size));
-        self.send(to, Message::RangeReply(RangeReply { request, chunk }));
+        self.send(to, Message::RangeReply(RangeReply { request, chunk, provenance }));
     }
 }

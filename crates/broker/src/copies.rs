@@ -18,6 +18,7 @@ use hawser_storage::{Change, Command};
 
 use crate::clock::Every;
 use crate::commit_waits::CommitWaits;
+use crate::compaction::Compacting;
 use crate::{Broker, DiskSlot};
 
 /// How long the disk may go without knowing of the last commit of a burst.
@@ -35,6 +36,7 @@ pub struct Held {
     pub bytes: u64,
     /// Retention would let go of all before this.
     pub expired: Offset,
+    pub compacting: Compacting,
     pub reported_weight: u64,
     retention: Option<Retention>,
     /// What fetches were last woken for, and the tail budget last charged for.
@@ -114,6 +116,7 @@ impl Copies {
             leading_since: Instant::default(),
             bytes,
             expired: Offset::ZERO,
+            compacting: Compacting::default(),
             reported_weight: weight,
             retention: None,
             settled_bounds: replica.log.bounds(),
@@ -162,9 +165,11 @@ impl Broker {
 
         let held = self.copies.edit(copy).expect("it is held");
         let retention = retention_of(topic);
-        if held.retention.replace(retention) != Some(retention) {
-            held.expired = Offset::ZERO;
-            self.disks.command(held.slot, Command::Retain { copy, retention });
+        let compaction = topic.settings.cleanup.compact.then_some(topic.settings.compaction);
+        if (held.retention, held.compacting.settings) != (Some(retention), compaction) {
+            (held.retention, held.compacting.settings) = (Some(retention), compaction);
+            (held.expired, held.compacting.suggested) = (Offset::ZERO, Offset::ZERO);
+            self.disks.command(held.slot, Command::Retain { copy, retention, compaction });
         }
 
         if held.replica.leader().is_none_or(|leader| leader.epoch() != partition.epoch) {
@@ -226,6 +231,11 @@ impl Broker {
         let partition = held.replica.partition;
         let mut needs_watching = !held.waits.is_empty();
 
+        if let Some(order) =
+            held.compacting.settle(&mut held.replica, &mut self.timers, self.clock.both())
+        {
+            self.disks.command(held.slot, order);
+        }
         if let Some((leader, log)) = held.replica.as_leader() {
             let timeout = self.config.settings.follower_timeout;
             leader.advance_commit(log);

@@ -248,6 +248,8 @@ impl Broker {
                     held.expired = before;
                 }
             }
+            Completion::Compactable { copy, before } => self.suggest_compaction(copy, before),
+            Completion::Compacted { copy, done } => self.finish_compaction(copy, done),
             Completion::Usage { copies, total_bytes, free_bytes } => {
                 (disk.total_bytes, disk.free_bytes) = (total_bytes, free_bytes);
                 copies.into_iter().for_each(|(copy, bytes)| self.take_size(copy, bytes));

@@ -8,6 +8,7 @@ mod backfills;
 mod broker;
 mod clock;
 mod commit_waits;
+mod compaction;
 mod config;
 mod confirmation;
 mod connections;

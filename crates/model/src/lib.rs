@@ -1,5 +1,6 @@
 //! The words that every other crate uses: ids, offsets, epochs, time and the cluster's metadata.
 
+mod compaction;
 mod epoch;
 mod id;
 pub mod metadata;
@@ -8,6 +9,7 @@ mod producer;
 mod time;
 mod topic_settings;
 
+pub use compaction::CompactionMarks;
 pub use epoch::{Incarnation, LeaderEpoch, LogPosition, PartitionVersion};
 pub use id::{CopyId, DiskId, Lineage, NodeId, Nonce, PartitionId, TopicId};
 pub use offset::Offset;

@@ -51,7 +51,11 @@ pub struct Retention {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compaction {
     pub min_age: Duration,
+    /// A record this old is reason enough to compact, and ends its segment.
+    pub max_age: Duration,
     pub tombstone_age: Duration,
+    /// Otherwise compaction waits until this many thousandths of the log are new.
+    pub dirty_thousandths: u16,
 }
 
 impl Default for TopicSettings {
@@ -69,7 +73,12 @@ impl Default for TopicSettings {
                 segment_age: WEEK,
                 segment_bytes: 256 << 20,
             },
-            compaction: Compaction { min_age: Duration::ZERO, tombstone_age: WEEK / 7 },
+            compaction: Compaction {
+                min_age: Duration::ZERO,
+                max_age: Duration::from_millis(i64::MAX as u64),
+                tombstone_age: WEEK / 7,
+                dirty_thousandths: 500,
+            },
         }
     }
 }

@@ -74,6 +74,7 @@ impl Follower {
                 log.commit(committed);
                 log.trim(start);
             }
+            (Step::Compact(aims), State::Accepted { .. }) => log.compaction.aims = aims,
             _ => self.state = State::InConflict,
         }
         if let State::Accepted { epoch_start, .. } = self.state
@@ -92,6 +93,7 @@ impl Follower {
             start: on_disk.start,
             adopted: on_disk.adopted == Some(self.epoch) && on_disk.end >= *epoch_start,
             complete: log.is_complete(),
+            clean: log.marks().clean,
         };
         (reported.replace(progress) != Some(progress)).then_some(progress)
     }

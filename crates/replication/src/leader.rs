@@ -176,6 +176,19 @@ impl Leader {
         }
     }
 
+    /// Sets the goal that all copies compact to. `suggested` is taken once the last is reached.
+    pub fn aim_compaction(&self, log: &mut Log, suggested: Offset) {
+        let (marks, stable) = (log.marks(), log.bounds().last_stable);
+        let cleans =
+            self.peers.iter().map(|peer| peer.progress().map_or(Offset::ZERO, |it| it.clean));
+        let aims = &mut log.compaction.aims;
+        aims.horizon = cleans.clone().fold(marks.clean, Offset::min);
+        aims.goal = cleans.fold(aims.goal.max(marks.goal), Offset::max);
+        if marks.clean == aims.goal && suggested <= stable {
+            aims.goal = aims.goal.max(suggested);
+        }
+    }
+
     fn own_durable(&self, log: &Log) -> Option<Offset> {
         let on_disk = log.on_disk();
         (on_disk.adopted == Some(self.epoch())).then_some(on_disk.end)

@@ -5,6 +5,7 @@
 
 mod backfill;
 pub mod commit;
+mod compaction;
 mod durability;
 mod exchange;
 mod follower;
@@ -17,6 +18,7 @@ mod tail;
 mod uncommitted;
 
 pub use backfill::Backfill;
+pub use compaction::CompactionStep;
 pub use exchange::Exchange;
 pub use follower::Follower;
 pub use leader::{Leader, News, Peer};

@@ -7,6 +7,8 @@
 //!
 //! Each edit takes effect here at once and is queued for the disk in the same order.
 
+mod compacting;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use hawser_protocol::batch::{Batch, Contents};
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_storage::{Change, RecoveredCopy, SavedState, Ticket};
 
+use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
 use crate::ledger::{Epochs, Ledger, Producer, Verdict};
@@ -43,6 +46,7 @@ pub struct Log {
     adopted: Option<LeaderEpoch>,
     tail: Tail,
     gaps: Gaps,
+    pub(crate) compaction: Compaction,
     ledger: Ledger,
     /// The saved ledger was damaged, so `ledger` is incomplete and must be neither used nor saved.
     ledger_is_lost: bool,
@@ -84,6 +88,7 @@ impl Log {
             durability: Durability::new(Extent { start, end: tail.end(), adopted }),
             tail,
             gaps,
+            compaction: Compaction::new(found.marks),
             uncommitted: Uncommitted::over(&ledger),
             ledger,
             ledger_is_lost,

@@ -146,6 +146,18 @@ impl Catalog {
                     self.garbage.extend(segment.names(life.copy));
                 }
             }
+            Entry::Rewritten(edition, segment) => {
+                let copy = edition.life.copy;
+                if self.logs.get(&copy).is_some_and(|log| log.edition() == edition) {
+                    self.update(copy, |log| log.store(segment, segment.range()));
+                } else {
+                    self.garbage.extend(segment.names(copy));
+                }
+            }
+            Entry::Mark(copy, marks) => {
+                let position = self.position;
+                self.update(copy, |log| (log.marks, log.marked_at) = (marks, position));
+            }
             Entry::Seal | Entry::Continue(_) => {}
         }
         Ok(())

@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_model::metadata::Witness;
+use hawser_model::{Compaction, CompactionMarks, ProducerId};
 use hawser_model::{CopyId, Incarnation, LeaderEpoch, Offset, PartitionId, Retention, Timestamp};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::backfill::Chunk;
@@ -49,7 +50,7 @@ pub enum Command {
         query: TimeQuery,
     },
     /// Stores history that was missing, without the journal. Whatever part of the chunk is not
-    /// missing is ignored. Sent only once the jump that left the gap is durable.
+    /// missing is ignored. It waits until the writes given before it are durable.
     Fill {
         copy: CopyId,
         chunk: Chunk,
@@ -58,7 +59,35 @@ pub enum Command {
     Retain {
         copy: CopyId,
         retention: Retention,
+        /// Set if the copy is to be compacted.
+        compaction: Option<Compaction>,
     },
+    /// Begins once the writes given before it are durable, and leaves alone all from the saved
+    /// state on. It is given up if history is missing, the disk is full, or the marks change.
+    Compact {
+        copy: CopyId,
+        order: CompactionOrder,
+    },
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct CompactionOrder {
+    /// Records here replace earlier ones with their keys. All before it is clean already, and
+    /// every transaction that began before its end is decided.
+    pub dirty: Range<Offset>,
+    /// The aborted transactions that reach into `dirty`, from their first batch to their marker.
+    pub aborted: Vec<(ProducerId, Range<Offset>)>,
+    /// Tombstones before this are dropped, and markers that have no record left. At most the
+    /// start of `dirty`.
+    pub purge_before: Offset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Compacted {
+    /// Short of what was asked if there were too many keys to hold in memory.
+    pub before: Offset,
+    /// Something is left that a purge would drop.
+    pub has_gravestones: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -85,6 +114,10 @@ pub enum Change {
     Trim { copy: CopyId, start: Offset },
     /// On a full disk this frees space without waiting for the writes ahead of it.
     Delete { copy: CopyId },
+    /// Kept for the broker. Of the marks, only `clean` means anything here.
+    Mark { copy: CopyId, marks: CompactionMarks },
+    /// All before this committed offset is missing until it is filled.
+    Forget { copy: CopyId, before: Offset },
     /// The last write before a clean stop.
     Close { incarnation: Incarnation },
 }
@@ -159,6 +192,16 @@ pub enum Completion {
     Expired {
         copy: CopyId,
         before: Offset,
+    },
+    /// It would be worth compacting up to this offset. Repeated like an expiry.
+    Compactable {
+        copy: CopyId,
+        before: Offset,
+    },
+    /// Answers each order to compact: once it is durable, or with `None` if it was given up.
+    Compacted {
+        copy: CopyId,
+        done: Option<Compacted>,
     },
     /// The copies whose size has changed, and the disk's room. At most about once a second.
     Usage {

@@ -117,12 +117,12 @@ impl Committer {
         }
         let position = catalog.position;
         let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
-        let has_work_for_upkeep = is_flush_due || outcome.has_stored || !catalog.garbage.is_empty();
+        let has_work_for_upkeep = is_flush_due || !catalog.garbage.is_empty();
         drop(catalog);
 
         out.extend(outcome.ticket.map(|ticket| Completion::Durable { ticket, position }));
-        outcome.tell_upkeep(shared);
-        if has_work_for_upkeep {
+        let is_awaited = outcome.tell_upkeep(shared);
+        if has_work_for_upkeep || is_awaited {
             shared.wake(Lane::Upkeep);
         }
         if !outcome.needs_seal {
@@ -153,16 +153,21 @@ impl Outcome {
                     missing.into_iter().flatten().map(|range| Completion::Damaged { copy, range }),
                 );
             }
-            Purpose::Recovery | Purpose::Seal => {}
+            Purpose::Compaction(copy, done @ Some(_)) => {
+                out.push(Completion::Compacted { copy, done })
+            }
+            Purpose::Compaction(_, None) | Purpose::Recovery | Purpose::Seal => {}
         }
     }
 
-    fn tell_upkeep(&self, shared: &Shared) {
+    /// True if upkeep has work that may have been waiting for this round.
+    fn tell_upkeep(&self, shared: &Shared) -> bool {
         let mut inbox = shared.inbox.lock();
         inbox.journal.needs_seal = self.needs_seal;
         if self.has_stored {
             inbox.growing.clear();
         }
         while inbox.releases.pop_front_if(|(ticket, ..)| Some(*ticket) <= self.ticket).is_some() {}
+        !inbox.fills.is_empty() || !inbox.compactions.is_empty()
     }
 }

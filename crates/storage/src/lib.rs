@@ -29,7 +29,7 @@ mod upkeep;
 mod walk;
 
 pub use command::{Change, Command, Completion, Priority, ReadError, ReadId, SavedState};
-pub use command::{Ticket, TimeMatch, TimeQuery};
+pub use command::{Compacted, CompactionOrder, Ticket, TimeMatch, TimeQuery};
 pub use disk::{Disk, Lane, OpenError, Owner};
 pub use options::Options;
 pub use recovered::{Recovered, RecoveredCopy, RecoveredState};

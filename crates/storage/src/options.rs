@@ -30,6 +30,8 @@ pub struct Options {
     pub open_files: usize,
     /// The disk is full when it has less room than this, and until it has twice as much.
     pub reserve_bytes: u64,
+    /// The most keys that one pass of compaction holds, at about 30 bytes each.
+    pub compaction_keys: usize,
     /// How often room, retention and sizes are looked at.
     pub tick: Duration,
     /// Zero turns the scrub off.
@@ -51,6 +53,7 @@ impl Default for Options {
             index_interval_bytes: 64 * KIB,
             open_files: 256,
             reserve_bytes: 128 * MIB,
+            compaction_keys: 800_000,
             tick: Duration::from_secs(1),
             scrub_bytes_per_second: 2 * MIB,
             scrub_pause: Duration::from_secs(20),
@@ -72,6 +75,7 @@ impl Options {
             index_interval_bytes: 512,
             open_files: 4,
             reserve_bytes: 16 * KIB,
+            compaction_keys: 16,
             tick: Duration::from_millis(200),
             scrub_bytes_per_second: 64 * KIB,
             scrub_pause: Duration::from_secs(2),

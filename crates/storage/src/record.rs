@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_model::metadata::Witness;
-use hawser_model::{CopyId, Incarnation, LeaderEpoch, Offset, PartitionId};
+use hawser_model::{CompactionMarks, CopyId, Incarnation, LeaderEpoch, Offset, PartitionId};
 use hawser_protocol::batch::BatchHeader;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,9 @@ pub enum Entry {
     Seal,
     /// The journal goes on in another file.
     Continue(JournalFile),
+    /// A synced segment now holds its whole range, compacted, unless the edition has passed.
+    Rewritten(Edition, Segment),
+    Mark(CopyId, CompactionMarks),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +63,7 @@ pub enum LogEntry {
     /// Moves the end up. A full save follows.
     Skip(Offset),
     Trim(Offset),
+    Forget(Offset),
 }
 
 /// A copy from its creation to its deletion. Work begun for one life never touches the next.
@@ -67,6 +71,14 @@ pub enum LogEntry {
 pub struct Life {
     pub copy: CopyId,
     /// The disk's position at the creation.
+    pub since: u64,
+}
+
+/// A copy between two changes of its marks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition {
+    pub life: Life,
+    /// The disk's position at the first of them.
     pub since: u64,
 }
 
@@ -115,6 +127,8 @@ impl Record {
                 log(copy, LogEntry::Trim(start))
             }
             Change::Trim { copy, start } => log(copy, LogEntry::Trim(start)),
+            Change::Mark { copy, marks } => Self::bare(Entry::Mark(copy, marks)),
+            Change::Forget { copy, before } => log(copy, LogEntry::Forget(before)),
             Change::Delete { copy } => Self::bare(Entry::Delete(copy)),
             Change::Close { incarnation } => Self::bare(Entry::Close(incarnation)),
         };

@@ -9,7 +9,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_model::metadata::Witness;
-use hawser_model::{CopyId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId};
+use hawser_model::{
+    CompactionMarks, CopyId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId,
+};
 use hawser_protocol::batch::{Batch, BatchHeader};
 
 #[derive(Clone, Debug)]
@@ -32,6 +34,7 @@ pub struct RecoveredCopy {
     pub start: Offset,
     pub committed: Offset,
     pub adopted: Option<LeaderEpoch>,
+    pub marks: CompactionMarks,
     pub bytes: u64,
     /// Ascending, disjoint, and all within `start..committed`.
     pub missing: Vec<Range<Offset>>,
@@ -61,6 +64,7 @@ impl RecoveredCopy {
             start: Offset::ZERO,
             committed: Offset::ZERO,
             adopted: None,
+            marks: CompactionMarks::default(),
             bytes: 0,
             missing: Vec::new(),
             state: Some(RecoveredState::default()),

@@ -23,6 +23,8 @@ use crate::fs::File;
 use crate::name::{FileId, Name};
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
+/// Otherwise one producer whose clock is years ahead would stop retention for good.
+const MOST_CLOCK_LEAD_MS: i64 = 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
@@ -74,7 +76,11 @@ impl Segment {
 
     /// What retention counts its age from: its records' time, or the broker's if they have none.
     pub fn retention_time(&self) -> Timestamp {
-        if self.greatest_time.get() >= 0 { self.greatest_time } else { self.last_appended_at }
+        let latest_believed = self.last_appended_at.get().saturating_add(MOST_CLOCK_LEAD_MS);
+        match self.greatest_time.get() {
+            ..0 => self.last_appended_at,
+            time => Timestamp::new(time.min(latest_believed)),
+        }
     }
 
     /// Writes batches at the end of the file, and returns the segment that this makes.

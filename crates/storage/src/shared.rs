@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::Witness;
-use hawser_model::{CopyId, Offset, Retention};
+use hawser_model::{Compaction, CopyId, Offset, Retention};
 use hawser_protocol::peer::backfill::Chunk;
 use parking_lot::{Condvar, Mutex};
 
@@ -18,7 +18,9 @@ use crate::folder::Folder;
 use crate::journal::Pool;
 use crate::name::FileId;
 use crate::record::{Entry, LogEntry, Record};
-use crate::{Change, Command, Lane, Options, Priority, ReadId, Ticket, TimeQuery};
+use crate::{
+    Change, Command, Compacted, CompactionOrder, Lane, Options, Priority, ReadId, Ticket, TimeQuery,
+};
 
 pub struct Shared {
     pub folder: Folder,
@@ -43,9 +45,10 @@ pub struct Inbox {
     pub client_reads: VecDeque<Read>,
     pub bulk_reads: VecDeque<Read>,
 
-    pub fills: VecDeque<Fill>,
+    pub fills: VecDeque<Queued<Chunk>>,
+    pub compactions: VecDeque<Queued<CompactionOrder>>,
     /// `None` when the copy is deleted.
-    pub retentions: Vec<(CopyId, Option<Retention>)>,
+    pub policies: Vec<(CopyId, Option<Policy>)>,
     pub damaged_indexes: BTreeSet<(CopyId, FileId)>,
     /// The segments that a note on its way to the journal is about.
     pub growing: Vec<FileId>,
@@ -75,15 +78,24 @@ pub struct Request {
 pub enum Purpose {
     Write(Ticket),
     Fill(CopyId, Range<Offset>),
+    /// With the outcome, if it is the last of its pass.
+    Compaction(CopyId, Option<Compacted>),
     Recovery,
     Seal,
 }
 
-pub struct Fill {
+/// Work that waits until the writes given before it are durable.
+pub struct Queued<T> {
     pub copy: CopyId,
-    pub chunk: Chunk,
-    /// A copy created beyond this position is not the one that was meant.
+    pub what: T,
+    /// The disk's position once they are. A copy created beyond it is not the one that was meant.
     pub position: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Policy {
+    pub retention: Retention,
+    pub compaction: Option<Compaction>,
 }
 
 pub struct Read {
@@ -190,11 +202,15 @@ impl Inbox {
                 Lane::Reads
             }
             Command::Fill { copy, chunk } => {
-                self.fills.push_back(Fill { copy, chunk, position: self.position });
+                self.fills.push_back(Queued { copy, what: chunk, position: self.position });
                 Lane::Upkeep
             }
-            Command::Retain { copy, retention } => {
-                self.retentions.push((copy, Some(retention)));
+            Command::Compact { copy, order } => {
+                self.compactions.push_back(Queued { copy, what: order, position: self.position });
+                Lane::Upkeep
+            }
+            Command::Retain { copy, retention, compaction } => {
+                self.policies.push((copy, Some(Policy { retention, compaction })));
                 Lane::Upkeep
             }
         }
@@ -206,7 +222,7 @@ impl Inbox {
             Change::Trim { copy, start } => self.releases.push_back((ticket, copy, start)),
             Change::Delete { copy } => {
                 self.releases.push_back((ticket, copy, Offset::new(u64::MAX)));
-                self.retentions.push((copy, None));
+                self.policies.push((copy, None));
             }
             _ => {}
         }

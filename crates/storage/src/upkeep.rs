@@ -7,6 +7,7 @@
 //! and tried again on the next tick.
 
 mod checkpointer;
+mod compaction;
 mod fill;
 mod flush;
 mod retention;
@@ -20,6 +21,7 @@ use std::mem::take;
 use hawser_model::{CopyId, Instant, Now};
 
 use self::checkpointer::Checkpointer;
+use self::compaction::Compactor;
 pub use self::flush::Flusher;
 pub use self::retention::Retainer;
 use self::room::Room;
@@ -40,11 +42,19 @@ enum Job {
     Flush,
     Checkpoint,
     Fill,
+    Compact,
     Scrub,
 }
 
-const JOBS: [Job; 6] =
-    [Job::Remove, Job::GrowJournal, Job::Flush, Job::Checkpoint, Job::Fill, Job::Scrub];
+const JOBS: [Job; 7] = [
+    Job::Remove,
+    Job::GrowJournal,
+    Job::Flush,
+    Job::Checkpoint,
+    Job::Fill,
+    Job::Compact,
+    Job::Scrub,
+];
 
 pub struct Upkeep {
     pub next_tick: Instant,
@@ -53,6 +63,7 @@ pub struct Upkeep {
     /// Each tick flushes even a little, so that an idle disk holds nothing in memory.
     is_flush_due: bool,
     checkpointer: Checkpointer,
+    compactor: Compactor,
     retainer: Retainer,
     room: Room,
     scrub: Scrub,
@@ -69,6 +80,7 @@ impl Upkeep {
             flusher,
             is_flush_due: false,
             checkpointer: Checkpointer::new(twins, now.instant),
+            compactor: Compactor::default(),
             retainer: Retainer::default(),
             room: Room::default(),
             scrub: Scrub::new(now.instant + shared.options.tick),
@@ -83,8 +95,8 @@ impl Upkeep {
         now: Now,
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
-        let retentions = take(&mut shared.inbox.lock().retentions);
-        retentions.into_iter().for_each(|(copy, retention)| self.retainer.set(copy, retention));
+        let policies = take(&mut shared.inbox.lock().policies);
+        policies.into_iter().for_each(|(copy, policy)| self.retainer.set(copy, policy));
         if now.instant >= self.next_tick {
             self.next_tick = now.instant + shared.options.tick;
             self.tick(shared, now, out)?;
@@ -114,6 +126,7 @@ impl Upkeep {
         match job {
             Job::Remove => self.remove_garbage(shared),
             Job::Fill => fill::store_next(shared, self, out),
+            Job::Compact => self.compactor.work(shared, &self.retainer, self.room.is_full, out),
             Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),
             _ if self.room.must_wait(shared) => Ok(false),
             Job::GrowJournal => self.grow_journal(shared),

@@ -52,7 +52,11 @@ pub const TOPIC_SETTINGS: &[TopicSetting] = &[
     needless("leader.replication.throttled.replicas", "", PACED),
     fixed("local.retention.bytes", "-2", NO_TIERS),
     fixed("local.retention.ms", "-2", NO_TIERS),
-    fixed("max.compaction.lag.ms", NEVER_MS, "compaction promises no deadline"),
+    honoured(
+        "max.compaction.lag.ms",
+        |s| s.compaction.max_age.as_millis().to_string(),
+        |s, v| put(&mut s.compaction.max_age, positive::<i64>(v).and(millis(v))),
+    ),
     honoured(
         "max.message.bytes",
         |s| s.max_batch_bytes.to_string(),
@@ -67,7 +71,11 @@ pub const TOPIC_SETTINGS: &[TopicSetting] = &[
         |s| format!("{:?}", s.timestamps),
         |s, v| put(&mut s.timestamps, timestamp_kind(v)),
     ),
-    needless("min.cleanable.dirty.ratio", "0.5", "Hawser decides when compacting is worth it"),
+    honoured(
+        "min.cleanable.dirty.ratio",
+        |s| format!("{:?}", f64::from(s.compaction.dirty_thousandths) / 1000.0),
+        |s, v| put(&mut s.compaction.dirty_thousandths, thousandths(v)),
+    ),
     honoured(
         "min.compaction.lag.ms",
         |s| s.compaction.min_age.as_millis().to_string(),
@@ -202,6 +210,11 @@ fn timestamp_kind(text: &str) -> Parsed<TimestampKind> {
         "LogAppendTime" => Ok(TimestampKind::LogAppendTime),
         _ => Err("CreateTime or LogAppendTime"),
     }
+}
+
+fn thousandths(text: &str) -> Result<u16, &'static str> {
+    let share = text.parse::<f64>().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.map(|share| (share * 1000.0).round() as u16).ok_or("a number from 0 to 1")
 }
 
 fn cleanup(text: &str) -> Parsed<Cleanup> {

@@ -1,11 +1,11 @@
 //! History, fetched by range from any copy that has it.
 //!
-//! Only committed records travel this way. They are the same on every copy, so no leader and no
-//! epoch is involved.
+//! Only committed records travel this way. They are the same on every copy, but for what
+//! compaction has dropped, so no leader and no epoch is involved.
 
 use std::ops::Range;
 
-use hawser_model::{CopyId, Offset};
+use hawser_model::{CompactionMarks, CopyId, Offset};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
@@ -23,6 +23,16 @@ pub struct RangeReply {
     pub request: RangeRequest,
     /// `None` if the source cannot serve the start of the range just now.
     pub chunk: Option<Chunk>,
+    pub provenance: Provenance,
+}
+
+/// What compaction may have done to a chunk.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Provenance {
+    /// True of the source throughout the read.
+    pub marks: CompactionMarks,
+    /// The source lacks none of its history.
+    pub is_complete: bool,
 }
 
 /// Every batch that a log has in a range. Compaction may have left gaps between them.

@@ -79,6 +79,8 @@ pub struct Progress {
     pub adopted: bool,
     /// None of the history is missing.
     pub complete: bool,
+    /// It has been compacted up to here.
+    pub clean: Offset,
 }
 
 /// From leader to follower.
@@ -112,12 +114,33 @@ pub struct Item {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
     /// Answers a [`Follow`]: the logs agree before `keep`, and the follower drops the rest.
-    Accept { keep: Offset, epoch_start: Offset },
+    Accept {
+        keep: Offset,
+        epoch_start: Offset,
+    },
     /// Answers a [`Follow`]: the leader lacks records that the follower knows to be committed.
     Conflict,
     /// What the follower needs next is no longer in the leader's memory. It resumes at the
     /// committed offset `at`, with the state as of there, and backfills the gap.
-    Jump { at: Offset, start: Offset, state: Bytes },
+    Jump {
+        at: Offset,
+        start: Offset,
+        state: Bytes,
+    },
     /// The next batches, if any, and the leader's bounds.
-    Append { batches: Vec<Batch>, committed: Offset, start: Offset },
+    Append {
+        batches: Vec<Batch>,
+        committed: Offset,
+        start: Offset,
+    },
+    Compact(CompactionAims),
+}
+
+/// What a leader says about compaction. Both are zero on a topic that has never been compacted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactionAims {
+    /// Every copy is to be compacted up to here.
+    pub goal: Offset,
+    /// Every member has been.
+    pub horizon: Offset,
 }

@@ -75,7 +75,11 @@ pub fn range_reply(batches: Vec<Batch>) -> Message {
     let range = Offset::new(100)..Offset::new(103);
     let (source, target) = (CopyId::new(1), CopyId::new(2));
     let request = RangeRequest { source, target, range: range.clone(), max_bytes: 1 << 20 };
-    Message::RangeReply(RangeReply { request, chunk: Some(Chunk { range, batches }) })
+    Message::RangeReply(RangeReply {
+        request,
+        chunk: Some(Chunk { range, batches }),
+        provenance: Default::default(),
+    })
 }
 
 /// The most that `work` held at once on Rust's heap.

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use hawser_model::Offset;
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::control::Joiner;
-use hawser_protocol::peer::pull::{Follow, Progress, Step};
+use hawser_protocol::peer::pull::{CompactionAims, Follow, Progress, Step};
 
 use crate::Log;
 use crate::ledger::Epochs;
@@ -28,6 +28,7 @@ pub struct Subscription {
     next: Offset,
     /// The commit point and log start that the follower has been told.
     told: (Offset, Offset),
+    told_aims: CompactionAims,
     /// The ends and sizes of what a learner has been sent and has not synced.
     unsynced: VecDeque<(Offset, usize)>,
     unsynced_bytes: usize,
@@ -47,7 +48,7 @@ enum Stage {
 pub enum News {
     /// To be sent at once.
     Records,
-    /// Only the commit point or the log start has moved, which can wait a moment.
+    /// Only the commit point, the log start or compaction has moved, which can wait a moment.
     Bounds,
 }
 
@@ -61,6 +62,7 @@ impl Subscription {
             stage: if keep.is_some() { accepting } else { Stage::Refusing },
             next: keep.unwrap_or_default(),
             told: (follow.committed, Offset::ZERO),
+            told_aims: CompactionAims::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
         }
@@ -88,7 +90,8 @@ impl Subscription {
                 (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(News::Records)
             }
             Stage::Streaming => {
-                (self.told.0 < log.committed() || self.told.1 < log.start()).then_some(News::Bounds)
+                let has_moved = self.told.0 < log.committed() || self.told.1 < log.start();
+                (has_moved || self.told_aims != log.compaction.aims).then_some(News::Bounds)
             }
         }
     }
@@ -103,6 +106,10 @@ impl Subscription {
             (Stage::Refusing | Stage::Refused, _) => {
                 self.stage = Stage::Refused;
                 (Step::Conflict, 0)
+            }
+            (Stage::Streaming, _) if self.told_aims != log.compaction.aims => {
+                self.told_aims = log.compaction.aims;
+                (Step::Compact(self.told_aims), 0)
             }
             (Stage::Streaming, Some(unsent)) => self.append(log, up_to_bytes(unsent, max_bytes)),
             (Stage::Streaming, None) | (Stage::NeedsSnapshot, _) => self.jump(log),

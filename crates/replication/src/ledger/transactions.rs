@@ -22,11 +22,18 @@ pub struct Transactions {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Aborted {
-    producer: ProducerId,
-    first: Offset,
-    marker: Offset,
+    pub producer: ProducerId,
+    pub first: Offset,
+    pub marker: Offset,
     /// No transaction that was aborted later began before this.
     stable: Offset,
+}
+
+impl Aborted {
+    pub fn includes(&self, batch: &BatchHeader) -> bool {
+        let producer = batch.contents.producer.map(|stamp| stamp.id);
+        producer == Some(self.producer) && (self.first..self.marker).contains(&batch.base)
+    }
 }
 
 impl Transactions {
@@ -66,17 +73,17 @@ impl Transactions {
     }
 
     /// The aborted transactions that reach into `range`, ascending by first offset.
-    pub fn aborted_within(&self, range: Range<Offset>) -> Vec<(ProducerId, Offset)> {
+    pub fn aborted_within(&self, range: Range<Offset>) -> Vec<Aborted> {
         let mut found = Vec::new();
         for aborted in self.aborted_from(range.start) {
             if aborted.first < range.end {
-                found.push((aborted.producer, aborted.first));
+                found.push(*aborted);
             }
             if aborted.stable >= range.end {
                 break;
             }
         }
-        found.sort_by_key(|&(_, first)| first);
+        found.sort_by_key(|aborted| aborted.first);
         found
     }
 

@@ -10,14 +10,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_model::{LeaderEpoch, Offset, PartitionId, Timestamp};
+use hawser_model::{CompactionMarks, LeaderEpoch, Offset, PartitionId, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader};
 use serde::{Deserialize, Serialize};
 
 use super::Saved;
 use super::history::History;
 use crate::name::{FileId, Name};
-use crate::record::{Life, LogEntry};
+use crate::record::{Edition, Life, LogEntry};
 use crate::segment::Segment;
 
 #[derive(Serialize, Deserialize)]
@@ -27,6 +27,9 @@ pub struct Log {
     pub start: Offset,
     pub committed: Offset,
     pub adopted: Option<LeaderEpoch>,
+    pub marks: CompactionMarks,
+    /// The disk's position when the marks were last set.
+    pub marked_at: u64,
     pub saved: Saved,
     pub history: History,
     unwritten: VecDeque<Batch>,
@@ -51,12 +54,18 @@ impl Log {
             start: Offset::ZERO,
             committed: Offset::ZERO,
             adopted: None,
+            marks: CompactionMarks::default(),
+            marked_at: life.since,
             saved: Saved::default(),
             history: History::default(),
             unwritten: VecDeque::new(),
             unwritten_bytes: 0,
             uncommitted: VecDeque::new(),
         }
+    }
+
+    pub fn edition(&self) -> Edition {
+        Edition { life: self.life, since: self.marked_at }
     }
 
     pub fn end(&self) -> Offset {
@@ -114,6 +123,10 @@ impl Log {
                 self.commit(end);
                 self.committed = to;
             }
+            LogEntry::Forget(before) if before <= committed => {
+                self.drop_unwritten_before(before);
+                self.history.cut(Offset::ZERO..before, |_| true);
+            }
             LogEntry::Trim(start) if start <= committed => self.start = self.start.max(start),
             _ => {
                 return Err(format!(
@@ -159,12 +172,16 @@ impl Log {
     /// Forgets all before `floor`. Returns the files left empty, except for any that are growing.
     pub fn release(&mut self, floor: Offset, growing: &[FileId]) -> Vec<Name> {
         let copy = self.life.copy;
-        while let Some(batch) = self.unwritten.pop_front_if(|batch| batch.header.end() <= floor) {
-            self.unwritten_bytes -= batch.size() as u64;
-        }
+        self.drop_unwritten_before(floor);
         let segments = self.history.release(floor, growing).into_iter();
         let states = self.saved.replaced.drain(..).map(|file| Name::State(copy, file));
         segments.flat_map(|segment| segment.names(copy)).chain(states).collect()
+    }
+
+    fn drop_unwritten_before(&mut self, end: Offset) {
+        while let Some(batch) = self.unwritten.pop_front_if(|batch| batch.header.end() <= end) {
+            self.unwritten_bytes -= batch.size() as u64;
+        }
     }
 
     /// The committed parts of the range that are neither trimmed nor held.

@@ -22,6 +22,7 @@ pub fn report(shared: &Shared) -> io::Result<Recovered> {
         start: log.start,
         committed: log.committed,
         adopted: log.adopted,
+        marks: log.marks,
         bytes: log.bytes(),
         missing: log.missing(log.start..log.committed),
         state,

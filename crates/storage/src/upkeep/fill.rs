@@ -17,7 +17,7 @@ use crate::Completion;
 use crate::fs::{Access, is_full};
 use crate::record::{Entry, Life, Record};
 use crate::segment::{Origin, Segment};
-use crate::shared::{Fill, Purpose, Shared};
+use crate::shared::{Purpose, Queued, Shared};
 
 /// A missing range, and the segment that it continues unless it begins one.
 struct Part {
@@ -31,11 +31,13 @@ pub fn store_next(
     upkeep: &mut Upkeep,
     out: &mut Vec<Completion>,
 ) -> io::Result<bool> {
+    let position = shared.catalog.lock().position;
     let mut inbox = shared.inbox.lock();
-    let is_free = inbox.growing.is_empty() || upkeep.room.is_full;
-    let Some(fill) = inbox.fills.pop_front_if(|_| is_free) else { return Ok(false) };
+    let is_free = inbox.growing.is_empty();
+    let is_ready = |it: &mut Queued<_>| upkeep.room.is_full || is_free && it.position <= position;
+    let Some(fill) = inbox.fills.pop_front_if(is_ready) else { return Ok(false) };
     drop(inbox);
-    let Fill { copy, ref chunk, .. } = fill;
+    let Queued { copy, what: ref chunk, .. } = fill;
     let refusal = Completion::Filled { copy, range: chunk.range.clone(), stored: false };
     if upkeep.room.is_full {
         out.push(refusal);
@@ -50,7 +52,7 @@ pub fn store_next(
             let stored = parts.into_iter().zip(segments);
             let entries =
                 stored.map(|(part, segment)| Entry::Stored(part.life, segment, part.range));
-            shared.note(entries.map(Record::bare).collect(), Purpose::Fill(copy, fill.chunk.range));
+            shared.note(entries.map(Record::bare).collect(), Purpose::Fill(copy, fill.what.range));
             Ok(true)
         }
         Err(error) => {
@@ -61,8 +63,8 @@ pub fn store_next(
     }
 }
 
-fn plan(shared: &Shared, upkeep: &Upkeep, fill: &Fill) -> Vec<Part> {
-    let Fill { copy, ref chunk, position } = *fill;
+fn plan(shared: &Shared, upkeep: &Upkeep, fill: &Queued<Chunk>) -> Vec<Part> {
+    let Queued { copy, what: ref chunk, position } = *fill;
     let limits = upkeep.retainer.limits(copy, &shared.options);
     let catalog = shared.catalog.lock();
     let Some(log) = catalog.logs().get(&copy).filter(|log| log.life.since <= position) else {
@@ -74,7 +76,7 @@ fn plan(shared: &Shared, upkeep: &Upkeep, fill: &Fill) -> Vec<Part> {
         let segment = log.history.ending_at(range.start).copied().filter(|segment| {
             segment.origin == Origin::Fill
                 && segment.id > upkeep.first_file
-                && first.is_none_or(|it| limits.admit(segment.bytes, segment.first_appended_at, it))
+                && first.is_none_or(|first| limits.count_admitted(Some(segment), [first]) > 0)
         });
         Part { life: log.life, range, segment }
     };

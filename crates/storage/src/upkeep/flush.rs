@@ -125,26 +125,23 @@ impl Flusher {
 impl Run {
     fn next(log: &Log, goal: Offset, limits: SegmentLimits) -> Option<Self> {
         let first = log.unwritten().front().filter(|first| first.header.base < goal)?;
-        // A segment that is partly trimmed is ended, so that it can go once all of it is.
+        // A segment that is partly trimmed or compacted is ended, so that it can go once all is.
         let segment = log.history.ending_at(first.header.base).copied().filter(|segment| {
             segment.origin == Origin::Journal
-                && segment.start >= log.start
-                && limits.admit(segment.bytes, segment.first_appended_at, first)
+                && segment.start >= log.start.max(log.marks.clean)
+                && limits.count_admitted(Some(segment), [first]) > 0
         });
-        let begun_at = segment.map_or(first.header.appended_at, |it| it.first_appended_at);
-        let earlier_bytes = segment.map_or(0, |segment| segment.bytes);
-        let (mut batches, mut bytes) = (vec![first.clone()], first.size() as u64);
-        for (previous, batch) in log.unwritten().iter().zip(log.unwritten().range(1..)) {
-            let follows = batch.header.base == previous.header.end();
-            if !follows
-                || bytes >= WRITE_BYTES
-                || !limits.admit(earlier_bytes + bytes, begun_at, batch)
-            {
-                break;
-            }
-            bytes += batch.size() as u64;
-            batches.push(batch.clone());
-        }
-        Some(Self { life: log.life, segment, batches })
+        let (mut next, mut bytes) = (first.header.base, 0);
+        let consecutive = log.unwritten().iter().take_while(|batch| {
+            let is_taken = batch.header.base == next && bytes < WRITE_BYTES;
+            (next, bytes) = (batch.header.end(), bytes + batch.size() as u64);
+            is_taken
+        });
+        let count = limits.count_admitted(segment.as_ref(), consecutive);
+        Some(Self {
+            life: log.life,
+            segment,
+            batches: log.unwritten().range(..count).cloned().collect(),
+        })
     }
 }

@@ -13,7 +13,7 @@ const FOR_EVER: Retention =
 
 fn retaining(retention: Retention) -> Rig {
     let mut rig = Rig::new();
-    rig.submit(Command::Retain { copy: COPY, retention });
+    rig.submit(Command::Retain { copy: COPY, retention, compaction: None });
     rig.run();
     rig
 }

@@ -178,11 +178,10 @@ impl Reply {
         let mut aborted = None;
         if self.committed_only {
             let from = records.range.start;
-            let served = from..batches.last().map_or(from, |last| last.header.end());
             // A trim during the read may have taken the list of what was aborted with it.
             let log = broker.copies.get(records.copy).map(|held| &held.replica.log);
             match log.filter(|log| log.start() <= from) {
-                Some(log) => aborted = Some(log.ledger().transactions.aborted_within(served)),
+                Some(log) => aborted = Some(log.aborted_among(from, &batches)),
                 None => batches.clear(),
             }
         }

@@ -1,7 +1,7 @@
 //! Draws changes that a broker might make.
 
 use bytes::Bytes;
-use hawser_model::{CopyId, LeaderEpoch, Offset};
+use hawser_model::{CompactionMarks, CopyId, LeaderEpoch, Offset};
 use hawser_protocol::batch::Batch;
 use hawser_storage::{Change, SavedState};
 use rand::Rng;
@@ -42,6 +42,7 @@ fn draw_for(random: &mut SmallRng, copy: CopyId, log: &mut Log) -> Change {
                 if random.random_bool(0.2) { between(random, from, log.end()) } else { log.start };
             Change::Jump { copy, at: log.end(), start, state: state(random) }
         }
+        29 => Change::Mark { copy, marks: CompactionMarks { goal: log.committed, ..log.marks } },
         26..29 => Change::Trim { copy, start: between(random, log.start, log.committed) },
         _ => {
             let batches = batches(random, log.end(), 4);

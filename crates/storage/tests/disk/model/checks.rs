@@ -48,6 +48,7 @@ impl World {
             (copy.start, copy.committed, copy.adopted),
             (log.start, log.committed, log.adopted)
         );
+        assert_eq!(copy.marks, log.marks);
         if copy.lost_tail {
             assert!(self.has_journal_rotted);
             let end = copy.uncommitted.last().map_or(copy.committed, |it| it.header.end());
@@ -110,6 +111,7 @@ impl World {
             Completion::Full(_) => assert!(self.trouble == Trouble::Full),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } => {}
+            Completion::Compactable { .. } | Completion::Compacted { .. } => panic!("unasked for"),
         }
     }
 

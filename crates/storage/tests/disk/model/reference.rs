@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_model::{CopyId, Incarnation, LeaderEpoch, Offset};
+use hawser_model::{CompactionMarks, CopyId, Incarnation, LeaderEpoch, Offset};
 use hawser_protocol::batch::Batch;
 use hawser_storage::{Change, SavedState};
 
@@ -23,6 +23,7 @@ pub struct Log {
     pub start: Offset,
     pub committed: Offset,
     pub adopted: Option<LeaderEpoch>,
+    pub marks: CompactionMarks,
     pub saved_at: Offset,
     pub saved: Vec<Bytes>,
     pub jumped_over: Vec<Range<Offset>>,
@@ -47,6 +48,8 @@ impl Reference {
                 _ = self.logs.insert(copy, Log { life, ..Log::default() })
             }
             Change::Delete { copy } => _ = self.logs.remove(&copy),
+            Change::Mark { copy, marks } => self.log(copy).marks = marks,
+            Change::Forget { .. } => unreachable!("it has a story of its own"),
             Change::Close { incarnation } => self.closed_by = Some(incarnation),
             Change::Append { copy, batches, committed } => {
                 self.log(copy).batches.extend(batches);

@@ -1,0 +1,156 @@
+//! When a copy is compacted, and whose history it may mix with its own.
+//!
+//! The leader sets a goal, and each copy compacts itself up to there. Tombstones and spent markers
+//! are purged by a later pass, once every member has been clean past them for the topic's
+//! `delete.retention.ms`.
+//!
+//! # Invariant
+//!
+//! A copy never holds a dead record whose gravestone it lacks, so no deleted key comes back and no
+//! aborted record passes for committed. That rests on the marks alone, not on what a leader says:
+//! they reach the disk before the history that they describe, and travel with every chunk.
+
+use std::time::Duration;
+
+use hawser_model::{CompactionMarks, Offset, Timestamp};
+use hawser_protocol::peer::pull::CompactionAims;
+use hawser_storage::{Compacted, CompactionOrder};
+
+/// A pass that was given up is not tried again for this long.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub struct Compaction {
+    pub marks: CompactionMarks,
+    pub aims: CompactionAims,
+    pass: Pass,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Pass {
+    #[default]
+    None,
+    Underway {
+        purges: bool,
+    },
+    /// History has changed under it, so its outcome proves nothing.
+    Void,
+    GivenUp {
+        at: Timestamp,
+    },
+}
+
+/// What a copy should do about compaction.
+#[derive(Clone, Debug)]
+pub enum CompactionStep {
+    Nothing,
+    WaitFor(Duration),
+    Order(CompactionOrder),
+}
+
+/// Whether a chunk from another copy fits with this one's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fit {
+    Fits,
+    /// The chunk may hold records whose gravestones this copy has purged.
+    SourceIsStale,
+    /// This copy may hold records, before this offset, whose gravestones the source has purged.
+    OwnIsStaleBefore(Offset),
+}
+
+impl Compaction {
+    pub fn new(marks: CompactionMarks) -> Self {
+        Self { marks, ..Self::default() }
+    }
+
+    pub fn is_underway(&self) -> bool {
+        matches!(self.pass, Pass::Underway { .. } | Pass::Void)
+    }
+
+    /// For a copy that is complete, and has decided every transaction before `stable`.
+    /// An order does not yet list what was aborted.
+    pub fn step(
+        &mut self,
+        stable: Offset,
+        tombstone_age: Duration,
+        now: Timestamp,
+    ) -> CompactionStep {
+        match self.pass {
+            Pass::Underway { .. } | Pass::Void => return CompactionStep::Nothing,
+            Pass::GivenUp { at } if at <= now && now - at < RETRY_AFTER => {
+                return CompactionStep::WaitFor(RETRY_AFTER - (now - at));
+            }
+            Pass::None | Pass::GivenUp { .. } => {}
+        }
+        match self.purge(tombstone_age, now) {
+            order @ CompactionStep::Order(_) => order,
+            otherwise => self.clean(stable).unwrap_or(otherwise),
+        }
+    }
+
+    fn clean(&mut self, stable: Offset) -> Option<CompactionStep> {
+        let goal = self.marks.goal.max(self.aims.goal);
+        if self.marks.clean >= goal || stable < goal {
+            return None;
+        }
+        (self.marks.goal, self.pass) = (goal, Pass::Underway { purges: false });
+        let dirty = self.marks.clean..goal;
+        Some(CompactionStep::Order(CompactionOrder { dirty, ..CompactionOrder::default() }))
+    }
+
+    fn purge(&mut self, tombstone_age: Duration, now: Timestamp) -> CompactionStep {
+        let marks = &mut self.marks;
+        // A marker is spent only if its records are gone from every copy, not just from this one.
+        if !marks.has_gravestones || self.aims.horizon.min(marks.clean) < marks.goal {
+            return CompactionStep::Nothing;
+        }
+        let (purge_before, since) = *marks.agreed.get_or_insert((marks.clean, now));
+        if now - since < tombstone_age {
+            return CompactionStep::WaitFor(tombstone_age - (now - since));
+        }
+        (marks.purged, self.pass) = (marks.clean, Pass::Underway { purges: true });
+        let dirty = marks.clean..marks.clean;
+        CompactionStep::Order(CompactionOrder { dirty, purge_before, aborted: Vec::new() })
+    }
+
+    pub fn finish(&mut self, done: Option<Compacted>, now: Timestamp) {
+        let marks = &mut self.marks;
+        match (std::mem::take(&mut self.pass), done) {
+            (Pass::Underway { purges }, Some(done)) => {
+                marks.clean = marks.clean.max(done.before);
+                marks.goal = marks.goal.max(marks.clean);
+                marks.has_gravestones = done.has_gravestones;
+                marks.agreed.take_if(|_| purges || !done.has_gravestones);
+            }
+            _ => self.pass = Pass::GivenUp { at: now },
+        }
+    }
+
+    /// Judges a chunk that begins at `from`, by its source's marks.
+    pub fn judge(&self, from: Offset, source: &CompactionMarks) -> Fit {
+        if source.clean.max(from) < self.marks.purged {
+            Fit::SourceIsStale
+        } else if from < source.purged && self.marks.clean < source.purged {
+            Fit::OwnIsStaleBefore(source.purged)
+        } else {
+            Fit::Fits
+        }
+    }
+
+    /// Makes the marks true of this copy with the chunk in it, once what was stale is forgotten.
+    pub fn merge(&mut self, from: Offset, source: &CompactionMarks) {
+        let marks = &mut self.marks;
+        if from < source.purged {
+            marks.purged = marks.purged.max(source.purged);
+        }
+        marks.clean = marks.clean.min(source.clean.max(from)).max(marks.purged);
+        if from < source.goal {
+            marks.goal = marks.goal.max(source.goal);
+        }
+        marks.has_gravestones |= from < marks.clean;
+        marks.agreed.take_if(|(offset, _)| *offset > marks.clean);
+        if self.is_underway() {
+            self.pass = Pass::Void;
+        }
+    }
+}

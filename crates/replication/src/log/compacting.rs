@@ -1,0 +1,99 @@
+//! What compaction asks of a log. The rules themselves are in [`crate::compaction`].
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::{CompactionMarks, Offset, ProducerId, Timestamp};
+use hawser_protocol::batch::Batch;
+use hawser_protocol::peer::backfill::{Chunk, Provenance};
+use hawser_storage::{Change, Compacted};
+
+use super::Log;
+use crate::compaction::{CompactionStep, Fit};
+
+impl Log {
+    pub fn marks(&self) -> CompactionMarks {
+        self.compaction.marks
+    }
+
+    /// An order must reach the disk after the changes that this queues.
+    pub fn compact(&mut self, tombstone_age: Duration, now: Timestamp) -> CompactionStep {
+        if !self.is_complete() {
+            return CompactionStep::Nothing;
+        }
+        let earlier = self.marks();
+        let mut step = self.compaction.step(self.bounds().last_stable, tombstone_age, now);
+        if let CompactionStep::Order(order) = &mut step {
+            self.save_beyond(order.dirty.end);
+            let aborted = self.ledger.transactions.aborted_within(order.dirty.clone());
+            order.aborted = aborted.iter().map(|it| (it.producer, it.first..it.marker)).collect();
+        }
+        self.note_marks_unless(earlier == self.marks());
+        step
+    }
+
+    pub fn compacted(&mut self, done: Option<Compacted>, now: Timestamp) {
+        let earlier = self.marks();
+        self.compaction.finish(done, now);
+        self.forget_before(self.marks().clean);
+        self.note_marks_unless(earlier == self.marks());
+    }
+
+    /// As much of a range as may be served. The disk may still hold what has just been forgotten.
+    pub fn up_to_gap(&self, range: Range<Offset>) -> Range<Offset> {
+        let gap = self.gaps().iter().find(|gap| gap.end > range.start);
+        range.start..gap.map_or(range.end, |gap| gap.start.min(range.end))
+    }
+
+    /// Of a read that began when the marks were as given.
+    pub fn provenance(&self, earlier: CompactionMarks) -> Provenance {
+        let marks =
+            CompactionMarks { clean: earlier.clean.min(self.marks().clean), ..self.marks() };
+        Provenance { marks, is_complete: self.gaps().is_empty() }
+    }
+
+    /// Whether a chunk may be stored, once the changes that this queues have been.
+    pub fn admit(&mut self, chunk: &Chunk, source: &Provenance) -> bool {
+        let (from, earlier) = (chunk.range.start, self.marks());
+        match self.compaction.judge(from, &source.marks) {
+            Fit::Fits => {}
+            // Nothing is given up unless the source can replace all of it.
+            Fit::OwnIsStaleBefore(before) if source.is_complete && before <= self.committed => {
+                self.save_beyond(before);
+                self.gaps.add(self.start..before);
+                self.changes.push(Change::Forget { copy: self.copy, before });
+            }
+            Fit::OwnIsStaleBefore(_) | Fit::SourceIsStale => return false,
+        }
+        self.save_beyond(source.marks.goal.min(chunk.range.end));
+        self.compaction.merge(from, &source.marks);
+        self.note_marks_unless(earlier == self.marks() && !self.compaction.is_underway());
+        true
+    }
+
+    /// What a reader of committed records must be told along with these batches. A transaction
+    /// whose marker may have been purged would seem never to end, so it is named only if need be.
+    pub fn aborted_among(&self, from: Offset, batches: &[Batch]) -> Vec<(ProducerId, Offset)> {
+        let served = from..batches.last().map_or(from, |last| last.header.end());
+        let mut aborted = self.ledger.transactions.aborted_within(served);
+        aborted.retain(|it| {
+            it.marker >= self.marks().purged
+                || batches.iter().any(|batch| it.includes(&batch.header))
+        });
+        aborted.iter().map(|it| (it.producer, it.first)).collect()
+    }
+
+    /// Recovery replays the batches since the last save, so those may not be compacted.
+    fn save_beyond(&mut self, offset: Offset) {
+        if self.last_save.0 < offset {
+            self.save();
+            self.note_commit();
+        }
+    }
+
+    fn note_marks_unless(&mut self, is_needless: bool) {
+        if !is_needless {
+            self.changes.push(Change::Mark { copy: self.copy, marks: self.marks() });
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The segments that a pass of compaction writes.
+//!
+//! # Invariant
+//!
+//! Their ranges follow one another without a gap, and each is handed to the journal as soon as it
+//! is whole, so that a pass needs room for only about one of them.
+
+use std::io;
+use std::sync::Arc;
+
+use hawser_model::Offset;
+use hawser_protocol::batch::Batch;
+
+use crate::fs::{Access, File};
+use crate::record::{Edition, Entry, Record};
+use crate::segment::{Origin, Segment};
+use crate::shared::{Purpose, Shared};
+use crate::upkeep::retention::SegmentLimits;
+
+pub struct Output {
+    edition: Edition,
+    limits: SegmentLimits,
+    /// Where the segment that is being written begins.
+    start: Offset,
+    open: Option<(Segment, Arc<dyn File>)>,
+    buffer: Vec<u8>,
+}
+
+impl Output {
+    pub fn new(edition: Edition, start: Offset, limits: SegmentLimits) -> Self {
+        Self { edition, limits, start, open: None, buffer: Vec::new() }
+    }
+
+    pub fn write(&mut self, shared: &Shared, batches: Vec<Batch>) -> io::Result<()> {
+        let mut rest = &batches[..];
+        while let Some(first) = rest.first() {
+            let (segment, file) = self.open(shared)?;
+            let count = self.limits.count_admitted(Some(&segment), rest.iter());
+            if count == 0 {
+                self.close(shared, first.header.base)?;
+                continue;
+            }
+            let (copy, admitted) = (self.edition.life.copy, &rest[..count]);
+            let grown = segment.append(&shared.folder, copy, &*file, admitted, &mut self.buffer)?;
+            file.release(segment.bytes..grown.bytes);
+            (self.open, rest) = (Some((grown, file)), &rest[count..]);
+        }
+        Ok(())
+    }
+
+    /// Ends the present segment at this offset.
+    pub fn close(&mut self, shared: &Shared, end: Offset) -> io::Result<()> {
+        if end <= self.start {
+            return Ok(());
+        }
+        let (segment, file) = self.open(shared)?;
+        file.sync()?;
+        shared.folder.fs.sync_folder()?;
+        let entry = Entry::Rewritten(self.edition, Segment { end, ..segment });
+        shared.note(vec![Record::bare(entry)], Purpose::Compaction(self.edition.life.copy, None));
+        (self.start, self.open) = (end, None);
+        Ok(())
+    }
+
+    pub fn discard(self, shared: &Shared) {
+        let names = self.open.map(|(segment, _)| segment.names(self.edition.life.copy));
+        shared.catalog.lock().garbage.extend(names.into_iter().flatten());
+    }
+
+    fn open(&mut self, shared: &Shared) -> io::Result<(Segment, Arc<dyn File>)> {
+        if let Some(open) = &self.open {
+            return Ok(open.clone());
+        }
+        let id = shared.folder.new_journaled_file_id();
+        let segment = Segment::empty(id, Origin::Compaction, self.start);
+        let file = shared.folder.create(segment.name(self.edition.life.copy), Access::Buffered)?;
+        Ok(self.open.insert((segment, file)).clone())
+    }
+}
