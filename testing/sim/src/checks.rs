@@ -7,6 +7,7 @@
 
 mod answers;
 pub mod audit;
+mod compaction;
 mod disks;
 mod groups;
 mod history;
@@ -38,6 +39,7 @@ pub struct Checks {
     group_leaders: BTreeMap<(StrBytes, i32), StrBytes>,
     metadata: metadata::Metadata,
     histories: BTreeMap<PartitionId, History>,
+    originals: compaction::Originals,
     /// What has become of each batch that a client has sent.
     fates: Map<Fingerprint, history::Fate>,
     disks: Map<DiskId, disks::Shadow>,

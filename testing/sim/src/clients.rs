@@ -17,7 +17,7 @@ mod transactor;
 
 use std::time::Duration;
 
-use hawser_model::NodeId;
+use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::kafka::client::Call;
 
 pub use self::admin::{Admin, TopicPlan};
@@ -80,6 +80,14 @@ impl Port<'_> {
     }
 
     /// Up or not.
+    /// `None` unless the partition is compacted. A few keys are common, and many are rare.
+    pub fn draw_key(&mut self, id: PartitionId) -> Option<Vec<u8>> {
+        self.sim
+            .checks
+            .is_compacted(id)
+            .then(|| self.sim.dice.size(1..=200).to_string().into_bytes())
+    }
+
     pub fn any_broker(&mut self) -> NodeId {
         self.sim.dice.pick(self.sim.setup.brokers()).expect("there is a broker")
     }

@@ -164,6 +164,13 @@ fn topic(dice: &mut Dice, number: u32, setup: &Setup, loses_disks: bool) -> Topi
             settings.push(("segment.ms", dice.size(200..=5_000).to_string()));
         }
         2 => settings.push(("message.timestamp.type", "LogAppendTime".to_owned())),
+        3 => settings.extend([
+            ("cleanup.policy", dice.one_of(["compact", "compact", "compact,delete"]).to_owned()),
+            ("retention.bytes", dice.size(10_000..=200_000).to_string()),
+            ("segment.ms", dice.size(200..=5_000).to_string()),
+            ("delete.retention.ms", dice.size(1..=3_000).to_string()),
+            ("min.cleanable.dirty.ratio", dice.one_of(["0", "0.1", "0.5"]).to_owned()),
+        ]),
         _ => {}
     }
     let (name, partitions) = (format!("lasting-{number}"), dice.number(1..=3));

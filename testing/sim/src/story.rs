@@ -75,22 +75,39 @@ impl Pending {
 impl Parcel {
     /// One record, from no idempotent producer. No two parcels may have the same value.
     pub fn plain(partition: PartitionId, value: &str) -> Self {
-        Self::built(Builder::new(), partition, value)
+        Self::built(Builder::new(), partition, None, Some(value))
     }
 
     /// Like a scan from a truck that was out of reach, its record is old.
-    fn built(builder: Builder, partition: PartitionId, value: &str) -> Self {
+    fn built(
+        builder: Builder,
+        partition: PartitionId,
+        key: Option<&str>,
+        value: Option<&str>,
+    ) -> Self {
         let time = Timestamp::new(FIRST_WALL_MILLIS - RECORD_AGE_MILLIS);
-        Self { partition, batch: builder.record(time, None, Some(value.as_bytes())).finish() }
+        Self {
+            partition,
+            batch: builder.record(time, key.map(str::as_bytes), value.map(str::as_bytes)).finish(),
+        }
     }
 }
 
 impl Sender {
     /// Its next batch, of one record.
     pub fn pack(&mut self, value: &str) -> Parcel {
+        self.pack_record(None, Some(value))
+    }
+
+    /// Without a value it is a tombstone.
+    pub fn pack_keyed(&mut self, key: &str, value: Option<&str>) -> Parcel {
+        self.pack_record(Some(key), value)
+    }
+
+    fn pack_record(&mut self, key: Option<&str>, value: Option<&str>) -> Parcel {
         let builder = Builder::new().producer(self.stamp);
         self.stamp.sequence = self.stamp.sequence.map(|sequence| sequence.plus(1));
-        Parcel::built(builder, self.partition, value)
+        Parcel::built(builder, self.partition, key, value)
     }
 
     /// The same producer in its next epoch.
@@ -281,17 +298,24 @@ impl Sim {
     /// The value of every record that the partition still has.
     #[track_caller]
     pub fn consume(&mut self, id: PartitionId) -> Vec<String> {
-        let end = self.insist(id, |sim, node| sim.list_offset(node, id, LATEST));
-        let (mut next, mut values) = (Offset::new(self.start_offset(id)), Vec::new());
-        while next < end {
-            for batch in self.insist(id, |sim, node| sim.fetch_at(node, id, next.get())) {
-                let records = batch.records().expect("well-formed records");
-                let text = |value| String::from_utf8_lossy(value).into_owned();
-                values.extend(records.iter().filter_map(|record| record.value.map(text)));
-                next = batch.header.end();
-            }
+        let mut values = Vec::new();
+        for batch in self.consume_batches(id) {
+            let records = batch.records().expect("well-formed records");
+            let text = |value| String::from_utf8_lossy(value).into_owned();
+            values.extend(records.iter().filter_map(|record| record.value.map(text)));
         }
         values
+    }
+
+    #[track_caller]
+    pub fn consume_batches(&mut self, id: PartitionId) -> Vec<Batch> {
+        let end = self.insist(id, |sim, node| sim.list_offset(node, id, LATEST));
+        let (mut next, mut batches) = (Offset::new(self.start_offset(id)), Vec::new());
+        while next < end {
+            batches.extend(self.insist(id, |sim, node| sim.fetch_at(node, id, next.get())));
+            next = batches.last().map_or(next, |last: &Batch| last.header.end());
+        }
+        batches
     }
 
     pub fn fetch_at(&mut self, node: NodeId, id: PartitionId, offset: u64) -> Answer<Vec<Batch>> {
@@ -321,7 +345,7 @@ impl Sim {
         let ids: Vec<PartitionId> =
             lasting.flat_map(|it| it.partitions().map(|(id, _)| id)).collect();
         for id in ids {
-            let parcel = self.sender(id).pack("last");
+            let parcel = self.sender(id).pack_keyed("last", Some("last"));
             self.write(&parcel);
         }
     }

@@ -206,7 +206,7 @@ impl Checks {
                         batch.header.end() <= high_watermark,
                         "{id} served beyond its watermark"
                     );
-                    self.served(id, Entry::of(&batch));
+                    self.served(id, self.original(id, &batch));
                 }
                 self.told(id, high_watermark);
             }
@@ -243,7 +243,8 @@ impl Checks {
 
     fn check_offset(&mut self, query: &OffsetQuery, answer: Option<Offset>) {
         let OffsetQuery { partition, timestamp, known_start, known_end } = *query;
-        let history = self.histories.entry(partition).or_default();
+        self.histories.entry(partition).or_default();
+        let history = &self.histories[&partition];
         match (timestamp, answer) {
             (LATEST, Some(end)) => {
                 assert!(
@@ -262,8 +263,10 @@ impl Checks {
                 let before =
                     history.from(history.expired_end).filter(|it| it.base >= history.expired_end);
                 let mut before = before.take_while(|it| it.end() <= found.unwrap_or(known_end));
-                let missed =
-                    before.find(|it| it.contents.max_timestamp >= Timestamp::new(timestamp));
+                let time = Timestamp::new(timestamp);
+                let missed = before.find(|it| {
+                    it.contents.max_timestamp >= time && !self.may_lack(partition, it, time)
+                });
                 assert!(missed.is_none(), "seeking {timestamp} found {found:?} and not {missed:?}");
             }
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use hawser_model::metadata::{BrokerState, Member, Standing};
 use hawser_model::{CopyId, DiskId, NodeId, Offset, PartitionId};
+use hawser_protocol::batch::Batch;
 use hawser_storage::fs::MemoryFileSystem;
 use hawser_storage::{Command, Completion, Disk, Lane, Priority, ReadId, RecoveredCopy};
 
@@ -38,7 +39,7 @@ pub fn is_settled(sim: &Sim) -> Result<(), String> {
 }
 
 /// If the power failed now, each disk would hold its members and nothing else, and each member
-/// exactly its partition's history.
+/// exactly its partition's history, less what compaction may take.
 pub fn copies_agree(sim: &mut Sim) -> Result<(), String> {
     for node in sim.setup.brokers() {
         for bay in sim.bays(node) {
@@ -93,10 +94,16 @@ fn compare(
     if end != history.end() || end < history.told_end || !history.is_gapless() {
         return Err(format!("copy {copy} ends at {end}, and {partition} at {}", history.end()));
     }
-    let mut entries = read_committed(sim, node, disk, found)?;
-    entries.extend(found.uncommitted.iter().map(Entry::of));
+    let mut batches = read_committed(sim, node, disk, found)?;
+    batches.extend(found.uncommitted.iter().cloned());
+    let entries: Vec<Entry> = batches.iter().map(|it| sim.checks.original(partition, it)).collect();
     assert!(found.start <= history.expired_end, "copy {copy} starts too late: {found:?}");
-    assert!(entries.iter().eq(history.from(found.start)), "copy {copy} differs: {entries:?}");
+    let is_due = |it: &&Entry| !sim.checks.may_lack_whole(partition, it) || entries.contains(it);
+    let due = history.from(found.start).filter(is_due);
+    assert!(entries.iter().eq(due), "copy {copy} differs: {entries:?}");
+    if sim.checks.is_compacted(partition) {
+        sim.checks.check_compacted_copy(partition, found.start, &batches);
+    }
     Ok(())
 }
 
@@ -105,8 +112,8 @@ fn read_committed(
     node: NodeId,
     disk: &Disk,
     found: &RecoveredCopy,
-) -> Result<Vec<Entry>, String> {
-    let (copy, mut entries) = (found.copy, Vec::new());
+) -> Result<Vec<Batch>, String> {
+    let (copy, mut batches) = (found.copy, Vec::new());
     let mut next: Offset = found.start;
     while next < found.committed {
         let (range, priority) = (next..found.committed, Priority::Client);
@@ -124,8 +131,8 @@ fn read_committed(
             _ => None,
         });
         let chunk = chunk.ok_or_else(|| format!("copy {copy} cannot be read at {next}"))?;
-        entries.extend(chunk.batches.iter().map(Entry::of));
+        batches.extend(chunk.batches);
         next = chunk.range.end;
     }
-    Ok(entries)
+    Ok(batches)
 }

@@ -158,6 +158,10 @@ impl Checks {
             Command::Read { id, copy, .. } => {
                 shadow.reading.extend(shadow.given.get(copy).map(|log| (*id, log.partition)));
             }
+            Command::Compact { order, .. } => {
+                self.coverage.count_if(order.purge_before > Offset::ZERO, "compaction: purged");
+                self.coverage.count_if(!order.aborted.is_empty(), "compaction: met an abort");
+            }
             Command::Fill { copy, chunk } => {
                 if let Some(partition) = shadow.given.get(copy).map(|log| log.partition) {
                     self.check_chunk(partition, chunk);
@@ -181,12 +185,14 @@ impl Checks {
         match *change {
             Change::Append { ref batches, .. } => {
                 batches.iter().for_each(|batch| self.appended(partition, Entry::of(batch)));
+                batches.iter().for_each(|batch| self.keep_original(partition, batch));
             }
             Change::Truncate { end, .. } => {
                 let cut = cut.into_iter().flat_map(|(_, entries)| entries);
                 self.truncated(partition, copy, cut.filter(|entry| entry.base >= end));
             }
             Change::Jump { start, .. } => self.trimmed(partition, start, "log: jumped"),
+            Change::Forget { .. } => self.coverage.count("compaction: stale history forgotten"),
             Change::Trim { start, .. } => self.trimmed(partition, start, "log: trimmed"),
             _ => {}
         }
@@ -242,6 +248,8 @@ impl Checks {
                 let history = self.histories.entry(log.partition).or_default();
                 history.expired_end = history.expired_end.max(*before);
             }
+            Completion::Compacted { done: Some(_), .. } => self.coverage.count("compaction: done"),
+            Completion::Compacted { done: None, .. } => self.coverage.count("compaction: given up"),
             Completion::Full(true) => self.coverage.count("disk: reported full"),
             Completion::Failed { .. } => self.coverage.count("disk: retired"),
             _ => {}
@@ -285,12 +293,14 @@ impl Checks {
 
     /// A chunk claims to be all that is committed in its range.
     fn check_chunk(&mut self, partition: PartitionId, chunk: &Chunk) {
-        let entries: Vec<Entry> = chunk.batches.iter().map(Entry::of).collect();
+        let entries: Vec<Entry> =
+            chunk.batches.iter().map(|it| self.original(partition, it)).collect();
         entries.iter().for_each(|entry| self.committed(partition, *entry));
-        let history = self.histories.entry(partition).or_default();
+        let Some(history) = self.history(partition) else { return };
         let due = history.from(chunk.range.start.max(history.expired_end));
-        let skipped =
-            due.take_while(|it| it.base < chunk.range.end).find(|it| !entries.contains(it));
+        let skipped = due
+            .take_while(|it| it.base < chunk.range.end)
+            .find(|it| !entries.contains(it) && !self.may_lack_whole(partition, it));
         assert!(skipped.is_none(), "{:?} of {partition} came without {skipped:?}", chunk.range);
     }
 }

@@ -69,6 +69,8 @@ pub fn copy_of(change: &Change) -> Option<CopyId> {
         | Change::Save { copy, .. }
         | Change::Jump { copy, .. }
         | Change::Trim { copy, .. }
+        | Change::Mark { copy, .. }
+        | Change::Forget { copy, .. }
         | Change::Delete { copy } => Some(copy),
         Change::Close { .. } => None,
     }
@@ -104,7 +106,11 @@ pub fn apply(logs: &mut BTreeMap<CopyId, Log>, change: &Change) -> Vec<Entry> {
         }
         Change::Trim { start, .. } => log.trim(start),
         Change::Delete { .. } => drop(logs.remove(&copy)),
-        Change::Create { .. } | Change::Adopt { .. } | Change::Close { .. } => {}
+        Change::Forget { before, .. } => log.missing.push(log.start..before),
+        Change::Create { .. }
+        | Change::Adopt { .. }
+        | Change::Mark { .. }
+        | Change::Close { .. } => {}
     }
     Vec::new()
 }

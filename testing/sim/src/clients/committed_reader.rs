@@ -1,14 +1,14 @@
 //! A reader of committed records only. It dips into the logs at random, and hides aborted records
 //! by the list in each answer, as a stock client does.
 
-use hawser_model::{Offset, ProducerId, Set};
+use hawser_model::{Offset, PartitionId, ProducerId, Set};
 use hawser_protocol::batch::{Batch, Kind, Outcome};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 
 use super::requests::{self, NO_EPOCH, Want};
 use super::script::{Role, Script};
 use crate::agenda::millis;
-use crate::checks::{Checks, Fingerprint, History};
+use crate::checks::{Checks, History};
 use crate::dice::Dice;
 
 const READ_COMMITTED: i8 = 1;
@@ -32,7 +32,7 @@ pub fn committed_reader(dice: &mut Dice) -> Script {
             let response = actor.attempt(&Role::Leader(id), &request, version).await;
             let data = response.and_then(|mut it| it.responses.pop()?.partitions.pop());
             match data.filter(|data| data.error_code == 0) {
-                Some(data) => actor.with(|port| read(&mut port.sim.checks, data)).await,
+                Some(data) => actor.with(move |port| read(&mut port.sim.checks, id, data)).await,
                 None => actor.doubt(&Role::Leader(id)),
             }
             actor.rest(millis(200)).await;
@@ -40,7 +40,7 @@ pub fn committed_reader(dice: &mut Dice) -> Script {
     })
 }
 
-fn read(checks: &mut Checks, data: PartitionData) {
+fn read(checks: &mut Checks, id: PartitionId, data: PartitionData) {
     let mut listed = data.aborted_transactions.unwrap_or_default().into_iter().peekable();
     let mut hidden = Set::default();
     for batch in Batch::parse_all(data.records.unwrap_or_default()).expect("intact") {
@@ -58,7 +58,7 @@ fn read(checks: &mut Checks, data: PartitionData) {
                 checks
                     .coverage
                     .count_if(seen == Outcome::Abort, "transaction: hidden from a reader");
-                checks.transactions.batch_read(Fingerprint::of(&batch.body), seen);
+                checks.transactions.batch_read(checks.original(id, &batch).fingerprint, seen);
             }
             Kind::Marker { .. } | Kind::Plain => {}
         }

@@ -179,7 +179,10 @@ impl Consumer {
             None => {
                 for batch in Batch::parse_all(data.records.unwrap_or_default()).expect("intact") {
                     let offsets = batch.header.base..batch.header.end();
-                    assert!(offsets.contains(&position), "{id} gave {offsets:?} for {position}");
+                    assert!(
+                        port.sim.checks.comes_next(id, position, &offsets),
+                        "{id} gave {offsets:?} for {position}"
+                    );
                     position = offsets.end;
                     cursor.last_batch_epoch = Some(batch.header.epoch);
                 }

@@ -79,7 +79,7 @@ impl Client for Prober {
             let batches = Batch::parse_all(data.records.unwrap_or_default()).expect("intact");
             let first = batches.first().map(|batch| batch.header.base..batch.header.end());
             assert!(
-                first.as_ref().is_none_or(|it| it.contains(&offset)),
+                first.as_ref().is_none_or(|it| port.sim.checks.comes_next(id, offset, it)),
                 "{id} gave {first:?} for {offset}"
             );
         }

@@ -129,8 +129,9 @@ impl Producer {
     }
 
     fn make_batch(&mut self, port: &mut Port, target: &Target) -> Submitted {
+        let (count, id) = (port.sim.dice.size(1..=4), target.id(port.sim));
+        let keys: Vec<_> = (0..count).map(|_| port.draw_key(id?)).collect();
         let (now, dice) = (port.sim.true_wall_time(), &mut port.sim.dice);
-        let count = dice.size(1..=4);
         let queue = self.queues.entry(target.clone()).or_default();
         let mut builder = Builder::new();
         if let Some((id, epoch)) = self.identity {
@@ -144,7 +145,11 @@ impl Producer {
         for record in 0..count {
             let mut value = format!("{}-{}-{record}", port.id.0, self.batches_made).into_bytes();
             value.resize(dice.size(16..=self.habits.max_value_bytes) as usize, b'.');
-            builder.push(Timestamp::new(now.get() - dice.number(0..=500)), None, Some(&value));
+            let time = Timestamp::new(now.get() - dice.number(0..=500));
+            let key = keys[record as usize].as_deref();
+            // The first record's value tells the batch from all others.
+            let is_tombstone = key.is_some() && record > 0 && dice.chance(0.4);
+            builder.push(time, key, Some(&value[..]).filter(|_| !is_tombstone));
         }
         builder.finish()
     }

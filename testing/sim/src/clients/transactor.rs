@@ -181,8 +181,9 @@ impl Transactor {
         *sequence = sequence.plus(1);
         let time: Timestamp = self.actor.with(|port| port.sim.true_wall_time()).await;
         let value = format!("{id:?}-{number}");
-        let batch =
-            Builder::new().transactional(stamp).record(time, None, Some(value.as_bytes())).finish();
+        let key = self.actor.with(move |port| port.draw_key(partition)).await;
+        let builder = Builder::new().transactional(stamp);
+        let batch = builder.record(time, key.as_deref(), Some(value.as_bytes())).finish();
         let fingerprint = Fingerprint::of(&batch.body);
         self.actor.with(move |port| port.sim.checks.transactions.sent(id, fingerprint)).await;
 

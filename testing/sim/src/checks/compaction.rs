@@ -1,0 +1,172 @@
+//! What compaction may take from a history, and what it may not.
+//!
+//! # Invariant
+//!
+//! A record is absent only if its topic is compacted and it was aborted, was replaced by a
+//! committed record, or is a tombstone. All that is present is as it was written. In the end each
+//! copy gives every key its true last value, and holds no transaction without its marker.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hawser_model::{LeaderEpoch, Map, Offset, PartitionId, Timestamp};
+use hawser_protocol::batch::{Batch, Kind, Outcome};
+
+use super::{Checks, Entry};
+
+/// The batches of compacted topics, as they were written.
+#[derive(Default)]
+pub struct Originals(Map<(PartitionId, Offset, LeaderEpoch), (Entry, Vec<Written>)>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Written {
+    offset: Offset,
+    time: Timestamp,
+    key: Option<Vec<u8>>,
+    value: Option<Vec<u8>>,
+}
+
+fn records_of(batch: &Batch) -> Vec<Written> {
+    let records = batch.records().expect("well-formed records");
+    let written = records.iter().map(|record| Written {
+        offset: record.offset,
+        time: record.timestamp,
+        key: record.key.map(Vec::from),
+        value: record.value.map(Vec::from),
+    });
+    written.collect()
+}
+
+fn is_marker(entry: &Entry) -> bool {
+    matches!(entry.contents.kind, Kind::Marker { .. })
+}
+
+impl Checks {
+    pub fn is_compacted(&self, id: PartitionId) -> bool {
+        self.cluster().topic(id.topic).is_some_and(|topic| topic.settings.cleanup.compact)
+    }
+
+    pub(super) fn keep_original(&mut self, id: PartitionId, batch: &Batch) {
+        if self.is_compacted(id) {
+            let place = (id, batch.header.base, batch.header.epoch);
+            self.originals.0.entry(place).or_insert_with(|| (Entry::of(batch), records_of(batch)));
+        }
+    }
+
+    /// The batch as it was written, having checked that it lacks only what it may.
+    pub fn original(&self, id: PartitionId, batch: &Batch) -> Entry {
+        let found = Entry::of(batch);
+        let original = self.originals.0.get(&(id, found.base, found.epoch));
+        let Some((entry, records)) = original.filter(|(entry, _)| *entry != found) else {
+            return found;
+        };
+        assert!(
+            entry.contents == found.contents && !is_marker(entry),
+            "{entry:?} became {found:?}"
+        );
+        let kept = records_of(batch);
+        assert!(
+            kept.iter().eq(records.iter().filter(|it| kept.contains(it))),
+            "{id} made up {kept:?}"
+        );
+        for record in records.iter().filter(|record| !kept.contains(record)) {
+            assert!(self.may_go(id, entry, record), "{id} lost {record:?} to compaction");
+        }
+        *entry
+    }
+
+    /// Whether compaction may have taken all of the batch that is stamped this late or later.
+    pub fn may_lack(&self, id: PartitionId, entry: &Entry, since: Timestamp) -> bool {
+        self.written(id, entry).is_some_and(|records| {
+            let mut records = records.iter().filter(|record| record.time >= since);
+            is_marker(entry) || records.all(|record| self.may_go(id, entry, record))
+        })
+    }
+
+    pub fn may_lack_whole(&self, id: PartitionId, entry: &Entry) -> bool {
+        self.may_lack(id, entry, Timestamp::new(i64::MIN))
+    }
+
+    /// Whether these offsets are the very next that a reader at this position should be given.
+    pub fn comes_next(&self, id: PartitionId, position: Offset, offsets: &Range<Offset>) -> bool {
+        let due = self.history(id).into_iter().flat_map(|history| history.from(position));
+        let mut skipped = due.take_while(|entry| entry.base < offsets.start);
+        offsets.contains(&position)
+            || position < offsets.start
+                && self.is_compacted(id)
+                && skipped.all(|entry| self.may_lack_whole(id, entry))
+    }
+
+    /// Checks all that a copy holds, given from its start on.
+    pub(super) fn check_compacted_copy(&self, id: PartitionId, start: Offset, held: &[Batch]) {
+        let history = self.history(id).into_iter().flat_map(|history| history.from(start));
+        let all =
+            history.flat_map(|it| self.written(id, it).map(|records| (*it, records.to_vec())));
+        let held: Vec<_> = held.iter().map(|it| (self.original(id, it), records_of(it))).collect();
+        assert_eq!(
+            self.last_values(id, start, &held),
+            self.last_values(id, start, &all.collect::<Vec<_>>())
+        );
+        for (entry, records) in &held {
+            let has_value = records.iter().any(|record| record.value.is_some());
+            if let Some(marker) = self.marker_of(id, entry).filter(|_| has_value) {
+                assert!(
+                    held.iter().any(|(it, _)| it == marker),
+                    "{entry:?} has outlived {marker:?}"
+                );
+            }
+        }
+    }
+
+    fn last_values(
+        &self,
+        id: PartitionId,
+        start: Offset,
+        log: &[(Entry, Vec<Written>)],
+    ) -> BTreeMap<Option<Vec<u8>>, Offset> {
+        let mut values = BTreeMap::new();
+        for (_, records) in log.iter().filter(|(entry, _)| self.counts(id, entry)) {
+            for record in records.iter().filter(|record| record.offset >= start) {
+                match record.value {
+                    Some(_) => values.insert(record.key.clone(), record.offset),
+                    None => values.remove(&record.key),
+                };
+            }
+        }
+        values
+    }
+
+    fn written(&self, id: PartitionId, entry: &Entry) -> Option<&[Written]> {
+        self.originals.0.get(&(id, entry.base, entry.epoch)).map(|(_, records)| &records[..])
+    }
+
+    fn may_go(&self, id: PartitionId, entry: &Entry, record: &Written) -> bool {
+        let replaces = |later: &Entry| {
+            let mut records = self.written(id, later).unwrap_or_default().iter();
+            records.any(|it| it.offset > record.offset && it.key == record.key)
+                && self.counts(id, later)
+        };
+        let mut from_there = self.history(id).into_iter().flat_map(|it| it.from(record.offset));
+        record.value.is_none()
+            || self.outcome(id, entry) == Some(Outcome::Abort)
+            || record.key.is_some() && from_there.any(replaces)
+    }
+
+    /// Whether a batch's records bear on their keys' values.
+    fn counts(&self, id: PartitionId, entry: &Entry) -> bool {
+        entry.contents.kind == Kind::Plain || self.outcome(id, entry) == Some(Outcome::Commit)
+    }
+
+    fn outcome(&self, id: PartitionId, entry: &Entry) -> Option<Outcome> {
+        match self.marker_of(id, entry)?.contents.kind {
+            Kind::Marker { outcome, .. } => Some(outcome),
+            Kind::Plain | Kind::Transactional => None,
+        }
+    }
+
+    fn marker_of(&self, id: PartitionId, entry: &Entry) -> Option<&Entry> {
+        let producer = |entry: &Entry| entry.contents.producer.map(|stamp| stamp.id);
+        let history = self.history(id).filter(|_| entry.contents.kind == Kind::Transactional)?;
+        history.from(entry.end()).find(|it| is_marker(it) && producer(it) == producer(entry))
+    }
+}

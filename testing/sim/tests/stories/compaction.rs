@@ -1,0 +1,131 @@
+//! Compaction keeps each key's last value on every copy, and never lets a deleted key come back.
+
+use crate::stage::*;
+
+const EAGER: [(&str, &str); 4] = [
+    ("cleanup.policy", "compact"),
+    ("segment.ms", "500"),
+    ("min.cleanable.dirty.ratio", "0"),
+    ("delete.retention.ms", "2000"),
+];
+
+fn compacted(settings: &[(&'static str, &str)]) -> (Sim, PartitionId, Sender) {
+    let mut sim = Sim::with(short_memory(4));
+    let parcels = sim.create_partition_with([A, B, C], settings);
+    let depot = sim.sender(parcels);
+    (sim, parcels, depot)
+}
+
+/// Each is `key=value`, or a bare key for a tombstone.
+fn write(sim: &mut Sim, sender: &mut Sender, records: &[&str]) {
+    for record in records {
+        let (key, value) = record.split_once('=').map_or((*record, None), |(k, v)| (k, Some(v)));
+        sim.write(&sender.pack_keyed(key, value));
+    }
+}
+
+/// All that a consumer finds, tombstones included, in the form that [`write`] takes.
+fn contents(sim: &mut Sim, id: PartitionId) -> Vec<String> {
+    let mut found = Vec::new();
+    for batch in sim.consume_batches(id) {
+        for record in batch.records().unwrap().iter() {
+            let parts =
+                [record.key, record.value].into_iter().flatten().map(String::from_utf8_lossy);
+            found.push(parts.collect::<Vec<_>>().join("="));
+        }
+    }
+    found
+}
+
+#[test]
+fn only_the_last_value_is_left_and_a_tombstone_goes_once_it_has_been_there_to_see() {
+    let (mut sim, parcels, mut depot) = compacted(&EAGER);
+    write(&mut sim, &mut depot, &["a=1", "b=1", "a=2", "c=1", "b"]);
+
+    sim.run_for(millis(1800));
+    assert_eq!(contents(&mut sim, parcels), ["a=2", "c=1", "b"]);
+
+    sim.run_for(seconds(3));
+    assert_eq!(contents(&mut sim, parcels), ["a=2", "c=1"]);
+    sim.audit();
+}
+
+#[test]
+fn nothing_is_compacted_sooner_than_the_topic_allows_or_later_than_it_demands() {
+    let lags = [("min.compaction.lag.ms", "10000"), ("max.compaction.lag.ms", "12000")];
+    let settings = [EAGER[0], EAGER[1], ("min.cleanable.dirty.ratio", "1"), lags[0], lags[1]];
+    let (mut sim, parcels, mut depot) = compacted(&settings);
+    write(&mut sim, &mut depot, &["a=1", "a=2"]);
+    sim.run_for(seconds(9));
+    assert_eq!(contents(&mut sim, parcels), ["a=1", "a=2"]);
+    sim.run_for(seconds(2));
+    assert_eq!(contents(&mut sim, parcels), ["a=2"]);
+
+    // The log is never again all new, so only the deadline can bring the next pass about.
+    write(&mut sim, &mut depot, &["a=3"]);
+    sim.run_for(seconds(11));
+    assert_eq!(contents(&mut sim, parcels), ["a=2", "a=3"]);
+    sim.run_for(seconds(2));
+    assert_eq!(contents(&mut sim, parcels), ["a=3"]);
+}
+
+#[test]
+fn a_tombstone_waits_for_a_copy_that_is_away() {
+    let (mut sim, parcels, mut depot) = compacted(&EAGER);
+    write(&mut sim, &mut depot, &["a=1", "b=1"]);
+    lose_follower(&mut sim, parcels, C);
+    write(&mut sim, &mut depot, &["a", "b=2"]);
+
+    sim.run_for(seconds(20));
+    assert_eq!(contents(&mut sim, parcels), ["a", "b=2"]);
+
+    sim.start(C);
+    sim.run_for(seconds(10));
+    assert_eq!(contents(&mut sim, parcels), ["b=2"]);
+    sim.audit();
+}
+
+#[test]
+fn a_disk_from_before_a_purged_tombstone_does_not_bring_its_key_back() {
+    let (mut sim, parcels, mut depot) = compacted(&EAGER);
+    write(&mut sim, &mut depot, &["a=1", "b=1"]);
+    sim.run_for(seconds(2));
+    let bay = sim.disk_holding(parcels, C);
+    let backup = sim.back_up(bay);
+    write(&mut sim, &mut depot, &["a", "c=1"]);
+    sim.run_for(seconds(6));
+    assert_eq!(contents(&mut sim, parcels), ["b=1", "c=1"]);
+
+    sim.kill(C, Crash);
+    sim.put_back(bay, &backup);
+    sim.start(C);
+    sim.run_until_settled();
+    reassign(&mut sim, parcels, [C, A, B]);
+    lead_again(&mut sim, parcels, C);
+
+    assert_eq!(contents(&mut sim, parcels), ["b=1", "c=1"]);
+    sim.audit();
+}
+
+#[test]
+fn a_compacted_copy_moves_while_keys_are_deleted_and_still_knows_its_producers() {
+    let (mut sim, parcels, mut depot) = compacted(&EAGER);
+    let mut quiet = sim.sender(parcels);
+    let replaced = quiet.pack_keyed("a", Some("0"));
+    sim.write(&replaced);
+    write(&mut sim, &mut depot, &["a=1", "b=1", "c=1"]);
+    sim.run_for(seconds(2));
+    let slow = sim.hold(is_backfill);
+    reassign(&mut sim, parcels, [D, A, B]);
+    write(&mut sim, &mut depot, &["b", "c=2"]);
+    sim.run_for(seconds(4));
+
+    sim.clear(slow);
+    sim.run_until_settled();
+    lead_again(&mut sim, parcels, D);
+    sim.run_for(seconds(6));
+
+    assert_eq!(sim.write_at(D, &replaced), Ok(0));
+    assert_eq!(contents(&mut sim, parcels), ["a=1", "c=2"]);
+    sim.audit();
+}
