@@ -24,6 +24,8 @@ impl Log {
         let earlier = self.marks();
         let mut step = self.compaction.step(self.bounds().last_stable, tombstone_age, now);
         if let CompactionStep::Order(order) = &mut step {
+            // The markers that decide its transactions may lie beyond its end.
+            self.note_commit();
             self.save_beyond(order.dirty.end);
             let aborted = self.ledger.transactions.aborted_within(order.dirty.clone());
             order.aborted = aborted.iter().map(|it| (it.producer, it.first..it.marker)).collect();
@@ -59,6 +61,7 @@ impl Log {
             Fit::Fits => {}
             // Nothing is given up unless the source can replace all of it.
             Fit::OwnIsStaleBefore(before) if source.is_complete && before <= self.committed => {
+                self.note_commit();
                 self.save_beyond(before);
                 self.gaps.add(self.start..before);
                 self.changes.push(Change::Forget { copy: self.copy, before });
@@ -87,7 +90,6 @@ impl Log {
     fn save_beyond(&mut self, offset: Offset) {
         if self.last_save.0 < offset {
             self.save();
-            self.note_commit();
         }
     }
 

@@ -1,0 +1,189 @@
+//! What a pass of compaction keeps, whatever interrupts it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ProducerEpoch, ProducerId, Timestamp};
+use hawser_protocol::batch::{Batch, Builder, Compression, Kind, Outcome, Stamp, Submitted};
+use hawser_storage::{Change, Command, Compacted, CompactionOrder, Completion, Lane, ReadError};
+
+use crate::rig::{COPY, Rig, offsets};
+
+const TRUCK: ProducerId = ProducerId::new(5);
+const EPOCH: ProducerEpoch = ProducerEpoch::new(0);
+const TIME: Timestamp = Timestamp::new(0);
+
+/// Records are `key=value` or a bare key, and a leading `*` puts their batch in a transaction.
+fn parse(text: &str) -> Submitted {
+    let marker = |outcome| Submitted::marker(TRUCK, EPOCH, outcome, Default::default(), TIME);
+    let mut builder = match text {
+        "COMMIT" => return marker(Outcome::Commit),
+        "ABORT" => return marker(Outcome::Abort),
+        _ if text.starts_with('*') => {
+            Builder::new().transactional(Stamp { id: TRUCK, epoch: EPOCH, sequence: None })
+        }
+        _ => Builder::new().compression(Compression::Snappy),
+    };
+    for record in text.trim_start_matches('*').split(' ') {
+        let (key, value) = record.split_once('=').map_or((record, None), |(k, v)| (k, Some(v)));
+        builder.push(TIME, Some(key.as_bytes()), value.map(str::as_bytes));
+    }
+    builder.finish()
+}
+
+fn show(batch: &Batch) -> String {
+    if let Kind::Marker { outcome, .. } = batch.header.contents.kind {
+        return format!("{outcome:?}").to_uppercase();
+    }
+    let records = batch.records().unwrap();
+    let parts =
+        records.iter().map(|it| [it.key, it.value].into_iter().flatten().collect::<Vec<_>>());
+    let records: Vec<_> =
+        parts.map(|parts| String::from_utf8(parts.join(&b'=')).unwrap()).collect();
+    records.join(" ")
+}
+
+/// Returns the end of the log too. The state is saved there.
+fn holding<T: AsRef<str>>(log: &[T]) -> (Rig, u64) {
+    let (mut rig, mut committed) = (Rig::new(), Offset::ZERO);
+    for text in log {
+        let batch = parse(text.as_ref()).place(committed, LeaderEpoch::new(1), TIME);
+        committed = batch.header.end();
+        rig.write(Change::Append { copy: COPY, batches: vec![batch], committed });
+    }
+    rig.save(committed.get(), b"state");
+    (rig, committed.get())
+}
+
+fn order(dirty: Range<u64>, purge_before: u64) -> CompactionOrder {
+    CompactionOrder {
+        dirty: offsets(dirty),
+        purge_before: Offset::new(purge_before),
+        aborted: vec![],
+    }
+}
+
+fn outcome(rig: &mut Rig) -> Option<Compacted> {
+    rig.run();
+    rig.take(|it| if let Completion::Compacted { done, .. } = it { Some(done) } else { None })
+        .remove(0)
+}
+
+fn compact(rig: &mut Rig, order: CompactionOrder) -> Option<Compacted> {
+    rig.submit(Command::Compact { copy: COPY, order });
+    outcome(rig)
+}
+
+fn contents(rig: &mut Rig, end: u64) -> Vec<String> {
+    rig.read(0..end).unwrap().iter().map(show).collect()
+}
+
+/// Three hundred records over seven keys.
+fn long_log() -> Vec<String> {
+    (0..300).map(|number| format!("{}={number}", number % 7)).collect()
+}
+
+#[test]
+fn only_each_keys_last_record_is_left_and_nothing_beyond_the_order_counts() {
+    let (mut rig, end) = holding(&["a=1 b=1", "a=2", "c=1 a=3", "c", "b=2"]);
+
+    let done = compact(&mut rig, order(0..6, 0));
+
+    assert_eq!(done, Some(Compacted { before: Offset::new(6), has_gravestones: true }));
+    assert_eq!(contents(&mut rig, end), ["b=1", "a=3", "c", "b=2"]);
+}
+
+#[test]
+fn a_purged_last_batch_stays_empty_so_that_readers_reach_the_end() {
+    let (mut rig, end) = holding(&["a=1", "b=1", "a", "b"]);
+    compact(&mut rig, order(0..end, 0));
+
+    let done = compact(&mut rig, order(end..end, end)).unwrap();
+
+    assert!(!done.has_gravestones);
+    assert_eq!(contents(&mut rig, end), [""]);
+    assert_eq!(rig.read(0..end).unwrap()[0].header.end(), Offset::new(end));
+}
+
+#[test]
+fn an_aborted_record_replaces_nothing_and_a_marker_outlives_its_records() {
+    let log = ["a=1", "*a=2", "ABORT", "*b=1", "COMMIT", "*c=1", "COMMIT", "c=2"];
+    let (mut rig, end) = holding(&log);
+    let aborted = vec![(TRUCK, offsets(1..2))];
+
+    compact(&mut rig, CompactionOrder { aborted, ..order(0..end, 0) });
+    assert_eq!(contents(&mut rig, end), ["a=1", "ABORT", "b=1", "COMMIT", "COMMIT", "c=2"]);
+
+    let done = compact(&mut rig, order(end..end, end)).unwrap();
+    assert_eq!(contents(&mut rig, end), ["a=1", "b=1", "COMMIT", "c=2"]);
+    assert!(!done.has_gravestones);
+}
+
+#[test]
+fn what_recovery_must_replay_is_left_alone() {
+    let (mut rig, _) = holding(&["a=1", "a=2"]);
+    let later = [2, 3].map(|base| parse("a=3").place(Offset::new(base), LeaderEpoch::new(1), TIME));
+    rig.write(Change::Append { copy: COPY, batches: later.into(), committed: Offset::new(4) });
+
+    assert_eq!(compact(&mut rig, order(0..4, 0)).unwrap().before, Offset::new(2));
+    assert_eq!(rig.restart().copies[0].state.as_ref().unwrap().replay.len(), 2);
+}
+
+#[test]
+fn more_keys_than_fit_in_memory_take_more_passes() {
+    let log: Vec<_> = (0..100).map(|number| format!("{}={number}", number % 50)).collect();
+    let (mut rig, end) = holding(&log);
+
+    let mut clean = 0;
+    while clean < end {
+        let before = compact(&mut rig, order(clean..end, 0)).unwrap().before.get();
+        assert!((clean + 1..=clean + rig.options.compaction_keys as u64).contains(&before));
+        clean = before;
+    }
+
+    assert_eq!(contents(&mut rig, end), log[50..]);
+    rig.pass(Duration::from_secs(1));
+    assert!(rig.files(".segment").len() <= 2, "the old segments are gone");
+}
+
+#[test]
+fn a_power_loss_at_any_step_loses_no_keys_last_record() {
+    let log: Vec<_> = (0..300).map(|n| format!("{}={n:.<100}", n % 15)).collect();
+    let (mut rig, end) = holding(&log);
+    let (image, mut is_done) = (rig.memory.image(), false);
+    for operations in 0.. {
+        rig.memory.restore(&image);
+        rig.restart();
+        rig.memory.die_after(operations);
+        rig.submit(Command::Compact { copy: COPY, order: order(0..end, 0) });
+        rig.pass(Duration::from_secs(1));
+        is_done |=
+            rig.heard.iter().any(|it| matches!(it, Completion::Compacted { done: Some(_), .. }));
+        let has_died = rig.memory.has_died();
+
+        assert_eq!(rig.restart().copies[0].missing, []);
+        let left = contents(&mut rig, end);
+        assert!(
+            left.ends_with(&log[285..]) && (left.len() == 15 || !is_done),
+            "after {operations}"
+        );
+        if !has_died {
+            return assert!(is_done);
+        }
+    }
+}
+
+#[test]
+fn a_pass_is_given_up_if_history_is_missing_or_the_marks_change() {
+    let (mut rig, end) = holding(&long_log());
+    rig.submit(Command::Compact { copy: COPY, order: order(0..end, 0) });
+    (0..2).for_each(|_| _ = rig.work(Lane::Upkeep));
+    rig.queue(vec![Change::Mark { copy: COPY, marks: CompactionMarks::default() }]);
+    assert_eq!(outcome(&mut rig), None);
+    assert_eq!(contents(&mut rig, end), long_log());
+
+    rig.write(Change::Forget { copy: COPY, before: Offset::new(10) });
+    assert_eq!(compact(&mut rig, order(0..end, 0)), None);
+    assert_eq!(rig.read(0..end), Err(ReadError::Missing));
+    assert_eq!(rig.restart().copies[0].missing, [offsets(0..10)]);
+}
