@@ -90,11 +90,9 @@ impl Checks {
     /// Whether these offsets are the very next that a reader at this position should be given.
     pub fn comes_next(&self, id: PartitionId, position: Offset, offsets: &Range<Offset>) -> bool {
         let due = self.history(id).into_iter().flat_map(|history| history.from(position));
-        let mut skipped = due.take_while(|entry| entry.base < offsets.start);
+        let mut skipped = due.take_while(|entry| entry.base < offsets.start).peekable();
         offsets.contains(&position)
-            || position < offsets.start
-                && self.is_compacted(id)
-                && skipped.all(|entry| self.may_lack_whole(id, entry))
+            || skipped.peek().is_some() && skipped.all(|entry| self.may_lack_whole(id, entry))
     }
 
     /// Checks all that a copy holds, given from its start on.
