@@ -6,19 +6,21 @@ Sending, and encoding for the wire, are not counted.
 
 | brokers, partitions | 150, 30,000 | 500, 100,000 | 1,000, 200,000 | the same, first version |
 |---|---|---|---|---|
-| idle, each second | 4 | 10 | 21 | 31 |
-| every copy growing, each second | 5 | 24 | 94 | 890 |
-| create all partitions | 326 | 1,330 | 3,538 | 4,429 |
-| a broker dies: the longest step | 1.3 | 2.3 | 4.7 | 21 |
-| 15 more die: the longest step | 17 | 23 | 32 | 55 |
-| 9,600 repairs wait their turn, each second | 52 | 103 | 191 | 998 |
-| plan a drain | 14 | 18 | 28 | 340 |
-| status | 3 | 7 | 15 | 33 |
-| start from disk: the longest step | 32 | 124 | 401 | 551 |
+| idle, each second | 4 | 14 | 23 | 31 |
+| every copy growing, each second | 8 | 36 | 87 | 890 |
+| create all partitions | 451 | 1,813 | 3,919 | 4,429 |
+| a broker dies: the longest step | 2.0 | 2.9 | 4.6 | 21 |
+| the rest of a rack of 15: the longest step | 24 | 30 | 34 | 55 (for 16) |
+| their 9,000 repairs wait their turn, each second | 64 | 136 | 209 | 998 (for 9,600) |
+| plan a drain | 20 | 27 | 32 | 340 |
+| plan a rebalance onto 10 new brokers | 50 | 82 | 144 | 1,150 |
+| the same with every disk nearly full | 111 | 236 | 266 | 2,261 |
+| status | 4 | 9 | 17 | 33 |
+| start from disk: the longest step | 49 | 199 | 506 | 551 |
 | sent to each broker when one dies | 68 KB | 69 KB | 72 KB | 72 KB |
 | a snapshot | 1.7 MB | 5.8 MB | 11.7 MB | 11.7 MB |
 
-The machine's load differed between the runs: rows that no change touched moved by up to a third.
+The machine's load differed between the runs: rows that no change touched moved by up to a half.
 
 What the first version showed:
 
@@ -29,6 +31,9 @@ What the first version showed:
    Only a start from disk, or a snapshot, still builds it.
 3. **A dry run copied all the metadata.** It now runs on the real thing and is taken back.
 4. **Repair looked at every disk of every candidate broker.** It now ranks the brokers first.
+5. **A rebalance held the controller for seconds**, which the first benchmark missed, having nothing to
+   rebalance. Copies now go several at a time, relief looks at the 32 fullest disks, and a forecast stops
+   at 1,000 moves instead of 2,000.
 
 Avoided on paper: disk positions were to be part of the metadata. Pushing 1,000 brokers' positions to
 1,000 brokers every 2 s is quadratic, so they stay among the controllers (`notes.rs`).
@@ -37,5 +42,5 @@ What still grows faster than the work:
 
 - Every broker holds all the metadata. A death sends 72 KB to each, 72 MB in all, and a restart of the
   whole cluster 1,000 snapshots. Clients may ask any broker about any topic, so we accept it.
-- Creating a partition costs 11 µs in the small cluster and 18 µs in the large, and a size report about
-  three times as much. We suspect cache misses, and have not profiled it.
+- Creating a partition costs 15 µs in the small cluster and 20 µs in the large, and a size report about
+  twice as much. We suspect cache misses, and have not profiled it.

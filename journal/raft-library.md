@@ -23,7 +23,8 @@ What `raft` costs us:
 - It panics if told that a snapshot is applied before that is durable. The first test with a wiped
   follower found this.
 
-The set of voters is fixed by the configuration. A dead controller is replaced under its own id.
+The set of voters is fixed by the configuration. A dead controller is replaced under its own id. One
+becomes three by restarting all nodes with the longer list. Shrinking the set has not been tried.
 
 ## The guard
 
@@ -48,9 +49,11 @@ traffic goes on.
 ## Checks
 
 Seeded stories in `crates/controller/tests/stories/quorum.rs`: 300 seeds of kills, power cuts, one-way
-cuts, stragglers and spoilt disks in each test run, and 5,000 once. We took out five parts of the guard in
+cuts, stragglers and spoilt disks in each test run, and 5,000 once. We took out six parts of the guard in
 turn. Three made stories fail at once. The floor from other voters did not, and got a story that does.
-Not voting twice in a term is covered by no story: we found no way to reach it past the other parts.
+Skipping terms has only a unit test here; the simulator later showed that a fixed skip can give one term
+two leaders, so it is now drawn. Not voting twice in a term is covered by no story: we found no way to
+reach it past the other parts.
 
 Simulated time from the active controller's end to its successor's election, 300 seeds each, with 1 ms
 syncs and up to 2 ms of delay:

@@ -16,6 +16,7 @@ mod liveness;
 mod mover;
 mod operations;
 mod placement;
+mod relief;
 mod repair;
 mod status;
 mod topics;

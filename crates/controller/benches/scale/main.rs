@@ -36,14 +36,19 @@ fn costs(brokers: u32) {
     rig.run_for(2 * SECOND);
     measure(rig, "every copy growing, 2 s", |rig| rig.run_for(2 * SECOND));
     measure(rig, "a broker dies, 60 ms", |rig| kill(rig, 1..2));
-    measure(rig, "15 more of its rack die, 60 ms", |rig| kill(rig, (11..=151).step_by(10)));
+    measure(rig, "14 more of its rack die, 60 ms", |rig| kill(rig, (11..=141).step_by(10)));
     measure(rig, "status", |rig| drop(rig.ask(Request::Status)));
     rig.catching_up = false;
     rig.run_for(GRACE);
     measure(rig, "their repairs wait their turn, 2 s", |rig| rig.run_for(2 * SECOND));
     let drain = Operation::Drain { broker: NodeId::new(2), disk: None };
     measure(rig, "plan a drain", |rig| operate(rig, drain));
-    measure(rig, "plan a rebalance", |rig| operate(rig, Operation::Rebalance));
+    rig.running.extend((1..=10).map(|new| NodeId::new(brokers + new)));
+    rig.run_for(SECOND);
+    measure(rig, "plan a rebalance onto 10 new brokers", |rig| operate(rig, Operation::Rebalance));
+    rig.free_bytes /= 10;
+    rig.run_for(SECOND);
+    measure(rig, "the same with every disk nearly full", |rig| operate(rig, Operation::Rebalance));
     measure(rig, "restart and take over, 2 s", |rig| {
         rig.restart();
         rig.run_for(2 * SECOND);

@@ -19,6 +19,7 @@ const RACKS: u32 = 10;
 const STEP: Duration = Duration::from_millis(20);
 const STEPS_PER_HEARTBEAT: u64 = 10;
 const HEARTBEATS_PER_REPORT: u64 = 5;
+const DISK_BYTES: u64 = 4 << 40;
 const COPY_BYTES: u64 = 1 << 30;
 
 pub struct Rig {
@@ -34,6 +35,8 @@ pub struct Rig {
     changed: BTreeSet<PartitionId>,
     /// Whether copies that are behind catch up. If so, they do it at once.
     pub catching_up: bool,
+    /// On every disk.
+    pub free_bytes: u64,
     pub inbox: Vec<Event>,
     reply: Option<Reply>,
     pub cost: Cost,
@@ -60,6 +63,7 @@ impl Rig {
             copies: BTreeMap::new(),
             changed: BTreeSet::new(),
             catching_up: true,
+            free_bytes: DISK_BYTES / 2,
             inbox: Vec::new(),
             reply: None,
             cost: Cost::default(),
@@ -223,7 +227,7 @@ impl Rig {
                 .filter(|it| !known.disks.contains_key(it))
                 .map(arrival)
                 .collect(),
-            disks: disks.map(|disk| disk_report(disk, self.steps)).collect(),
+            disks: disks.map(|disk| disk_report(disk, self.steps, self.free_bytes)).collect(),
             unreadable: Vec::new(),
             proposals,
             candidates: Vec::new(),
@@ -237,9 +241,9 @@ fn arrival(disk: DiskId) -> Arrival {
     Arrival { disk, path, opening, position: 0, closed_by: None, lossy: false, damaged: Vec::new() }
 }
 
-fn disk_report(disk: DiskId, position: u64) -> DiskReport {
+fn disk_report(disk: DiskId, position: u64, free_bytes: u64) -> DiskReport {
     let (opening, state) = (Nonce::default(), DiskState::Online);
-    DiskReport { disk, opening, state, position, total_bytes: 4 << 40, free_bytes: 2 << 40 }
+    DiskReport { disk, opening, state, position, total_bytes: DISK_BYTES, free_bytes }
 }
 
 fn from_broker(from: NodeId, message: FromBroker) -> Event {

@@ -133,6 +133,13 @@ impl<'a> Mover<'a> {
         self.started.push(id);
     }
 
+    /// Moves one copy of a partition that is at rest, for the balancer.
+    pub fn shift(&mut self, id: PartitionId, from: Place, to: Place) {
+        let mut places = target_places(self.draft.partition(id));
+        places.iter_mut().filter(|place| **place == from).for_each(|place| *place = to);
+        self.start(id, &places, MoveReason::Balance);
+    }
+
     /// Where a copy should go that joins those `staying`, perhaps in place of one `leaving`.
     pub fn find_home(
         &self,

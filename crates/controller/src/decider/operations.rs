@@ -9,12 +9,13 @@ use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Operation, Place, Plan};
 
-use super::balance::{Tolerance, plan_balance};
+use super::balance::{Tolerance, even_out_everything};
 use super::draft::Draft;
 use super::index::place;
 use super::leadership::elect_preferred;
 use super::mover::{Mover, Queue, describe_move, target_places};
 use super::placement::listed_disks;
+use super::relief::relieve_filling_disks;
 use super::repair::{evacuate, places_of};
 use super::topics::check_brokers;
 use super::{Decider, Outcome, reject};
@@ -22,7 +23,7 @@ use crate::notes::Note;
 use crate::rules::{self, Fitness};
 
 /// A forecast of a rebalance stops here, so that it does not hold up a failover.
-const LONGEST_FORECAST: usize = 2000;
+const LONGEST_FORECAST: usize = 1000;
 
 impl Decider {
     pub(super) fn operate(
@@ -214,7 +215,8 @@ impl Decider {
         self.draft.note(Note::Rebalancing(true));
         let trial = self.draft.begin_trial();
         let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
-        plan_balance(&mut mover, Tolerance::AT_WORK, LONGEST_FORECAST);
+        relieve_filling_disks(&mut mover, LONGEST_FORECAST);
+        even_out_everything(&mut mover, Tolerance::AT_WORK, LONGEST_FORECAST);
         let mut plan = plan_of(mover.draft, &mover.started);
         self.draft.end_trial(trial);
         if let pinned @ 1.. = self.draft.notes().pinned_count() {

@@ -328,3 +328,19 @@ fn a_seed_replays_exactly() {
     let (first, second) = (torment(7), torment(7));
     assert_eq!((first.now, first.history), (second.now, second.history));
 }
+
+#[test]
+fn one_controller_becomes_three_by_a_restart_with_the_longer_list() {
+    let mut world = World::with_brokers(3);
+    world.create_topic("scans", 1);
+    world.kill(world.active().unwrap());
+
+    world.add_controller();
+    world.add_controller();
+    world.controller_ids().into_iter().rev().for_each(|id| {
+        world.start(id);
+        world.run_for(seconds(10));
+    });
+
+    assert!(world.controller_ids().iter().all(|&id| has_topic(&world, id, "scans")));
+}

@@ -38,12 +38,11 @@ impl World {
     }
 
     pub fn new(seed: u64, controllers: u32, brokers: u32, settings: Settings) -> Self {
-        let voter = || Voter { disk: MemoryFileSystem::new(), sync_time: millis(1), process: None };
         let mut world = Self {
             now: Instant::default(),
             rng: StdRng::seed_from_u64(seed),
             settings,
-            controllers: (1..=controllers).map(|n| (NodeId::new(1000 + n), voter())).collect(),
+            controllers: BTreeMap::new(),
             brokers: BTreeMap::new(),
             cuts: BTreeSet::new(),
             paused: BTreeSet::new(),
@@ -56,10 +55,16 @@ impl World {
             arrivals: BTreeMap::new(),
             serial: 0,
         };
+        (0..controllers).for_each(|_| world.add_controller());
         world.controller_ids().into_iter().for_each(|id| world.start(id));
         (0..brokers).for_each(|_| world.add_broker(None));
         world.run_for(seconds(2));
         world
+    }
+
+    pub fn add_controller(&mut self) {
+        let voter = Voter { disk: MemoryFileSystem::new(), sync_time: millis(1), process: None };
+        self.controllers.insert(NodeId::new(1001 + self.controllers.len() as u32), voter);
     }
 
     pub fn add_broker(&mut self, rack: Option<&str>) {
