@@ -9,12 +9,26 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::coverage::Coverage;
+use crate::faults::DELICATE_MOMENTS;
 use crate::log;
 use crate::run::{Outcome, run};
 
 /// One seed in this many is run twice, to show that it replays exactly.
 const REPLAYED_ONE_IN: u64 = 50;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Besides the delicate moments.
+const RARE_EVENTS: [&str; 9] = [
+    "disk: found rot",
+    "disk: reopened with damage",
+    "disk: reported full",
+    "fault: older disk",
+    "fault: wipe",
+    "fault: wipe of a controller",
+    "move: cancelled",
+    "node: died during recovery",
+    "produce: a retry was acknowledged",
+];
 
 thread_local! {
     static LAST_PANIC: RefCell<String> = const { RefCell::new(String::new()) };
@@ -68,6 +82,9 @@ impl Campaign {
             let result =
                 panic::catch_unwind(|| run_and_replay(seed)).map_err(|_| LAST_PANIC.take());
             let mut findings = findings.lock().expect("no seed runs under the lock");
+            if result.is_err() {
+                eprintln!("seed {seed} has failed");
+            }
             findings.add(seed, result);
             if findings.failures.len() >= self.most_failures {
                 return;
@@ -81,6 +98,12 @@ impl Campaign {
 }
 
 impl Findings {
+    /// The rare events that so many seeds should have reached, and did not.
+    pub fn unreached(&self) -> Vec<&'static str> {
+        let due = DELICATE_MOMENTS.into_iter().chain(RARE_EVENTS).filter(|_| self.passed >= 1000);
+        due.filter(|event| self.coverage.times(event) == 0).collect()
+    }
+
     fn add(&mut self, seed: u64, result: Result<Outcome, String>) {
         match result {
             Ok(outcome) => {

@@ -22,7 +22,7 @@ use crate::agenda::{micros, millis, seconds};
 use crate::world::{Sim, Weather};
 
 /// The moments at which a fault is most likely to find a bug, by their names in the coverage.
-const DELICATE_MOMENTS: [&str; 13] = [
+pub const DELICATE_MOMENTS: [&str; 13] = [
     "election: of an in-sync copy",
     "election: of an eligible copy",
     "election: by comparison",

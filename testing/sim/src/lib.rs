@@ -5,6 +5,7 @@
 //! - [`checks`] watch every wire and disk, and panic at the first broken promise.
 //! - [`run`] draws a cluster, a workload and [`faults`] from a seed; a [`Campaign`] runs many.
 //! - [`story`] is for scenarios written by hand.
+//! - A [`LongMove`] leaves out storage, so as to move terabytes.
 
 pub mod agenda;
 mod campaign;
@@ -14,6 +15,7 @@ mod coverage;
 mod dice;
 pub mod faults;
 pub mod log;
+mod long_move;
 mod plan;
 mod run;
 mod setup;
@@ -23,6 +25,7 @@ pub mod world;
 pub use campaign::{Campaign, Findings};
 pub use coverage::Coverage;
 pub use dice::Dice;
+pub use long_move::LongMove;
 pub use run::{Outcome, run};
 pub use setup::Setup;
 pub use world::Sim;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use clap::{Args, Parser};
-use hawser_sim::{Campaign, log};
+use hawser_sim::{Campaign, LongMove, log};
 use tracing::Level;
 
 /// A broken promise can be very long. A replay prints all of it.
@@ -37,6 +37,18 @@ enum Command {
         /// `info` shows faults and metadata, `debug` all that is sent, `trace` also its arrival.
         #[arg(long, default_value_t = Level::INFO)]
         log: Level,
+    },
+    /// Moves a huge, busy copy over disks and links that are only modelled.
+    LongMove {
+        #[arg(long, default_value_t = 2000)]
+        history_gb: u64,
+        #[arg(long, default_value_t = 50)]
+        live_mb_per_s: u64,
+        #[arg(long, default_value_t = 1000)]
+        disk_mb_per_s: u64,
+        /// Into the target.
+        #[arg(long, default_value_t = 1250)]
+        link_mb_per_s: u64,
     },
     /// Plants each known bug in a scratch copy of the source, and shows that a run catches it.
     Plant {
@@ -70,6 +82,16 @@ fn main() -> anyhow::Result<ExitCode> {
             println!("{}seed {seed} passed, with trace {:016x}", outcome.coverage, outcome.trace);
             true
         }
+        Command::LongMove { history_gb, live_mb_per_s, disk_mb_per_s, link_mb_per_s } => {
+            let long_move = LongMove {
+                history_bytes: history_gb * 1_000_000_000,
+                live_bytes_per_s: live_mb_per_s * 1_000_000,
+                disk_bytes_per_s: disk_mb_per_s * 1_000_000,
+                target_link_bytes_per_s: link_mb_per_s * 1_000_000,
+            };
+            println!("{}", long_move.run());
+            true
+        }
         Command::Plant { bugs, seeds } => plant::plant(&bugs, seeds)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -92,5 +114,9 @@ fn wage(seeds: std::ops::Range<u64>, time_limit: Duration, limits: &Limits) -> b
         findings.simulated.as_secs_f64() / 3600.0,
         began.elapsed().as_secs_f64(),
     );
-    findings.failures.is_empty()
+    let unreached = findings.unreached();
+    if !unreached.is_empty() {
+        println!("but no seed ever reached these, so they went untested: {unreached:?}");
+    }
+    findings.failures.is_empty() && unreached.is_empty()
 }

@@ -3,9 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::NodeId;
+use hawser_broker::Config;
+use hawser_model::metadata::Address;
+use hawser_model::{NodeId, Nonce};
 
 use crate::agenda::{micros, millis};
+
+pub const CLUSTER_NAME: &str = "simulated";
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -46,6 +50,21 @@ impl Default for Setup {
 }
 
 impl Setup {
+    pub fn broker_config(&self, id: NodeId, boot: Nonce) -> Config {
+        let address = |port| Address { host: format!("node-{id}"), port };
+        Config {
+            cluster: CLUSTER_NAME.to_owned(),
+            id,
+            boot,
+            rack: id.get().checked_rem(self.racks).map(|rack| format!("rack-{rack}")),
+            kafka: address(9092),
+            peer: address(9093),
+            http_port: 0,
+            controllers: self.controllers().collect(),
+            settings: self.broker.clone(),
+        }
+    }
+
     pub fn brokers(&self) -> impl Iterator<Item = NodeId> + use<> {
         (1..=self.brokers).map(NodeId::new)
     }

@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use hawser_broker::{Broker, Config, DiskSlot, Effect, Event};
-use hawser_model::metadata::Address;
+use hawser_broker::{Broker, DiskSlot, Effect, Event};
 use hawser_model::{Instant, NodeId, Nonce, Now};
 use tracing::info;
 
 use super::drive::OpenDisk;
-use super::node::CLUSTER_NAME;
 use super::{Bay, Sim};
 
 pub struct BrokerRole {
@@ -37,18 +35,7 @@ impl Sim {
     }
 
     pub(super) fn start_broker(&mut self, id: NodeId) {
-        let address = |port| Address { host: format!("node-{id}"), port };
-        let config = Config {
-            cluster: CLUSTER_NAME.to_owned(),
-            id,
-            boot: Nonce::new(self.dice.seed()),
-            rack: id.get().checked_rem(self.setup.racks).map(|rack| format!("rack-{rack}")),
-            kafka: address(9092),
-            peer: address(9093),
-            http_port: 0,
-            controllers: self.setup.controllers().collect(),
-            settings: self.setup.broker.clone(),
-        };
+        let config = self.setup.broker_config(id, Nonce::new(self.dice.seed()));
         self.process(id).broker = Some(BrokerRole {
             machine: Broker::new(config, self.clocks(id)),
             inbox: Vec::new(),

@@ -16,9 +16,8 @@ use super::{Action, Bay, Drive, Sim};
 use crate::agenda::{Time, micros, millis, seconds};
 use crate::dice::Dice;
 use crate::log;
-use crate::setup::Setup;
+use crate::setup::{CLUSTER_NAME, Setup};
 
-pub const CLUSTER_NAME: &str = "simulated";
 pub const FIRST_WALL_MILLIS: i64 = 1_800_000_000_000;
 /// How long a process that is asked to stop has, before it is killed.
 const STOP_GRACE: Duration = seconds(20);

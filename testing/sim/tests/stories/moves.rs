@@ -1,6 +1,7 @@
 //! Moves end, whatever dies on the way, and cost neither records nor in-sync copies.
 
 use hawser_protocol::peer::admin::{Place, Request};
+use hawser_sim::LongMove;
 
 use crate::stage::*;
 
@@ -196,4 +197,24 @@ fn a_move_survives_any_death_as_the_old_copy_leaves() {
 #[test]
 fn a_move_survives_any_death_as_the_old_copy_is_deleted() {
     survives_any_death_at("log: copy deleted");
+}
+
+#[test]
+fn a_large_busy_copy_arrives_even_with_a_fifth_of_the_bandwidth_to_spare() {
+    const MB: u64 = 1_000_000;
+    // Live writes take 50 MB/s of the link, and 100 MB/s of each disk. The history
+    // has grown to 13 GB by the time that the move begins.
+    for (disk, link, most_seconds) in [(1000, 1250, 65), (1000, 60, 1600), (120, 1250, 900)] {
+        let plan = LongMove {
+            history_bytes: 10_000 * MB,
+            live_bytes_per_s: 50 * MB,
+            disk_bytes_per_s: disk * MB,
+            target_link_bytes_per_s: link * MB,
+        };
+        let report = plan.run();
+
+        assert!(report.took <= seconds(most_seconds), "{report}");
+        assert_eq!((report.fewest_in_sync, report.refused_writes), (3, 0));
+        assert!(report.most_under_way_bytes <= 16 * MB);
+    }
 }

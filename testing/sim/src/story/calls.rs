@@ -1,0 +1,261 @@
+//! A story's requests: one at a time, each on a connection of its own, to the broker that it names.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use hawser_model::{NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_protocol::batch::{Batch, Builder, Stamp, Submitted};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::client::Call;
+use hawser_protocol::kafka::messages::ProduceRequest;
+use hawser_protocol::peer::admin::{self, Operation, Rejection};
+
+use super::PATIENCE;
+use crate::agenda::{millis, seconds};
+use crate::clients::requests::{self, EARLIEST, LATEST, NO_EPOCH, Want};
+use crate::clients::{Client, Port};
+use crate::world::{FIRST_WALL_MILLIS, Reply, Sim};
+
+/// How long a broker may hold on to a write.
+const WRITE_TIMEOUT: Duration = seconds(10);
+const RECORD_AGE_MILLIS: i64 = 2 * 24 * 3_600_000;
+
+/// A request on a connection of its own, whose answer may be waited for later.
+#[derive(Clone, Default)]
+pub struct Pending(Rc<RefCell<Option<Reply>>>);
+
+/// A batch for a partition, which can be sent any number of times.
+#[derive(Clone)]
+pub struct Parcel {
+    pub partition: PartitionId,
+    pub batch: Submitted,
+}
+
+/// An idempotent producer's identity and sequence, for one partition.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    partition: PartitionId,
+    stamp: Stamp,
+}
+
+/// A lost connection reads as [`ErrorCode::NetworkException`].
+pub type Answer<T> = Result<T, ErrorCode>;
+
+impl Client for Pending {
+    fn tick(&mut self, _port: &mut Port) -> Duration {
+        seconds(365 * 24 * 3600)
+    }
+
+    fn receive(&mut self, _port: &mut Port, reply: Reply) {
+        self.0.replace(Some(reply));
+    }
+}
+
+impl Pending {
+    pub fn is_answered(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+}
+
+impl Parcel {
+    /// One record, from no idempotent producer. No two parcels may have the same value.
+    pub fn plain(partition: PartitionId, value: &str) -> Self {
+        Self::built(Builder::new(), partition, None, Some(value))
+    }
+
+    /// Like a scan from a truck that was out of reach, its record is old.
+    fn built(
+        builder: Builder,
+        partition: PartitionId,
+        key: Option<&str>,
+        value: Option<&str>,
+    ) -> Self {
+        let time = Timestamp::new(FIRST_WALL_MILLIS - RECORD_AGE_MILLIS);
+        Self {
+            partition,
+            batch: builder.record(time, key.map(str::as_bytes), value.map(str::as_bytes)).finish(),
+        }
+    }
+}
+
+impl Sender {
+    /// Its next batch, of one record.
+    pub fn pack(&mut self, value: &str) -> Parcel {
+        self.pack_record(None, Some(value))
+    }
+
+    /// Without a value it is a tombstone.
+    pub fn pack_keyed(&mut self, key: &str, value: Option<&str>) -> Parcel {
+        self.pack_record(Some(key), value)
+    }
+
+    fn pack_record(&mut self, key: Option<&str>, value: Option<&str>) -> Parcel {
+        let builder = Builder::new().producer(self.stamp);
+        self.stamp.sequence = self.stamp.sequence.map(|sequence| sequence.plus(1));
+        Parcel::built(builder, self.partition, key, value)
+    }
+
+    /// The same producer in its next epoch.
+    pub fn reborn(&self) -> Self {
+        let epoch = ProducerEpoch::new(self.stamp.epoch.get() + 1);
+        Self { stamp: Stamp { epoch, sequence: Some(Sequence::ZERO), ..self.stamp }, ..*self }
+    }
+}
+
+fn outcome<T>(code: i16, value: impl FnOnce() -> T) -> Answer<T> {
+    ErrorCode::try_from_code(code).map_or_else(|| Ok(value()), Err)
+}
+
+fn offset(wire: i64) -> Offset {
+    Offset::from_wire(wire).expect("a success comes with an offset")
+}
+
+impl Sim {
+    pub fn begin<R: Call>(&mut self, node: NodeId, request: &R, version: i16) -> Pending {
+        let pending = Pending::default();
+        let client = self.add_client(pending.clone());
+        self.call((client, node), request, version, WRITE_TIMEOUT * 3);
+        pending
+    }
+
+    pub fn finish<R: Call>(&mut self, pending: &Pending) -> Answer<R::Response> {
+        self.run_until(|_| pending.is_answered());
+        pending.0.borrow().as_ref().and_then(Reply::to::<R>).ok_or(ErrorCode::NetworkException)
+    }
+
+    pub fn request<R: Call>(
+        &mut self,
+        node: NodeId,
+        request: &R,
+        version: i16,
+    ) -> Answer<R::Response> {
+        let pending = self.begin(node, request, version);
+        self.finish::<R>(&pending)
+    }
+
+    pub fn sender(&mut self, partition: PartitionId) -> Sender {
+        let id = self.insist(partition, |sim, node| {
+            let response = sim.request(node, &requests::new_producer(), 5)?;
+            outcome(response.error_code, || ProducerId::from_wire(*response.producer_id))
+        });
+        let (id, sequence) = (id.expect("an id"), Some(Sequence::ZERO));
+        Sender { partition, stamp: Stamp { id, epoch: ProducerEpoch::new(0), sequence } }
+    }
+
+    pub fn send(&mut self, node: NodeId, parcel: &Parcel) -> Pending {
+        let target = self.target(parcel.partition);
+        self.begin(node, &requests::produce(&[(&target, &parcel.batch)], WRITE_TIMEOUT), 13)
+    }
+
+    /// Waits for the answer to a [`Self::send`], which is the batch's offset.
+    pub fn receipt(&mut self, pending: &Pending) -> Answer<u64> {
+        let response = self.finish::<ProduceRequest>(pending)?;
+        let result = &response.responses[0].partition_responses[0];
+        outcome(result.error_code, || offset(result.base_offset).get())
+    }
+
+    /// One try, at one broker.
+    pub fn write_at(&mut self, node: NodeId, parcel: &Parcel) -> Answer<u64> {
+        let pending = self.send(node, parcel);
+        self.receipt(&pending)
+    }
+
+    /// Retries at whoever leads, until it is acknowledged.
+    #[track_caller]
+    pub fn write(&mut self, parcel: &Parcel) -> u64 {
+        self.insist(parcel.partition, |sim, node| sim.write_at(node, parcel))
+    }
+
+    pub fn end_offset_at(&mut self, node: NodeId, id: PartitionId) -> Answer<u64> {
+        self.list_offset(node, id, LATEST).map(Offset::get)
+    }
+
+    #[track_caller]
+    pub fn start_offset(&mut self, id: PartitionId) -> u64 {
+        self.insist(id, |sim, node| sim.list_offset(node, id, EARLIEST)).get()
+    }
+
+    /// The value of every record that the partition still has.
+    #[track_caller]
+    pub fn consume(&mut self, id: PartitionId) -> Vec<String> {
+        let mut values = Vec::new();
+        for batch in self.consume_batches(id) {
+            let records = batch.records().expect("well-formed records");
+            let text = |value| String::from_utf8_lossy(value).into_owned();
+            values.extend(records.iter().filter_map(|record| record.value.map(text)));
+        }
+        values
+    }
+
+    #[track_caller]
+    pub fn consume_batches(&mut self, id: PartitionId) -> Vec<Batch> {
+        let end = self.insist(id, |sim, node| sim.list_offset(node, id, LATEST));
+        let (mut next, mut batches) = (Offset::new(self.start_offset(id)), Vec::new());
+        while next < end {
+            batches.extend(self.insist(id, |sim, node| sim.fetch_at(node, id, next.get())));
+            next = batches.last().map_or(next, |last: &Batch| last.header.end());
+        }
+        batches
+    }
+
+    pub fn fetch_at(&mut self, node: NodeId, id: PartitionId, offset: u64) -> Answer<Vec<Batch>> {
+        let want = Want { offset: Offset::new(offset), leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
+        let request = requests::fetch(&[(&self.target(id), want)], millis(100));
+        let data = self.request(node, &request, 16)?.responses.remove(0).partitions.remove(0);
+        outcome(data.error_code, || {
+            Batch::parse_all(data.records.unwrap_or_default()).expect("intact")
+        })
+    }
+
+    /// Asks a broker that is up.
+    pub fn operate(&mut self, operation: Operation) -> Result<(), Rejection> {
+        let node = self.setup.brokers().find(|node| self.is_ready(*node)).expect("a broker is up");
+        let id =
+            self.ask(node, admin::Request::Operate { operations: vec![operation], dry_run: false });
+        self.run_until(|sim| sim.answer_to(id).is_some());
+        match self.answer_to(id) {
+            Some(Some(admin::Reply::Plans(plans))) => plans[0].clone().map(drop),
+            other => panic!("an operation was answered with {other:?}"),
+        }
+    }
+
+    /// With a producer of its own for each, so that it does not matter what came before.
+    pub(crate) fn write_to_every_partition(&mut self) {
+        let lasting = self.cluster().topics().filter(|topic| topic.name.starts_with("lasting"));
+        let ids: Vec<PartitionId> =
+            lasting.flat_map(|it| it.partitions().map(|(id, _)| id)).collect();
+        for id in ids {
+            let parcel = self.sender(id).pack_keyed("last", Some("last"));
+            self.write(&parcel);
+        }
+    }
+
+    fn list_offset(&mut self, node: NodeId, id: PartitionId, timestamp: i64) -> Answer<Offset> {
+        let response =
+            self.request(node, &requests::list_offset(&self.target(id), timestamp), 7)?;
+        let result = &response.topics[0].partitions[0];
+        outcome(result.error_code, || offset(result.offset))
+    }
+
+    /// Tries whoever leads a partition, for as long as a client would retry.
+    #[track_caller]
+    fn insist<T>(
+        &mut self,
+        id: PartitionId,
+        mut attempt: impl FnMut(&mut Self, NodeId) -> Answer<T>,
+    ) -> T {
+        let began = self.now();
+        loop {
+            let leader = self.leader(id).ok_or(ErrorCode::LeaderNotAvailable);
+            match leader.and_then(|leader| attempt(self, leader)) {
+                Ok(value) => return value,
+                Err(code) => {
+                    let may_retry = code.is_retriable() && self.now() - began < PATIENCE;
+                    assert!(may_retry, "{id} still answers {code:?}");
+                }
+            }
+            self.run_for(millis(100));
+        }
+    }
+}
