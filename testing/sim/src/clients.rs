@@ -23,7 +23,7 @@ use hawser_protocol::kafka::client::Call;
 pub use self::admin::{Admin, TopicPlan};
 pub use self::committed_reader::committed_reader;
 pub use self::consumer::Consumer;
-pub use self::member::member;
+pub use self::member::{member, onlooker};
 pub use self::operator::Operator;
 pub use self::prober::Prober;
 pub use self::producer::Producer;

@@ -80,6 +80,8 @@ fn add_coordinated_clients(sim: &mut Sim, transactional_ids: u32, group_members:
     }
     for (group, members) in ["classic", "consumer"].into_iter().zip(group_members) {
         scripts.extend((0..members).map(|_| clients::member(group, group == "classic", dice)));
+        let watched = sim.setup.brokers().filter(|_| members > 0);
+        scripts.extend(watched.map(|broker| clients::onlooker(group, broker, dice)));
     }
     for script in scripts {
         sim.add_client(script);

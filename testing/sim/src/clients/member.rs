@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_model::NodeId;
 use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
 use hawser_protocol::kafka::messages::sync_group_request::SyncGroupRequestAssignment;
 use hawser_protocol::kafka::messages::{
@@ -55,6 +56,26 @@ pub fn member(group: &str, is_classic: bool, dice: &mut Dice) -> Script {
                 Err(code) => member.rejoin_after(code),
             }
             member.actor.rest(millis(600)).await;
+        }
+    })
+}
+
+/// Keeps asking one broker for a group's offset, whether or not that is its coordinator. A client
+/// with old news does the same, and must never be told an old offset.
+pub fn onlooker(group: &str, broker: NodeId, dice: &mut Dice) -> Script {
+    let group = StrBytes::from_string(group.to_owned());
+    Script::new("onlooker", dice, async move |mut actor| {
+        let (_, target) = actor.partitions().await.swap_remove(0);
+        let request = requests::offset_fetch(&group, &target);
+        while !actor.is_finishing() {
+            let group = group.clone();
+            let floor = actor.with(move |port| port.sim.checks.offsets.floor(&group)).await;
+            let response = actor.attempt(&Role::Broker(broker), &request, 7).await;
+            if let Some(response) = response.filter(|it| requests::offset_fetch_code(it) == 0) {
+                let read = response.topics[0].partitions[0].committed_offset;
+                actor.with(move |port| port.sim.checks.offsets.read(read, floor)).await;
+            }
+            actor.rest(seconds(1)).await;
         }
     })
 }

@@ -59,6 +59,7 @@ pub enum Role {
     GroupCoordinator(StrBytes),
     TransactionCoordinator(StrBytes),
     Leader(PartitionId),
+    Broker(NodeId),
 }
 
 impl Script {
@@ -207,6 +208,7 @@ impl Actor {
                 (Some(node), _) => return *node,
                 (None, Role::GroupCoordinator(key)) => self.find_coordinator(0, key).await,
                 (None, Role::TransactionCoordinator(key)) => self.find_coordinator(1, key).await,
+                (None, Role::Broker(node)) => Some(node),
                 (None, Role::Leader(id)) => self.with(move |port| port.sim.leader(id)).await,
             };
             match found {
