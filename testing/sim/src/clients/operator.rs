@@ -13,14 +13,16 @@ pub struct Operator {
     pause: Duration,
     /// Whether it changes how many copies a partition has. It never goes below two.
     resizes: bool,
+    /// What lifts each drain that it has ordered.
+    undrains: Vec<Operation>,
 }
 
 impl Operator {
     pub fn new(pause: Duration, resizes: bool) -> Self {
-        Self { pause, resizes }
+        Self { pause, resizes, undrains: Vec::new() }
     }
 
-    fn choose(&self, sim: &mut Sim) -> Option<Operation> {
+    fn choose(&mut self, sim: &mut Sim) -> Option<Operation> {
         let cluster = sim.cluster().clone();
         let (id, partition) = sim.dice.pick(cluster.partitions())?;
         let member = *sim.dice.pick(&partition.members)?;
@@ -37,8 +39,17 @@ impl Operator {
             }
             12 => Operation::ElectPreferred(id),
             13 => Operation::Rebalance,
-            _ => drain(sim, broker, disk),
+            _ => self.drain(sim, broker, disk),
         })
+    }
+
+    /// Each drain is lifted a little later, finished or not.
+    fn drain(&mut self, sim: &mut Sim, broker: NodeId, disk: DiskId) -> Operation {
+        let disk = sim.dice.chance(0.5).then_some(disk);
+        let lasts = sim.dice.time(Duration::from_millis(200)..Duration::from_secs(6));
+        self.undrains.push(Operation::Undrain { broker, disk });
+        sim.after(lasts, move |sim| operate(sim, Operation::Undrain { broker, disk }));
+        Operation::Drain { broker, disk }
     }
 
     fn reassignment(&self, sim: &mut Sim, partition: PartitionId, copies: usize) -> Operation {
@@ -47,14 +58,6 @@ impl Operator {
         brokers.truncate(if resizes { sim.dice.number(2..=4) } else { copies });
         Operation::Reassign { partition, brokers, may_change_copies: resizes }
     }
-}
-
-/// Each drain is lifted a little later, finished or not.
-fn drain(sim: &mut Sim, broker: NodeId, disk: DiskId) -> Operation {
-    let disk = sim.dice.chance(0.5).then_some(disk);
-    let lasts = sim.dice.time(Duration::from_millis(200)..Duration::from_secs(6));
-    sim.after(lasts, move |sim| operate(sim, Operation::Undrain { broker, disk }));
-    Operation::Drain { broker, disk }
 }
 
 fn operate(sim: &mut Sim, operation: Operation) {
@@ -66,9 +69,10 @@ fn operate(sim: &mut Sim, operation: Operation) {
 
 impl Client for Operator {
     fn tick(&mut self, port: &mut Port) -> Duration {
-        if !port.is_finishing()
-            && let Some(operation) = self.choose(port.sim)
-        {
+        if port.is_finishing() {
+            // The storm may have swallowed one, and left a lost copy with nowhere to be rebuilt.
+            self.undrains.iter().for_each(|undrain| operate(port.sim, undrain.clone()));
+        } else if let Some(operation) = self.choose(port.sim) {
             operate(port.sim, operation);
         }
         port.sim.dice.time(self.pause / 16..self.pause * 4)
