@@ -16,11 +16,12 @@ import traceback
 import zlib
 from concurrent import futures
 
-from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
 SCANS, LEDGER = "scans", "ledger"
 PRODUCERS, MEMBERS = 2, 2
 REQUEST_TIMEOUT_S = 2
+COORDINATOR_MOVED = (KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_NOT_AVAILABLE)
 
 COMMON = {
     "bootstrap.servers": sys.argv[1],
@@ -196,17 +197,24 @@ def read_in_group(name, group):
         "heartbeat.interval.ms": 1000,
     }
     consumer = Consumer(READING | settings)
-    consumer.subscribe([SCANS], on_assign=assigned)
     while True:
-        poll(name, consumer)
+        consumer.subscribe([SCANS], on_assign=assigned)
+        while poll(name, consumer):
+            pass
+        # librdkafka does not ask again for the offsets that it missed, until it is reassigned.
+        consumer.unsubscribe()
 
 
 def poll(name, consumer):
+    """False if the group's coordinator had moved when it was asked for offsets."""
     message = consumer.poll(0.1)
     if message is None:
-        return
+        return True
     if message.error():
-        return note("complaint", client=name, error=str(message.error()))
+        if message.error().code() in COORDINATOR_MOVED:
+            return False
+        note("complaint", client=name, error=str(message.error()))
+        return True
     note(
         "read",
         reader=name,
@@ -215,6 +223,7 @@ def poll(name, consumer):
         record=dict(message.headers())["tag"].decode(),
         digest=zlib.crc32(message.value()),
     )
+    return True
 
 
 def start(role, name, *arguments):
