@@ -9,8 +9,3 @@ pub mod nemesis;
 pub mod record;
 pub mod trial;
 mod wire;
-
-/// What the broker does not do yet.
-fn without(feature: &str) -> bool {
-    ["compaction"].contains(&feature)
-}

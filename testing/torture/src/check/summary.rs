@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use super::facts::Facts;
-use crate::history::{Event, Outcome};
+use crate::history::{Cleanup, Event, Outcome};
 
 #[derive(Debug, Default)]
 pub struct Summary {
@@ -26,6 +26,14 @@ impl Summary {
         let repeats = facts.writes.values().map(|write| write.acks.len().saturating_sub(1) as u64);
         summary.counts.insert("repeats", repeats.sum());
         summary.counts.insert("copies", facts.copies.len() as u64);
+        for (partition, served) in &facts.served {
+            let gone = (served.log.end as u64).saturating_sub(served.log.records.len() as u64);
+            let name = match facts.cleanup(partition) {
+                Cleanup::Compact => "compacted",
+                Cleanup::Expire | Cleanup::KeepAll => "expired",
+            };
+            *summary.counts.entry(name).or_default() += gone;
+        }
         summary
     }
 

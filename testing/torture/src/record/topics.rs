@@ -102,11 +102,11 @@ impl Topic {
         match self.cleanup {
             Cleanup::KeepAll => &[("segment.ms", "5000")],
             Cleanup::Expire => &[("segment.ms", "1000"), ("retention.ms", "3000")],
-            Cleanup::Compact if crate::without("compaction") => &[],
             Cleanup::Compact => &[
                 ("segment.ms", "1000"),
                 ("cleanup.policy", "compact"),
                 ("delete.retention.ms", "1000"),
+                ("min.cleanable.dirty.ratio", "0.1"),
             ],
         }
     }
