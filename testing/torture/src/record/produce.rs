@@ -53,7 +53,7 @@ impl Channel {
     /// Notes its records as sent.
     pub fn make_batch(&mut self, writer: &str, stamp: Stamp) -> Batch {
         let count = rand::random_range(1..=3);
-        let payloads: Vec<Payload> = (0..count).map(|_| self.make_payload(writer)).collect();
+        let payloads: Vec<Payload> = (0..count).map(|_| self.make_payload(writer, stamp)).collect();
         for Payload { tag, key, value } in &payloads {
             self.site.pen.write(Event::Sent {
                 record: tag.clone(),
@@ -67,7 +67,7 @@ impl Channel {
         Batch { tags: payloads.into_iter().map(|payload| payload.tag).collect(), bytes }
     }
 
-    fn make_payload(&mut self, writer: &str) -> Payload {
+    fn make_payload(&mut self, writer: &str, stamp: Stamp) -> Payload {
         let mut rng = rand::rng();
         self.records_made += 1;
         let is_keyed = self.partition.topic == topics::LATEST;
@@ -75,9 +75,14 @@ impl Channel {
         let most_bytes = if rng.random_ratio(1, 1000) { 300_000 } else { 500 };
         let mut value = vec![0; rng.random_range(1..most_bytes)];
         rng.fill(&mut value[..]);
+        let tag = Tag::new(writer, self.records_made);
+        // A write that is never retried may land unseen, and so must not replace another's value.
+        let is_retried = stamp.producer != Stamp::NONE.producer;
+        let key =
+            if is_retried { format!("key-{}", skewed_key(&mut rng)) } else { tag.to_string() };
         Payload {
-            tag: Tag::new(writer, self.records_made),
-            key: is_keyed.then(|| format!("key-{}", skewed_key(&mut rng))),
+            tag,
+            key: is_keyed.then_some(key),
             value: (!is_keyed || rng.random_ratio(3, 4)).then(|| value.into()),
         }
     }
