@@ -1,0 +1,51 @@
+# Bugs that the simulator found
+
+None of these lost an acknowledged record. Seeds are not given, since a seed means one run on one commit only.
+
+## A leader and its follower waited for each other for ever
+
+About one seed in 3,000 never recovered. A follower had jumped to the old leader's commit point, and the old leader
+died before telling its successor of that point. The follower's gap now ended beyond what its new leader would serve,
+since only committed records are served. And the leader could commit nothing until the follower had joined. With the
+default three copies and one broker down, the partition took no writes. A follower whose saved state had rotted hung
+in the same way, waiting for a snapshot as of its own commit point.
+
+A follower already says what it knows to be committed when it asks to follow. The leader now believes it.
+Test: `a_new_leader_serves_the_gap_of_a_follower_that_knows_more_to_be_committed`.
+
+## Two controllers led the same term
+
+Three seeds in 30,000 forked the metadata. In one of them both branches had the *same term and index*, which Raft
+cannot notice or mend. A controller that restarts while a voter is missing skipped exactly 8 terms. It helped elect one
+peer, its log rotted, it skipped to the same term again, and helped elect the other.
+
+The skip is now drawn at random. Test: `a_voter_that_forgot_a_whole_term_does_not_help_to_lead_it_again`.
+
+The fork itself remains, and is listed in the [guarantees](../docs/guarantees.md). In all three seeds one controller had
+lost its disk, and the brokers that had heard of the last entries died before they wrote anything. No witness was left.
+Closing that would need all three controllers after any restart. The fault budget now keeps clear of it. The forks also
+showed that an incarnation could be given out twice, and producer ids with it, so each process now starts its ids at a
+random number.
+
+## A deaf controller fenced every broker
+
+When the active controller could send but not hear, writes stalled for 3.2 s. The Raft library looks for a quorum once
+in 0.8 s, so it can take 1.6 s to step down. In 1.2 s the controller had fenced all the healthy brokers, and its
+successor then committed that. It now steps down 0.8 s after it last heard a majority, and the stall is 1.26 s.
+Test: `a_broker_goes_deaf`.
+
+## A disk was told to delete a copy that it had never been told of
+
+A broker that caught up on a topic's creation and deletion in one step dropped the creation. Storage happened to
+tolerate it. The broker now passes on both. The shadow of each disk checks this in every run; 10 seeds in 4,000 hit it.
+
+## Where the simulator was wrong
+
+- It took a gap that retention had trimmed away for one that was still missing.
+- It matched an acknowledgement to the batch of the latest epoch at that offset, which may be one that lost. And it
+  looked only in the acknowledging broker's copy, which may have been deleted by the time the whole request is answered.
+- Its producer went on writing, from sequence 0, to a topic that it knew to be deleted.
+- Its budget let a new topic be placed wholly on disks that had just been wiped, and its operator forgot to lift a drain
+  when the command was lost. Both left a partition rightly waiting.
+- Its bound on recovery was a flat 90 s. One seed was still backfilling steadily, in chunks of 286 bytes on a 36 ms
+  disk. The bound now adds the time to copy what was written.
