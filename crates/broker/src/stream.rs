@@ -1,5 +1,6 @@
 //! Both ends of the live stream between two brokers.
 
+mod chase;
 mod feeds;
 mod pulls;
 
