@@ -66,7 +66,9 @@ struct Outcome {
 
 impl Move {
     pub fn run(&self, out: &Path) -> Result<()> {
-        self.rig.prepare_for_sandbox()?;
+        if self.link_spare.is_some() {
+            self.rig.prepare_for_sandbox()?;
+        }
         let outcomes: Vec<_> = self
             .rig
             .systems
