@@ -23,7 +23,7 @@ use crate::table::{Table, number};
 use crate::usage::resident_mb;
 use crate::wire::{Connection, ensure_success};
 
-const WRITERS: usize = 8;
+const WRITERS: usize = 64;
 const TIMEOUT: Duration = Duration::from_secs(30);
 const VICTIM: u32 = 1;
 /// One producer in this many sends its batches again at the end.
