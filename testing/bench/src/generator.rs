@@ -44,7 +44,6 @@ pub type Micros = u64;
 const SECOND: Micros = 1_000_000;
 /// The default of librdkafka, for a batch and for a request.
 const MAX_REQUEST_BYTES: usize = 1_000_000;
-const READERS_PER_BROKER: u32 = 4;
 const CORES_PER_WORKER: usize = 4;
 const METADATA_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -67,6 +66,8 @@ pub struct Shared {
     routes: Routes,
     acknowledged: Vec<Mutex<Acknowledged>>,
     readings: Vec<Mutex<Reading>>,
+    /// By partition. Empty unless the two kinds are to be told apart.
+    touched: Vec<bool>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -119,6 +120,7 @@ impl Generator {
             routes: Routes::new(&layout),
             acknowledged: (0..load.partitions).map(|_| Mutex::default()).collect(),
             readings: (0..load.partitions).map(|_| Mutex::default()).collect(),
+            touched: Vec::new(),
             admin,
             topic,
             load,
@@ -137,6 +139,11 @@ impl Generator {
 
     pub fn shared(&self) -> &Shared {
         &self.shared
+    }
+
+    /// Says which partitions the next run's fault will touch.
+    pub fn set_touched(&mut self, touched: Vec<bool>) {
+        self.shared.touched = touched;
     }
 
     /// Carries out a plan, calling `meanwhile` as the measured part begins.
@@ -197,10 +204,9 @@ impl Shared {
     }
 
     fn readers(&self) -> Vec<Reader> {
-        let share = |first| (first..self.load.partitions).step_by(READERS_PER_BROKER as usize);
-        let of = |broker| {
-            (0..READERS_PER_BROKER).map(move |it| Reader::new(broker, share(it).collect()))
-        };
+        let readers = self.load.readers_per_broker;
+        let share = |first| (first..self.load.partitions).step_by(readers as usize);
+        let of = |broker| (0..readers).map(move |it| Reader::new(broker, share(it).collect()));
         self.routes.brokers.keys().copied().flat_map(of).collect()
     }
 

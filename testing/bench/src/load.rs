@@ -29,6 +29,7 @@ pub struct Load {
     pub disks: u16,
     pub partitions: u32,
     pub producers: u32,
+    pub readers_per_broker: u32,
     /// Each producer writes evenly to this many neighbouring partitions.
     pub partitions_per_producer: u32,
     /// The n-th producer's rate goes as n to the minus this.
@@ -47,7 +48,9 @@ impl LoadName {
         let fleet = Load::fleet(6);
         match self {
             Self::Fleet | Self::BadDay => fleet,
-            Self::Tidewater => Load { disks: 12, ..Load::fleet(tidewater_brokers) },
+            Self::Tidewater => {
+                Load { disks: 12, readers_per_broker: 1, ..Load::fleet(tidewater_brokers) }
+            }
             Self::Depot => Load {
                 producers: 1000,
                 partitions_per_producer: fleet.partitions,
@@ -79,6 +82,7 @@ impl Load {
             disks: 4,
             partitions: producers / 3,
             producers,
+            readers_per_broker: 4,
             partitions_per_producer: 1,
             zipf_exponent: 0.8,
             churn_per_second: 0.0,

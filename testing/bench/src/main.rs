@@ -12,6 +12,7 @@ mod page_cache;
 mod plot;
 mod restart;
 mod rig;
+mod scale;
 mod search;
 mod speed;
 mod stalls;
@@ -60,6 +61,10 @@ enum Benchmark {
     Group(group::Group),
     /// What it costs for every producer to write to every partition.
     Crowd(crowd::Crowd),
+    /// Tidewater's 150 brokers on this machine, through one trouble after another.
+    Scale(scale::Scale),
+    #[command(hide = true)]
+    ScalePart(scale::Part),
 }
 
 fn main() -> Result<()> {
@@ -71,6 +76,8 @@ fn main() -> Result<()> {
         Benchmark::Speed(speed) => speed.run(&out),
         Benchmark::Stalls(stalls) => stalls.run(&out),
         Benchmark::Restart(restart) => restart.run(&out),
+        Benchmark::Scale(scale) => scale.run(&out),
+        Benchmark::ScalePart(part) => part.run(),
         Benchmark::Crowd(crowd) => crowd.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
         Benchmark::Plot(plot) => plot.run(&out),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
-use hawser_harness::{Cluster, Kafka, KafkaShape, Sandbox};
+use hawser_harness::{Builder, Cluster, Kafka, KafkaShape, Sandbox};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tempfile::TempDir;
@@ -166,16 +166,20 @@ impl Rig {
 }
 
 fn start_hawser(load: &Load, settings: &[String], dir: &Path) -> Result<Cluster> {
-    let mut builder = Cluster::builder()
+    let builder = Cluster::builder()
         .brokers(load.brokers)
         .disks(load.disks)
         .controllers(CONTROLLERS)
         .dir(dir);
+    with_settings(builder, settings)?.start()
+}
+
+pub fn with_settings(mut builder: Builder, settings: &[String]) -> Result<Builder> {
     for setting in settings {
         let (key, value) = setting.split_once('=').context("a setting reads KEY=VALUE")?;
         builder = builder.set(key, value);
     }
-    builder.start()
+    Ok(builder)
 }
 
 impl fmt::Display for System {

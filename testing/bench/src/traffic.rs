@@ -4,6 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use kafka_protocol::messages::TopicName;
 
 use crate::admin::Admin;
 use crate::generator::{Generator, Pace, Plan, Shared, Tally};
@@ -30,14 +31,18 @@ pub fn generator(
     timeout: Duration,
 ) -> Result<Generator> {
     let admin = Admin::new(&rig.bootstrap())?;
+    let topic = topic(&admin, load, retention)?;
+    Generator::new(admin, topic, load.clone(), timeout)
+}
+
+pub fn topic(admin: &Admin, load: &Load, retention: Duration) -> Result<TopicName> {
     let name = format!("bench-{:08x}", rand::random::<u32>());
     let settings = [
         ("min.insync.replicas", 2),
         ("retention.ms", retention.as_millis() as u64),
         ("segment.bytes", load.segment_bytes),
     ];
-    let topic = admin.create_topic(&name, load.partitions, &settings)?;
-    Generator::new(admin, topic, load.clone(), timeout)
+    admin.create_topic(&name, load.partitions, &settings)
 }
 
 pub fn plan(pace: Pace, seconds: u64) -> Plan {

@@ -35,7 +35,7 @@ impl Meter {
     pub fn read(&self) -> Usage {
         let elapsed = self.start.elapsed().as_secs_f64();
         let cores = |&(pid, before): &(u32, f64)| Some((cpu_seconds(pid)? - before) / elapsed);
-        let memory = self.nodes.iter().filter_map(|&(pid, _)| memory_mb(pid, "VmHWM:"));
+        let memory = self.nodes.iter().filter_map(|&(pid, _)| memory_mb(pid, "status", "VmHWM:"));
         Usage {
             cluster_cores: self.nodes.iter().filter_map(cores).fold(0.0, f64::add),
             generator_cores: cores(&(std::process::id(), self.own_seconds)).unwrap_or_default(),
@@ -54,11 +54,16 @@ fn cpu_seconds(pid: u32) -> Option<f64> {
 }
 
 pub fn resident_mb(pid: u32) -> Option<f64> {
-    memory_mb(pid, "VmRSS:")
+    memory_mb(pid, "status", "VmRSS:")
 }
 
-fn memory_mb(pid: u32, field: &str) -> Option<f64> {
-    let text = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+/// Shares the pages of the program among the processes that run it.
+pub fn proportional_mb(pid: u32) -> Option<f64> {
+    memory_mb(pid, "smaps_rollup", "Pss:")
+}
+
+fn memory_mb(pid: u32, file: &str, field: &str) -> Option<f64> {
+    let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
     let kibibytes: f64 = text.split_once(field)?.1.split_whitespace().next()?.parse().ok()?;
     Some(kibibytes * 1024.0 / 1e6)
 }

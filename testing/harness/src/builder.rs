@@ -14,6 +14,7 @@ pub struct Builder {
     brokers: u16,
     disks: u16,
     controllers: u16,
+    racks: Option<u16>,
     settings: Vec<String>,
     pub(crate) binary: Option<PathBuf>,
     pub(crate) dir: Option<PathBuf>,
@@ -21,7 +22,15 @@ pub struct Builder {
 
 impl Default for Builder {
     fn default() -> Self {
-        Self { brokers: 3, disks: 2, controllers: 3, settings: Vec::new(), binary: None, dir: None }
+        Self {
+            brokers: 3,
+            disks: 2,
+            controllers: 3,
+            racks: None,
+            settings: Vec::new(),
+            binary: None,
+            dir: None,
+        }
     }
 }
 
@@ -36,6 +45,10 @@ impl Builder {
 
     pub fn controllers(self, controllers: u16) -> Self {
         Self { controllers, ..self }
+    }
+
+    pub fn racks(self, racks: u16) -> Self {
+        Self { racks: Some(racks), ..self }
     }
 
     /// Passes a setting to every node.
@@ -69,6 +82,7 @@ impl Builder {
         command.arg(format!("--disks={}", self.disks));
         command.arg(format!("--controllers={}", self.controllers));
         command.arg(format!("--base-port={base_port}"));
+        command.args(self.racks.map(|racks| format!("--racks={racks}")));
         command.args(self.settings.iter().map(|setting| format!("--set={setting}")));
         command
     }

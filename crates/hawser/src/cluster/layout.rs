@@ -33,6 +33,9 @@ pub struct Wishes {
     /// [default: 3]
     #[arg(long, value_name = "C", value_parser = clap::value_parser!(u32).range(1..=9))]
     controllers: Option<u32>,
+    /// Deal the brokers out to this many racks [default: none]
+    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
+    racks: Option<u32>,
     /// The first broker's Kafka port; each node takes up to three from here on [default: 9092]
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u32).range(1..=65535))]
     base_port: Option<u32>,
@@ -63,6 +66,9 @@ pub fn lay_out(dir: &Path, wishes: &Wishes, before: Option<&Manifest>) -> Result
         let path = node.config_path();
         let mut source = if path.exists() { Source::read(path)? } else { shared.clone() };
         describe(&mut source, node, &manifest);
+        if let Some(racks) = wishes.racks.filter(|_| node.kafka.is_some()) {
+            source.set("rack", format!("rack-{}", node.id % racks));
+        }
         source.apply(&wishes.set);
         source.understand(dir)?;
         sources.push(source);

@@ -22,6 +22,8 @@ pub struct Tally {
     pub seconds: Vec<Second>,
     /// From when an event was due until the generator noticed.
     pub lag: Waits,
+    /// Until their acknowledgement, of the events of the partitions that no fault is to touch.
+    pub untouched: Waits,
     /// Sent within the window.
     pub requests: u64,
     /// Acknowledged within the window, whenever they were due.
@@ -47,6 +49,7 @@ impl Tally {
             seconds: vec![Second::default(); (window.end - window.start).div_ceil(SECOND) as usize],
             window,
             lag: Waits::default(),
+            untouched: Waits::default(),
             requests: 0,
             acknowledged: 0,
             worst_stall: 0,
@@ -72,6 +75,12 @@ impl Tally {
         }
     }
 
+    pub fn note_untouched_ack(&mut self, due: Micros, now: Micros) {
+        if self.window.contains(&due) {
+            self.untouched.record(now - due);
+        }
+    }
+
     pub fn note_read(&mut self, due: Micros, now: Micros) {
         if let Some(second) = self.second(due) {
             second.read.record(now - due);
@@ -92,6 +101,7 @@ impl Tally {
     pub fn merge(mut self, other: Self) -> Self {
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(ours, theirs)| ours.add(theirs));
         self.lag.add(&other.lag);
+        self.untouched.add(&other.untouched);
         self.requests += other.requests;
         self.acknowledged += other.acknowledged;
         self.worst_stall = self.worst_stall.max(other.worst_stall);
@@ -142,6 +152,10 @@ impl Waits {
             return f64::INFINITY;
         }
         self.0.value_at_quantile(rank / recorded.max(1.0)) as f64 / 1e3
+    }
+
+    pub fn recorded_milliseconds(&self, quantile: f64) -> f64 {
+        self.milliseconds(quantile, self.0.len())
     }
 
     fn record(&mut self, wait: Micros) {

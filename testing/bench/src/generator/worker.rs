@@ -229,7 +229,13 @@ impl<'a> Context<'a> {
     }
 
     pub fn acknowledge(&mut self, partition: u32, base: i64, events: impl Iterator<Item = Event>) {
-        let events = events.inspect(|event| self.tally.note_ack(event.due, self.now));
+        let is_untouched = self.shared.touched.get(partition as usize) == Some(&false);
+        let events = events.inspect(|event| {
+            self.tally.note_ack(event.due, self.now);
+            if is_untouched {
+                self.tally.note_untouched_ack(event.due, self.now);
+            }
+        });
         let stall =
             self.shared.acknowledged[partition as usize].lock().note(events, base, self.now);
         self.tally.note_stall(stall, self.now);
