@@ -236,7 +236,7 @@ impl Broker {
             self.reply_with_range(node, request, None);
         }
         while self.backfills.reading < READS_AT_ONCE
-            && (self.backfills.pacer.may_serve() || self.config.settings.chase_bytes_per_second > 0)
+            && self.backfills.pacer.may_serve()
             && let Some((node, request)) = self.next_to_serve()
         {
             self.serve_range(node, request);

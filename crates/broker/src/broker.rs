@@ -134,9 +134,6 @@ impl Broker {
             Message::Pull(pull) => self.take_pull(from, pull),
             Message::Feed(feed) => self.take_feed(from, feed),
             Message::RangeRequest(request) => self.take_range_request(from, request),
-            Message::RangeReply(reply) if self.config.settings.chase_bytes_per_second > 0 => {
-                self.take_chased(reply)
-            }
             Message::RangeReply(reply) => self.take_range_reply(reply),
             Message::Transaction(message) => self.take_transaction_message(from, message),
             Message::ToController(_) | Message::Quorum(_) => {

@@ -39,10 +39,6 @@ pub struct Settings {
     pub replay_bytes: u64,
     /// The most that one backfill request fetches.
     pub backfill_chunk_bytes: u32,
-    /// For comparison: if not 0, new copies chase the log from its start at this rate.
-    pub chase_bytes_per_second: u64,
-    /// For comparison: a follower is fed again only when it has synced the last feed.
-    pub one_fetch_at_a_time: bool,
     pub coordinator: hawser_coordinator::Settings,
 }
 
@@ -62,8 +58,6 @@ impl Default for Settings {
             tail_bytes: 64 << 20,
             producer_expiry: Duration::from_secs(24 * 3600),
             replay_bytes: 1 << 20,
-            chase_bytes_per_second: 0,
-            one_fetch_at_a_time: false,
             backfill_chunk_bytes: 4 << 20,
             coordinator: hawser_coordinator::Settings::default(),
         }

@@ -1,6 +1,5 @@
 //! Both ends of the live stream between two brokers.
 
-mod chase;
 mod feeds;
 mod pulls;
 

@@ -147,19 +147,9 @@ impl Stream {
         Some((Item { copy, attempt, step }, size))
     }
 
-    fn next_feed(
-        &mut self,
-        copies: &mut Copies,
-        one_at_a_time: bool,
-        now: Instant,
-    ) -> Option<Feed> {
-        let most_bytes = match (one_at_a_time, self.in_flight.is_empty()) {
-            (false, _) => FEED_BYTES,
-            (true, true) => self.credit,
-            (true, false) => 0,
-        };
+    fn next_feed(&mut self, copies: &mut Copies, now: Instant) -> Option<Feed> {
         let (mut items, mut bytes) = (Vec::new(), 0);
-        while bytes < most_bytes
+        while bytes < FEED_BYTES
             && let Some(copy) = self.next_due()
         {
             if let Some((item, size)) = self.item_for(copy, copies) {
@@ -268,11 +258,7 @@ impl Broker {
     pub(crate) fn send_feeds(&mut self) {
         let mut feeds = Vec::new();
         for (&node, stream) in &mut self.feeds.streams {
-            while let Some(feed) = stream.next_feed(
-                &mut self.copies,
-                self.config.settings.one_fetch_at_a_time,
-                self.clock.now(),
-            ) {
+            while let Some(feed) = stream.next_feed(&mut self.copies, self.clock.now()) {
                 feeds.push((node, feed));
             }
         }

@@ -22,7 +22,6 @@ const CREDIT_BYTES: u32 = 16 << 20;
 pub struct Pulls {
     streams: BTreeMap<NodeId, Stream>,
     last_serial: u64,
-    pub chase_began: Instant,
 }
 
 struct Stream {
@@ -32,7 +31,6 @@ struct Stream {
     updates: Vec<(CopyId, Update)>,
     /// Received since the last pull, and so still held against our credit.
     received_bytes: usize,
-    unsynced: Vec<CopyId>,
 }
 
 impl Pulls {
@@ -44,9 +42,7 @@ impl Pulls {
 
     pub fn report(&mut self, leader: NodeId, copy: CopyId, progress: Progress) {
         let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
-        if stream.following.contains_key(&copy) {
-            stream.updates.push((copy, Update::Progress(progress)));
-        }
+        stream.updates.push((copy, Update::Progress(progress)));
     }
 
     pub fn tick(&mut self, cluster: &Cluster, now: Instant) {
@@ -79,7 +75,6 @@ impl Broker {
                 last_attempt: Attempt::default(),
                 updates: Vec::new(),
                 received_bytes: 0,
-                unsynced: Vec::new(),
             }
         })
     }
@@ -97,9 +92,6 @@ impl Broker {
         if stream.received_bytes > CREDIT_BYTES as usize / 4 {
             stream.exchange.acknowledge_now();
         }
-        if self.config.settings.one_fetch_at_a_time {
-            stream.unsynced.extend(items.iter().map(|item| item.copy));
-        }
         items.into_iter().for_each(|item| self.take_item(leader, item));
     }
 
@@ -110,13 +102,6 @@ impl Broker {
         let replica = &mut self.copies.edit(copy).expect("a followed copy is held").replica;
         let partition = replica.partition;
         let (follower, log) = replica.as_follower().expect("a followed copy is a follower");
-        if let Step::Jump { at, start, .. } = step
-            && self.config.settings.chase_bytes_per_second > 0
-            && start <= log.end()
-        {
-            self.pulls.unfollow(leader, copy, follower.epoch);
-            return self.chase(copy, leader, at);
-        }
         let was_in_conflict = follower.is_in_conflict();
         follower.take(log, step);
         if follower.is_in_conflict() && !was_in_conflict {
@@ -139,13 +124,6 @@ impl Broker {
     pub(crate) fn send_pulls(&mut self) {
         let mut pulls = Vec::new();
         for (&leader, stream) in &mut self.pulls.streams {
-            stream.unsynced.retain(|&copy| {
-                let log = self.copies.get(copy).map(|held| &held.replica.log);
-                log.is_some_and(|log| log.on_disk().end < log.end())
-            });
-            if !stream.unsynced.is_empty() {
-                continue;
-            }
             if stream.updates.is_empty() && !stream.exchange.must_send() {
                 continue;
             }

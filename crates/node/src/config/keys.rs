@@ -56,8 +56,6 @@ keys! {
     broker.producer_expiry,
     broker.replay_bytes,
     broker.backfill_chunk_bytes,
-    broker.chase_bytes_per_second,
-    broker.one_fetch_at_a_time,
     broker.coordinator.partitions,
     broker.coordinator.min_session_timeout,
     broker.coordinator.max_session_timeout,
