@@ -23,7 +23,7 @@ use hawser_storage::{Command, Priority};
 
 use crate::stream::is_up;
 use crate::{Broker, DiskSlot};
-use pacer::Pacer;
+use pacer::{Pacer, Way};
 use throttle::Meters;
 
 const CHUNKS_PER_DISK: usize = 3;
@@ -44,6 +44,8 @@ pub struct Backfills {
     requests: VecDeque<(NodeId, RangeRequest, Instant)>,
     reading: usize,
     may_proceed: bool,
+    /// A timer is set for the pacer's next turn.
+    is_pausing: bool,
 }
 
 struct Job {
@@ -57,7 +59,7 @@ struct Job {
 #[derive(PartialEq, Eq)]
 enum Stage {
     Queued,
-    Asked { node: NodeId, request: RangeRequest, deadline: Instant },
+    Asked { node: NodeId, request: RangeRequest, at: Instant },
     Storing,
     Resting { until: Instant },
 }
@@ -114,14 +116,14 @@ impl Backfills {
 impl Broker {
     pub(crate) fn tick_backfills(&mut self) {
         let now = self.clock.now();
-        self.backfills.pacer.tick();
+        self.backfills.pacer.tick(now);
         self.backfills.may_proceed = true;
         let mut ready = Vec::new();
         for (&copy, job) in &mut self.backfills.jobs {
             match &job.stage {
                 Stage::Resting { until } if *until <= now => ready.push(copy),
-                Stage::Asked { node, request, deadline }
-                    if *deadline <= now || !is_up(&self.cluster, *node) =>
+                Stage::Asked { node, request, at }
+                    if now - *at > REPLY_TIMEOUT || !is_up(&self.cluster, *node) =>
                 {
                     job.plan.failed_by(request.source);
                     ready.push(copy);
@@ -144,7 +146,7 @@ impl Broker {
             let Some(on_its_disk) = job.map(|job| under_way.entry(job.slot).or_default()) else {
                 continue;
             };
-            if *on_its_disk < CHUNKS_PER_DISK && self.backfills.pacer.may_fetch() {
+            if *on_its_disk < CHUNKS_PER_DISK && self.is_turn_for(Way::Fetching) {
                 *on_its_disk += usize::from(self.ask_for_chunk(copy));
             } else {
                 passed_over.push_back(copy);
@@ -153,9 +155,25 @@ impl Broker {
         self.backfills.queue = passed_over;
     }
 
+    /// If it is not, the backfills are looked at again when it is.
+    fn is_turn_for(&mut self, way: Way) -> bool {
+        let turn = self.backfills.pacer.next_turn(way);
+        let is_turn = turn <= self.clock.now();
+        if !is_turn && !std::mem::replace(&mut self.backfills.is_pausing, true) {
+            self.timers.set(turn, |broker| {
+                (broker.backfills.is_pausing, broker.backfills.may_proceed) = (false, true);
+            });
+        }
+        is_turn
+    }
+
+    fn chunk_bytes(&self) -> u32 {
+        self.backfills.pacer.chunk_bytes(self.config.settings.backfill_chunk_bytes)
+    }
+
     /// False if there was nothing to ask for just now, or nobody to ask.
     fn ask_for_chunk(&mut self, copy: CopyId) -> bool {
-        let now = self.clock.now();
+        let (now, paced_bytes) = (self.clock.now(), self.chunk_bytes());
         let held = self.copies.get(copy).expect("a job ends with its copy");
         let (id, log) = (held.replica.partition, &held.replica.log);
         if log.gaps().is_empty() {
@@ -183,11 +201,10 @@ impl Broker {
             job.stage = Stage::Resting { until };
             return false;
         }
-        let max_bytes = throttle::chunk_bytes(&caps, self.config.settings.backfill_chunk_bytes);
+        let max_bytes = throttle::chunk_bytes(&caps, paced_bytes);
         self.backfills.meters.spend(&caps, own, max_bytes, now);
         let request = RangeRequest { source: source.copy, target: copy, range, max_bytes };
-        let deadline = now + REPLY_TIMEOUT;
-        job.stage = Stage::Asked { node: source.node, request: request.clone(), deadline };
+        job.stage = Stage::Asked { node: source.node, request: request.clone(), at: now };
         self.send(source.node, Message::RangeRequest(request));
         true
     }
@@ -196,9 +213,10 @@ impl Broker {
         let RangeReply { request, chunk, provenance } = reply;
         let copy = request.target;
         let Some(job) = self.backfills.jobs.get_mut(&copy) else { return };
-        if !matches!(&job.stage, Stage::Asked { request: asked, .. } if *asked == request) {
-            return;
-        }
+        let asked_at = match &job.stage {
+            Stage::Asked { request: asked, at, .. } if *asked == request => *at,
+            _ => return,
+        };
         let log = &mut self.copies.edit(copy).expect("a job ends with its copy").replica.log;
         let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) else {
             job.plan.failed_by(request.source);
@@ -206,7 +224,7 @@ impl Broker {
         };
         job.plan.received(request.source, &chunk);
         (job.stage, job.lacks_source) = (Stage::Storing, false);
-        self.backfills.pacer.fetched(chunk.size());
+        self.backfills.pacer.charge(Way::Fetching, chunk.size(), asked_at);
         self.disks.command(job.slot, Command::Fill { copy, chunk });
     }
 
@@ -236,7 +254,8 @@ impl Broker {
             self.reply_with_range(node, request, None);
         }
         while self.backfills.reading < READS_AT_ONCE
-            && self.backfills.pacer.may_serve()
+            && !self.backfills.requests.is_empty()
+            && self.is_turn_for(Way::Serving)
             && let Some((node, request)) = self.next_to_serve()
         {
             self.serve_range(node, request);
@@ -249,10 +268,16 @@ impl Broker {
             return self.reply_with_range(to, request, None);
         };
         let (range, earlier) = (log.up_to_gap(range), log.marks());
+        let (max_bytes, began) = (max_bytes.min(self.chunk_bytes()), self.clock.now());
         self.backfills.reading += 1;
         self.read_from_disk(source, range, max_bytes, Priority::Bulk, move |broker, read| {
             broker.backfills.reading -= 1;
             broker.backfills.may_proceed = true;
+            broker.backfills.pacer.charge(
+                Way::Serving,
+                read.as_ref().map_or(0, Chunk::size),
+                began,
+            );
             let provenance = broker.copies.get(source).map(|it| it.replica.log.provenance(earlier));
             broker.reply_with_range(to, request, read.ok().zip(provenance));
         });
@@ -284,7 +309,6 @@ impl Broker {
     ) {
         let (chunk, provenance) = read.unzip();
         let provenance = provenance.unwrap_or_default();
-        self.backfills.pacer.served(chunk.as_ref().map_or(0, Chunk::size));
         self.send(to, Message::RangeReply(RangeReply { request, chunk, provenance }));
     }
 }

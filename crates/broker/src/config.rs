@@ -58,7 +58,7 @@ impl Default for Settings {
             tail_bytes: 64 << 20,
             producer_expiry: Duration::from_secs(24 * 3600),
             replay_bytes: 1 << 20,
-            backfill_chunk_bytes: 4 << 20,
+            backfill_chunk_bytes: 8 << 20,
             coordinator: hawser_coordinator::Settings::default(),
         }
     }

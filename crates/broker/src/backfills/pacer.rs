@@ -4,48 +4,77 @@
 //!
 //! The rate never falls below a floor, and live traffic is no part of it. So every backfill ends,
 //! however busy its partition is.
+//!
+//! It starts slowly and doubles until live writes feel it. From then on it creeps up and backs
+//! off sharply. Chunks shrink with the rate, since on a narrow link one large chunk is a stall.
 
 use std::time::Duration;
 
-use crate::clock::TICK;
+use hawser_model::Instant;
 
-const FLOOR_BYTES_PER_S: f64 = 16e6;
-const FIRST_BYTES_PER_S: f64 = 200e6;
-const CEILING_BYTES_PER_S: f64 = 2e9;
-const SPEED_UP: f64 = 1.05;
-const SLOW_DOWN: f64 = 0.85;
+const FLOOR_BYTES_PER_S: f64 = 4e6;
+const FIRST_BYTES_PER_S: f64 = 32e6;
+const WARM_UP: f64 = 2.0;
+const SPEED_UP: f64 = 1.06;
+const SLOW_DOWN: f64 = 0.7;
+/// The rate is kept within this many times what is really being copied, so a cut takes effect.
+const HEADROOM: f64 = 3.0;
 
-/// Live writes may wait this much longer than when nothing is copied, and `SLACK` more.
-const TOLERANCE: f64 = 1.2;
-const SLACK: Duration = Duration::from_millis(1);
+/// The rate is reconsidered this often.
+const SPELL: Duration = Duration::from_millis(100);
+/// After this long without copying, it starts slowly again.
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+/// A chunk is as much as the rate allows in this time.
+const CHUNK_TIME: Duration = Duration::from_millis(20);
 
-/// The share of a tick's wait that goes into the average, without and with copying. The second
-/// lets the pacer get used to a load that has risen for other reasons.
+/// Live writes may wait this much longer than when nothing is copied, besides their usual swings.
+const TOLERANCE: f64 = 1.15;
+const SWINGS: f64 = 2.0;
+const SLACK_S: f64 = 0.0005;
+/// The share of a spell that goes into the calm wait: with no copying, and at the floor, where a
+/// long wait must be due to something else.
 const CALM_WEIGHT: f64 = 0.05;
-const BUSY_WEIGHT: f64 = 0.002;
+const FLOOR_WEIGHT: f64 = 0.02;
+
+#[derive(Clone, Copy)]
+pub enum Way {
+    Fetching,
+    Serving,
+}
 
 pub struct Pacer {
     bytes_per_s: f64,
-    /// What may still be fetched, and served. A chunk may overdraw it.
-    fetch_allowance: f64,
-    serve_allowance: f64,
-    has_copied: bool,
-    /// The waits seen in this tick.
+    has_hurt: bool,
+    /// For each way, when all that was copied will have been paid for.
+    paid_until: [Instant; 2],
+    copied_per_s: f64,
+    spell: Spell,
+    calm: Option<Calm>,
+}
+
+#[derive(Default)]
+struct Spell {
+    start: Instant,
     total_wait: Duration,
     waits: u32,
-    calm_wait_s: Option<f64>,
+    copied_bytes: usize,
+}
+
+/// How long live writes wait when nothing is copied, in seconds.
+struct Calm {
+    mean: f64,
+    swing: f64,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
         Self {
             bytes_per_s: FIRST_BYTES_PER_S,
-            fetch_allowance: 0.0,
-            serve_allowance: 0.0,
-            has_copied: false,
-            total_wait: Duration::ZERO,
-            waits: 0,
-            calm_wait_s: None,
+            has_hurt: false,
+            paid_until: Default::default(),
+            copied_per_s: 0.0,
+            spell: Spell::default(),
+            calm: None,
         }
     }
 }
@@ -53,50 +82,61 @@ impl Default for Pacer {
 impl Pacer {
     /// A live write waited this long for its disk, or for its commit.
     pub fn observe(&mut self, wait: Duration) {
-        self.total_wait += wait;
-        self.waits += 1;
+        self.spell.total_wait += wait;
+        self.spell.waits += 1;
     }
 
-    pub fn may_fetch(&self) -> bool {
-        self.fetch_allowance > 0.0
+    pub fn chunk_bytes(&self, most: u32) -> u32 {
+        most.min((self.bytes_per_s * CHUNK_TIME.as_secs_f64()) as u32)
     }
 
-    pub fn may_serve(&self) -> bool {
-        self.serve_allowance > 0.0
+    /// When the next chunk may set out.
+    pub fn next_turn(&self, way: Way) -> Instant {
+        self.paid_until[way as usize]
     }
 
-    pub fn fetched(&mut self, bytes: usize) {
-        self.fetch_allowance -= bytes as f64;
-        self.has_copied = true;
+    pub fn charge(&mut self, way: Way, bytes: usize, since: Instant) {
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
+        self.paid_until[way as usize] = self.next_turn(way).max(since) + cost;
+        self.spell.copied_bytes += bytes;
     }
 
-    pub fn served(&mut self, bytes: usize) {
-        self.serve_allowance -= bytes as f64;
-        self.has_copied = true;
-    }
-
-    pub fn tick(&mut self) {
-        let is_held_back = !self.may_fetch() || !self.may_serve();
-        let is_copying = std::mem::take(&mut self.has_copied) || is_held_back;
-        let hurts = self.take_wait(is_copying);
-        if is_copying && hurts {
-            self.bytes_per_s = (self.bytes_per_s * SLOW_DOWN).max(FLOOR_BYTES_PER_S);
-        } else if is_held_back || self.bytes_per_s < FIRST_BYTES_PER_S {
-            self.bytes_per_s = (self.bytes_per_s * SPEED_UP).min(CEILING_BYTES_PER_S);
+    pub fn tick(&mut self, now: Instant) {
+        let length = now - self.spell.start;
+        if length < SPELL {
+            return;
         }
-        let share = self.bytes_per_s * TICK.as_secs_f64();
-        self.fetch_allowance = (self.fetch_allowance + share).min(share);
-        self.serve_allowance = (self.serve_allowance + share).min(share);
+        let spell = std::mem::replace(&mut self.spell, Spell { start: now, ..Spell::default() });
+        let wait = spell.total_wait.checked_div(spell.waits).map(|wait| wait.as_secs_f64());
+        let copied_per_s = spell.copied_bytes as f64 / length.as_secs_f64();
+        self.copied_per_s = copied_per_s.max(self.copied_per_s * SLOW_DOWN);
+        let idle_for = now - self.paid_until[0].max(self.paid_until[1]);
+        if spell.copied_bytes > 0 || idle_for < SPELL {
+            return self.adjust(wait);
+        }
+        if idle_for > FORGET_AFTER {
+            (self.bytes_per_s, self.has_hurt) = (FIRST_BYTES_PER_S, false);
+        }
+        wait.into_iter().for_each(|wait| self.learn(wait, CALM_WEIGHT));
     }
 
-    /// Whether this tick's live writes waited longer than they should.
-    fn take_wait(&mut self, is_copying: bool) -> bool {
-        let total = std::mem::take(&mut self.total_wait);
-        let Some(wait) = total.checked_div(std::mem::take(&mut self.waits)) else { return false };
-        let wait = wait.as_secs_f64();
-        let calm = self.calm_wait_s.get_or_insert(wait);
-        *calm += (wait - *calm) * if is_copying { BUSY_WEIGHT } else { CALM_WEIGHT };
-        wait > *calm * TOLERANCE + SLACK.as_secs_f64()
+    fn adjust(&mut self, wait: Option<f64>) {
+        let limit = |calm: &Calm| calm.mean * TOLERANCE + calm.swing * SWINGS + SLACK_S;
+        let hurts = wait.zip(self.calm.as_ref()).is_some_and(|(wait, calm)| wait > limit(calm));
+        self.has_hurt |= hurts;
+        let rise = if self.has_hurt { SPEED_UP } else { WARM_UP };
+        let wanted = self.bytes_per_s * if hurts { SLOW_DOWN } else { rise };
+        let useful = (self.copied_per_s * HEADROOM).max(FIRST_BYTES_PER_S);
+        self.bytes_per_s = wanted.min(useful).max(FLOOR_BYTES_PER_S);
+        if let Some(wait) = wait.filter(|_| wanted < FLOOR_BYTES_PER_S || self.calm.is_none()) {
+            self.learn(wait, FLOOR_WEIGHT);
+        }
+    }
+
+    fn learn(&mut self, wait: f64, weight: f64) {
+        let calm = self.calm.get_or_insert(Calm { mean: wait, swing: 0.0 });
+        calm.swing += ((wait - calm.mean).abs() - calm.swing) * weight;
+        calm.mean += (wait - calm.mean) * weight;
     }
 }
 
@@ -104,28 +144,40 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Copies flat out for ten seconds while live writes wait `wait_ms`. Returns the last rate.
-    fn copy_while_writes_wait(wait_ms: u64) -> f64 {
-        let mut pacer = Pacer::default();
-        pacer.observe(Duration::from_millis(2));
-        pacer.tick();
-        for _ in 0..200 {
-            while pacer.may_fetch() {
-                pacer.fetched(1 << 20);
+    const CALM: Duration = Duration::from_millis(5);
+    const STEP: Duration = Duration::from_millis(1);
+
+    /// After a calm second, copies flat out over a link with this much to spare, on which live
+    /// writes queue behind the history. Returns the rate reached and their mean wait.
+    fn copy_with(spare_bytes_per_s: f64) -> (f64, Duration) {
+        let (mut pacer, mut now) = (Pacer::default(), Instant::default());
+        let (mut queued, mut copied, mut waited) = (0.0, 0.0, Duration::ZERO);
+        let capacity = spare_bytes_per_s + 80e6;
+        for step in 0..21_000 {
+            now = now + STEP;
+            if step >= 1000 && pacer.next_turn(Way::Fetching) <= now {
+                let bytes = pacer.chunk_bytes(8 << 20);
+                pacer.charge(Way::Fetching, bytes as usize, now);
+                (queued, copied) = (queued + f64::from(bytes), copied + f64::from(bytes));
             }
-            pacer.observe(Duration::from_millis(wait_ms));
-            pacer.tick();
+            queued = (queued - spare_bytes_per_s * STEP.as_secs_f64()).max(0.0);
+            let wait = CALM + Duration::from_secs_f64(queued / capacity);
+            waited += wait;
+            pacer.observe(wait);
+            pacer.tick(now);
         }
-        pacer.bytes_per_s
+        (copied / 20.0, waited / 21_000)
     }
 
     #[test]
     fn backfill_takes_what_is_spare() {
-        assert_eq!(copy_while_writes_wait(2), CEILING_BYTES_PER_S);
+        assert!(copy_with(5e9).0 > 500e6);
     }
 
     #[test]
     fn backfill_yields_to_live_writes_but_never_stops() {
-        assert_eq!(copy_while_writes_wait(50), FLOOR_BYTES_PER_S);
+        let (rate, wait) = copy_with(16e6);
+        assert!((FLOOR_BYTES_PER_S..16e6).contains(&rate), "{rate}");
+        assert!(wait < CALM * 3 / 2, "{wait:?}");
     }
 }

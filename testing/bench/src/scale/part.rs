@@ -18,7 +18,7 @@ use crate::generator::{Generator, Pace, Plan, Second, Shared};
 use crate::load::LoadName;
 use crate::traffic;
 
-/// What docs/clients.md advises.
+/// Short enough for a producer to get over a silent broker soon.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough to outlast a restart of everything, so that a stall is measured and not cut short.
 const GRACE: Duration = Duration::from_secs(60);
