@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hawser_model::Instant;
 
-const FLOOR_BYTES_PER_S: f64 = 4e6;
+const FLOOR_BYTES_PER_S: f64 = 2e6;
 const FIRST_BYTES_PER_S: f64 = 32e6;
 const WARM_UP: f64 = 2.0;
 const SPEED_UP: f64 = 1.06;
