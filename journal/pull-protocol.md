@@ -22,6 +22,21 @@ One session for each pair of brokers (`protocol/peer/pull.rs`).
 - The commit point rides on the next batch, or waits for the next tick. Sending it at once would make
   four messages of each append instead of two.
 
+## Pipelined, against one fetch at a time
+
+Commit 2215a02 has both: with `broker.one_fetch_at_a_time` a follower pulls again only when it has synced
+the last feed. The fleet load on one 8-core VM, in turn, three runs each; acknowledgement waits in ms.
+
+| disk | events/s | pipelined p50 | p99 | one at a time p50 | p99 |
+|---|---|---|---|---|---|
+| fast | 20,000 | 9.3, 9.5, 9.3 | 24, 22, 15 | 10.2, 10.0, 10.9 | 26, 17, 19 |
+| fast | 60,000 | 11.6, 13.0, 12.9 | 48, 49, 44 | 14.8, 13.7, 16.4 | 45, 45, 55 |
+| 3,000 IOPS for all 24 | 2,000 | 46, 46, 47 | 97, 96, 97 | 61, 64, 61 | 189, 185, 179 |
+| 3,000 IOPS for all 24 | 6,000 | 79, 82, 76 | 342, 336, 295 | 167, 167, 173 | 651, 586, 623 |
+
+On a fast disk pipelining gains 1 to 3 ms at the median and nothing that we can see at p99, for about 5%
+more CPU: less than we expected. On a slow one it halves p99, for a quarter more CPU. We kept it.
+
 ## Memory only
 
 The leader never reads its disk for the stream. The options, reasoned about and not both built:

@@ -1,0 +1,47 @@
+# Moves: tail first, and paced by feedback
+
+## The problem
+
+Kafka's new copy reads the log from its start under a throttle that someone has to guess. Below the write
+rate it never arrives; without one, it competes with the followers that commit is waiting for.
+
+## Tail first, against the chase
+
+Commit 2215a02 has both. Its chase reads forwards from the leader at `broker.chase_bytes_per_second`, writes
+through the journal, and joins the live stream once it is within the leader's memory.
+
+`hawser-bench move` on three 8-core VMs, one run on each: a 1.8 GB copy that takes 50 MB/s, beside a
+fleet of 15,000 events a second, given 25 s.
+
+| design | seconds | fleet p99 in ms, before -> during | in-sync sets shrunk | broker's MB |
+|---|---|---|---|---|
+| tail first | 12.0, 13.6, 8.6 | 22 -> 28, 16 -> 23, 17 -> 26 | 0 | 185, 176, 215 |
+| chase at 100 MB/s | unfinished; it needs 36 | 19 -> 25, 15 -> 18, 17 -> 22 | 0 | 190, 173, 182 |
+| chase, no throttle | 12.7, 10.5, 11.4 | 16 -> 38, 15 -> 35, 15 -> 67 | 100 each time | 1,134, 842, 930 |
+
+At 40 MB/s, below the write rate, a chase of 2.7 GB was unfinished after 45 s, as it would be for ever.
+A well-guessed throttle hurts no more than tail first does; it is just three times as slow. The last row
+is somewhat unfair: our chase has no window, so it piles data up in front of the target's journal, which
+is why that disk stalls and memory grows. Three more runs at 100 MB/s filled the VMs' disks and are void.
+
+## The pacer
+
+The first one began at 200 MB/s, had a floor of 16 MB/s, sent 4 MB chunks at each 50 ms tick, and slowed
+whenever a tick's mean wait was 20% above the calm one. Two things were wrong with it:
+
+- **Noise held it down.** One tick in four being slow is enough, and that happens with nothing moving.
+  It copied 2.7 GB at 75, 133 and 131 MB/s.
+- **On a narrow link the chunk is the harm, not the rate.** With 11 MB/s to spare beyond 56, each chunk
+  is 60 ms of queue, and the floor was above what was spare. The fleet's p99 went from 14 ms to 283 and 281.
+
+The second (4b9f43c) starts at 32 MB/s and doubles until it is felt, allows for the waits' usual swing, spaces
+chunks evenly, and makes each 20 ms' worth. On the same link the fleet's p99 went from 19 to 30 ms and from
+15 to 20. [Performance](../docs/performance.md) has the figures at full size.
+
+Guessed wrong: that a floor should be generous, so that moves end soon. A floor above what is spare is a
+throttle set too high, which is the very thing that we meant to be rid of. It is now 2 MB/s.
+
+## Still open
+
+One copy has one chunk under way: it is read, sent, written and synced before the next is asked for.
+That, not the pacer, caps a single move on a fast disk.
