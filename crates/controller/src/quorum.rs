@@ -7,6 +7,7 @@
 //! library before the [`Guard`] allows it.
 
 mod guard;
+mod handover;
 mod inbound;
 mod link;
 mod log;
@@ -36,8 +37,6 @@ const TICKS_PER_ELECTION_TIMEOUT: u32 = 4;
 /// A leader that has heard from no majority for this many ticks steps down.
 const CHECK_QUORUM_TICKS: usize = 8;
 const MAX_APPEND_BYTES: u64 = 1 << 20;
-/// A leader whose disk is this far behind a follower's hands over to it.
-const SLOW_DISK: Duration = Duration::from_secs(1);
 const RECONSIDER_AFTER: Duration = Duration::from_secs(3);
 /// How long a peer may be silent before it is called missing.
 const MISSING_AFTER: Duration = Duration::from_secs(2);
@@ -59,6 +58,8 @@ pub struct Quorum {
     bytes_since_snapshot: u64,
     confirmations_asked: u64,
     confirmed: u64,
+    /// Since when a follower has had more on disk than this leader.
+    outrun_since: Option<Instant>,
     stopping: bool,
     rng: StdRng,
 }
@@ -91,6 +92,7 @@ impl Quorum {
             bytes_since_snapshot: 0,
             confirmations_asked: 0,
             confirmed: 0,
+            outrun_since: None,
             stopping: false,
             rng,
         }
@@ -201,11 +203,6 @@ impl Quorum {
         self.may_lead() && !self.stopping && !is_installing_snapshot
     }
 
-    fn step_down(&mut self) {
-        let term = self.node.raft.term;
-        self.node.raft.become_follower(term, raft::INVALID_ID);
-    }
-
     fn campaign(&mut self, now: Instant) {
         let is_disk_stuck = self.oldest_write_age(now) > self.tick;
         if self.may_campaign() && !is_disk_stuck {
@@ -220,34 +217,7 @@ impl Quorum {
             return self.step_down();
         }
         self.node.tick();
-        let missing = self.missing(now);
-        let matched = |id| self.node.raft.prs().get(raft_id(id)).map_or(0, |peer| peer.matched);
-        let present = self.links.keys().copied().filter(|id| !missing.contains(id));
-        let heir = present.max_by_key(|&id| matched(id));
-        let is_outrun = |heir| matched(heir) > matched(self.id);
-        match heir {
-            Some(heir) if self.stopping => self.hand_over(heir),
-            Some(heir) if is_outrun(heir) && self.oldest_write_age(now) > SLOW_DISK => {
-                tracing::warn!(%heir, "this controller's disk is slow; handing over");
-                self.hand_over(heir);
-            }
-            None if self.stopping => self.step_down(),
-            _ => {}
-        }
-    }
-
-    /// The library looks only once a period, and so can take two. That is long enough for a leader
-    /// that has gone deaf to fence every broker, and for its successor to commit that.
-    fn hears_a_majority(&self, now: Instant) -> bool {
-        let period = self.tick * CHECK_QUORUM_TICKS as u32;
-        let is_heard = |link: &&Link| link.last_heard.is_some_and(|at| now - at <= period);
-        2 * (self.links.values().filter(is_heard).count() + 1) > self.links.len() + 1
-    }
-
-    pub fn hand_over(&mut self, heir: NodeId) {
-        if self.leading_term().is_some() {
-            self.node.transfer_leader(raft_id(heir));
-        }
+        self.hand_over_if_unfit(now);
     }
 
     fn tick_as_standby(&mut self, now: Instant, out: &mut Vec<Effect>) {

@@ -9,6 +9,8 @@
 //! The file begins with its owner's label and a snapshot. Each write is padded to a whole block,
 //! so a torn one cannot damage those before it. A new snapshot replaces the file by a rename.
 
+mod room;
+
 use std::io;
 use std::sync::Arc;
 
@@ -19,6 +21,8 @@ use hawser_storage::fs::{Access, BLOCK_BYTES, Claim, File, FileSystem};
 use hawser_storage::{OpenError, Owner};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use self::room::Room;
 
 const LOG: &str = "metadata.log";
 const NEXT_LOG: &str = "metadata.next";
@@ -34,6 +38,7 @@ pub struct Store {
     label: Label,
     file: Arc<dyn File>,
     end: u64,
+    room: Room,
     _claim: Claim,
 }
 
@@ -80,6 +85,15 @@ struct Label {
 
 impl Store {
     pub fn open(fs: Arc<dyn FileSystem>, owner: &Owner) -> Result<(Self, Stored), OpenError> {
+        Self::open_with(fs, owner, None)
+    }
+
+    /// With `pause`, a write that finds the disk full calls it and tries again, instead of failing.
+    pub fn open_with(
+        fs: Arc<dyn FileSystem>,
+        owner: &Owner,
+        pause: Option<fn()>,
+    ) -> Result<(Self, Stored), OpenError> {
         let claim = fs.lock().map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => OpenError::Refused("another process is using it".into()),
             _ => failed(error),
@@ -87,19 +101,23 @@ impl Store {
         let label = Label { format: FORMAT, cluster: owner.cluster.clone(), node: owner.node };
         let stored = recover(&*fs, &label)?;
         // A killed process may have left bytes that can be read but were never synced.
-        let (file, end) = replace_file(&*fs, &label, &stored.clone().into()).map_err(failed)?;
-        Ok((Self { fs, label, file, end, _claim: claim }, stored))
+        let (mut room, everything) = (Room::new(fs.clone(), pause), stored.clone().into());
+        let (file, end) =
+            room.make_for(|| replace_file(&*fs, &label, &everything)).map_err(failed)?;
+        Ok((Self { fs, label, file, end, room, _claim: claim }, stored))
     }
 
     pub fn persist(&mut self, write: Write) -> io::Result<()> {
         if write.snapshot.is_some() {
-            (self.file, self.end) = replace_file(&*self.fs, &self.label, &write)?;
+            (self.file, self.end) =
+                self.room.make_for(|| replace_file(&*self.fs, &self.label, &write))?;
             return Ok(());
         }
         let frame = frame(&write);
-        self.file.write_at(self.end, &frame)?;
+        self.room
+            .make_for(|| self.file.write_at(self.end, &frame).and_then(|()| self.file.sync()))?;
         self.end += frame.len() as u64;
-        self.file.sync()
+        Ok(())
     }
 }
 
@@ -281,6 +299,25 @@ mod tests {
         fs.flip_bit(LOG, 8 * (4 * BLOCK_BYTES as u64 + 100));
         assert_eq!(terms(&fs), [1]);
         assert!(kept_a_rotted_file(&fs));
+    }
+
+    #[test]
+    fn a_full_disk_takes_many_more_writes_and_then_waits_for_room() {
+        thread_local!(static DISK: MemoryFileSystem = MemoryFileSystem::new());
+        let fs = DISK.with(Clone::clone);
+        let make_room = || DISK.with(|fs| fs.set_capacity(None));
+        let owner = Owner { cluster: "c".into(), node: NodeId::new(1) };
+        let (mut store, _) =
+            Store::open_with(Arc::new(fs.clone()), &owner, Some(make_room)).unwrap();
+        let capacity = fs.used_bytes();
+        fs.set_capacity(Some(capacity));
+
+        (1..=100).for_each(|index| store.persist(append(1, index)).unwrap());
+        assert!(fs.used_bytes() <= capacity);
+        (101..=200).for_each(|index| store.persist(append(1, index)).unwrap());
+
+        drop(store);
+        assert_eq!(terms(&fs).len(), 200);
     }
 
     #[test]

@@ -25,6 +25,7 @@ use crate::threads;
 
 /// How long a stopping controller tries to hand over.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
+const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 
 pub struct ControllerLoop {
     pub owner: Owner,
@@ -44,10 +45,12 @@ impl ControllerLoop {
         let (owner, events) = (self.owner.clone(), self.events.clone());
         let keep_store = move || {
             let folder = folders.vetted(folders.controller().expect("a controller has a folder"));
-            let outcome = Store::open(folder, &owner).and_then(|(store, stored)| {
-                let _ = opened.send(stored);
-                persist(store, &to_persist, &events)
-            });
+            let pause = || std::thread::sleep(FULL_DISK_RETRY);
+            let outcome =
+                Store::open_with(folder, &owner, Some(pause)).and_then(|(store, stored)| {
+                    let _ = opened.send(stored);
+                    persist(store, &to_persist, &events)
+                });
             outcome.err().map(|error| failed.send(error));
         };
         threads::spawn_small("store".to_owned(), keep_store).expect("a node needs its threads");

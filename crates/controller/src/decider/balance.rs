@@ -15,6 +15,7 @@ use hawser_protocol::peer::admin::Place;
 
 use super::Decider;
 use super::draft::Draft;
+use super::leadership::even_out_preference;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
 use super::placement::{healthy_disks, rack_clashes};
 use super::relief::{COMFORTABLE_PERCENT, relieve_filling_disks};
@@ -68,11 +69,12 @@ impl Decider {
         if was_asked || is_calm {
             even_out_everything(&mut mover, tolerance, MOVES_PER_ROUND);
         }
-        let (was_held_up, draft) = (mover.was_held_up.get(), &self.draft);
+        let has_more_to_do = mover.was_held_up.get() || !mover.started.is_empty();
+        let draft = &self.draft;
         let is_balancing = |&id: &PartitionId| {
             draft.partition(id).moving.as_ref().is_some_and(|it| it.reason == MoveReason::Balance)
         };
-        self.balancer.is_at_work = was_held_up || draft.index.moving.iter().any(is_balancing);
+        self.balancer.is_at_work = has_more_to_do || draft.index.moving.iter().any(is_balancing);
         if !self.balancer.is_at_work {
             // If the cluster is not calm yet, the next round is due as soon as it could be.
             self.balancer.rested_at = if is_calm { now } else { self.draft.brokers_changed_at };
@@ -98,6 +100,7 @@ pub fn even_out_everything(mover: &mut Mover, tolerance: Tolerance, most_moves: 
         let bins: Vec<_> = disks.iter().map(|&disk| Bin { broker, disks: vec![disk] }).collect();
         even_out(mover, bins.iter().collect(), tolerance.disks, most_moves);
     }
+    even_out_preference(mover, tolerance.brokers, most_moves);
 }
 
 fn even_out(mover: &mut Mover, bins: Vec<&Bin>, tolerance: u64, most_moves: usize) {

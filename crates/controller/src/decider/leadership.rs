@@ -1,9 +1,11 @@
-//! Gives leadership back to preferred copies, a few at a time.
+//! Evens out which copies are preferred as leaders, and gives leadership back to them gradually.
 
+use hawser_model::metadata::MoveReason;
 use hawser_model::{Map, NodeId, PartitionId};
 
 use super::Decider;
 use super::draft::Draft;
+use super::mover::{Mover, target_places};
 use crate::rules;
 
 /// Each handover costs its clients a retry, and a broker that has just started is cold.
@@ -32,4 +34,41 @@ pub fn elect_preferred(draft: &mut Draft, id: PartitionId) {
     draft.revise(id, |partition, _| {
         rules::set_leader(partition, Some(rules::target(partition)[0].copy));
     });
+}
+
+/// Moves hand a copy's place in the order of preference to its successor, which can leave a broker
+/// preferred far more often than others. Reordering the members mends that, and copies nothing.
+pub fn even_out_preference(mover: &mut Mover, tolerance_percent: u64, most_moves: usize) {
+    let preferred = |mover: &Mover, broker| u64::from(mover.draft.index.broker(broker).preferred);
+    let mut brokers: Vec<_> = mover.disk_counts.iter().map(|(&id, &disks)| (id, disks)).collect();
+    brokers.sort();
+    let all_disks: u64 = brokers.iter().map(|(_, disks)| disks).sum();
+    let partitions = u64::from(mover.draft.index.partitions);
+    let share = |disks: u64| (partitions * disks).div_ceil(all_disks);
+    for (broker, disks) in brokers {
+        if preferred(mover, broker) * 100 <= share(disks) * (100 + tolerance_percent / 2) {
+            continue;
+        }
+        for id in mover.draft.index.partitions_on(broker) {
+            if preferred(mover, broker) <= share(disks) || mover.started.len() >= most_moves {
+                break;
+            }
+            let partition = mover.draft.partition(id);
+            let mut places = target_places(partition);
+            // An heir stays within its own share, so no preference is ever passed on twice.
+            let spare = |slot: &usize| {
+                let heir = places[*slot].broker;
+                share(*mover.disk_counts.get(&heir)?).checked_sub(preferred(mover, heir) + 1)
+            };
+            if places[0].broker == broker
+                && partition.moving.is_none()
+                && !mover.draft.notes().is_pinned(id)
+                && let Some(slot) =
+                    (1..places.len()).max_by_key(spare).filter(|it| spare(it).is_some())
+            {
+                places.swap(0, slot);
+                mover.start(id, &places, MoveReason::Balance);
+            }
+        }
+    }
 }

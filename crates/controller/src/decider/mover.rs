@@ -29,7 +29,7 @@ pub struct Mover<'a> {
     disks: Map<Place, DiskTraffic>,
     broker_slots: Map<NodeId, u32>,
     /// The brokers that have healthy disks, and how many.
-    disk_counts: Map<NodeId, u64>,
+    pub disk_counts: Map<NodeId, u64>,
     light_brokers: Vec<NodeId>,
     pub started: Vec<PartitionId>,
     /// Whether the limits have stood in the way of anything.

@@ -178,6 +178,8 @@ fn a_rebalance_is_carried_out_even_if_the_balancer_is_off() {
 
     assert!(plan.moves.len() >= 28 && (28..=30).contains(&world.copies_on(D)));
     assert!(!world.status().rebalancing);
+    world.run_for(seconds(15));
+    assert_eq!([A, B, C, D].map(|id| world.leaders_on(id)), [10; 4]);
 }
 
 #[test]

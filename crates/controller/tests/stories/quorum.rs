@@ -88,6 +88,20 @@ fn a_controller_whose_disk_hangs_hands_over() {
 }
 
 #[test]
+fn but_not_to_one_whose_disk_is_nearly_as_slow() {
+    let mut world = three_controllers(0);
+    let active = world.active();
+    for (&id, voter) in &mut world.controllers {
+        voter.sync_time = seconds(if Some(id) == active { 3 } else { 2 });
+    }
+
+    world.create_topic("scans", 1);
+    world.run_for(seconds(10));
+
+    assert_eq!((world.active(), world.cluster().position.term), (active, 1));
+}
+
+#[test]
 fn controllers_on_slow_disks_still_elect_one() {
     for seed in 0..10 {
         let mut world = three_controllers(seed);
