@@ -1,0 +1,49 @@
+# Markers that may be late, lost or repeated
+
+## The problem
+
+Links between brokers are lossy, so a coordinator repeats a marker until it is acknowledged. In the first
+transaction protocol a producer keeps its epoch. A repeat that turns up after the next transaction has
+begun therefore looks exactly like that one's marker, and would commit half of it. Kafka's marker carries
+the coordinator's epoch, which stops a deposed coordinator but not a straggler from the current one.
+
+There is a twin problem. A leader asks the coordinator whether a partition is part of a transaction, and
+the marker may overtake the answer. The write then opens a transaction that nobody will ever end.
+
+Both were found by reading the network's promises while designing, not by a test.
+
+## Options
+
+Only the last was built.
+
+| | against |
+|---|---|
+| order markers by connection | our links promise nothing across a reconnection |
+| raise the epoch with each transaction | that is the second protocol; most clients do not speak it |
+| a guard in memory, cleared by each marker, as Kafka has for the twin problem | does nothing for the first; must also be cleared by each change of leader |
+| number each id's transactions | four bytes for each producer in each partition |
+
+The number goes where Kafka puts the coordinator's epoch, and each partition remembers the last that it
+has seen. A marker that is not later is acknowledged and dropped. A write is let in only if the number
+that the coordinator vouched for is later. Neither rule looks at a clock or at who led when. The four
+bytes fitted in the padding of the producer's entry.
+
+The coordinator's epoch is then not needed: a coordinator sends only markers whose decision is committed,
+so a deposed one's are as true as its successor's.
+
+## How we know
+
+The simulator has both as stories, and as planted bugs: `append-a-marker-twice` is caught within 32 seeds
+and `write-without-enlisting` within 8.
+
+## What we got wrong
+
+Writes wait in a queue behind the one that asked, and at first they all shared its answer. One seed in
+5,000 showed why they cannot: a straggler from an old transaction asked and was rightly refused, the refusal
+was slow, and the next transaction's first write joined the queue and was refused with it. A refusal now
+holds only for the write that asked.
+
+## What is left
+
+In the first protocol, a client's own late `EndTxn` still passes for that of its next transaction. It
+carries no number, so no broker can tell.
