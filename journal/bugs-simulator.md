@@ -16,14 +16,14 @@ Test: `a_new_leader_serves_the_gap_of_a_follower_that_knows_more_to_be_committed
 ## Two controllers led the same term
 
 Three seeds in 30,000 forked the metadata. In one of them both branches had the *same term and index*, which Raft
-cannot notice or mend. A controller that restarts while a voter is missing skipped exactly 8 terms. It helped elect one
-peer, its log rotted, it skipped to the same term again, and helped elect the other.
+cannot notice or mend. A controller that restarts while a voter is missing skipped exactly 8 terms. It led the next, its
+log rotted, it skipped to the same place again, and it helped to elect another in the term that it had led.
 
 The skip is now drawn at random. Test: `a_voter_that_forgot_a_whole_term_does_not_help_to_lead_it_again`.
 
 The fork itself remains, and is listed in the [guarantees](../docs/guarantees.md). In all three seeds one controller had
-lost its disk, and the brokers that had heard of the last entries died before they wrote anything. No witness was left.
-Closing that would need all three controllers after any restart. The fault budget now keeps clear of it. The forks also
+lost its disk, the brokers had restarted, and none of them bore witness to the last entries. Waiting for all three controllers
+would close that, but then one that is gone for good would stop every restart. The fault budget now keeps clear of it. The forks also
 showed that an incarnation could be given out twice, and producer ids with it, so each process now starts its ids at a
 random number.
 

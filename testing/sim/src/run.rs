@@ -30,7 +30,7 @@ pub fn run(seed: u64) -> Outcome {
     let plan = Plan::draw(&mut dice);
     info!("{plan:?}");
     let mut sim = Sim::new(plan.setup, dice);
-    add_clients(&mut sim, plan.workload);
+    add_clients(&mut sim, plan.workload.clone());
     // Mostly the storm meets a working cluster, but sometimes one that has not yet formed.
     if sim.dice.chance(0.9) {
         sim.run_at_most(RECOVERY_BOUND, |sim| {
@@ -46,6 +46,7 @@ pub fn run(seed: u64) -> Outcome {
     recover(&mut sim, &mut storm, |sim| {
         audit::is_settled(sim)?;
         sim.clients_are_done()?;
+        has_all_its_copies(sim, &plan.workload)?;
         answers_are_in(sim, calm_since)?;
         audit::copies_agree(sim)?;
         sim.checks.transactions_are_over()
@@ -101,6 +102,19 @@ fn recover(sim: &mut Sim, storm: &mut Storm, goal: impl Fn(&mut Sim) -> Result<(
         assert!(sim.now() - began < bound, "the cluster did not recover: {lack}");
         pause += pause / 4;
     }
+}
+
+fn has_all_its_copies(sim: &Sim, workload: &Workload) -> Result<(), String> {
+    let was_resized = workload.resizes && workload.operator_pause.is_some();
+    for plan in workload.topics.iter().filter(|_| !was_resized) {
+        let topic = sim.cluster().topic_named(&plan.name).expect("the topic lasts");
+        if let Some((id, _)) =
+            topic.partitions().find(|(_, it)| it.members.len() != plan.copies as usize)
+        {
+            return Err(format!("{id} no longer has {} copies", plan.copies));
+        }
+    }
+    Ok(())
 }
 
 fn answers_are_in(sim: &Sim, before: Duration) -> Result<(), String> {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_model::metadata::{Change, Cluster, Member, Partition, Position, Record, Standing};
-use hawser_model::{Incarnation, Map, NodeId, Offset, PartitionId};
+use hawser_model::{Incarnation, Map, NodeId, Offset, PartitionId, Set};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
 use tracing::info;
 
@@ -136,6 +136,14 @@ impl Checks {
         let standing = after.leading_member().map(|leader| leader.standing);
         assert!(standing == after.leader.map(|_| Standing::InSync), "a bad leader: {}", change());
 
+        if after.moving.is_none() {
+            let brokers: Set<NodeId> = after.members.iter().map(|member| member.node).collect();
+            assert!(
+                brokers.len() == after.members.len(),
+                "two copies share a broker: {}",
+                change()
+            );
+        }
         if let Some(moving) = before.moving.as_ref().filter(|_| after.moving.is_none()) {
             let holds =
                 |it: &Partition, copy| it.member(copy).is_some_and(|it| it.standing.is_holder());

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hawser_model::{DiskId, NodeId, PartitionId};
-use hawser_protocol::peer::admin::{Operation, Place, Request};
+use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
+use hawser_protocol::peer::admin::{Alteration, Edit, Operation, Place, Request};
 
 use super::{Client, Port};
 use crate::world::{Reply, Sim};
@@ -60,10 +60,24 @@ impl Operator {
     }
 }
 
+fn change_a_minimum(sim: &mut Sim) {
+    let topics = sim.cluster().topics().filter(|topic| !topic.is_internal());
+    let topics: Vec<TopicId> = topics.map(|topic| topic.id).collect();
+    let Some(topic) = sim.dice.pick(topics) else { return };
+    let minimum = Edit::Set(sim.dice.one_of(["2", "2", "3"]).to_owned());
+    let edits = vec![("min.insync.replicas".to_owned(), minimum)];
+    let topics = vec![Alteration { topic, replace_all: false, edits }];
+    ask(sim, Request::AlterTopics { topics, validate_only: false });
+}
+
 fn operate(sim: &mut Sim, operation: Operation) {
+    ask(sim, Request::Operate { operations: vec![operation], dry_run: false });
+}
+
+fn ask(sim: &mut Sim, request: Request) {
     let ready: Vec<NodeId> = sim.setup.brokers().filter(|node| sim.is_ready(*node)).collect();
     if let Some(node) = sim.dice.pick(ready) {
-        sim.ask(node, Request::Operate { operations: vec![operation], dry_run: false });
+        sim.ask(node, request);
     }
 }
 
@@ -72,6 +86,8 @@ impl Client for Operator {
         if port.is_finishing() {
             // The storm may have swallowed one, and left a lost copy with nowhere to be rebuilt.
             self.undrains.iter().for_each(|undrain| operate(port.sim, undrain.clone()));
+        } else if port.sim.dice.chance(0.05) {
+            change_a_minimum(port.sim);
         } else if let Some(operation) = self.choose(port.sim) {
             operate(port.sim, operation);
         }

@@ -106,6 +106,20 @@ fn the_scrub_repairs_rot_that_nobody_reads() {
 }
 
 #[test]
+fn copies_that_rot_in_different_places_mend_one_another() {
+    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    let history = write_history(&mut sim, &mut truck, 40);
+    sim.run_for(seconds(5));
+    for (node, record) in [(A, 3), (B, 4), (C, 5)] {
+        let disk = sim.disk_holding(scans, node);
+        sim.rot_within(disk, ".segment", history[record].as_bytes());
+    }
+
+    assert_eq!(sim.consume(scans), history);
+    sim.audit();
+}
+
+#[test]
 fn a_power_cut_at_any_step_of_a_disks_work_loses_nothing() {
     for operations in 0..60 {
         let mut sim = Sim::with(Setup { controllers: 1, ..short_memory(1) });

@@ -2,6 +2,7 @@
 
 use hawser_protocol::peer::admin::{Place, Request};
 use hawser_sim::LongMove;
+use hawser_sim::clients::TopicPlan;
 
 use crate::stage::*;
 
@@ -105,6 +106,25 @@ fn late_news_of_a_removal_spares_the_copy_that_came_back() {
     stragglers.into_iter().for_each(|packet| sim.deliver(packet));
     sim.audit();
     assert_eq!(sim.consume(scans), history);
+}
+
+#[test]
+fn a_topic_made_again_under_its_old_name_starts_empty_everywhere() {
+    let (mut sim, old, ..) = ready_to_move();
+    let name = sim.cluster().topic(old.topic).unwrap().name.clone();
+    lose_follower(&mut sim, old, C);
+    sim.ask(A, Request::DeleteTopics(vec![old.topic]));
+    sim.run_for(seconds(1));
+    let new = PartitionId { topic: sim.cluster().next_topic(), index: 0 };
+    let plan = TopicPlan { name, brokers: vec![A, B, D], ..TopicPlan::default() };
+    sim.request(A, &plan.request(), 7).unwrap();
+    sim.write(&Parcel::plain(new, "new"));
+
+    sim.start(C);
+    reassign(&mut sim, new, [C, A, B]);
+    sim.audit();
+    lead_again(&mut sim, new, C);
+    assert_eq!(sim.consume(new), ["new"]);
 }
 
 #[derive(Clone, Copy, Debug)]
