@@ -41,7 +41,7 @@ chunks evenly, and makes each 20 ms' worth. On the same link the fleet's p99 wen
 Guessed wrong: that a floor should be generous, so that moves end soon. A floor above what is spare is a
 throttle set too high, which is the very thing that we meant to be rid of. It is now 2 MB/s.
 
-## Still open
+## Overlap
 
-One copy has one chunk under way: it is read, sent, written and synced before the next is asked for.
-That, not the pacer, caps a single move on a fast disk.
+In these runs a chunk was read, sent, written and synced before the next was asked for, and a single move
+ran at 135 to 207 MB/s. The next is now fetched while the last is stored.

@@ -1,13 +1,15 @@
-//! Fetches the history that copies here lack, and serves what copies elsewhere lack.
+//! Fetches the history that copies here lack.
 //!
 //! A new copy, one that was away, and one with rot all come by their missing ranges this way.
 //!
 //! # Invariant
 //!
-//! Each copy has at most one chunk under way and each disk a few, so memory does not grow with
-//! what is missing. The disk's own list of gaps is the only state that must survive a crash.
+//! Each copy has at most one chunk being stored and one being fetched, and each disk a few, so
+//! memory does not grow with what is missing. The disk's own list of gaps is the only state that
+//! must survive a crash.
 
 mod pacer;
+mod serving;
 mod throttle;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,10 +18,10 @@ use std::time::Duration;
 
 use hawser_model::{CopyId, Instant, NodeId, Offset};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
+use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
 use hawser_protocol::peer::control::BackfillReport;
 use hawser_replication::{Backfill, Log};
-use hawser_storage::{Command, Priority};
+use hawser_storage::Command;
 
 use crate::stream::is_up;
 use crate::{Broker, DiskSlot};
@@ -27,10 +29,7 @@ use pacer::{Pacer, Way};
 use throttle::Meters;
 
 const CHUNKS_PER_DISK: usize = 3;
-const READS_AT_ONCE: usize = 8;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
-/// A request that has queued this long is turned away, and will be tried on another source.
-const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -51,17 +50,26 @@ pub struct Backfills {
 struct Job {
     slot: DiskSlot,
     plan: Backfill,
+    /// Of the next chunk.
     stage: Stage,
+    /// The one before it is on its way to the disk.
+    is_storing: bool,
     lacks_source: bool,
     reported_bytes: u64,
 }
 
-#[derive(PartialEq, Eq)]
 enum Stage {
     Queued,
-    Asked { node: NodeId, request: RangeRequest, at: Instant },
-    Storing,
-    Resting { until: Instant },
+    Asked {
+        node: NodeId,
+        request: RangeRequest,
+        at: Instant,
+    },
+    /// Until the chunk before it is stored: with its reply, or not yet asked for.
+    HeldUp(Option<Box<RangeReply>>),
+    Resting {
+        until: Instant,
+    },
 }
 
 impl Backfills {
@@ -71,7 +79,14 @@ impl Backfills {
             return false;
         }
         let plan = Backfill::default();
-        let job = Job { slot, plan, stage: Stage::Queued, lacks_source: false, reported_bytes: 0 };
+        let job = Job {
+            slot,
+            plan,
+            stage: Stage::Queued,
+            is_storing: false,
+            lacks_source: false,
+            reported_bytes: 0,
+        };
         self.jobs.insert(copy, job);
         self.enqueue(copy);
         true
@@ -104,7 +119,7 @@ impl Backfills {
     fn chunks_under_way(&self) -> BTreeMap<DiskSlot, usize> {
         let mut counts = BTreeMap::new();
         for job in self.jobs.values() {
-            if matches!(job.stage, Stage::Asked { .. } | Stage::Storing) {
+            if job.is_storing || matches!(job.stage, Stage::Asked { .. }) {
                 *counts.entry(job.slot).or_default() += 1;
             }
         }
@@ -112,7 +127,6 @@ impl Backfills {
     }
 }
 
-/// Fetching.
 impl Broker {
     pub(crate) fn tick_backfills(&mut self) {
         let now = self.clock.now();
@@ -142,7 +156,8 @@ impl Broker {
         let mut under_way = self.backfills.chunks_under_way();
         let mut passed_over = VecDeque::new();
         while let Some(copy) = self.backfills.queue.pop_front() {
-            let job = self.backfills.jobs.get(&copy).filter(|job| job.stage == Stage::Queued);
+            let job =
+                self.backfills.jobs.get(&copy).filter(|job| matches!(job.stage, Stage::Queued));
             let Some(on_its_disk) = job.map(|job| under_way.entry(job.slot).or_default()) else {
                 continue;
             };
@@ -182,9 +197,14 @@ impl Broker {
         }
         let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
         let topic = self.cluster.topic(id.topic).expect("a held copy has a topic");
-        let Some(range) = job.plan.next_range(log, topic.settings.retention.segment_bytes) else {
-            // The jump that left the gap is not on disk yet.
-            job.stage = Stage::Resting { until: now };
+        let range = match job.is_storing {
+            true => job.plan.rest_of_window(log),
+            false => job.plan.next_range(log, topic.settings.retention.segment_bytes),
+        };
+        let Some(range) = range else {
+            // The last chunk of a window, or else the jump that left the gap, is not on disk yet.
+            job.stage =
+                if job.is_storing { Stage::HeldUp(None) } else { Stage::Resting { until: now } };
             return false;
         };
         let source =
@@ -210,105 +230,48 @@ impl Broker {
     }
 
     pub(crate) fn take_range_reply(&mut self, reply: RangeReply) {
-        let RangeReply { request, chunk, provenance } = reply;
-        let copy = request.target;
-        let Some(job) = self.backfills.jobs.get_mut(&copy) else { return };
+        let Some(job) = self.backfills.jobs.get_mut(&reply.request.target) else { return };
         let asked_at = match &job.stage {
-            Stage::Asked { request: asked, at, .. } if *asked == request => *at,
+            Stage::Asked { request, at, .. } if *request == reply.request => *at,
             _ => return,
         };
+        let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
+        self.backfills.pacer.charge(Way::Fetching, bytes, asked_at);
+        if job.is_storing {
+            job.stage = Stage::HeldUp(Some(Box::new(reply)));
+        } else {
+            self.store_chunk(reply);
+        }
+    }
+
+    fn store_chunk(&mut self, RangeReply { request, chunk, provenance }: RangeReply) {
+        let copy = request.target;
+        let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
         let log = &mut self.copies.edit(copy).expect("a job ends with its copy").replica.log;
-        let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) else {
+        if let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) {
+            job.plan.received(request.source, &chunk);
+            (job.is_storing, job.lacks_source) = (true, false);
+            self.disks.command(job.slot, Command::Fill { copy, chunk });
+        } else {
             job.plan.failed_by(request.source);
-            return self.backfills.enqueue(copy);
-        };
-        job.plan.received(request.source, &chunk);
-        (job.stage, job.lacks_source) = (Stage::Storing, false);
-        self.backfills.pacer.charge(Way::Fetching, chunk.size(), asked_at);
-        self.disks.command(job.slot, Command::Fill { copy, chunk });
+        }
+        self.backfills.enqueue(copy);
     }
 
     pub(crate) fn finish_fill(&mut self, copy: CopyId, range: Range<Offset>, stored: bool) {
         let Some(job) = self.backfills.jobs.get_mut(&copy) else { return };
+        job.is_storing = false;
+        self.backfills.may_proceed = true;
         if !stored {
             job.stage = Stage::Resting { until: self.clock.now() + RETRY_AFTER };
             return;
         }
         self.copies.edit(copy).expect("a job ends with its copy").replica.log.filled(range);
-        self.backfills.enqueue(copy);
-    }
-}
-
-/// Serving.
-impl Broker {
-    pub(crate) fn take_range_request(&mut self, from: NodeId, request: RangeRequest) {
-        self.backfills.requests.push_back((from, request, self.clock.now()));
-        self.backfills.may_proceed = true;
-    }
-
-    fn serve_ranges(&mut self) {
-        let now = self.clock.now();
-        while let Some((node, request, _)) =
-            self.backfills.requests.pop_front_if(|(_, _, since)| now - *since > LONGEST_QUEUE)
-        {
-            self.reply_with_range(node, request, None);
-        }
-        while self.backfills.reading < READS_AT_ONCE
-            && !self.backfills.requests.is_empty()
-            && self.is_turn_for(Way::Serving)
-            && let Some((node, request)) = self.next_to_serve()
-        {
-            self.serve_range(node, request);
-        }
-    }
-
-    fn serve_range(&mut self, to: NodeId, request: RangeRequest) {
-        let RangeRequest { source, range, max_bytes, .. } = request.clone();
-        let Some(log) = self.copies.get(source).map(|held| &held.replica.log) else {
-            return self.reply_with_range(to, request, None);
-        };
-        let (range, earlier) = (log.up_to_gap(range), log.marks());
-        let (max_bytes, began) = (max_bytes.min(self.chunk_bytes()), self.clock.now());
-        self.backfills.reading += 1;
-        self.read_from_disk(source, range, max_bytes, Priority::Bulk, move |broker, read| {
-            broker.backfills.reading -= 1;
-            broker.backfills.may_proceed = true;
-            broker.backfills.pacer.charge(
-                Way::Serving,
-                read.as_ref().map_or(0, Chunk::size),
-                began,
-            );
-            let provenance = broker.copies.get(source).map(|it| it.replica.log.provenance(earlier));
-            broker.reply_with_range(to, request, read.ok().zip(provenance));
-        });
-    }
-
-    /// The oldest request that no throttle holds back.
-    fn next_to_serve(&mut self) -> Option<(NodeId, RangeRequest)> {
-        let (own, now) = (self.config.id, self.clock.now());
-        let Backfills { requests, meters, .. } = &mut self.backfills;
-        let place = requests.iter().position(|(node, request, _)| {
-            // A move between two disks here has been metered already, as it was fetched.
-            let held = self.copies.get(request.source).filter(|_| *node != own);
-            let Some(partition) = held.map(|held| held.replica.partition) else { return true };
-            let caps = throttle::caps(&self.cluster, partition, own, (*node, request.target));
-            let may_go = meters.blocked_until(&caps, own) <= Some(now);
-            if may_go {
-                meters.spend(&caps, own, request.max_bytes, now);
+        if let Stage::HeldUp(reply) = &mut job.stage {
+            match reply.take() {
+                Some(reply) => self.store_chunk(*reply),
+                None => self.backfills.enqueue(copy),
             }
-            may_go
-        });
-        requests.remove(place?).map(|(node, request, _)| (node, request))
-    }
-
-    fn reply_with_range(
-        &mut self,
-        to: NodeId,
-        request: RangeRequest,
-        read: Option<(Chunk, Provenance)>,
-    ) {
-        let (chunk, provenance) = read.unzip();
-        let provenance = provenance.unwrap_or_default();
-        self.send(to, Message::RangeReply(RangeReply { request, chunk, provenance }));
+        }
     }
 }

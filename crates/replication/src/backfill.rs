@@ -31,14 +31,19 @@ pub struct Backfill {
 
 impl Backfill {
     pub fn next_range(&self, log: &Log, window_bytes: u64) -> Option<Range<Offset>> {
-        let gaps = log.gaps().iter().map(|gap| gap.start..gap.end.min(log.stored_end()));
-        let mut gaps = gaps.filter(|gap| !gap.is_empty());
+        let mut gaps = fillable(log);
         if let Some(begun) = gaps.clone().find(|gap| Some(gap.start) == self.cursor) {
             return Some(begun);
         }
         let newest = gaps.next_back()?;
         let window = (window_bytes / self.bytes_per_offset()).max(1);
         Some(newest.start + (newest.end - newest.start).saturating_sub(window)..newest.end)
+    }
+
+    /// What follows the last chunk, while that still counts as missing.
+    pub fn rest_of_window(&self, log: &Log) -> Option<Range<Offset>> {
+        let cursor = self.cursor?;
+        fillable(log).find(|gap| gap.contains(&cursor)).map(|gap| cursor..gap.end)
     }
 
     /// The source that last served us, or else an in-sync follower, which spares the leader.
@@ -90,4 +95,9 @@ impl Backfill {
     fn bytes_per_offset(&self) -> u64 {
         self.done_bytes.checked_div(self.done_offsets).unwrap_or(GUESSED_RECORD_BYTES).max(1)
     }
+}
+
+fn fillable(log: &Log) -> impl DoubleEndedIterator<Item = Range<Offset>> + Clone {
+    let gaps = log.gaps().iter().map(|gap| gap.start..gap.end.min(log.stored_end()));
+    gaps.filter(|gap| !gap.is_empty())
 }
