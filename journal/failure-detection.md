@@ -35,3 +35,7 @@ Simulated time from the fault until the new leader is committed, 100 seeds each:
 | broker cannot receive | 1.70 s | 1.80 s | 1.90 s |
 
 These are the controller's share. What a client sees is measured by the benchmark.
+
+**What failed.** With 150 real brokers on a starved machine, the rule for our own isolation passed the
+lead round every 3 s, for 216 terms: the brokers looked cut off to every controller, and each takeover
+gave them more to do. A controller that has given way now does not ask for its place back for a minute.

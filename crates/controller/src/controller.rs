@@ -145,7 +145,7 @@ impl Controller {
                 if complaint.is_some() && self.active.as_ref().is_some_and(|it| it.is_isolated(now))
                 {
                     tracing::warn!(heir = %from, "most brokers cannot reach us; handing over");
-                    self.quorum.hand_over(from);
+                    self.quorum.yield_to(now, from);
                 }
                 self.resign_if_deposed();
             }

@@ -60,6 +60,8 @@ pub struct Quorum {
     confirmed: u64,
     /// Since when a follower has had more on disk than this leader.
     outrun_since: Option<Instant>,
+    /// Until when we do not ask to take over, having been no good to the brokers ourselves.
+    humbled_until: Instant,
     stopping: bool,
     rng: StdRng,
 }
@@ -93,6 +95,7 @@ impl Quorum {
             confirmations_asked: 0,
             confirmed: 0,
             outrun_since: None,
+            humbled_until: now,
             stopping: false,
             rng,
         }
@@ -229,7 +232,9 @@ impl Quorum {
             out.extend(self.links.keys().map(|&peer| self.seal(peer, Body::Query)));
         } else if let Some(leader) = self.leader().filter(|_| self.may_campaign()) {
             let brokers = self.running_brokers();
-            if 2 * self.guard.count_heard(now, &brokers) > brokers.len() {
+            if now >= self.humbled_until
+                && 2 * self.guard.count_heard(now, &brokers) > brokers.len()
+            {
                 out.push(self.seal(leader, Body::Complaint));
             }
         }

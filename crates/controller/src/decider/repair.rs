@@ -6,7 +6,7 @@
 //! controller carries on, a target that dies is replaced like any other copy, and a disk that
 //! recovers before its turn is simply not reached.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::metadata::{Broker, BrokerState, DiskState, MoveReason, Topic};
@@ -35,6 +35,8 @@ pub struct Repair {
     unfit_since: BTreeMap<Place, Instant>,
     is_mass_outage: bool,
     rounds: usize,
+    /// Partitions with a copy that, when last tried, had nowhere to go.
+    pub homeless: BTreeSet<PartitionId>,
 }
 
 /// What is to become of the copies on a disk.
@@ -65,10 +67,11 @@ impl Decider {
                 doom(&self.draft, &mut doomed, id, place, MoveReason::Repair);
             }
         }
+        self.repair.homeless.retain(|id| doomed.contains_key(id));
         let short = self.short_internal_partitions();
         if !doomed.is_empty() || !short.is_empty() {
             let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Urgent);
-            evacuate_in_order(&mut mover, &doomed, self.repair.rounds);
+            self.repair.evacuate_in_order(&mut mover, &doomed);
             short.into_iter().for_each(|id| add_copy(&mut mover, id));
         }
     }
@@ -167,18 +170,29 @@ pub fn places_of(broker: &Broker) -> impl Iterator<Item = Place> + '_ {
     broker.disks.keys().map(|&disk| Place { broker: broker.id, disk })
 }
 
-fn evacuate_in_order(mover: &mut Mover, doomed: &Doomed, round: usize) {
-    let mut by_danger = BTreeMap::<_, Vec<_>>::new();
-    for (&id, places) in doomed {
-        let in_sync = rules::brokers_in_sync(mover.draft.partition(id).members.iter());
-        by_danger.entry(in_sync).or_default().push((id, places));
-    }
-    for mut class in by_danger.into_values() {
-        let first = round * FAILURES_PER_ROUND % class.len();
-        class.rotate_left(first);
-        let failures =
-            class.into_iter().filter(|(id, places)| evacuate(mover, *id, places).is_err());
-        failures.take(FAILURES_PER_ROUND).for_each(drop);
+impl Repair {
+    fn evacuate_in_order(&mut self, mover: &mut Mover, doomed: &Doomed) {
+        let mut by_danger = BTreeMap::<_, Vec<_>>::new();
+        for (&id, places) in doomed {
+            let in_sync = rules::brokers_in_sync(mover.draft.partition(id).members.iter());
+            by_danger.entry(in_sync).or_default().push((id, places));
+        }
+        for mut class in by_danger.into_values() {
+            let first = self.rounds * FAILURES_PER_ROUND % class.len();
+            class.rotate_left(first);
+            let mut failures = 0;
+            for (id, places) in class {
+                let outcome = evacuate(mover, id, places);
+                match outcome {
+                    Err(Obstacle::Nowhere) => self.homeless.insert(id),
+                    _ => self.homeless.remove(&id),
+                };
+                failures += usize::from(outcome.is_err());
+                if failures == FAILURES_PER_ROUND {
+                    break;
+                }
+            }
+        }
     }
 }
 

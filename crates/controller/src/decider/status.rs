@@ -84,7 +84,7 @@ impl Decider {
             copies: wanted_copies(partition) as u32,
             writable: partition.has_enough_in_sync(),
             waiting_for: match partition.leader {
-                Some(_) => missing.map(|member| self.outlook(member)).collect(),
+                Some(_) => missing.map(|member| self.outlook(id, member)).collect(),
                 None => self.awaited_for_election(id, partition),
             },
         }
@@ -107,13 +107,18 @@ impl Decider {
     }
 
     /// What will bring a member, or its replacement, into sync.
-    fn outlook(&self, member: &Member) -> String {
+    fn outlook(&self, id: PartitionId, member: &Member) -> String {
         let Some(ailment) = self.ailment(member) else {
             return format!("the copy on broker {} to catch up", member.node);
         };
         match self.fate(place(member)) {
             Fate::Stay => ailment,
-            Fate::Leave(_) => format!("a free place to rebuild a copy: {ailment}"),
+            Fate::Leave(_) if self.repair.homeless.contains(&id) => {
+                format!(
+                    "{ailment}, and its copy has nowhere to go; add or undrain a disk or broker"
+                )
+            }
+            Fate::Leave(_) => format!("{ailment}; its copy waits its turn to be rebuilt"),
             Fate::Grace(left) => format!("{ailment}; its copy is rebuilt in {} s", left.as_secs()),
             Fate::SelfHealingIsOff => format!("{ailment}; self-healing is off, so drain it"),
             Fate::MassOutage => format!("{ailment}; too many brokers are away to rebuild unasked"),

@@ -13,9 +13,18 @@ const SLOW_DISK: Duration = Duration::from_secs(1);
 const PROMPTLY: Duration = Duration::from_millis(300);
 /// If the follower was slow too, its election would be as well. Only a longer lead is worth that.
 const HUNG_DISK: Duration = Duration::from_secs(5);
+/// Starved brokers look cut off to every controller, and each takeover starves them further. So a
+/// controller that has given way does not ask for its place back for this long.
+const HUMBLED_FOR: Duration = Duration::from_secs(60);
 
 impl Quorum {
-    pub fn hand_over(&mut self, heir: NodeId) {
+    /// Gives way to a standby that the brokers can reach.
+    pub fn yield_to(&mut self, now: Instant, heir: NodeId) {
+        self.humbled_until = now + HUMBLED_FOR;
+        self.hand_over(heir);
+    }
+
+    fn hand_over(&mut self, heir: NodeId) {
         if self.leading_term().is_some() {
             self.node.transfer_leader(raft_id(heir));
         }

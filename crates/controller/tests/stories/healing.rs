@@ -105,6 +105,20 @@ fn a_repair_whose_target_dies_is_planned_again() {
 }
 
 #[test]
+fn a_copy_with_nowhere_to_go_says_so_and_is_rebuilt_once_there_is_a_place() {
+    let mut world = World::with_brokers(3);
+    world.create_partition(&[A, B, C]);
+
+    world.broker(A).disks.iter_mut().for_each(|disk| disk.state = DiskState::Failed);
+    world.run_for(seconds(2));
+    assert!(world.status().endangered[0].waiting_for[0].contains("nowhere to go"));
+
+    world.add_broker(None);
+    world.settle();
+    assert_eq!(world.copies_on(D), 1);
+}
+
+#[test]
 fn a_mass_outage_starts_no_storm() {
     let mut world = impatient(7);
     world.create_topic("scans", 30);

@@ -76,6 +76,24 @@ fn a_controller_that_the_brokers_cannot_reach_hands_over_instead_of_fencing_them
 }
 
 #[test]
+fn brokers_that_hear_no_controller_do_not_pass_the_lead_round_for_ever() {
+    let mut world = three_controllers(0);
+    let term = world.cluster().position.term;
+
+    // They keep recovering for a moment, as starved brokers do.
+    for _ in 0..15 {
+        world.run_for(seconds(2));
+        world
+            .cuts
+            .extend(world.controller_ids().iter().flat_map(|&id| [A, B, C].map(|to| (id, to))));
+        world.run_for(millis(1500));
+        world.cuts.clear();
+    }
+
+    assert!(world.cluster().position.term <= term + 3);
+}
+
+#[test]
 fn a_controller_whose_disk_hangs_hands_over() {
     let mut world = three_controllers(0);
     let old = world.active().unwrap();
