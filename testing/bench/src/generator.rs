@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use self::lane::Batching;
 use self::ledger::{Acknowledged, Reading};
 use self::producer::Identity;
+pub use self::reader::Overtaken;
 use self::reader::Reader;
 pub use self::replay::replay;
 use self::routes::Routes;

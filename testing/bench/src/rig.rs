@@ -50,7 +50,7 @@ pub struct RigOptions {
     /// A folder on the disk to measure. It is cleared of our data afterwards.
     #[arg(long, default_value = "target")]
     data: PathBuf,
-    /// Seconds of load before anything is measured [default: 3 for Hawser, else 40]
+    /// Seconds of load before anything is measured [default: 10 for Hawser, else 40]
     #[arg(long)]
     warm_up: Option<u64>,
     /// A setting for every node that is started, so best used with one system.
@@ -60,7 +60,7 @@ pub struct RigOptions {
 
 pub struct Rig {
     pub system: System,
-    /// A JVM needs long to compile its hot paths.
+    /// Hawser's journals grow to their working size, and a JVM compiles its hot paths.
     pub warm_up: Duration,
     nodes: Nodes,
 }
@@ -106,7 +106,7 @@ impl Rig {
                 Nodes::Outside(options.bootstrap.clone().context("give --bootstrap")?)
             }
         };
-        let warm_up = options.warm_up.unwrap_or(if system == System::Hawser { 3 } else { 40 });
+        let warm_up = options.warm_up.unwrap_or(if system == System::Hawser { 10 } else { 40 });
         Ok(Self { system, warm_up: Duration::from_secs(warm_up), nodes })
     }
 

@@ -1,34 +1,31 @@
-//! Homes in on the highest rate that meets the limits: by doubling or halving, then by bisection.
+//! Finds the highest rate that meets the limits, in steps of a tenth.
+//!
+//! It climbs until the first miss, and goes down only if the first rate misses. Bisection would take
+//! fewer runs, but would measure a cluster that is still getting over an overload.
 
-/// It ends when the lowest failure is within this factor of the highest success.
-const PRECISION: f64 = 1.1;
+const STEP: f64 = 1.1;
 const LOWEST_RATE: f64 = 200.0;
 
 #[derive(Debug)]
 pub struct Search {
-    first: f64,
-    highest_success: Option<f64>,
-    lowest_failure: Option<f64>,
+    rate: f64,
+    has_met: bool,
+    has_missed: bool,
 }
 
 impl Search {
-    pub fn starting_at(first: f64) -> Self {
-        Self { first, highest_success: None, lowest_failure: None }
+    pub fn starting_at(rate: f64) -> Self {
+        Self { rate, has_met: false, has_missed: false }
     }
 
     pub fn next_rate(&self) -> Option<f64> {
-        match (self.highest_success, self.lowest_failure) {
-            (None, None) => Some(self.first),
-            (Some(success), None) => Some(success * 2.0),
-            (None, Some(failure)) => Some(failure / 2.0).filter(|&rate| rate >= LOWEST_RATE),
-            (Some(success), Some(failure)) => {
-                (failure > success * PRECISION).then(|| (success * failure).sqrt())
-            }
-        }
+        Some(self.rate).filter(|&rate| rate >= LOWEST_RATE && !(self.has_met && self.has_missed))
     }
 
-    pub fn note(&mut self, rate: f64, met_limits: bool) {
-        *if met_limits { &mut self.highest_success } else { &mut self.lowest_failure } = Some(rate);
+    pub fn note(&mut self, met_limits: bool) {
+        self.has_met |= met_limits;
+        self.has_missed |= !met_limits;
+        self.rate *= if met_limits { STEP } else { STEP.recip() };
     }
 }
 
@@ -37,17 +34,18 @@ mod tests {
     use super::*;
 
     fn find(capacity: f64) -> Option<f64> {
-        let mut search = Search::starting_at(50_000.0);
+        let (mut search, mut best) = (Search::starting_at(50_000.0), None);
         while let Some(rate) = search.next_rate() {
-            search.note(rate, rate <= capacity);
+            search.note(rate <= capacity);
+            best = Some(rate).filter(|&rate| rate <= capacity).or(best);
         }
-        search.highest_success
+        best
     }
 
     #[test]
     fn it_ends_just_below_the_capacity_from_either_side() {
         for capacity in [2_400.0, 50_000.0, 432_100.0] {
-            assert!((capacity / PRECISION..=capacity).contains(&find(capacity).unwrap()));
+            assert!((capacity / STEP..=capacity).contains(&find(capacity).unwrap()));
         }
     }
 

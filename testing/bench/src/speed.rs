@@ -8,7 +8,7 @@ use clap::Args;
 use serde::Serialize;
 
 use crate::bad_day::BadDay;
-use crate::generator::{Generator, Pace};
+use crate::generator::{Generator, Overtaken, Pace};
 use crate::load::{Load, LoadName};
 use crate::measurement::Measurement;
 use crate::plot::Curves;
@@ -84,8 +84,14 @@ impl Speed {
         }
         let (mut search, mut measurements) = (Search::starting_at(first), Vec::new());
         while let Some(rate) = search.next_rate() {
-            let measurement = offer(Pace::PerSecond(rate))?;
-            search.note(rate, measurement.meets_limits());
+            let measurement = match offer(Pace::PerSecond(rate)) {
+                Err(error) if error.is::<Overtaken>() && !measurements.is_empty() => {
+                    eprintln!("{}: at {rate:.0}/s, {error:#}", rig.system);
+                    break;
+                }
+                other => other?,
+            };
+            search.note(measurement.meets_limits());
             measurements.push(measurement);
         }
         Ok(measurements)
@@ -153,8 +159,8 @@ impl Series {
 /// A rate near enough to what the system can take for a search to be short.
 fn modest_rate(system: System) -> f64 {
     match system {
-        System::Hawser => 100_000.0,
-        System::Kafka | System::Outside => 40_000.0,
-        System::KafkaSynced => 2_000.0,
+        System::Hawser => 150_000.0,
+        System::Kafka | System::Outside => 60_000.0,
+        System::KafkaSynced => 2_400.0,
     }
 }

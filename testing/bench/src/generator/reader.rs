@@ -7,14 +7,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use kafka_protocol::error::{ParseResponseErrorCode, ResponseError};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::{BrokerId, FetchRequest};
 
 use super::Shared;
+use super::replay::earliest;
 use super::tally::Tally;
+use crate::admin::persist;
 use crate::wire::{Connection, ensure_success};
 
 /// Stands for an application that does something between polls.
@@ -30,6 +32,11 @@ pub struct Reader {
     connection: Option<Connection>,
     session: Session,
 }
+
+/// Means an overload, not a loss. But what was not read cannot be checked, now or later.
+#[derive(Debug, thiserror::Error)]
+#[error("retention overtook a reader")]
+pub struct Overtaken;
 
 #[derive(Default)]
 struct Session {
@@ -121,7 +128,11 @@ fn check(shared: &Shared, answer: &PartitionData, tally: &mut Tally) -> Result<(
     let partition = answer.partition_index as u32;
     let mut reading = shared.readings[partition as usize].lock();
     if answer.error_code.err() == Some(ResponseError::OffsetOutOfRange) {
-        bail!("offset {} is gone: lost, or expired before it was read", reading.offset);
+        let leader = || shared.routes.brokers[&shared.routes.leader(partition)];
+        let start =
+            persist(|| earliest(shared, partition, &mut Connection::open(leader(), MAX_WAIT)?))?;
+        ensure!(start > reading.offset, "the log has fallen back below offset {}", reading.offset);
+        return Err(Overtaken.into());
     }
     let hint = &answer.current_leader;
     shared.routes.learn(partition, hint.leader_id, hint.leader_epoch);

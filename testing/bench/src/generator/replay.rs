@@ -53,7 +53,7 @@ fn replay_partition(
     Ok(())
 }
 
-fn earliest(shared: &Shared, partition: u32, connection: &mut Connection) -> Result<i64> {
+pub fn earliest(shared: &Shared, partition: u32, connection: &mut Connection) -> Result<i64> {
     let query = ListOffsetsPartition::default()
         .with_partition_index(partition as i32)
         .with_timestamp(EARLIEST);
