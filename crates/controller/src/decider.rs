@@ -10,6 +10,7 @@ mod brokers;
 mod copies;
 mod disks;
 mod draft;
+mod drain;
 mod index;
 mod leadership;
 mod liveness;

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use hawser_model::TopicSettings;
 
+/// Below this, timers would keep a controller spinning.
+const SHORTEST_TIMEOUT: Duration = Duration::from_millis(20);
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The partitions of a topic that does not say.
@@ -74,6 +77,11 @@ impl Settings {
         }
         if self.moves_per_disk == 0 || self.moves_per_broker == 0 {
             return Err("moves_per_disk and moves_per_broker must be at least 1".to_owned());
+        }
+        if self.broker_timeout.min(self.election_timeout) < SHORTEST_TIMEOUT {
+            return Err(format!(
+                "broker_timeout and election_timeout must be at least {SHORTEST_TIMEOUT:?}"
+            ));
         }
         self.default_topic_settings().map(drop)
     }

@@ -4,7 +4,7 @@
 //!
 //! A rejected operation changes nothing. A dry run is the same code, run and then taken back.
 
-use hawser_model::metadata::{BrokerState, MoveReason, Record, Standing};
+use hawser_model::metadata::{MoveReason, Standing};
 use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Operation, Place, Plan};
@@ -16,7 +16,7 @@ use super::leadership::elect_preferred;
 use super::mover::{Mover, Queue, describe_move, target_places};
 use super::placement::listed_disks;
 use super::relief::relieve_filling_disks;
-use super::repair::{evacuate, places_of};
+use super::repair::places_of;
 use super::topics::check_brokers;
 use super::{Decider, Outcome, reject};
 use crate::notes::Note;
@@ -124,93 +124,6 @@ impl Decider {
         Ok(remark(format!("{who} takes over")))
     }
 
-    fn drain(&mut self, broker: NodeId, disk: Option<DiskId>) -> Outcome<Plan> {
-        let places = self.known_places(broker, disk)?;
-        let trial = self.draft.begin_trial();
-        self.draft.note(Note::Draining { broker, disk, draining: true });
-        let (plan, homeless) = self.evacuate_all(&places, MoveReason::Drain);
-        self.draft.end_trial(trial);
-        if let Some(&first) = homeless.first() {
-            let (count, name) = (homeless.len(), self.draft.name(first));
-            let why = format!(
-                "{count} copies, such as that of {name}, have no other healthy place with room; \
-                 add a broker or disk, or lower their replication factor"
-            );
-            return reject(ErrorCode::InvalidReplicaAssignment, why);
-        }
-        self.draft.note(Note::Draining { broker, disk, draining: true });
-        Ok(plan)
-    }
-
-    fn undrain(&mut self, broker: NodeId, disk: Option<DiskId>) -> Outcome<Plan> {
-        let places = self.known_places(broker, disk)?;
-        if disk.is_some() && self.draft.notes().is_broker_draining(broker) {
-            let why = format!("all of broker {broker} is being drained; undrain the broker");
-            return reject(ErrorCode::InvalidRequest, why);
-        }
-        for disk in places.iter().map(|place| Some(place.disk)).chain([None]) {
-            self.draft.note(Note::Draining { broker, disk, draining: false });
-        }
-        let is_needless = |&id: &PartitionId| {
-            describe_move(&self.draft, id).is_some_and(|plan| {
-                plan.reason == MoveReason::Drain
-                    && plan.leaving.iter().all(|it| places.contains(it))
-            })
-        };
-        let needless: Vec<_> =
-            self.draft.index.moving.iter().copied().filter(is_needless).collect();
-        needless.iter().for_each(|&id| call_off(&mut self.draft, id));
-        Ok(remark(format!("{} moves are called off", needless.len())))
-    }
-
-    fn remove_broker(&mut self, broker: NodeId) -> Outcome<Plan> {
-        let places = self.known_places(broker, None)?;
-        if self.broker(broker).state != BrokerState::Fenced {
-            let why = format!("broker {broker} is running; drain it, then stop it");
-            return reject(ErrorCode::InvalidRequest, why);
-        }
-        let holds_the_last = |&id: &PartitionId| {
-            let members = self.draft.partition(id).members.iter();
-            let mut holders = members
-                .filter(|it| it.standing.is_holder())
-                .filter(|it| it.node == broker || self.draft.fitness(place(it)) != Fitness::Gone);
-            holders.clone().next().is_some() && holders.all(|holder| holder.node == broker)
-        };
-        if let Some(id) = self.draft.index.partitions_on(broker).into_iter().find(holds_the_last) {
-            let why = format!(
-                "broker {broker} has the only complete copy of {}; start it, or give the records \
-                 up with an unclean election",
-                self.draft.name(id)
-            );
-            return reject(ErrorCode::InvalidRequest, why);
-        }
-        self.draft.record(Record::RemoveBroker(broker));
-        for &place in &places {
-            self.positions.remove(&place);
-            self.draft.note(Note::ForgetDisk(place));
-        }
-        self.draft.review_broker(broker);
-        let trial = self.draft.begin_trial();
-        let (mut plan, homeless) = self.evacuate_all(&places, MoveReason::Repair);
-        self.draft.end_trial(trial);
-        let waits =
-            |&id| format!("{} is a copy short until a broker is added", self.draft.name(id));
-        plan.remarks.extend(homeless.iter().map(waits));
-        Ok(plan)
-    }
-
-    /// Also returns the partitions that have nowhere to go.
-    fn evacuate_all(&mut self, places: &[Place], reason: MoveReason) -> (Plan, Vec<PartitionId>) {
-        let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
-        let mut homeless = Vec::new();
-        for &place in places {
-            let partitions = mover.draft.index.disk(place).partitions.clone().into_iter();
-            let doomed = [(place, reason)].into();
-            homeless.extend(partitions.filter(|&id| evacuate(&mut mover, id, &doomed).is_err()));
-        }
-        (plan_of(mover.draft, &mover.started), homeless)
-    }
-
     fn rebalance(&mut self) -> Plan {
         self.draft.note(Note::Rebalancing(true));
         let trial = self.draft.begin_trial();
@@ -228,7 +141,7 @@ impl Decider {
         plan
     }
 
-    fn known_places(&self, broker: NodeId, disk: Option<DiskId>) -> Outcome<Vec<Place>> {
+    pub(super) fn known_places(&self, broker: NodeId, disk: Option<DiskId>) -> Outcome<Vec<Place>> {
         let Some(known) = self.draft.cluster().broker(broker) else {
             return reject(
                 ErrorCode::BrokerIdNotRegistered,
@@ -297,7 +210,7 @@ fn request_move(mover: &mut Mover, id: PartitionId, places: &[Place]) -> Plan {
     plan
 }
 
-fn call_off(draft: &mut Draft, id: PartitionId) {
+pub fn call_off(draft: &mut Draft, id: PartitionId) {
     draft.revise(id, |partition, _| {
         partition.moving.iter_mut().for_each(|moving| moving.target = moving.original.clone());
     });
@@ -310,12 +223,12 @@ fn known(draft: &Draft, id: PartitionId) -> Outcome<PartitionId> {
     }
 }
 
-fn plan_of(draft: &Draft, partitions: &[PartitionId]) -> Plan {
+pub fn plan_of(draft: &Draft, partitions: &[PartitionId]) -> Plan {
     let moves = partitions.iter().filter_map(|&id| describe_move(draft, id)).collect();
     Plan { moves, remarks: Vec::new() }
 }
 
-fn remark(words: String) -> Plan {
+pub fn remark(words: String) -> Plan {
     Plan { moves: Vec::new(), remarks: vec![words] }
 }
 
