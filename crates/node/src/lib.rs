@@ -12,7 +12,7 @@
 //! | `decode` | requests that are too costly to check among other clients' |
 //! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |
 //! | `journal-N`, `upkeep-N`, `reads-N` | the lanes of disk N |
-//! | `controller`, `store` | the controller's state machine, and its disk |
+//! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
 
 pub mod api;
 mod broker_loop;

@@ -80,7 +80,7 @@ impl<'a> Node<'a> {
         let kafka_port = kafka_port.transpose()?;
         let threads = is_broker.then(|| BrokerThreads::start(config)).transpose()?;
 
-        let node = Self::new(config, threads.as_ref(), Tls::start(&config.tls)?);
+        let node = Self::new(config, threads.as_ref(), Tls::start(&config.tls)?)?;
         node.folders.vet(&node.owner)?;
         tokio::spawn(Arc::clone(&node.peers).accept(peer_port.open()?));
         node.start_controller()?;
@@ -97,7 +97,11 @@ impl<'a> Node<'a> {
         Ok(node)
     }
 
-    fn new(config: &'a Config, threads: Option<&BrokerThreads>, tls: Option<Arc<Tls>>) -> Self {
+    fn new(
+        config: &'a Config,
+        threads: Option<&BrokerThreads>,
+        tls: Option<Arc<Tls>>,
+    ) -> Result<Self> {
         let roles = Roles {
             broker: config.has_role(Role::Broker).then(Mailbox::new),
             controller: config.has_role(Role::Controller).then(Mailbox::new),
@@ -106,9 +110,13 @@ impl<'a> Node<'a> {
         let live =
             threads.map_or(&control, |threads| threads.network.last().unwrap_or(&threads.broker));
         let bulk = threads.map_or(&control, |threads| &threads.bulk);
-        let links = peers::Threads { live: live.clone(), bulk: bulk.clone(), control };
+        let metadata = match roles.controller {
+            Some(_) => threads::spawn_event_loop("metadata")?,
+            None => control.clone(),
+        };
+        let links = peers::Threads { metadata, live: live.clone(), bulk: bulk.clone(), control };
         let metrics = Arc::new(Metrics::default());
-        Self {
+        Ok(Self {
             config,
             owner: Owner { cluster: config.cluster.clone(), node: config.id },
             folders: Folders::new(config),
@@ -117,7 +125,7 @@ impl<'a> Node<'a> {
             roles,
             tls,
             metrics,
-        }
+        })
     }
 
     fn start_controller(&self) -> Result<()> {

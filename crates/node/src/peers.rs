@@ -8,6 +8,7 @@
 
 mod inbound;
 mod outbound;
+mod unsent;
 mod wire;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use self::outbound::Link;
+use self::unsent::Broadcasts;
 use crate::config::Config;
 use crate::log_throttle::LogThrottle;
 use crate::mailbox::Mailbox;
@@ -36,6 +38,8 @@ pub struct Roles {
 /// Where each channel's links run.
 pub struct Threads {
     pub control: Handle,
+    /// A controller's links to brokers. They carry metadata, which must not hold up the quorum.
+    pub metadata: Handle,
     pub live: Handle,
     pub bulk: Handle,
 }
@@ -50,6 +54,7 @@ pub struct Peers {
     threads: Threads,
     tls: Option<Arc<Tls>>,
     metrics: Arc<Metrics>,
+    broadcasts: Broadcasts,
     refusals: LogThrottle,
     known: Mutex<Map<NodeId, Peer>>,
 }
@@ -77,6 +82,7 @@ impl Peers {
             threads,
             tls: tls.filter(|tls| tls.covers_peers()),
             metrics,
+            broadcasts: Broadcasts::default(),
             refusals: LogThrottle::default(),
             known: Mutex::new(known.collect()),
         })
@@ -106,6 +112,13 @@ impl Peers {
     fn hello(&self, to: NodeId, channel: Channel) -> Hello {
         let (cluster, address) = (self.cluster.clone(), self.address.clone());
         Hello { cluster, node: self.id, to, address, channel }
+    }
+
+    fn sending_thread(&self, to: NodeId, channel: Channel) -> &Handle {
+        match channel {
+            Channel::Control if !self.voters.contains(&to) => &self.threads.metadata,
+            _ => self.thread(channel),
+        }
     }
 
     fn thread(&self, channel: Channel) -> &Handle {

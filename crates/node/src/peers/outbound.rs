@@ -11,17 +11,17 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use hawser_model::NodeId;
 use hawser_model::metadata::Address;
 use hawser_protocol::peer::{Channel, Message};
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Peers;
+use super::unsent::Unsent;
 use super::wire::{self, Stream};
 use crate::mailbox::Mailbox;
 
@@ -68,7 +68,7 @@ impl Link {
             was_up: false,
         };
         let outbox = link.outbox.clone();
-        peers.thread(channel).spawn(link.run());
+        peers.sending_thread(to, channel).spawn(link.run());
         outbox
     }
 
@@ -133,20 +133,17 @@ impl Link {
 
     async fn carry(&mut self, stream: Box<dyn Stream>) -> io::Result<Infallible> {
         let (mut input, mut output) = tokio::io::split(stream);
-        let mut unsent = BytesMut::new();
-        self.peers.hello(self.to, self.channel).encode(&mut unsent);
+        let mut unsent = Unsent::starting_with(&self.peers.hello(self.to, self.channel));
         loop {
-            for message in self.batch.drain(..) {
-                if unsent.len() > MAX_UNSENT_BYTES {
-                    return Err(io::Error::other("the peer is not reading"));
-                }
-                let before = unsent.len();
-                message.encode(&mut unsent);
-                self.peers.metrics.peer_sent_bytes.inc_by((unsent.len() - before) as u64);
+            let backlog = unsent.bytes();
+            if backlog > MAX_UNSENT_BYTES {
+                return Err(io::Error::other("the peer is not reading"));
             }
+            self.batch.drain(..).for_each(|message| unsent.push(message, &self.peers.broadcasts));
+            self.peers.metrics.peer_sent_bytes.inc_by((unsent.bytes() - backlog) as u64);
             tokio::select! {
                 biased;
-                Err(error) = write_all(&mut output, &mut unsent) => return Err(error),
+                Err(error) = unsent.write(&mut output) => return Err(error),
                 () = self.outbox.receive(&mut self.batch) => {}
                 // Nothing ever comes this way, so this ends only when the connection does.
                 read = input.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
@@ -154,14 +151,4 @@ impl Link {
             }
         }
     }
-}
-
-/// If it is cancelled, `unsent` holds just what is left. If not, it holds no memory.
-async fn write_all(
-    output: &mut (impl AsyncWrite + Unpin),
-    unsent: &mut BytesMut,
-) -> io::Result<()> {
-    output.write_all_buf(unsent).await?;
-    *unsent = BytesMut::new();
-    output.flush().await
 }

@@ -31,7 +31,12 @@ impl Node {
         config.listen.peer = address;
         let (events, here) = (Mailbox::new(), Handle::current());
         let roles = Roles { broker: Some(Mailbox::new()), controller: Some(events.clone()) };
-        let threads = Threads { control: here.clone(), live: here.clone(), bulk: here };
+        let threads = Threads {
+            control: here.clone(),
+            metadata: here.clone(),
+            live: here.clone(),
+            bulk: here,
+        };
         let peers = Peers::new(&config, roles, threads, None, Arc::default());
         tokio::spawn(Arc::clone(&peers).accept(listener));
         Self { peers, events, unseen: VecDeque::new() }
