@@ -2,10 +2,15 @@
 //!
 //! Pushes are never acknowledged one by one. Heartbeats say what was applied, and when that has
 //! stood still behind what was sent, the rest is sent again.
+//!
+//! Every broker is sent the very same messages, one snapshot and then one message for each change,
+//! so that each is encoded only once, however many brokers need it and whenever they ask.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::control::FromController;
 
@@ -15,11 +20,14 @@ use crate::ledger::Ledger;
 const FIRST_RESEND: Duration = Duration::from_millis(300);
 /// The wait doubles up to this, so that a broker busy with a big push is not buried in more.
 const LONGEST_RESEND: Duration = Duration::from_millis(2400);
+const MOST_CHANGES_AFTER_SNAPSHOT: usize = 256;
 
 #[derive(Default)]
 pub struct Feed {
     cursors: BTreeMap<NodeId, Cursor>,
     published: u64,
+    /// The last that was sent. It serves until it is too old.
+    snapshot: Option<Arc<Cluster>>,
 }
 
 struct Cursor {
@@ -47,7 +55,7 @@ impl Feed {
         } else if now - cursor.moved_at >= cursor.patience {
             *cursor = Cursor { patience: LONGEST_RESEND.min(2 * cursor.patience), ..fresh };
         }
-        cursor.push(now, broker, ledger, out);
+        cursor.push(now, broker, ledger, &mut self.snapshot, out);
     }
 
     /// Stops pushing to a process that has died or been replaced.
@@ -58,13 +66,22 @@ impl Feed {
     pub fn publish(&mut self, now: Instant, ledger: &Ledger, out: &mut Vec<Effect>) {
         if self.published < ledger.cluster.position.index {
             self.published = ledger.cluster.position.index;
-            self.cursors.iter_mut().for_each(|(&id, cursor)| cursor.push(now, id, ledger, out));
+            for (&broker, cursor) in &mut self.cursors {
+                cursor.push(now, broker, ledger, &mut self.snapshot, out);
+            }
         }
     }
 }
 
 impl Cursor {
-    fn push(&mut self, now: Instant, broker: NodeId, ledger: &Ledger, out: &mut Vec<Effect>) {
+    fn push(
+        &mut self,
+        now: Instant,
+        broker: NodeId,
+        ledger: &Ledger,
+        snapshot: &mut Option<Arc<Cluster>>,
+        out: &mut Vec<Effect>,
+    ) {
         let latest = Some(ledger.cluster.position.index);
         if self.sent >= latest {
             return;
@@ -72,14 +89,21 @@ impl Cursor {
         if self.applied >= self.sent {
             self.moved_at = now;
         }
-        let changes = self.sent.and_then(|after| Some((after, ledger.changes_after(after)?)));
-        out.push(Effect::tell(
-            broker,
-            match changes {
-                Some((after, changes)) => FromController::Changes { after, changes },
-                None => FromController::Snapshot(ledger.cluster.clone()),
-            },
-        ));
+        let bridge = |after: u64| Some((after, ledger.changes_after(after)?));
+        let (mut after, changes) = self.sent.and_then(bridge).unwrap_or_else(|| {
+            let is_recent = |(_, since): (u64, Vec<_>)| since.len() <= MOST_CHANGES_AFTER_SNAPSHOT;
+            snapshot.take_if(|old| !bridge(old.position.index).is_some_and(is_recent));
+            self.patience = LONGEST_RESEND;
+            let snapshot = snapshot.get_or_insert_with(|| Arc::clone(&ledger.cluster));
+            out.push(Effect::tell(broker, FromController::Snapshot(Arc::clone(snapshot))));
+            let after = snapshot.position.index;
+            bridge(after).unwrap_or((after, Vec::new()))
+        });
+        for change in changes {
+            let after = std::mem::replace(&mut after, change.position.index);
+            let changes = vec![change];
+            out.push(Effect::tell(broker, FromController::Changes { after, changes }));
+        }
         self.sent = latest;
     }
 }

@@ -14,8 +14,10 @@ mod verify;
 
 use std::io::Write;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use clap::{CommandFactory, Parser};
+use signal_hook::consts::SIGPIPE;
 
 /// Much that one thread allocates another frees, which the system's allocator does slowly.
 #[global_allocator]
@@ -55,6 +57,10 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
+    if !matches!(command, Command::Node(_)) {
+        // Piped into `head`, it ends quietly, as other commands do.
+        signal_hook::flag::register_conditional_default(SIGPIPE, Arc::new(true.into()))?;
+    }
     match command {
         Command::Node(arguments) => node::run(&arguments)?,
         Command::Cluster(command) => cluster::run(command)?,

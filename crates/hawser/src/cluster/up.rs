@@ -81,10 +81,11 @@ impl Launch {
     fn start(&mut self, dir: &Path) -> Result<()> {
         // Written first too, so that `down` finds the nodes even if we are killed halfway.
         self.manifest.write(dir)?;
-        for node in &mut self.manifest.nodes {
+        // From the end, so that the controllers are there when the brokers look for them.
+        for node in self.manifest.nodes.iter_mut().rev() {
             let child = spawn(node).with_context(|| format!("cannot start node {}", node.id))?;
             node.pid = child.id();
-            self.children.push(child);
+            self.children.insert(0, child);
         }
         self.manifest.write(dir)?;
         self.wait_until_ready()

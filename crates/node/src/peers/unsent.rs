@@ -3,16 +3,20 @@
 //! A controller tells every broker the same metadata, which may be megabytes. That is encoded
 //! once, and the bytes are shared by all the links.
 
+use std::any::Any;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Weak};
 
 use bytes::{Bytes, BytesMut};
-use hawser_model::metadata::{Change, Cluster};
+use hawser_model::Map;
 use hawser_protocol::peer::control::FromController;
 use hawser_protocol::peer::{Hello, Message};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+/// A smaller frame is copied, so that it leaves in one write with its neighbours.
+const SHARED_BYTES: usize = 16 << 10;
 
 pub struct Unsent {
     pieces: VecDeque<Bytes>,
@@ -20,15 +24,18 @@ pub struct Unsent {
     open: BytesMut,
 }
 
-/// The latest metadata that was encoded. A weak pointer keeps its address from being reused, and
-/// what it points to from being changed in place.
+/// The frames of the snapshots and changes that the controller still holds.
 #[derive(Default)]
-pub struct Broadcasts {
-    snapshot: Mutex<Option<(Weak<Cluster>, Bytes)>>,
-    changes: Mutex<Option<(ChangesKey, Bytes)>>,
-}
+pub struct Broadcasts(Mutex<Frames>);
 
-type ChangesKey = (u64, Vec<Weak<Change>>);
+#[derive(Default)]
+struct Frames {
+    /// By the address of what was encoded, and the index that a change follows. The weak pointer
+    /// keeps that address from being reused, and what lies there from being changed in place.
+    known: Map<(usize, u64), (Weak<dyn Any + Send + Sync>, Bytes)>,
+    bytes: usize,
+    bytes_after_sweep: usize,
+}
 
 impl Unsent {
     pub fn starting_with(hello: &Hello) -> Self {
@@ -43,6 +50,7 @@ impl Unsent {
 
     pub fn push(&mut self, message: Message, broadcasts: &Broadcasts) {
         match broadcasts.frame_of(&message) {
+            Some(frame) if frame.len() < SHARED_BYTES => self.open.extend_from_slice(&frame),
             Some(frame) => {
                 self.close_piece();
                 self.pieces.push_back(frame);
@@ -73,40 +81,45 @@ impl Unsent {
 impl Broadcasts {
     /// `None` if it is not the kind of message that many brokers get.
     fn frame_of(&self, message: &Message) -> Option<Bytes> {
-        match message {
+        let (after, source) = match message {
             Message::ToBroker(FromController::Snapshot(cluster)) => {
-                Some(recall(&self.snapshot, Arc::downgrade(cluster), Weak::ptr_eq, message))
+                (0, Arc::downgrade(cluster) as _)
             }
-            Message::ToBroker(FromController::Changes { after, changes }) => {
-                let key = (*after, changes.iter().map(Arc::downgrade).collect());
-                let is_same = |a: &ChangesKey, b: &ChangesKey| {
-                    a.0 == b.0 && a.1.iter().map(Weak::as_ptr).eq(b.1.iter().map(Weak::as_ptr))
-                };
-                Some(recall(&self.changes, key, is_same, message))
+            Message::ToBroker(FromController::Changes { after, changes }) if changes.len() == 1 => {
+                (*after, Arc::downgrade(&changes[0]) as _)
             }
-            _ => None,
-        }
+            _ => return None,
+        };
+        Some(self.0.lock().recall(source, after, message))
     }
 }
 
-fn recall<K>(
-    latest: &Mutex<Option<(K, Bytes)>>,
-    key: K,
-    is_same: impl Fn(&K, &K) -> bool,
-    message: &Message,
-) -> Bytes {
-    let mut latest = latest.lock();
-    latest.take_if(|(known, _)| !is_same(known, &key));
-    let (_, frame) = latest.get_or_insert_with(|| {
-        let mut frame = BytesMut::new();
-        message.clone().encode(&mut frame);
-        (key, frame.freeze())
-    });
-    frame.clone()
+impl Frames {
+    fn recall(
+        &mut self,
+        source: Weak<dyn Any + Send + Sync>,
+        after: u64,
+        message: &Message,
+    ) -> Bytes {
+        if self.bytes > 2 * self.bytes_after_sweep {
+            self.known.retain(|_, (source, _)| source.strong_count() > 0);
+            self.bytes = self.known.values().map(|(_, frame)| frame.len()).sum();
+            self.bytes_after_sweep = self.bytes;
+        }
+        let (_, frame) = self.known.entry((source.as_ptr().addr(), after)).or_insert_with(|| {
+            let mut frame = BytesMut::new();
+            message.clone().encode(&mut frame);
+            self.bytes += frame.len();
+            (source, frame.freeze())
+        });
+        frame.clone()
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use hawser_model::metadata::Cluster;
+
     use super::*;
 
     #[test]
