@@ -150,7 +150,7 @@ impl Default for ClientLimits {
         Self {
             max_request_bytes: 32 << 20,
             max_requests_in_flight: 32,
-            request_memory_bytes: 128 << 20,
+            request_memory_bytes: 32 << 20,
             max_connections: 100_000,
             max_connections_per_address: None,
             idle_timeout: Duration::from_secs(600),
