@@ -117,6 +117,9 @@ impl Losses {
 
     /// One strike makes a backup, and a later one puts it back, perhaps over the disk's successor.
     pub fn put_back(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
+        if sim.dice.chance(0.5) {
+            return self.rewind(sim, bay, lasts);
+        }
         let old = sim.dice.pick(&self.backups).map(|(bay, backup)| (*bay, backup.clone()));
         let Some((bay, backup)) = old.filter(|_| sim.dice.chance(0.6)) else {
             self.backups.insert(bay, sim.back_up(bay));
@@ -129,6 +132,22 @@ impl Losses {
             count(sim, bay, "fault: older disk", "fault: older disk on a controller");
             sim.coverage().count_if(is_another, "fault: a replaced disk returns");
             take_down(sim, bay.node(), lasts);
+            sim.put_back(bay, &backup);
+        }
+    }
+
+    /// Goes back so little that the controller cannot tell, and often takes every other node down
+    /// with it, so that only a comparison of the copies can.
+    fn rewind(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
+        let (backup, lost) = (sim.back_up(bay), sim.dice.time(millis(5)..seconds(2)));
+        sim.run_for(lost);
+        if backup.id == sim.drive(bay).id && self.can_afford(sim, bay, Harm::PutBack) {
+            count(sim, bay, "fault: older disk", "fault: older disk on a controller");
+            let is_blackout = sim.dice.chance(0.6);
+            for node in sim.nodes().filter(|node| is_blackout || *node == bay.node()) {
+                let down = sim.dice.time(lasts / 16..lasts);
+                take_down(sim, node, down);
+            }
             sim.put_back(bay, &backup);
         }
     }
