@@ -12,6 +12,7 @@ mod reads;
 mod writes;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, DiskState, Witness};
 use hawser_model::{CopyId, DiskId, Nonce};
@@ -31,6 +32,8 @@ pub struct Disks {
     /// To be submitted after this step's writes.
     commands: Vec<(DiskSlot, Command)>,
     reads: Reads,
+    /// The longest recent wait of a middling disk.
+    strain: Duration,
 }
 
 struct Disk {

@@ -2,20 +2,23 @@
 //!
 //! # Invariant
 //!
-//! A disk is judged beside the broker's other disks, so a delay that they all share stalls none of
-//! them soon. Being stalled only sheds leaderships, and ends after a calm spell: a wrong guess
-//! costs a failover, never a disk.
+//! A disk is judged beside the broker's other disks. When they have all been slow lately, the load
+//! is to blame, and moving leaders would only add to it: then every timeout is stretched. Being
+//! stalled only sheds leaderships, and ends after a calm spell, so a wrong guess never costs a disk.
 
 use std::time::Duration;
 
 use hawser_model::Instant;
 
+use super::Disks;
 use crate::Broker;
 
-/// A write hangs at this many times its siblings' wait, between the timeout and as many times it.
-const HANG_FACTOR: u32 = 4;
-/// A disk crawls at this many times its siblings' usual wait, and a quarter of the timeout.
-const CRAWL_FACTOR: u32 = 8;
+/// A timeout is stretched to this many times the longest recent wait, and to as many times itself.
+const STRETCH: u32 = 6;
+/// A disk crawls at this many times its siblings' longest wait, and a quarter of the timeout.
+const CRAWL_FACTOR: u32 = 4;
+/// The longest wait is remembered with this half-life.
+const HALF_LIFE: Duration = Duration::from_secs(3);
 /// A disk that has not synced for this long says nothing about how fast it is.
 const RECENT: Duration = Duration::from_secs(2);
 const CALM_SPELL: Duration = Duration::from_secs(3);
@@ -23,6 +26,8 @@ const CALM_SPELL: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Health {
     usual_wait: Duration,
+    /// As of the last sync.
+    longest_wait: Duration,
     last_sync: Instant,
     /// When it last looked bad, if it is stalled.
     stalled: Option<Instant>,
@@ -31,7 +36,9 @@ pub struct Health {
 /// How a disk is doing at one moment.
 #[derive(Clone, Copy)]
 struct Reading {
-    backlog: Duration,
+    /// How long it has had writes to sync, and synced none.
+    silence: Duration,
+    longest_wait: Duration,
     usual_wait: Option<Duration>,
 }
 
@@ -42,11 +49,20 @@ impl Health {
 
     pub fn synced_after(&mut self, wait: Duration, now: Instant) {
         self.usual_wait = (self.usual_wait * 7 + wait) / 8;
+        self.longest_wait = self.longest_wait_at(now).max(wait);
         self.last_sync = now;
     }
 
+    fn longest_wait_at(&self, now: Instant) -> Duration {
+        self.longest_wait.mul_f64(0.5f64.powf((now - self.last_sync).div_duration_f64(HALF_LIFE)))
+    }
+
     fn reading(&self, backlog: Duration, now: Instant) -> Reading {
-        Reading { backlog, usual_wait: (now - self.last_sync < RECENT).then_some(self.usual_wait) }
+        Reading {
+            silence: backlog.min(now - self.last_sync),
+            longest_wait: self.longest_wait_at(now),
+            usual_wait: (now - self.last_sync < RECENT).then_some(self.usual_wait),
+        }
     }
 
     /// True if its state has changed.
@@ -60,13 +76,28 @@ impl Health {
 
 impl Reading {
     fn looks_bad(self, siblings: impl Iterator<Item = Self> + Clone, timeout: Duration) -> bool {
-        let waits = siblings.clone().map(|it| it.backlog.max(it.usual_wait.unwrap_or_default()));
-        let limit = waits.min().unwrap_or_default() * HANG_FACTOR;
-        let hangs = self.backlog > limit.clamp(timeout, timeout * HANG_FACTOR);
-        let best = siblings.filter_map(|it| it.usual_wait).min();
-        let crawls = (self.usual_wait.zip(best))
-            .is_some_and(|(own, best)| own > (best * CRAWL_FACTOR).max(timeout / 4));
-        hangs || crawls
+        let strain = median(siblings.clone().map(|it| it.longest_wait.max(it.silence)));
+        let is_comparable = siblings.clone().any(|it| it.usual_wait.is_some());
+        let crawls = self.usual_wait > Some((strain * CRAWL_FACTOR).max(timeout / 4));
+        self.silence > stretch(timeout, strain) || crawls && is_comparable
+    }
+}
+
+/// The lower one, if there are two.
+fn median(waits: impl Iterator<Item = Duration>) -> Duration {
+    let mut waits: Vec<_> = waits.collect();
+    waits.sort_unstable();
+    waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}
+
+fn stretch(timeout: Duration, strain: Duration) -> Duration {
+    (strain * STRETCH).clamp(timeout, timeout * STRETCH)
+}
+
+impl Disks {
+    /// What a timeout comes to while this broker's own disks are as busy as they are.
+    pub fn stretch(&self, timeout: Duration) -> Duration {
+        stretch(timeout, self.strain)
     }
 }
 
@@ -77,13 +108,21 @@ impl Broker {
         let readings: Vec<_> = working
             .map(|(&slot, disk)| (slot, disk.health.reading(disk.writes.backlog(now), now)))
             .collect();
+        self.disks.strain = median(readings.iter().map(|(_, reading)| reading.longest_wait));
         for &(slot, reading) in &readings {
             let siblings = readings.iter().filter(|other| other.0 != slot).map(|other| other.1);
             let reads_hang = self.are_reads_hung(slot);
             let disk = self.disks.disk_mut(slot);
             if disk.health.update(reads_hang || reading.looks_bad(siblings, timeout), now) {
                 let news = if disk.health.is_stalled() { "has stalled" } else { "is well again" };
-                tracing::warn!(path = disk.path, backlog = ?reading.backlog, "a disk {news}");
+                let Reading { silence, usual_wait, .. } = reading;
+                tracing::warn!(
+                    path = disk.path,
+                    ?silence,
+                    ?usual_wait,
+                    reads_hang,
+                    "a disk {news}"
+                );
                 self.controller.has_news();
             }
             if reads_hang {
@@ -99,9 +138,10 @@ mod tests {
 
     const TIMEOUT: Duration = Duration::from_secs(1);
 
-    fn disk(backlog_ms: u64, usual_ms: u64) -> Reading {
-        let usual_wait = Some(Duration::from_millis(usual_ms));
-        Reading { backlog: Duration::from_millis(backlog_ms), usual_wait }
+    fn disk(silence_ms: u64, wait_ms: u64) -> Reading {
+        let wait = Duration::from_millis(wait_ms);
+        let silence = Duration::from_millis(silence_ms);
+        Reading { silence, longest_wait: wait, usual_wait: Some(wait) }
     }
 
     fn is_bad(own: Reading, sibling: Reading) -> bool {
@@ -117,7 +157,12 @@ mod tests {
     #[test]
     fn a_hiccup_that_all_disks_share_is_waited_out_but_not_for_ever() {
         assert!(!is_bad(disk(2000, 1), disk(1900, 1)));
-        assert!(is_bad(disk(4100, 1), disk(4000, 1)));
+        assert!(is_bad(disk(6100, 1), disk(6000, 1)));
+    }
+
+    #[test]
+    fn a_long_write_is_no_hang_while_all_disks_are_overloaded() {
+        assert!(!is_bad(disk(2000, 500), disk(0, 400)));
     }
 
     #[test]

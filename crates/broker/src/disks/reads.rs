@@ -123,7 +123,8 @@ impl Broker {
 
     /// Reads come in bursts and queue behind one another, so they get twice a write's time.
     pub(super) fn are_reads_hung(&self, slot: DiskSlot) -> bool {
-        self.disks.reads.silence(slot, self.clock.now()) > 2 * self.config.settings.disk_timeout
+        self.disks.reads.silence(slot, self.clock.now())
+            > 2 * self.disks.stretch(self.config.settings.disk_timeout)
     }
 
     pub(super) fn abandon_reads(&mut self, slot: DiskSlot) {
