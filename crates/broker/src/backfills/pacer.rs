@@ -30,7 +30,7 @@ const CHUNK_TIME: Duration = Duration::from_millis(20);
 /// Live writes may wait this much longer than when nothing is copied, besides their usual swings.
 const TOLERANCE: f64 = 1.15;
 const SWINGS: f64 = 2.0;
-const SLACK_S: f64 = 0.0005;
+const SLACK_S: f64 = 0.002;
 /// The share of a spell that goes into the calm wait: with no copying, and at the floor, where a
 /// long wait must be due to something else.
 const CALM_WEIGHT: f64 = 0.05;
