@@ -171,3 +171,18 @@ fn the_batches_of_a_request_share_one_allowance() {
     let partitions = decode_produce(frame).partitions;
     assert_eq!(partitions.iter().filter(|partition| partition.batch.is_ok()).count(), 3);
 }
+
+#[test]
+fn the_documentation_lists_exactly_what_is_served() {
+    let mut served = SERVED.to_vec();
+    served.sort_by_key(|(key, _)| *key as i16);
+    let rows = served.iter().map(|(key, versions)| {
+        format!("| {key:?} | {} | {} to {} |\n", *key as i16, versions.start(), versions.end())
+    });
+    let table = format!("|---|\n{}\n", rows.collect::<String>());
+    let page = include_str!("../../../../docs/compatibility.md");
+    assert!(page.contains(&table), "docs/compatibility.md should have:\n{table}");
+    for setting in hawser_model::TOPIC_SETTINGS {
+        assert!(page.contains(setting.name), "docs/compatibility.md lacks {}", setting.name);
+    }
+}
