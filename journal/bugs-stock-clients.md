@@ -9,7 +9,8 @@ separated the faults of tests and clients from ours.
   asks every copy. They answer now.
 - **DeleteTopics deleted a topic that was named twice.** Kafka refuses that request, and now we do.
 - **A timestamp far in the future would have held up retention.** The comparison showed that Kafka
-  refuses such records, and reading our retention showed why it matters.
+  refuses such records, and reading our retention showed why it matters. Retention now believes a
+  timestamp only up to an hour past the broker's clock.
 - **librdkafka quietly sent LZ4 uncompressed** until FindCoordinator was served. Only the check of what
   is really stored showed it.
 
