@@ -77,7 +77,7 @@ The library applies nothing that the leader has not synced itself, so a leader o
 At first it did so whenever a write took a second and any follower was ahead. On a machine whose one
 device was swamped, the active controller changed three times in 30 s, with seconds of none in between. We
 did not keep the log that would prove this rule the cause. It now hands over only to a follower that
-wrote promptly, or that has been ahead for 5 s.
+wrote promptly (once in five minutes), or that has been ahead for 5 s.
 
 At first a full disk retired the controller, just when it was needed to move leaders and delete topics.
 The store now keeps 1 MiB of ballast, and waits for room when that is spent (`store/room.rs`).

@@ -60,6 +60,7 @@ pub struct Quorum {
     confirmed: u64,
     /// Since when a follower has had more on disk than this leader.
     outrun_since: Option<Instant>,
+    next_slow_handover: Instant,
     /// Until when we do not ask to take over, having been no good to the brokers ourselves.
     humbled_until: Instant,
     stopping: bool,
@@ -95,6 +96,7 @@ impl Quorum {
             confirmations_asked: 0,
             confirmed: 0,
             outrun_since: None,
+            next_slow_handover: now,
             humbled_until: now,
             stopping: false,
             rng,

@@ -13,6 +13,8 @@ const SLOW_DISK: Duration = Duration::from_secs(1);
 const PROMPTLY: Duration = Duration::from_millis(300);
 /// If the follower was slow too, its election would be as well. Only a longer lead is worth that.
 const HUNG_DISK: Duration = Duration::from_secs(5);
+/// On one swamped device each controller is the slow one in turn, and handing over mends nothing.
+const SLOW_HANDOVER_INTERVAL: Duration = Duration::from_secs(300);
 /// Starved brokers look cut off to every controller, and each takeover starves them further. So a
 /// controller that has given way does not ask for its place back for this long.
 const HUMBLED_FOR: Duration = Duration::from_secs(60);
@@ -52,7 +54,8 @@ impl Quorum {
         self.outrun_since = is_outrun.then(|| self.outrun_since.unwrap_or(now));
         match heir {
             Some(heir) if self.stopping => self.hand_over(heir),
-            Some(heir) if self.has_the_slow_disk(now) => {
+            Some(heir) if self.leading_term().is_some() && self.has_the_slow_disk(now) => {
+                self.next_slow_handover = now + SLOW_HANDOVER_INTERVAL;
                 tracing::warn!(%heir, "this controller's disk is slow; handing over");
                 self.hand_over(heir);
             }
@@ -64,6 +67,7 @@ impl Quorum {
     fn has_the_slow_disk(&self, now: Instant) -> bool {
         let waited = self.oldest_write_age(now);
         let lead = self.outrun_since.map_or(Duration::ZERO, |since| waited.min(now - since));
-        (waited > SLOW_DISK && waited - lead < PROMPTLY) || lead > HUNG_DISK
+        let is_outclassed = waited > SLOW_DISK && waited - lead < PROMPTLY;
+        (is_outclassed && now >= self.next_slow_handover) || lead > HUNG_DISK
     }
 }

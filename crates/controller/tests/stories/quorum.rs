@@ -120,6 +120,20 @@ fn but_not_to_one_whose_disk_is_nearly_as_slow() {
 }
 
 #[test]
+fn nor_again_and_again_when_each_is_the_slow_one_in_turn() {
+    let mut world = three_controllers(0);
+    for round in 0..10 {
+        let active = world.active();
+        for (&id, voter) in &mut world.controllers {
+            voter.sync_time = if Some(id) == active { seconds(2) } else { millis(1) };
+        }
+        world.create_topic(&format!("scans-{round}"), 1);
+        world.run_for(seconds(8));
+    }
+    assert!(world.cluster().position.term <= 4);
+}
+
+#[test]
 fn controllers_on_slow_disks_still_elect_one() {
     for seed in 0..10 {
         let mut world = three_controllers(seed);
