@@ -32,21 +32,32 @@ pub enum Mishap {
 pub struct Volumes {
     disks: Vec<PathBuf>,
     thawer: Child,
+    options: &'static str,
 }
 
 impl Volumes {
     pub fn mount(_: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
+        Self::mount_with(disks, "loop,noinit_itable")
+    }
+
+    /// A direct write survives a shutdown even if it was never synced, since a loop device has no
+    /// cache to lose. When ext4 journals data it buffers every write, so a missing sync shows.
+    pub fn mount_without_direct_io(_: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
+        Self::mount_with(disks, "loop,noinit_itable,data=journal")
+    }
+
+    fn mount_with(disks: Vec<PathBuf>, options: &'static str) -> Result<Self> {
         let mut shell = Command::new("sh");
         shell.args(["-c", THAW_SCRIPT, "sh"]).args(&disks).process_group(0);
         let thawer =
             shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        let volumes = Self { disks, thawer };
+        let volumes = Self { disks, thawer, options };
         for disk in &volumes.disks {
             fs::create_dir_all(disk)?;
             File::create(image_of(disk))?.set_len(IMAGE_BYTES)?;
             let options = ["-q", "-m0", "-Elazy_journal_init=1,lazy_itable_init=1"];
             run(Command::new("mkfs.ext4").args(options).arg(image_of(disk)))?;
-            mount(disk)?;
+            volumes.attach(disk)?;
         }
         Ok(volumes)
     }
@@ -82,7 +93,12 @@ impl Volumes {
     /// Its node must not be running.
     pub fn remount(&self, disk: &Path) -> Result<()> {
         run(Command::new("umount").arg(disk))?;
-        mount(disk)
+        self.attach(disk)
+    }
+
+    fn attach(&self, disk: &Path) -> Result<()> {
+        run(Command::new("mount").args(["-o", self.options]).arg(image_of(disk)).arg(disk))
+            .map(drop)
     }
 }
 
@@ -92,11 +108,6 @@ impl Drop for Volumes {
         let _ = self.thawer.wait();
         let _ = run(Command::new("umount").arg("--lazy").args(&self.disks));
     }
-}
-
-fn mount(disk: &Path) -> Result<()> {
-    run(Command::new("mount").args(["-o", "loop,noinit_itable"]).arg(image_of(disk)).arg(disk))
-        .map(drop)
 }
 
 /// Takes the room by halves, since the node is taking and freeing some too.

@@ -29,6 +29,15 @@ pub const DISKS_PER_BROKER: usize = 2;
 pub const CONTROLLERS: [u32; 3] = [1001, 1002, 1003];
 const ROTTEN_BITS: u32 = 3;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disks {
+    Folders,
+    /// Each is a loop-mounted file system of its own.
+    Ext4,
+    /// The same without direct I/O, so that a power loss takes every write that was not synced.
+    BufferedExt4,
+}
+
 pub struct Nemesis {
     cluster: Cluster,
     /// Dropped after the cluster, whose processes use them.
@@ -46,10 +55,14 @@ impl Nemesis {
         scope: Scope,
         sandbox: Option<&Sandbox>,
     ) -> Result<Self> {
-        let volumes = sandbox
-            .filter(|_| scope.real_disks)
-            .map(|it| Volumes::mount(it, folder::all(dir, scope.brokers)));
-        let volumes = volumes.transpose()?;
+        let disks = folder::all(dir, scope.brokers);
+        let volumes = match (sandbox, scope.disks) {
+            (None, _) | (_, Disks::Folders) => None,
+            (Some(sandbox), Disks::Ext4) => Some(Volumes::mount(sandbox, disks)?),
+            (Some(sandbox), Disks::BufferedExt4) => {
+                Some(Volumes::mount_without_direct_io(sandbox, disks)?)
+            }
+        };
         let shape =
             shape.brokers(scope.brokers.try_into()?).disks(DISKS_PER_BROKER as u16).dir(dir);
         let mut cluster = shape.set("testing.fault_injection", true).start()?;

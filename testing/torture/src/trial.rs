@@ -21,7 +21,7 @@ use crate::check::{Summary, check};
 use crate::history::{self, Event, Moment, Partition};
 use crate::nemesis::operator::{Desk, Operator};
 use crate::nemesis::plan::{self, Scope, Step};
-use crate::nemesis::{DiskAt, Fault, Nemesis};
+use crate::nemesis::{DiskAt, Disks, Fault, Nemesis};
 use crate::record::{Clients, Health, Pen, Recorder, copies, history_path};
 
 const LOG_LINES_SHOWN: usize = 12;
@@ -105,8 +105,8 @@ impl Trial {
         sandbox: Option<&Sandbox>,
     ) -> Result<Self> {
         let network = sandbox.is_some();
-        let scope =
-            Scope { brokers: setup.brokers, network, real_disks: setup.real_disks && network };
+        let disks = if network { setup.disks } else { Disks::Folders };
+        let scope = Scope { brokers: setup.brokers, network, disks };
         let nemesis = Nemesis::start(setup.shape(), dir, scope, sandbox)?;
         let brokers: Vec<_> =
             nemesis.cluster().brokers().filter_map(|it| it.kafka.clone()).collect();

@@ -11,7 +11,9 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use super::{CONTROLLERS, Cut, DISKS_PER_BROKER, DiskAt, Fault, FileKind, Misbehaviour, Mishap};
+use super::{
+    CONTROLLERS, Cut, DISKS_PER_BROKER, DiskAt, Disks, Fault, FileKind, Misbehaviour, Mishap,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -29,7 +31,7 @@ pub enum Step {
 pub struct Scope {
     pub brokers: u32,
     pub network: bool,
-    pub real_disks: bool,
+    pub disks: Disks,
 }
 
 struct Planner {
@@ -128,7 +130,7 @@ impl Planner {
         let disk = self.disk(node);
         match self.rng.random_range(0..10) {
             0 if is_broker(node) => Fault::DeadAtStart(disk),
-            1..4 if is_broker(node) && self.scope.real_disks => {
+            1..4 if is_broker(node) && self.scope.disks != Disks::Folders => {
                 Fault::Mishap(disk, self.pick(&[Mishap::ShutDown, Mishap::Freeze, Mishap::Fill]))
             }
             1..5 if is_broker(node) => Fault::Misbehave(disk, self.pick(&Misbehaviour::ALL)),
@@ -190,7 +192,7 @@ fn is_broker(node: u32) -> bool {
 mod tests {
     use super::*;
 
-    const SCOPE: Scope = Scope { brokers: 5, network: true, real_disks: true };
+    const SCOPE: Scope = Scope { brokers: 5, network: true, disks: Disks::Ext4 };
 
     #[test]
     fn a_seed_always_gives_the_same_schedule() {

@@ -2,6 +2,7 @@
 
 use hawser_harness::{Builder, Cluster};
 
+use crate::nemesis::Disks;
 use crate::record::Load;
 
 /// The scrub must come round, and the balancer come to rest, within a trial.
@@ -31,8 +32,8 @@ pub struct Setup {
     pub brokers: u32,
     /// Otherwise the nodes run on their defaults.
     pub cramped: bool,
-    /// Each disk is a loop-mounted ext4, if we are root.
-    pub real_disks: bool,
+    /// Without root they are folders.
+    pub disks: Disks,
     /// Without root, the story is skipped.
     pub needs_root: bool,
     /// The seed of an operator who keeps moving copies.
@@ -44,7 +45,14 @@ impl Default for Setup {
     /// With three brokers, any fault hits every partition.
     fn default() -> Self {
         let load = Load::default();
-        Self { brokers: 3, cramped: true, real_disks: false, needs_root: false, moves: None, load }
+        Self {
+            brokers: 3,
+            cramped: true,
+            disks: Disks::Folders,
+            needs_root: false,
+            moves: None,
+            load,
+        }
     }
 }
 
@@ -53,7 +61,8 @@ impl Setup {
         Self {
             brokers: [5, 4, 5, 3, 5][seed as usize % 5],
             cramped: !seed.is_multiple_of(3),
-            real_disks: seed.is_multiple_of(2),
+            disks: [Disks::Ext4, Disks::Folders, Disks::BufferedExt4, Disks::Folders]
+                [seed as usize % 4],
             moves: Some(seed),
             ..Self::default()
         }
@@ -64,7 +73,7 @@ impl Setup {
     }
 
     pub fn on_real_disks() -> Self {
-        Self { real_disks: true, ..Self::as_root() }
+        Self { disks: Disks::Ext4, ..Self::as_root() }
     }
 
     pub(super) fn shape(&self) -> Builder {

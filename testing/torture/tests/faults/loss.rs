@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_torture::nemesis::{CONTROLLERS, DiskAt, Fault, FileKind};
+use hawser_torture::nemesis::{CONTROLLERS, DiskAt, Disks, Fault, FileKind};
 use hawser_torture::trial::Setup;
 
 use crate::{DISK, ride_out, seconds, tell};
@@ -29,6 +29,11 @@ fn the_cluster_loses_power_and_again_while_it_recovers() -> Result<()> {
 #[test]
 fn the_cluster_loses_power_on_real_file_systems() -> Result<()> {
     black_out(Setup::on_real_disks())
+}
+
+#[test]
+fn the_cluster_loses_power_and_with_it_every_write_that_was_not_synced() -> Result<()> {
+    black_out(Setup { disks: Disks::BufferedExt4, ..Setup::as_root() })
 }
 
 #[test]
