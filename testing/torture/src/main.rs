@@ -62,7 +62,7 @@ struct Soak {
     first_seed: Option<u64>,
     #[arg(long, default_value_t = ROUNDS)]
     rounds: u32,
-    /// Clusters at once, if there are two cores for each
+    /// Clusters at once, if there are three cores for each
     #[arg(long, default_value_t = 8)]
     jobs: usize,
 }

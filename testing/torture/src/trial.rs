@@ -8,6 +8,7 @@ mod slots;
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -90,7 +91,7 @@ fn tell(
     let mut trial = Trial::start(setup, clients, pen, dir, sandbox.as_ref())?;
     let outcome = story(&mut trial).and_then(|()| trial.conclude());
     if outcome.is_err() {
-        trial.keep_status(dir);
+        let _ = trial.keep_status(dir);
     }
     trial.note_crashes();
     outcome
@@ -272,16 +273,11 @@ impl Trial {
         }
     }
 
-    /// Asks each node what it is waiting for, while it can still be asked.
-    fn keep_status(&self, dir: &Path) {
-        for node in self.nemesis.cluster().brokers() {
-            let status = self.nemesis.cluster().hawser(&[
-                "status",
-                "--bootstrap",
-                node.kafka.as_deref().unwrap_or_default(),
-            ]);
-            let path = dir.join(format!("node-{}/status.txt", node.id));
-            let _ = fs::write(path, status.unwrap_or_else(|error| format!("{error:#}")));
-        }
+    /// Asks the cluster what it is waiting for, while it can still be asked.
+    fn keep_status(&self, dir: &Path) -> Result<()> {
+        let cluster = self.nemesis.cluster();
+        let mut status = Command::new(hawser_harness::binary()?);
+        let said = status.args(["status", "--bootstrap", cluster.bootstrap()]).output()?;
+        Ok(fs::write(dir.join("status.txt"), [said.stdout, said.stderr].concat())?)
     }
 }

@@ -77,6 +77,8 @@ pub enum Misbehaviour {
     Hang,
     /// Enough to be noticed, and too little to count as stalled.
     Sluggish,
+    /// About as slow as a node will put up with.
+    Slow,
     Crawl,
     Full,
 }
@@ -117,9 +119,9 @@ impl Fault {
 }
 
 impl Misbehaviour {
-    pub const ALL: [Self; 8] = {
+    pub const ALL: [Self; 9] = {
         use Misbehaviour::*;
-        [Eio, FailSync, TornWrite, LoseUnsynced, Hang, Sluggish, Crawl, Full]
+        [Eio, FailSync, TornWrite, LoseUnsynced, Hang, Sluggish, Slow, Crawl, Full]
     };
 
     /// As `hawser fault` takes it.
@@ -131,6 +133,7 @@ impl Misbehaviour {
             Self::LoseUnsynced => vec!["lose-unsynced"],
             Self::Hang => vec!["hang"],
             Self::Sluggish => vec!["slow", "--delay-ms", "100"],
+            Self::Slow => vec!["slow", "--delay-ms", "500"],
             Self::Crawl => vec!["slow", "--delay-ms", "3000"],
             Self::Full => vec!["full"],
         }

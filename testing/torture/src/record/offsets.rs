@@ -1,5 +1,7 @@
 //! Commits ever higher offsets for a few groups, and asks every broker what it last heard.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
@@ -16,7 +18,10 @@ use super::topics::SCANS;
 use crate::history::{Event, Moment};
 use crate::wire::{Connection, text, topic_name};
 
-const GROUPS: usize = 6;
+const GROUPS: usize = 12;
+/// A coordinator with a commit pending answers nothing. So groups mostly rest, to catch a deposed
+/// one idle.
+const LONGEST_REST: Duration = Duration::from_secs(3);
 const FIND_COORDINATOR_VERSION: i16 = 3;
 const OFFSET_COMMIT_VERSION: i16 = 8;
 const OFFSET_FETCH_VERSION: i16 = 7;
@@ -26,17 +31,22 @@ pub fn groups() -> impl Iterator<Item = String> {
 }
 
 pub(super) async fn commit(site: Site, group: String) {
-    let mut connection = Connection::to(site.survey.any_address());
     let mut offset = 0;
     while !site.is_stopping() {
-        offset += 1;
-        site.pen.write(Event::OffsetSent { group: group.clone(), offset });
-        if try_commit(&mut connection, &group, offset).await.is_ok() {
+        let Ok(address) = find_coordinator(site.survey.any_address(), &group).await else {
+            sleep(INTERVAL).await;
+            continue;
+        };
+        let mut connection = Connection::to(&address);
+        for _ in 0..rand::random_range(1..10) {
+            offset += 1;
+            site.pen.write(Event::OffsetSent { group: group.clone(), offset });
+            if try_commit(&mut connection, &group, offset).await.is_err() {
+                break;
+            }
             site.pen.write(Event::OffsetAcked { group: group.clone(), offset });
-        } else if let Ok(address) = find_coordinator(site.survey.any_address(), &group).await {
-            connection.point_at(&address);
         }
-        sleep(INTERVAL).await;
+        sleep(LONGEST_REST.mul_f64(rand::random())).await;
     }
 }
 

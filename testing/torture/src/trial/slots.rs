@@ -2,7 +2,7 @@
 
 use std::sync::{Condvar, Mutex};
 
-const CORES_PER_TRIAL: usize = 2;
+const CORES_PER_TRIAL: usize = 3;
 
 static TAKEN: Mutex<usize> = Mutex::new(0);
 static FREED: Condvar = Condvar::new();

@@ -1,7 +1,7 @@
 //! Controllers that die, vanish, or return knowing less than they did.
 
 use anyhow::Result;
-use hawser_torture::nemesis::{CONTROLLERS, Cut, Fault};
+use hawser_torture::nemesis::{CONTROLLERS, Cut, DiskAt, Fault, Misbehaviour};
 use hawser_torture::trial::{Setup, Trial};
 
 use crate::{seconds, tell};
@@ -13,6 +13,10 @@ fn fail_over(trial: &mut Trial) -> Result<()> {
     trial.lift(&Fault::Kill(1))?;
     trial.protected_without(&[])?;
     trial.quorum()
+}
+
+fn misbehave(node: u32, how: Misbehaviour) -> Fault {
+    Fault::Misbehave(DiskAt { node, index: 0 }, how)
 }
 
 fn do_without_each(setup: Setup, fault: impl Fn(u32) -> Fault + Sync) -> Result<()> {
@@ -39,6 +43,29 @@ fn each_controller_is_paused() -> Result<()> {
 #[test]
 fn each_controller_can_speak_but_not_hear() -> Result<()> {
     do_without_each(Setup::as_root(), |id| Fault::Cut(Cut::Deafen(id)))
+}
+
+#[test]
+fn each_controllers_disk_hangs() -> Result<()> {
+    do_without_each(Setup::default(), |node| misbehave(node, Misbehaviour::Hang))
+}
+
+#[test]
+fn each_controllers_sync_fails() -> Result<()> {
+    do_without_each(Setup::default(), |node| misbehave(node, Misbehaviour::FailSync))
+}
+
+#[test]
+fn controllers_whose_disks_are_all_slow_still_replace_a_dead_leader() -> Result<()> {
+    let faults = CONTROLLERS.map(|node| misbehave(node, Misbehaviour::Slow));
+    tell(Setup::default(), |trial| {
+        faults.iter().try_for_each(|fault| trial.inject(fault))?;
+        trial.inject(&Fault::Kill(1))?;
+        trial.progress()?;
+        trial.lift(&Fault::Kill(1))?;
+        trial.protected_without(&[])?;
+        faults.iter().try_for_each(|fault| trial.lift(fault))
+    })
 }
 
 #[test]

@@ -41,8 +41,8 @@ fn a_disk_hangs() -> Result<()> {
 
 #[test]
 fn a_disk_is_slow_and_then_very_slow() -> Result<()> {
-    let faults =
-        [Misbehaviour::Sluggish, Misbehaviour::Crawl].map(|how| Fault::Misbehave(DISK, how));
+    let faults = [Misbehaviour::Sluggish, Misbehaviour::Slow, Misbehaviour::Crawl]
+        .map(|how| Fault::Misbehave(DISK, how));
     ride_out(Setup::default(), &faults)
 }
 
