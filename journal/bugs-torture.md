@@ -1,0 +1,60 @@
+# Bugs found by the torture harness
+
+Real processes, with the Java client and librdkafka, under faults. None of these lost an
+acknowledged record. The first three lie where the simulator cannot look: in what a stock client
+really does, and in what the kernel really does.
+
+## In the system
+
+**A fetch answer that Java could not parse.** After every outage of all brokers, Java consumers died
+with "Varint is too long". Having lost every broker, the client bootstraps again and forgets its topic
+ids. It opens a fetch session by names (version 12), learns the ids, and goes on in the same session
+by ids. We answered with the session's names inside a version that has ids. A session now ends with
+`FETCH_SESSION_TOPIC_ID_ERROR` when the kind changes, as Kafka's does. A group on the new consumer
+protocol showed it differently: one partition was silently never fetched again.
+Test: `a_fetch_session_that_switches_from_names_to_ids_is_told_to_start_again`.
+
+**A healthy disk retired itself with EINVAL**, in 2 of about 25 runs. A direct read that reaches the
+end of a file comes back short, and our loop read on from there. That returns 0 at the end of a file,
+but if the segment had grown in between it was an unaligned read.
+Test: `a_direct_read_of_a_file_that_is_growing_does_not_fail`.
+
+**A Java producer stuck for good on `OUT_OF_ORDER_SEQUENCE_NUMBER`** (seed 5: a leader that could
+speak but not hear). We had believed that a client has at most five batches in flight for a
+partition. The limit is for each connection. Four batches waited at the old leader, which had
+replicated them, while Java sent a dozen more to the new one. By the time the four timed out they were
+older than the five that are remembered. Such a batch is certainly in the log, and now gets
+`DUPLICATE_SEQUENCE_NUMBER`. The harness's own producers now repeat batches that old all the time.
+
+**librdkafka took a new epoch at a plain change of leader** (seed 8, once). Nothing was doubled, but
+it does that when told that a batch is out of order, and that can double records. The cause was not
+proved, since its debug log was off; it is on now. Our guess was a batch that overtook its predecessor
+on the way to the new leader, so a gap now gets a retriable answer early in a leader's epoch.
+
+## In the harness, or in a client
+
+Each of these first looked like a bug in the system.
+
+- Copies with gaps at the end of a run were moves between two disks of a broker, still under way.
+  Metadata does not show those, so the end now waits on `DescribeLogDirs` too.
+- The coordinators' topics ended at different offsets, since they are written even while the cluster
+  stops. Their copies are compared as far as both know them to be committed.
+- "Lost" records on the compacted topic had been replaced by writes whose outcome the writer never
+  learned. Writers that do not retry now have keys of their own.
+- Three flipped bits usually hit both of a disk's checkpoints, and then the broker rightly gives the
+  disk up. One twin and both twins are now separate stories.
+- librdkafka's `send_offsets_to_transaction` can ignore its timeout and hang when the group's
+  coordinator dies (its issues 5456 and 5511). The worker abandons the call and takes a new epoch.
+- librdkafka reports `NOT_COORDINATOR` on an offset fetch to the application, and the member read
+  nothing more in that run. The worker subscribes again.
+
+## Where the harness had no teeth
+
+We built the real binary with bugs that the simulator plants, and two went uncaught.
+
+- **A journal that is never synced** survived power cuts on loop-mounted ext4. The journal is written
+  with direct I/O into blocks that already exist, and a loop device has no cache to lose. Mounted with
+  `data=journal`, ext4 buffers every write, and the same bug loses hundreds of records. One story and
+  a quarter of the seeds now run so.
+- **A deposed coordinator that answers without checking** was hidden by our own load: a commit was
+  always pending there, and answers wait behind it. Groups now commit in bursts and rest.
