@@ -25,6 +25,8 @@ use crate::wire::{Connection, ensure_success};
 
 const WRITERS: usize = 64;
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// For the allocator to give back what loading needed.
+const SETTLE: Duration = Duration::from_secs(3);
 const VICTIM: u32 = 1;
 /// One producer in this many sends its batches again at the end.
 const RETRY_SAMPLE: usize = 100;
@@ -106,6 +108,7 @@ impl Crowd {
         rig.restart(VICTIM, |_| {})?;
         admin.wait_until_in_sync(&topic)?;
         let restart_s = start.elapsed().as_secs_f64();
+        thread::sleep(SETTLE);
         let restarted = bytes_per_entry(&rig);
         // So that the restarted broker leads some, and must know the retries from what it loaded.
         rig.signal(VICTIM + 1, Signal::KILL)?;

@@ -56,6 +56,7 @@ impl ProducerTable {
     }
 
     pub fn restore(&mut self, saved: Vec<Producer>) {
+        self.entries.reserve_exact(saved.len().saturating_sub(self.entries.len()));
         for producer in saved {
             let place = self.place_of(producer.id).unwrap_or_else(|| self.push(producer));
             self.entries[place] = producer;

@@ -13,7 +13,7 @@ use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::admin::{Admin, persist};
+use crate::admin::{Admin, Layout, persist};
 use crate::generator::{Generator, Pace, Plan, Second, Shared};
 use crate::load::LoadName;
 use crate::traffic;
@@ -101,16 +101,15 @@ impl Part {
     }
 }
 
-/// Moves some copy to another broker of its rack. `None` if that cannot be done just now.
-fn move_a_copy(shared: &Shared, layout: &crate::admin::Layout) -> Option<()> {
+/// Moves some copy to a broker in a rack that has none. `None` if that cannot be done just now.
+fn move_a_copy(shared: &Shared, layout: &Layout) -> Option<()> {
     let mut dice = rand::rng();
     let partition = layout.partitions.iter().choose(&mut dice)?;
     let mut holders = partition.replica_nodes.clone();
-    let leaving = holders.iter_mut().choose(&mut dice)?;
-    let rack = |broker: BrokerId| broker.0 % i32::from(super::RACKS);
-    let neighbours =
-        layout.brokers.keys().filter(|&&it| it != *leaving && rack(it) == rack(*leaving));
-    *leaving = *neighbours.choose(&mut dice)?;
+    let rack = |broker: &BrokerId| broker.0 % i32::from(super::RACKS);
+    let is_apart = |broker: &&BrokerId| holders.iter().all(|holder| rack(holder) != rack(broker));
+    let target = *layout.brokers.keys().filter(is_apart).choose(&mut dice)?;
+    *holders.iter_mut().choose(&mut dice)? = target;
     shared.admin.reassign(&shared.topic, &[(partition.partition_index, holders)]).ok()
 }
 
