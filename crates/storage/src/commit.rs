@@ -6,10 +6,13 @@
 //! the catalog, and are reported, only after that sync. A write that cannot go yet waits: for a
 //! journal file, for room, or for upkeep to work off its backlog if the write would add to it.
 
+mod bypass;
+
 use std::collections::VecDeque;
 use std::io;
 use std::mem::take;
 
+use self::bypass::Bypass;
 use crate::catalog::Catalog;
 use crate::fs::{BLOCK_BYTES, is_full};
 use crate::journal::{ROUND_HEADER_BYTES, RoundWriter};
@@ -19,20 +22,31 @@ use crate::{Completion, Lane, Ticket};
 
 /// Keeps the wait for a round short, and its buffer small. A single write may be larger.
 const USUAL_ROUND_BYTES: u64 = 4 << 20;
+/// Larger, because its files' syncs share one commit of the file system's own journal.
+const USUAL_BYPASS_BYTES: u64 = 16 << 20;
 
 pub struct Committer {
     writer: RoundWriter,
-    /// Notes come before writes.
+    bypass: Bypass,
+    /// Writes that the bypass has not seen yet.
+    arrived: VecDeque<(Ticket, Vec<Record>)>,
+    /// Ready for a round. Notes come before writes.
     waiting: VecDeque<Request>,
 }
 
 impl Committer {
     pub fn new(writer: RoundWriter) -> Self {
-        Self { writer, waiting: VecDeque::new() }
+        Self {
+            writer,
+            bypass: Bypass::default(),
+            arrived: VecDeque::new(),
+            waiting: VecDeque::new(),
+        }
     }
 
     pub fn work(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<bool> {
         let reported = self.collect(shared, out);
+        let reported = self.divert(shared)? || reported;
         if self.waiting.is_empty() {
             return Ok(reported);
         }
@@ -54,11 +68,26 @@ impl Committer {
         for note in notes {
             self.waiting.insert(self.notes_waiting(), note);
         }
-        self.waiting.extend(writes.into_iter().map(|(ticket, witness, changes)| {
-            Request::new(Record::of_write(witness, changes), Purpose::Write(ticket))
-        }));
+        self.arrived.extend(
+            writes
+                .into_iter()
+                .map(|(ticket, witness, changes)| (ticket, Record::of_write(witness, changes))),
+        );
         out.extend(damage.iter().cloned().map(|(copy, range)| Completion::Damaged { copy, range }));
         !damage.is_empty()
+    }
+
+    /// Passes some of the writes that have arrived through the bypass. False if there were none.
+    fn divert(&mut self, shared: &Shared) -> io::Result<bool> {
+        let (has_room, has_arrivals) = (!shared.inbox.lock().is_full, !self.arrived.is_empty());
+        while self.bypass.unsynced_bytes < USUAL_BYPASS_BYTES
+            && let Some((ticket, records)) = self.arrived.pop_front()
+        {
+            let records = self.bypass.divert(shared, records, has_room)?;
+            self.waiting.push_back(Request::new(records, Purpose::Write(ticket)));
+        }
+        self.bypass.sync(shared)?;
+        Ok(has_arrivals)
     }
 
     fn notes_waiting(&self) -> usize {
@@ -127,6 +156,7 @@ impl Committer {
         }
         if !outcome.needs_seal {
             self.writer.rest();
+            self.bypass.rest();
         }
     }
 }

@@ -18,6 +18,7 @@ pub mod fs;
 mod journal;
 mod name;
 mod options;
+mod policy;
 mod reads;
 mod record;
 mod recovered;

@@ -18,6 +18,9 @@ pub struct Options {
     pub checkpoint_bytes: u64,
     /// A checkpoint also begins this long after the last, if anything has been journaled.
     pub checkpoint_interval: Duration,
+    /// A copy whose appends are usually this large writes them only once, straight to a segment.
+    pub skip_journal_bytes: u64,
+    pub skip_page_cache: bool,
     /// How much committed data gathers in memory before it is written to segments.
     pub flush_bytes: u64,
     /// Writes wait while this much is yet to be written to segments.
@@ -47,6 +50,8 @@ impl Default for Options {
             journal_bytes: 256 * MIB,
             checkpoint_bytes: 96 * MIB,
             checkpoint_interval: Duration::from_secs(30),
+            skip_journal_bytes: 128 * KIB,
+            skip_page_cache: false,
             flush_bytes: 4 * MIB,
             backlog_bytes: 32 * MIB,
             segment_bytes: 1024 * MIB,
@@ -69,6 +74,8 @@ impl Options {
             journal_bytes: 256 * KIB,
             checkpoint_bytes: 80 * KIB,
             checkpoint_interval: Duration::from_secs(3),
+            skip_journal_bytes: 2 * KIB,
+            skip_page_cache: false,
             flush_bytes: KIB,
             backlog_bytes: 16 * KIB,
             segment_bytes: 4 * KIB,

@@ -14,11 +14,12 @@ use hawser_protocol::batch::BatchHeader;
 use serde::{Deserialize, Serialize};
 
 use crate::journal::JournalFile;
+use crate::name::FileId;
 use crate::segment::Segment;
 use crate::{Change, SavedState};
 
 /// No entry takes more than this in the journal, with its payload's size and checksum.
-const MOST_ENTRY_BYTES: usize = 160;
+const MOST_ENTRY_BYTES: usize = 176;
 
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -64,6 +65,18 @@ pub enum LogEntry {
     Skip(Offset),
     Trim(Offset),
     Forget(Offset),
+    /// A batch that is in a synced segment already. Its payload is not journaled.
+    Placed(BatchHeader, Placement),
+    /// No more batches will be placed in the segment that the last one was.
+    Leave,
+}
+
+/// Where a batch's frame lies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Placement {
+    pub segment: FileId,
+    pub start: u64,
+    pub end: u64,
 }
 
 /// A copy from its creation to its deletion. Work begun for one life never touches the next.
@@ -87,8 +100,10 @@ impl Record {
         Self { entry, payload: Some(Bytes::new()) }
     }
 
+    /// What follows the entries in a round.
     pub fn payload(&self) -> &[u8] {
-        self.payload.as_deref().unwrap_or_default()
+        let is_placed = matches!(self.entry, Entry::Log(_, LogEntry::Placed(..)));
+        self.payload.as_deref().filter(|_| !is_placed).unwrap_or_default()
     }
 
     /// An upper bound on the room that it takes in a round.

@@ -7,6 +7,7 @@
 //! whatever the logs' size. It needs no room, unless the disk is new or has lost rounds.
 
 mod report;
+mod tails;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,9 +22,8 @@ use crate::folder::{Folder, if_found};
 use crate::fs::{Access, Claim, FileSystem, is_full};
 use crate::journal::{Ending, JournalFile, Place, Pool, Replay, RoundWriter};
 use crate::name::{FileId, Name};
-use crate::record::{Entry, Record};
-use crate::shared::{Purpose, Shared};
-use crate::upkeep::{Flusher, Retainer, Upkeep, check_whole_segment};
+use crate::shared::Shared;
+use crate::upkeep::{Flusher, Upkeep, check_whole_segment};
 use crate::{OpenError, Options, Owner, Recovered};
 
 /// More rounds, and more writes, than any journal holds.
@@ -77,7 +77,8 @@ pub fn open(
     }
     audit(&shared)?;
     sweep_up(&shared)?;
-    cut_lost_tails(&shared);
+    tails::load_placed_tails(&shared)?;
+    tails::cut_lost_tails(&shared);
     let recovered = report::report(&shared)?;
     shared.inbox.lock().damage.clear();
     shared.inbox.lock().position = recovered.position;
@@ -166,7 +167,7 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
         let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
         drop(catalog);
         if is_flush_due && has_room {
-            match flusher.flush(shared, &Retainer::default()) {
+            match flusher.flush(shared) {
                 Err(error) if is_full(&error) => has_room = false,
                 flushed => flushed?,
             }
@@ -205,21 +206,4 @@ fn sweep_up(shared: &Shared) -> io::Result<()> {
     needed.extend(files(&catalog));
     catalog.garbage = listed.difference(&needed).copied().collect();
     Ok(())
-}
-
-/// Ends each log before its first rotted uncommitted batch. The journal is told so before any
-/// write, by a round that also proves that the last one replayed was whole.
-fn cut_lost_tails(shared: &Shared) {
-    let mut catalog = shared.catalog.lock();
-    let mut records = vec![Record::bare(Entry::Seal)];
-    for (&copy, log) in catalog.logs() {
-        let end = log.uncommitted().last().map_or(log.committed, |batch| batch.header.end());
-        records.extend((end < log.end()).then(|| Record::bare(Entry::LostTail(copy, end))));
-    }
-    for record in &records {
-        catalog.apply(record.clone()).expect("any tail may be cut");
-    }
-    drop(catalog);
-    let purpose = if records.len() > 1 { Purpose::Recovery } else { Purpose::Seal };
-    shared.note(records, purpose);
 }

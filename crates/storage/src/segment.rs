@@ -3,23 +3,22 @@
 //! # Invariant
 //!
 //! A segment only grows, and its first [`Segment::bytes`] bytes are frames that hold every batch
-//! which the log has in its range. Whatever lies beyond is left from before a crash.
+//! which the log has in its range. Whatever lies beyond is not committed, and may never be.
 
+mod encoder;
 mod frame;
 mod index;
 mod scanner;
 
-use std::io;
 use std::ops::Range;
 
 use hawser_model::{CopyId, Offset, Timestamp};
-use hawser_protocol::batch::{Batch, BatchHeader};
+use hawser_protocol::batch::BatchHeader;
 use serde::{Deserialize, Serialize};
 
+pub use self::encoder::Encoder;
 pub use self::index::{Index, Slots};
 pub use self::scanner::{Cursor, Scanner, Step};
-use crate::folder::Folder;
-use crate::fs::File;
 use crate::name::{FileId, Name};
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
@@ -46,6 +45,8 @@ pub enum Origin {
     Journal,
     Fill,
     Compaction,
+    /// Written before its batches were committed, in place of the journal.
+    Bypass,
 }
 
 impl Segment {
@@ -83,30 +84,8 @@ impl Segment {
         }
     }
 
-    /// Writes batches at the end of the file, and returns the segment that this makes.
-    pub fn append(
-        mut self,
-        folder: &Folder,
-        copy: CopyId,
-        file: &dyn File,
-        batches: &[Batch],
-        buffer: &mut Vec<u8>,
-    ) -> io::Result<Self> {
-        let (salt, position) = (folder.salt(self.id), self.bytes);
-        let mut slots = Slots::new(folder, self.id, position);
-        buffer.clear();
-        for batch in batches {
-            let cursor = Cursor::at_batch(self.bytes, &batch.header, self.greatest_time);
-            frame::encode(salt, self.bytes, batch, buffer);
-            self.note(&batch.header, position + buffer.len() as u64);
-            slots.add(cursor, self.bytes);
-        }
-        file.write_at(position, buffer)?;
-        slots.write(folder, copy)?;
-        Ok(self)
-    }
-
-    fn note(&mut self, header: &BatchHeader, bytes: u64) {
+    /// Takes in a batch whose frame ends at this position.
+    pub fn note(&mut self, header: &BatchHeader, bytes: u64) {
         if self.bytes == 0 {
             self.first_appended_at = header.appended_at;
         }

@@ -4,12 +4,12 @@
 //!
 //! No lock here is held across I/O, and none is taken while another is held.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::Witness;
-use hawser_model::{Compaction, CopyId, Offset, Retention};
+use hawser_model::{CopyId, Offset};
 use hawser_protocol::peer::backfill::Chunk;
 use parking_lot::{Condvar, Mutex};
 
@@ -17,6 +17,7 @@ use crate::catalog::Catalog;
 use crate::folder::Folder;
 use crate::journal::Pool;
 use crate::name::FileId;
+use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
 use crate::{
     Change, Command, Compacted, CompactionOrder, Lane, Options, Priority, ReadId, Ticket, TimeQuery,
@@ -47,14 +48,15 @@ pub struct Inbox {
 
     pub fills: VecDeque<Queued<Chunk>>,
     pub compactions: VecDeque<Queued<CompactionOrder>>,
-    /// `None` when the copy is deleted.
-    pub policies: Vec<(CopyId, Option<Policy>)>,
+    policies: BTreeMap<CopyId, Policy>,
+    pub new_policies: Vec<CopyId>,
     pub damaged_indexes: BTreeSet<(CopyId, FileId)>,
     /// The segments that a note on its way to the journal is about.
     pub growing: Vec<FileId>,
     /// What the writes that are not yet durable will let go of: all before this offset.
     pub releases: VecDeque<(Ticket, CopyId, Offset)>,
     pub journal: JournalStatus,
+    pub is_full: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -90,12 +92,6 @@ pub struct Queued<T> {
     pub what: T,
     /// The disk's position once they are. A copy created beyond it is not the one that was meant.
     pub position: u64,
-}
-
-#[derive(Clone, Copy)]
-pub struct Policy {
-    pub retention: Retention,
-    pub compaction: Option<Compaction>,
 }
 
 pub struct Read {
@@ -134,6 +130,10 @@ impl Shared {
     pub fn submit(&self, command: Command) {
         let lane = self.inbox.lock().accept(command);
         self.wake(lane);
+    }
+
+    pub fn policy(&self, copy: CopyId) -> Policy {
+        self.inbox.lock().policies.get(&copy).copied().unwrap_or(Policy::KEEP_ALL)
     }
 
     pub fn note(&self, records: Vec<Record>, purpose: Purpose) {
@@ -210,7 +210,8 @@ impl Inbox {
                 Lane::Upkeep
             }
             Command::Retain { copy, retention, compaction } => {
-                self.policies.push((copy, Some(Policy { retention, compaction })));
+                self.policies.insert(copy, Policy { retention, compaction });
+                self.new_policies.push(copy);
                 Lane::Upkeep
             }
         }
@@ -222,7 +223,7 @@ impl Inbox {
             Change::Trim { copy, start } => self.releases.push_back((ticket, copy, start)),
             Change::Delete { copy } => {
                 self.releases.push_back((ticket, copy, Offset::new(u64::MAX)));
-                self.policies.push((copy, None));
+                self.policies.remove(&copy);
             }
             _ => {}
         }

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Only this lane creates and removes files, and only this lane writes any but the journal. Its
+//! Only this lane removes files, and it writes all that no acknowledgement is waiting for. Its
 //! jobs take turns, so none starves another. One that runs out of room is left as it was before,
 //! and tried again on the next tick.
 
@@ -23,7 +23,7 @@ use hawser_model::{CopyId, Instant, Now};
 use self::checkpointer::Checkpointer;
 use self::compaction::Compactor;
 pub use self::flush::Flusher;
-pub use self::retention::Retainer;
+use self::retention::Retainer;
 use self::room::Room;
 use self::scrub::Scrub;
 pub use self::scrub::check_whole_segment;
@@ -95,8 +95,8 @@ impl Upkeep {
         now: Now,
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
-        let policies = take(&mut shared.inbox.lock().policies);
-        policies.into_iter().for_each(|(copy, policy)| self.retainer.set(copy, policy));
+        let copies = take(&mut shared.inbox.lock().new_policies);
+        copies.into_iter().for_each(|copy| self.retainer.note_new_policy(copy));
         if now.instant >= self.next_tick {
             self.next_tick = now.instant + shared.options.tick;
             self.tick(shared, now, out)?;
@@ -126,14 +126,12 @@ impl Upkeep {
         match job {
             Job::Remove => self.remove_garbage(shared),
             Job::Fill => fill::store_next(shared, self, out),
-            Job::Compact => self.compactor.work(shared, &self.retainer, self.room.is_full, out),
+            Job::Compact => self.compactor.work(shared, self.room.is_full, out),
             Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),
             _ if self.room.must_wait(shared) => Ok(false),
             Job::GrowJournal => self.grow_journal(shared),
             Job::Flush => self.flush(shared),
-            Job::Checkpoint => {
-                self.checkpointer.work(shared, now, &mut self.flusher, &self.retainer)
-            }
+            Job::Checkpoint => self.checkpointer.work(shared, now, &mut self.flusher),
         }
     }
 
@@ -206,7 +204,7 @@ impl Upkeep {
         if shared.catalog.lock().backlog_bytes() < least_bytes.max(1) {
             return Ok(false);
         }
-        self.flusher.flush(shared, &self.retainer)?;
+        self.flusher.flush(shared)?;
         Ok(true)
     }
 }

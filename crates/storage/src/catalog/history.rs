@@ -60,6 +60,14 @@ impl History {
         Some(&self.segments[&extent.segment]).filter(|found| extent.end == end && found.end == end)
     }
 
+    /// Notes a segment that holds nothing committed yet, unless it is known already.
+    pub fn expect(&mut self, segment: Segment) {
+        self.segments.entry(segment.id).or_insert_with(|| {
+            self.doubted.push(segment.id);
+            segment
+        });
+    }
+
     /// Notes a new or grown segment, and lays it over the range.
     pub fn store(&mut self, segment: Segment, range: Range<Offset>) {
         self.cut(range.clone(), |_| true);

@@ -2,8 +2,9 @@
 //!
 //! # Invariant
 //!
-//! Segments hold only committed batches, so no file is ever truncated. A batch is first
-//! `uncommitted`, then `unwritten`, and then in the `history`. The uncommitted ones run without
+//! The history holds only committed batches, so it is never truncated. A batch is first
+//! `uncommitted`, then `unwritten` unless it skipped the journal, and then in the `history`.
+//! The uncommitted ones run without
 //! a gap from `committed` to the end. An offset below that is missing if nothing holds it.
 
 use std::collections::VecDeque;
@@ -17,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use super::Saved;
 use super::history::History;
 use crate::name::{FileId, Name};
-use crate::record::{Edition, Life, LogEntry};
-use crate::segment::Segment;
+use crate::record::{Edition, Life, LogEntry, Placement};
+use crate::segment::{Origin, Segment};
 
 #[derive(Serialize, Deserialize)]
 pub struct Log {
@@ -34,8 +35,18 @@ pub struct Log {
     pub history: History,
     unwritten: VecDeque<Batch>,
     unwritten_bytes: u64,
-    /// A body is `None` only during recovery, if it has rotted.
-    uncommitted: VecDeque<(BatchHeader, Option<Bytes>)>,
+    uncommitted: VecDeque<Uncommitted>,
+    /// The segment that batches are being placed in.
+    #[serde(skip)]
+    pub placing: Option<FileId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Uncommitted {
+    pub header: BatchHeader,
+    /// `None` only during recovery: it has rotted, or has yet to be read from its segment.
+    pub body: Option<Bytes>,
+    pub placement: Option<Placement>,
 }
 
 /// Where to read from some offset on.
@@ -61,6 +72,7 @@ impl Log {
             unwritten: VecDeque::new(),
             unwritten_bytes: 0,
             uncommitted: VecDeque::new(),
+            placing: None,
         }
     }
 
@@ -69,7 +81,7 @@ impl Log {
     }
 
     pub fn end(&self) -> Offset {
-        self.uncommitted.back().map_or(self.committed, |(header, _)| header.end())
+        self.uncommitted.back().map_or(self.committed, |last| last.header.end())
     }
 
     /// The size of what is committed.
@@ -93,7 +105,11 @@ impl Log {
 
     fn uncommitted_from(&self, index: usize) -> impl Iterator<Item = Batch> {
         let batches = self.uncommitted.range(index..);
-        batches.map_while(|(header, body)| Some(Batch { header: *header, body: body.clone()? }))
+        batches.map_while(|it| Some(Batch { header: it.header, body: it.body.clone()? }))
+    }
+
+    pub fn uncommitted_mut(&mut self) -> impl Iterator<Item = &mut Uncommitted> {
+        self.uncommitted.iter_mut()
     }
 
     pub fn files(&self) -> impl Iterator<Item = Name> {
@@ -106,8 +122,19 @@ impl Log {
         let (committed, end) = (self.committed, self.end());
         match entry {
             LogEntry::Batch(header) if header.base == end => {
-                self.uncommitted.push_back((header, payload));
+                self.uncommitted.push_back(Uncommitted { header, body: payload, placement: None });
             }
+            LogEntry::Placed(header, placement) if header.base == end => {
+                self.history.expect(Segment::empty(placement.segment, Origin::Bypass, header.base));
+                self.placing = Some(placement.segment);
+                let body = payload.filter(|body| !body.is_empty());
+                self.uncommitted.push_back(Uncommitted {
+                    header,
+                    body,
+                    placement: Some(placement),
+                });
+            }
+            LogEntry::Leave => self.placing = None,
             LogEntry::Commit(offset) if offset <= end => self.commit(offset),
             LogEntry::Truncate(offset) if offset >= committed => self.cut_tail(offset),
             LogEntry::Adopt(epoch) => self.adopted = Some(epoch),
@@ -138,9 +165,14 @@ impl Log {
     }
 
     fn commit(&mut self, offset: Offset) {
-        while let Some((header, body)) = self.uncommitted.pop_front_if(|it| it.0.end() <= offset) {
+        while let Some(next) = self.uncommitted.pop_front_if(|it| it.header.end() <= offset) {
+            let Uncommitted { header, body, placement } = next;
             self.committed = header.end();
-            if let Some(batch) = body.map(|body| Batch { header, body }) {
+            if let Some(placement) = placement {
+                let mut segment = self.history.segments()[&placement.segment];
+                segment.note(&header, placement.end);
+                self.history.store(segment, header.base..header.end());
+            } else if let Some(batch) = body.map(|body| Batch { header, body }) {
                 self.unwritten_bytes += batch.size() as u64;
                 self.unwritten.push_back(batch);
             }
@@ -148,7 +180,7 @@ impl Log {
     }
 
     pub fn cut_tail(&mut self, end: Offset) {
-        while self.uncommitted.pop_back_if(|(header, _)| header.end() > end).is_some() {}
+        while self.uncommitted.pop_back_if(|last| last.header.end() > end).is_some() {}
     }
 
     /// Notes that a segment holds the range, which therefore leaves memory.
@@ -173,7 +205,9 @@ impl Log {
     pub fn release(&mut self, floor: Offset, growing: &[FileId]) -> Vec<Name> {
         let copy = self.life.copy;
         self.drop_unwritten_before(floor);
-        let segments = self.history.release(floor, growing).into_iter();
+        let placed = self.uncommitted.iter().filter_map(|it| Some(it.placement?.segment));
+        let growing: Vec<_> = placed.chain(self.placing).chain(growing.iter().copied()).collect();
+        let segments = self.history.release(floor, &growing).into_iter();
         let states = self.saved.replaced.drain(..).map(|file| Name::State(copy, file));
         segments.flat_map(|segment| segment.names(copy)).chain(states).collect()
     }
@@ -224,7 +258,7 @@ impl Log {
             return Some(Location::Segment { segment, end: extent.end });
         }
         let unwritten = self.unwritten.partition_point(|batch| batch.header.end() <= offset);
-        let uncommitted = self.uncommitted.partition_point(|(header, _)| header.end() <= offset);
+        let uncommitted = self.uncommitted.partition_point(|it| it.header.end() <= offset);
         let mut batches = Vec::new();
         let (mut next, mut bytes) = (offset, 0);
         let in_memory = self.unwritten.range(unwritten..).cloned();

@@ -107,7 +107,7 @@ impl Scanner {
 
     /// `None` if it has rotted.
     pub fn body(&mut self, frame: &Frame) -> io::Result<Option<Bytes>> {
-        let within = self.load(frame.body_position..frame.end_position())?;
+        let within = self.load(frame.body_positions())?;
         let body = self.window.slice(within);
         let is_whole = body.len() == frame.body_bytes as usize;
         Ok((is_whole && checksum(&body) == frame.body_checksum).then_some(body))

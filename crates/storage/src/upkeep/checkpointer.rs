@@ -9,7 +9,7 @@ use std::io;
 
 use hawser_model::{Instant, Now};
 
-use super::{Flusher, Retainer};
+use super::Flusher;
 use crate::Lane;
 use crate::checkpoint::Twins;
 use crate::journal::JournalFile;
@@ -42,13 +42,7 @@ impl Checkpointer {
         }
     }
 
-    pub fn work(
-        &mut self,
-        shared: &Shared,
-        now: Now,
-        flusher: &mut Flusher,
-        retainer: &Retainer,
-    ) -> io::Result<bool> {
+    pub fn work(&mut self, shared: &Shared, now: Now, flusher: &mut Flusher) -> io::Result<bool> {
         match &mut self.underway {
             Some(underway) if underway.to_sync.is_empty() => {
                 shared.folder.fs.sync_folder()?;
@@ -63,7 +57,7 @@ impl Checkpointer {
                     return Ok(false);
                 }
                 // Whatever is still in memory would have to go into the checkpoint itself.
-                flusher.flush(shared, retainer)?;
+                flusher.flush(shared)?;
                 self.begin(shared, now.instant, flusher.unsynced.names());
             }
         }

@@ -21,7 +21,6 @@ use hawser_protocol::batch::Batch;
 
 use self::output::Output;
 use self::sieve::Sieve;
-use super::retention::Retainer;
 use crate::fs::Access;
 use crate::record::Edition;
 use crate::shared::{Purpose, Shared};
@@ -54,13 +53,12 @@ impl Compactor {
     pub fn work(
         &mut self,
         shared: &Shared,
-        retainer: &Retainer,
         is_full: bool,
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
         let Some(mut pass) = self.pass.take() else { return Ok(self.begin(shared, out)) };
         let copy = pass.edition.life.copy;
-        let progress = if is_full { Ok(Progress::GivenUp) } else { pass.advance(shared, retainer) };
+        let progress = if is_full { Ok(Progress::GivenUp) } else { pass.advance(shared) };
         match progress {
             Ok(Progress::Underway) => self.pass = Some(pass),
             Ok(Progress::Done) => {
@@ -97,7 +95,7 @@ impl Pass {
         Some(Self { edition, next, end, sieve: Sieve::new(order), output: None })
     }
 
-    fn advance(&mut self, shared: &Shared, retainer: &Retainer) -> io::Result<Progress> {
+    fn advance(&mut self, shared: &Shared) -> io::Result<Progress> {
         let copy = self.edition.life.copy;
         let catalog = shared.catalog.lock();
         let log = catalog.logs().get(&copy).filter(|log| log.edition() == self.edition);
@@ -109,7 +107,7 @@ impl Pass {
         let Some(output) = &mut self.output else {
             self.note_keys(&batches, shared.options.compaction_keys);
             if self.next >= self.end {
-                let limits = retainer.limits_when_compacting(copy, &shared.options);
+                let limits = shared.policy(copy).limits_when_compacting(&shared.options);
                 (self.next, self.output) = (start, Some(Output::new(self.edition, start, limits)));
             }
             return Ok(Progress::Underway);

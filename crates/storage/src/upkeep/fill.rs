@@ -65,7 +65,7 @@ pub fn store_next(
 
 fn plan(shared: &Shared, upkeep: &Upkeep, fill: &Queued<Chunk>) -> Vec<Part> {
     let Queued { copy, what: ref chunk, position } = *fill;
-    let limits = upkeep.retainer.limits(copy, &shared.options);
+    let limits = shared.policy(copy).limits(&shared.options);
     let catalog = shared.catalog.lock();
     let Some(log) = catalog.logs().get(&copy).filter(|log| log.life.since <= position) else {
         return Vec::new();
@@ -108,7 +108,7 @@ fn write(
         }
     };
     let batches = batches_within(chunk, &part.range);
-    let grown = segment.append(folder, copy, &*file, batches, &mut upkeep.flusher.buffer)?;
+    let grown = upkeep.flusher.encoder.append(folder, copy, segment, &*file, batches)?;
     file.sync()?;
     file.release(segment.bytes..grown.bytes);
     if segment.start == part.range.start {

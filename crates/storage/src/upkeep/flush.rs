@@ -10,13 +10,13 @@ use std::io;
 use hawser_model::{CopyId, Offset};
 use hawser_protocol::batch::Batch;
 
-use super::retention::{Retainer, SegmentLimits};
 use super::unsynced::Unsynced;
 use crate::Lane;
 use crate::catalog::{Log, StateFile};
 use crate::name::Name;
+use crate::policy::SegmentLimits;
 use crate::record::Life;
-use crate::segment::{Origin, Segment};
+use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::Shared;
 
 /// Small enough to stay in the processor's cache between encoding and writing.
@@ -25,7 +25,7 @@ const WRITE_BYTES: u64 = 512 << 10;
 #[derive(Default)]
 pub struct Flusher {
     pub unsynced: Unsynced,
-    pub buffer: Vec<u8>,
+    pub encoder: Encoder,
 }
 
 /// Consecutive batches, and the segment that they continue unless they begin one.
@@ -37,10 +37,10 @@ struct Run {
 
 impl Flusher {
     /// Writes all that is waiting now, but does not chase what arrives meanwhile.
-    pub fn flush(&mut self, shared: &Shared, retainer: &Retainer) -> io::Result<()> {
+    pub fn flush(&mut self, shared: &Shared) -> io::Result<()> {
         let mut copies = std::mem::take(&mut shared.catalog.lock().unflushed);
         let flushed = copies.iter().try_for_each(|&copy| {
-            self.flush_batches(shared, copy, retainer.limits(copy, &shared.options))?;
+            self.flush_batches(shared, copy, shared.policy(copy).limits(&shared.options))?;
             self.flush_state(shared, copy)
         });
         if flushed.is_err() {
@@ -52,7 +52,7 @@ impl Flusher {
 
     /// Gives back the memory that busier times needed.
     pub fn rest(&mut self) {
-        self.buffer = Vec::new();
+        self.encoder = Encoder::default();
     }
 
     fn flush_batches(
@@ -82,7 +82,7 @@ impl Flusher {
             shared.report_damage(copy, segment.id, segment.range());
             return Ok(());
         };
-        let grown = segment.append(&shared.folder, copy, &*file, &run.batches, &mut self.buffer);
+        let grown = self.encoder.append(&shared.folder, copy, segment, &*file, &run.batches);
         let mut catalog = shared.catalog.lock();
         let stored = grown.as_ref().ok().and_then(|&grown| {
             catalog.update_life(run.life, |log| log.store(grown, start..grown.end))

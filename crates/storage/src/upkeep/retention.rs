@@ -1,4 +1,4 @@
-//! Works out when segments end, expire or are worth compacting. Acting on it is the leader's call.
+//! Works out when segments expire or are worth compacting. Acting on it is the leader's call.
 //!
 //! # Invariant
 //!
@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::{Compaction, CopyId, Offset, Retention, Timestamp};
-use hawser_protocol::batch::Batch;
 
+use crate::Completion;
 use crate::catalog::Log;
-use crate::segment::{Origin, Segment};
-use crate::shared::{Policy, Shared};
-use crate::{Completion, Options};
+use crate::policy::Policy;
+use crate::segment::Origin;
+use crate::shared::Shared;
 
 /// A verdict is repeated, because the copy may not have been the leader when it was first told.
 const TICKS_BETWEEN_REMINDERS: u32 = 3;
@@ -23,66 +23,14 @@ const NEVER: Timestamp = Timestamp::new(i64::MAX);
 
 #[derive(Default)]
 pub struct Retainer {
-    copies: BTreeMap<CopyId, Watched>,
+    due_at: BTreeMap<CopyId, Timestamp>,
     due: BTreeSet<(Timestamp, CopyId)>,
 }
 
-struct Watched {
-    policy: Policy,
-    due_at: Timestamp,
-}
-
-#[derive(Clone, Copy)]
-pub struct SegmentLimits {
-    bytes: u64,
-    age: Duration,
-}
-
-impl SegmentLimits {
-    /// How many of these batches a segment may take. A new or empty one takes at least the first.
-    pub fn count_admitted<'a>(
-        self,
-        segment: Option<&Segment>,
-        batches: impl IntoIterator<Item = &'a Batch>,
-    ) -> usize {
-        let mut bytes = segment.map_or(0, |segment| segment.bytes);
-        let mut begun_at = segment.filter(|_| bytes > 0).map(|segment| segment.first_appended_at);
-        let is_admitted = |batch: &&Batch| {
-            let (is_first, appended_at) = (bytes == 0, batch.header.appended_at);
-            bytes += batch.size() as u64;
-            let is_young = appended_at - *begun_at.get_or_insert(appended_at) < self.age;
-            is_first || is_young && bytes <= self.bytes
-        };
-        batches.into_iter().take_while(is_admitted).count()
-    }
-}
-
-impl Policy {
-    fn segment_age(&self) -> Duration {
-        self.compaction.map_or(Duration::MAX, |it| it.max_age).min(self.retention.segment_age)
-    }
-}
-
 impl Retainer {
-    pub fn set(&mut self, copy: CopyId, policy: Option<Policy>) {
-        self.schedule(copy, NEVER);
-        self.copies.remove(&copy);
-        self.copies.extend(policy.map(|policy| (copy, Watched { policy, due_at: NEVER })));
+    /// Has the copy looked at on the next tick.
+    pub fn note_new_policy(&mut self, copy: CopyId) {
         self.schedule(copy, AT_ONCE);
-    }
-
-    pub fn limits(&self, copy: CopyId, options: &Options) -> SegmentLimits {
-        let policy = self.copies.get(&copy).map(|watched| watched.policy);
-        let bytes = policy.map_or(u64::MAX, |policy| policy.retention.segment_bytes);
-        let age = policy.map_or(Duration::MAX, |policy| policy.segment_age());
-        SegmentLimits { bytes: bytes.min(options.segment_bytes), age }
-    }
-
-    /// Compaction merges old with new, unless that would keep the old from expiring.
-    pub fn limits_when_compacting(&self, copy: CopyId, options: &Options) -> SegmentLimits {
-        let limits = self.limits(copy, options);
-        let expires = self.copies.get(&copy).is_some_and(|it| it.policy.retention.age.is_some());
-        if expires { limits } else { SegmentLimits { age: Duration::MAX, ..limits } }
     }
 
     pub fn review(
@@ -95,9 +43,8 @@ impl Retainer {
         let due = self.due.iter().take_while(|(due_at, _)| *due_at <= now).map(|(_, copy)| *copy);
         let reminder = after(now, shared.options.tick * TICKS_BETWEEN_REMINDERS);
         for copy in due.chain(changed).collect::<BTreeSet<_>>() {
-            let Some(policy) = self.copies.get(&copy).map(|it| it.policy) else { continue };
             let mut due_at = NEVER;
-            for verdict in judge(shared, copy, &policy, now) {
+            for verdict in judge(shared, copy, &shared.policy(copy), now) {
                 due_at = due_at.min(match verdict {
                     Verdict::NotBefore(time) => time,
                     Verdict::Now(completion) => {
@@ -111,9 +58,13 @@ impl Retainer {
     }
 
     fn schedule(&mut self, copy: CopyId, due_at: Timestamp) {
-        let Some(watched) = self.copies.get_mut(&copy) else { return };
-        self.due.remove(&(std::mem::replace(&mut watched.due_at, due_at), copy));
-        self.due.extend((due_at < NEVER).then_some((due_at, copy)));
+        if let Some(earlier) = self.due_at.remove(&copy) {
+            self.due.remove(&(earlier, copy));
+        }
+        if due_at < NEVER {
+            self.due_at.insert(copy, due_at);
+            self.due.insert((due_at, copy));
+        }
     }
 }
 
@@ -165,7 +116,8 @@ fn judge_dirt(
     let (mut ripe_at, mut overdue_at) = (None, NEVER);
     let mut extents = log.history.extents(from..log.committed).peekable();
     while let Some((extent, segment)) = extents.next() {
-        let is_open = segment.origin == Origin::Journal && extents.peek().is_none();
+        let is_open =
+            matches!(segment.origin, Origin::Journal | Origin::Bypass) && extents.peek().is_none();
         let ends_at = if is_open { after(segment.first_appended_at, segment_age) } else { AT_ONCE };
         let may_begin_at = ends_at.max(after(segment.last_appended_at, compaction.min_age));
         clean_bytes = clean_bytes.saturating_sub(segment.bytes);

@@ -43,6 +43,7 @@ impl Room {
         let needed_bytes = shared.options.reserve_bytes * if self.is_full { 2 } else { 1 };
         self.set_full(was_refused || space.free_bytes < needed_bytes, out);
         self.is_starved = false;
+        shared.inbox.lock().is_full = self.is_full;
         if is_journal_blocked {
             if was_refused {
                 release_early(shared);

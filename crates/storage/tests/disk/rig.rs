@@ -54,6 +54,11 @@ pub fn until_idle(mut work: impl FnMut(Lane) -> bool) {
     assert!(turns.any(|worked| !worked), "the disk never comes to rest");
 }
 
+/// Every append goes through the journal.
+pub fn journaling() -> Options {
+    Options { skip_journal_bytes: u64::MAX, ..Options::tiny() }
+}
+
 pub struct Rig {
     pub memory: MemoryFileSystem,
     pub faulty: FaultyFileSystem,
@@ -68,7 +73,7 @@ impl Rig {
     /// Holds one empty copy. It neither scrubs nor takes a checkpoint unless it must.
     pub fn new() -> Self {
         let checkpoint_interval = Duration::from_secs(3600);
-        Self::with(Options { scrub_bytes_per_second: 0, checkpoint_interval, ..Options::tiny() })
+        Self::with(Options { scrub_bytes_per_second: 0, checkpoint_interval, ..journaling() })
     }
 
     pub fn with(options: Options) -> Self {

@@ -12,10 +12,10 @@ use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 
 use crate::fs::{Access, File};
+use crate::policy::SegmentLimits;
 use crate::record::{Edition, Entry, Record};
-use crate::segment::{Origin, Segment};
+use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::{Purpose, Shared};
-use crate::upkeep::retention::SegmentLimits;
 
 pub struct Output {
     edition: Edition,
@@ -23,12 +23,12 @@ pub struct Output {
     /// Where the segment that is being written begins.
     start: Offset,
     open: Option<(Segment, Arc<dyn File>)>,
-    buffer: Vec<u8>,
+    encoder: Encoder,
 }
 
 impl Output {
     pub fn new(edition: Edition, start: Offset, limits: SegmentLimits) -> Self {
-        Self { edition, limits, start, open: None, buffer: Vec::new() }
+        Self { edition, limits, start, open: None, encoder: Encoder::default() }
     }
 
     pub fn write(&mut self, shared: &Shared, batches: Vec<Batch>) -> io::Result<()> {
@@ -41,7 +41,7 @@ impl Output {
                 continue;
             }
             let (copy, admitted) = (self.edition.life.copy, &rest[..count]);
-            let grown = segment.append(&shared.folder, copy, &*file, admitted, &mut self.buffer)?;
+            let grown = self.encoder.append(&shared.folder, copy, segment, &*file, admitted)?;
             file.release(segment.bytes..grown.bytes);
             (self.open, rest) = (Some((grown, file)), &rest[count..]);
         }

@@ -64,6 +64,8 @@ fn boundary(random: &mut SmallRng, batches: &[Batch], least: Offset) -> Offset {
 
 fn batches(random: &mut SmallRng, mut base: Offset, most: usize) -> Vec<Batch> {
     let mut batches = Vec::new();
+    // Stretches of the log have large batches, which come to skip the journal.
+    let usual_size = if base.get() / 60 % 3 == 1 { 1200 } else { 40 };
     for _ in 0..random.random_range(0..=most) {
         let records = random.random_range(1..4);
         let times: Vec<i64> =
@@ -71,7 +73,7 @@ fn batches(random: &mut SmallRng, mut base: Offset, most: usize) -> Vec<Batch> {
         let size = match random.random_range(0..200) {
             0 => 20_000,
             1..10 => 1500,
-            _ => 40,
+            _ => usual_size,
         };
         batches.push(batch(base, &times, &vec![random.random(); size]));
         base = base + records;

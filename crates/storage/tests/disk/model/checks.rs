@@ -182,10 +182,10 @@ impl World {
         let mut changes = Vec::new();
         for (&copy, log) in &self.latest().logs {
             let state = SavedState::Full("small".into());
-            changes.push(Change::Save { copy, at: log.committed, state });
+            changes.push(Change::Save { copy, at: log.end(), state });
             changes.push(match copy.get() % 2 {
                 0 => Change::Delete { copy },
-                _ => Change::Trim { copy, start: log.committed },
+                _ => Change::Trim { copy, start: log.end() },
             });
         }
         self.write(lanes, changes, Reference::default());

@@ -1,0 +1,234 @@
+//! Lets a copy whose appends are large skip the journal, so that they are written only once.
+//!
+//! Its batches go straight into a segment, which is synced, and the round then holds only their
+//! headers and places. That costs a sync for each such copy, so it pays only while appends stay
+//! large. Each change of way begins a segment, so a copy is slow to change.
+//!
+//! # Invariant
+//!
+//! The journal says when a segment is left, and until then the catalog keeps its file. One that may
+//! hold truncated batches is left at once, so a segment is never cut or overwritten. Each write ends
+//! on a block boundary, so the next one does not touch a block that holds acknowledged data.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use hawser_model::CopyId;
+use hawser_protocol::batch::Batch;
+
+use crate::fs::{Access, File, is_full};
+use crate::name::FileId;
+use crate::record::{Entry, LogEntry, Placement, Record};
+use crate::segment::{Encoder, Origin, Segment};
+use crate::shared::Shared;
+
+/// An append counts for one part in this many of its copy's usual size.
+const SMOOTHING: u64 = 8;
+/// A copy returns to the journal when its usual append is this many times too small.
+const HYSTERESIS: u64 = 4;
+
+#[derive(Default)]
+pub struct Bypass {
+    /// Only the copies that have lately had a large append.
+    copies: BTreeMap<CopyId, Watched>,
+    unsynced: BTreeMap<FileId, Arc<dyn File>>,
+    has_created: bool,
+    pub unsynced_bytes: u64,
+    encoder: Encoder,
+}
+
+#[derive(Default)]
+struct Watched {
+    usual_bytes: u64,
+    skips_journal: bool,
+    /// With all that has been written to it, committed or not.
+    segment: Option<Segment>,
+}
+
+impl Bypass {
+    /// Writes what should skip the journal, and returns the records for the round.
+    /// They must not be journaled before [`Self::sync`].
+    pub fn divert(
+        &mut self,
+        shared: &Shared,
+        records: Vec<Record>,
+        has_room: bool,
+    ) -> io::Result<Vec<Record>> {
+        let threshold = shared.options.skip_journal_bytes;
+        let bytes: usize = records.iter().map(|record| record.payload().len()).sum();
+        if self.copies.is_empty() && (bytes as u64) < threshold {
+            return Ok(records);
+        }
+        let mut out = Vec::with_capacity(records.len());
+        for run in
+            records.chunk_by(|a, b| batch_owner(a).is_some() && batch_owner(a) == batch_owner(b))
+        {
+            let mut placed = 0;
+            match batch_owner(&run[0]) {
+                Some(copy) if self.weigh(copy, run, threshold, &mut out) && has_room => {
+                    placed = self.place(shared, copy, run, &mut out)?;
+                }
+                Some(_) => {}
+                None => self.notice(&run[0].entry, &mut out),
+            }
+            batch_owner(&run[0])
+                .filter(|_| placed < run.len())
+                .inspect(|&it| self.leave(it, &mut out));
+            out.extend_from_slice(&run[placed..]);
+        }
+        Ok(out)
+    }
+
+    pub fn sync(&mut self, shared: &Shared) -> io::Result<()> {
+        self.unsynced_bytes = 0;
+        std::mem::take(&mut self.unsynced).values().try_for_each(|file| file.sync())?;
+        if std::mem::take(&mut self.has_created) {
+            shared.folder.fs.sync_folder()?;
+        }
+        Ok(())
+    }
+
+    /// Gives back the memory that busier times needed.
+    pub fn rest(&mut self) {
+        self.encoder = Encoder::default();
+    }
+
+    /// Whether this append should skip the journal.
+    fn weigh(
+        &mut self,
+        copy: CopyId,
+        run: &[Record],
+        threshold: u64,
+        out: &mut Vec<Record>,
+    ) -> bool {
+        let bytes = run.iter().map(|record| record.payload().len() as u64).sum::<u64>();
+        if bytes < threshold && !self.copies.contains_key(&copy) {
+            return false;
+        }
+        let watched = self.copies.entry(copy).or_default();
+        // One huge append among small ones is not a trend.
+        let counted = bytes.min(threshold.saturating_mul(HYSTERESIS));
+        watched.usual_bytes =
+            watched.usual_bytes - watched.usual_bytes / SMOOTHING + counted / SMOOTHING;
+        watched.skips_journal |= watched.usual_bytes >= threshold;
+        if bytes < threshold && watched.usual_bytes < threshold / HYSTERESIS {
+            self.leave(copy, out);
+            self.copies.remove(&copy);
+            return false;
+        }
+        watched.skips_journal
+    }
+
+    /// Leaves a segment that cannot be continued, or that should be free to go.
+    fn notice(&mut self, entry: &Entry, out: &mut Vec<Record>) {
+        let (copy, spoiled_before) = match *entry {
+            Entry::Create(copy, _) | Entry::Delete(copy) => return drop(self.copies.remove(&copy)),
+            Entry::Log(copy, LogEntry::Truncate(_) | LogEntry::Skip(_)) => {
+                return self.leave(copy, out);
+            }
+            Entry::Log(copy, LogEntry::Trim(before) | LogEntry::Forget(before)) => (copy, before),
+            Entry::Mark(copy, marks) => (copy, marks.goal),
+            _ => return,
+        };
+        if self.segment(copy).is_some_and(|segment| segment.start < spoiled_before) {
+            self.leave(copy, out);
+        }
+    }
+
+    fn segment(&self, copy: CopyId) -> Option<Segment> {
+        self.copies.get(&copy)?.segment
+    }
+
+    fn leave(&mut self, copy: CopyId, out: &mut Vec<Record>) {
+        let left = self.copies.get_mut(&copy).and_then(|watched| watched.segment.take());
+        out.extend(left.map(|_| Record::bare(Entry::Log(copy, LogEntry::Leave))));
+    }
+
+    /// Returns how many of the batches it found room for.
+    fn place(
+        &mut self,
+        shared: &Shared,
+        copy: CopyId,
+        run: &[Record],
+        out: &mut Vec<Record>,
+    ) -> io::Result<usize> {
+        let batches: Vec<Batch> = run.iter().filter_map(batch_of).collect();
+        let limits = shared.policy(copy).limits(&shared.options);
+        let mut placed = 0;
+        while placed < batches.len() {
+            let count = limits.count_admitted(self.segment(copy).as_ref(), &batches[placed..]);
+            if count == 0 {
+                self.leave(copy, out);
+                continue;
+            }
+            match self.write(shared, copy, &batches[placed..placed + count], out) {
+                Ok(true) => placed += count,
+                Err(error) if !is_full(&error) => return Err(error),
+                Ok(false) | Err(_) => break,
+            }
+        }
+        Ok(placed)
+    }
+
+    /// False if the segment's file is gone.
+    fn write(
+        &mut self,
+        shared: &Shared,
+        copy: CopyId,
+        batches: &[Batch],
+        out: &mut Vec<Record>,
+    ) -> io::Result<bool> {
+        let folder = &shared.folder;
+        let fresh = || {
+            Segment::empty(folder.new_journaled_file_id(), Origin::Bypass, batches[0].header.base)
+        };
+        let segment = self.segment(copy).unwrap_or_else(fresh);
+        let Some(file) = self.open(shared, copy, &segment)? else { return Ok(false) };
+        let grown = self.encoder.append(folder, copy, segment, &*file, batches);
+        if grown.is_err() && segment.bytes == 0 {
+            shared.catalog.lock().garbage.extend(segment.names(copy));
+        }
+        let grown = grown?;
+        file.release(segment.bytes..grown.bytes);
+        self.unsynced_bytes += grown.bytes - segment.bytes;
+        self.copies.entry(copy).or_default().segment = Some(grown);
+        for (batch, frame) in batches.iter().zip(self.encoder.frames()) {
+            let placement = Placement { segment: segment.id, start: frame.start, end: frame.end };
+            let entry = Entry::Log(copy, LogEntry::Placed(batch.header, placement));
+            out.push(Record { entry, payload: Some(batch.body.clone()) });
+        }
+        Ok(true)
+    }
+
+    fn open(
+        &mut self,
+        shared: &Shared,
+        copy: CopyId,
+        segment: &Segment,
+    ) -> io::Result<Option<Arc<dyn File>>> {
+        if let Some(file) = self.unsynced.get(&segment.id) {
+            return Ok(Some(file.clone()));
+        }
+        if self.unsynced.len() >= shared.options.open_files {
+            self.sync(shared)?;
+        }
+        let access = if shared.options.skip_page_cache { Access::Direct } else { Access::Buffered };
+        self.has_created |= segment.bytes == 0;
+        let file = match segment.bytes {
+            0 => Some(shared.folder.create(segment.name(copy), access)?),
+            _ => shared.folder.open(segment.name(copy), access)?,
+        };
+        self.unsynced.extend(file.clone().map(|file| (segment.id, file)));
+        Ok(file)
+    }
+}
+
+fn batch_owner(record: &Record) -> Option<CopyId> {
+    if let Entry::Log(copy, LogEntry::Batch(_)) = record.entry { Some(copy) } else { None }
+}
+
+fn batch_of(record: &Record) -> Option<Batch> {
+    let Entry::Log(_, LogEntry::Batch(header)) = record.entry else { return None };
+    Some(Batch { header, body: record.payload.clone()? })
+}

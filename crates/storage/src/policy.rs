@@ -1,0 +1,68 @@
+//! What a copy's topic asks of its segments.
+
+use std::time::Duration;
+
+use hawser_model::{Compaction, Retention};
+use hawser_protocol::batch::Batch;
+
+use crate::Options;
+use crate::segment::Segment;
+
+#[derive(Clone, Copy)]
+pub struct Policy {
+    pub retention: Retention,
+    pub compaction: Option<Compaction>,
+}
+
+#[derive(Clone, Copy)]
+pub struct SegmentLimits {
+    bytes: u64,
+    age: Duration,
+}
+
+impl Policy {
+    /// Until a copy's own is given.
+    pub const KEEP_ALL: Self = Self {
+        retention: Retention {
+            age: None,
+            bytes: None,
+            segment_age: Duration::MAX,
+            segment_bytes: u64::MAX,
+        },
+        compaction: None,
+    };
+
+    pub fn segment_age(&self) -> Duration {
+        self.compaction.map_or(Duration::MAX, |it| it.max_age).min(self.retention.segment_age)
+    }
+
+    pub fn limits(&self, options: &Options) -> SegmentLimits {
+        let bytes = self.retention.segment_bytes.min(options.segment_bytes);
+        SegmentLimits { bytes, age: self.segment_age() }
+    }
+
+    /// Compaction merges old with new, unless that would keep the old from expiring.
+    pub fn limits_when_compacting(&self, options: &Options) -> SegmentLimits {
+        let age = if self.retention.age.is_some() { self.segment_age() } else { Duration::MAX };
+        SegmentLimits { age, ..self.limits(options) }
+    }
+}
+
+impl SegmentLimits {
+    /// How many of these batches a segment may take. A new or empty one takes at least the first.
+    pub fn count_admitted<'a>(
+        self,
+        segment: Option<&Segment>,
+        batches: impl IntoIterator<Item = &'a Batch>,
+    ) -> usize {
+        let mut bytes = segment.map_or(0, |segment| segment.bytes);
+        let mut begun_at = segment.filter(|_| bytes > 0).map(|segment| segment.first_appended_at);
+        let is_admitted = |batch: &&Batch| {
+            let (is_first, appended_at) = (bytes == 0, batch.header.appended_at);
+            bytes += batch.size() as u64;
+            let is_young = appended_at - *begun_at.get_or_insert(appended_at) < self.age;
+            is_first || is_young && bytes <= self.bytes
+        };
+        batches.into_iter().take_while(is_admitted).count()
+    }
+}

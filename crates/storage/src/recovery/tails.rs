@@ -1,0 +1,64 @@
+//! Settles each log's uncommitted end.
+
+use std::io;
+
+use bytes::Bytes;
+use hawser_model::CopyId;
+use hawser_protocol::batch::BatchHeader;
+
+use crate::fs::Access;
+use crate::record::{Entry, Placement, Record};
+use crate::segment::{Origin, Scanner, Segment, Step};
+use crate::shared::{Purpose, Shared};
+
+/// Reads the uncommitted batches that skipped the journal. Their segments are not continued.
+pub fn load_placed_tails(shared: &Shared) -> io::Result<()> {
+    let copies: Vec<CopyId> = shared.catalog.lock().logs().keys().copied().collect();
+    for copy in copies {
+        let placed = shared.catalog.lock().update(copy, |log| {
+            log.placing = None;
+            log.uncommitted_mut().map(|it| Some((it.header, it.placement?))).collect::<Vec<_>>()
+        });
+        let read = |placed: Option<_>| placed.map(|it| read_placed(shared, copy, it)).transpose();
+        let bodies = placed.into_iter().flatten().map(read).collect::<io::Result<Vec<_>>>()?;
+        shared.catalog.lock().update(copy, |log| {
+            for (batch, body) in log.uncommitted_mut().zip(bodies) {
+                batch.body = body.unwrap_or(batch.body.take());
+            }
+        });
+    }
+    Ok(())
+}
+
+/// `None` if it has rotted.
+fn read_placed(
+    shared: &Shared,
+    copy: CopyId,
+    (header, at): (BatchHeader, Placement),
+) -> io::Result<Option<Bytes>> {
+    let segment =
+        Segment { bytes: at.end, ..Segment::empty(at.segment, Origin::Bypass, header.base) };
+    let mut scanner = Scanner::open(&shared.folder, copy, segment, Access::Buffered)?;
+    (scanner.cursor.position, scanner.read_ahead_bytes) = (at.start, at.end - at.start);
+    match scanner.step()? {
+        Step::Frame(frame) if frame.header == header => scanner.body(&frame),
+        _ => Ok(None),
+    }
+}
+
+/// Ends each log before its first rotted uncommitted batch. The journal is told so before any
+/// write, by a round that also proves that the last one replayed was whole.
+pub fn cut_lost_tails(shared: &Shared) {
+    let mut catalog = shared.catalog.lock();
+    let mut records = vec![Record::bare(Entry::Seal)];
+    for (&copy, log) in catalog.logs() {
+        let end = log.uncommitted().last().map_or(log.committed, |batch| batch.header.end());
+        records.extend((end < log.end()).then(|| Record::bare(Entry::LostTail(copy, end))));
+    }
+    for record in &records {
+        catalog.apply(record.clone()).expect("any tail may be cut");
+    }
+    drop(catalog);
+    let purpose = if records.len() > 1 { Purpose::Recovery } else { Purpose::Seal };
+    shared.note(records, purpose);
+}
