@@ -50,7 +50,7 @@ impl World {
         );
         assert_eq!(copy.marks, log.marks);
         if copy.lost_tail {
-            assert!(self.has_journal_rotted);
+            assert!(self.trouble == Trouble::Rot);
             let end = copy.uncommitted.last().map_or(copy.committed, |it| it.header.end());
             log.batches.retain(|batch| batch.header.base < end);
         }
