@@ -10,7 +10,7 @@ mod history;
 mod log;
 mod saved;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hawser_model::metadata::Witness;
 use hawser_model::{CopyId, Incarnation};
@@ -42,9 +42,9 @@ pub struct Catalog {
     /// The copies that have changed since upkeep last looked.
     #[serde(skip)]
     pub changed: BTreeSet<CopyId>,
-    /// Files that nothing refers to any more.
+    /// Files that nothing refers to any more. A segment comes before its index.
     #[serde(skip)]
-    pub garbage: Vec<Name>,
+    pub garbage: VecDeque<Name>,
 }
 
 /// A record that cannot follow those before it: the bug of whoever asked for it.
@@ -68,7 +68,7 @@ impl Catalog {
             backlog_bytes: 0,
             unflushed: BTreeSet::new(),
             changed: BTreeSet::new(),
-            garbage: Vec::new(),
+            garbage: VecDeque::new(),
         }
     }
 

@@ -57,8 +57,9 @@ impl Folder {
         Ok(file)
     }
 
-    pub fn remove(&self, name: Name) -> io::Result<()> {
-        if_found(self.fs.remove(&name.to_string())).map(drop)
+    /// False if there was no such file.
+    pub fn remove(&self, name: Name) -> io::Result<bool> {
+        Ok(if_found(self.fs.remove(&name.to_string()))?.is_some())
     }
 
     /// The disk's room. Fails if someone has taken the folder away, or emptied it.

@@ -29,6 +29,8 @@ pub struct Options {
     pub segment_bytes: u64,
     /// How much of a segment one index entry stands for. Fixed when the disk is labelled.
     pub index_interval_bytes: u64,
+    /// A segment's file is kept this long after its end, in case a new one can be written over it.
+    pub reuse_within: Duration,
     /// The most files that are held open while they wait for a sync.
     pub open_files: usize,
     /// The disk is full when it has less room than this, and until it has twice as much.
@@ -56,6 +58,7 @@ impl Default for Options {
             backlog_bytes: 32 * MIB,
             segment_bytes: 1024 * MIB,
             index_interval_bytes: 64 * KIB,
+            reuse_within: Duration::from_secs(10),
             open_files: 256,
             reserve_bytes: 128 * MIB,
             compaction_keys: 800_000,
@@ -80,6 +83,7 @@ impl Options {
             backlog_bytes: 16 * KIB,
             segment_bytes: 4 * KIB,
             index_interval_bytes: 512,
+            reuse_within: Duration::from_millis(400),
             open_files: 4,
             reserve_bytes: 16 * KIB,
             compaction_keys: 16,

@@ -5,7 +5,9 @@
 //! No lock here is held across I/O, and none is taken while another is held.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::metadata::Witness;
@@ -15,10 +17,12 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::catalog::Catalog;
 use crate::folder::Folder;
+use crate::fs::{Access, File};
 use crate::journal::Pool;
 use crate::name::FileId;
 use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
+use crate::spares::Spares;
 use crate::{
     Change, Command, Compacted, CompactionOrder, Lane, Options, Priority, ReadId, Ticket, TimeQuery,
 };
@@ -29,6 +33,7 @@ pub struct Shared {
     pub catalog: Mutex<Catalog>,
     pub pool: Mutex<Pool>,
     pub inbox: Mutex<Inbox>,
+    pub spares: Spares,
     bells: [Bell; Lane::ALL.len()],
 }
 
@@ -123,8 +128,8 @@ impl Request {
 
 impl Shared {
     pub fn new(folder: Folder, options: Options, catalog: Catalog) -> Self {
-        let (pool, inbox, bells) = Default::default();
-        Self { folder, options, catalog: Mutex::new(catalog), pool, inbox, bells }
+        let (pool, inbox, spares, bells) = Default::default();
+        Self { folder, options, catalog: Mutex::new(catalog), pool, inbox, spares, bells }
     }
 
     pub fn submit(&self, command: Command) {
@@ -134,6 +139,18 @@ impl Shared {
 
     pub fn policy(&self, copy: CopyId) -> Policy {
         self.inbox.lock().policies.get(&copy).copied().unwrap_or(Policy::KEEP_ALL)
+    }
+
+    /// The file for a segment that follows the copy's last, and will probably be as large.
+    pub fn begin_segment(
+        &self,
+        copy: CopyId,
+        id: FileId,
+        access: Access,
+    ) -> io::Result<Arc<dyn File>> {
+        let expected_bytes =
+            self.catalog.lock().logs().get(&copy).map_or(0, |log| log.history.recent_bytes());
+        self.spares.create(&self.folder, copy, id, expected_bytes, access)
     }
 
     pub fn note(&self, records: Vec<Record>, purpose: Purpose) {

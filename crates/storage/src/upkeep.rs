@@ -30,7 +30,7 @@ pub use self::scrub::check_whole_segment;
 use crate::checkpoint::Twins;
 use crate::fs::is_full;
 use crate::journal::JournalFile;
-use crate::name::FileId;
+use crate::name::{FileId, Name};
 use crate::record::{Entry, Record};
 use crate::shared::{Purpose, Shared};
 use crate::{Completion, Lane};
@@ -124,7 +124,7 @@ impl Upkeep {
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
         match job {
-            Job::Remove => self.remove_garbage(shared),
+            Job::Remove => self.remove_garbage(shared, now.instant),
             Job::Fill => fill::store_next(shared, self, out),
             Job::Compact => self.compactor.work(shared, self.room.is_full, out),
             Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),
@@ -138,6 +138,10 @@ impl Upkeep {
     fn tick(&mut self, shared: &Shared, now: Now, out: &mut Vec<Completion>) -> io::Result<()> {
         let space = shared.folder.inspect()?;
         self.room.review(shared, space, out);
+        let is_old =
+            |since| self.room.is_full || now.instant - since >= shared.options.reuse_within;
+        let unused = shared.spares.give_up(is_old);
+        shared.catalog.lock().garbage.extend(unused);
         let sizes = self.prune(shared);
         self.retainer.review(shared, sizes.iter().map(|(copy, _)| *copy), now.wall, out);
         self.room.report_usage(sizes, space, out);
@@ -171,15 +175,26 @@ impl Upkeep {
         self.journaled_bytes_at_last_tick = journaled_bytes;
     }
 
-    fn remove_garbage(&mut self, shared: &Shared) -> io::Result<bool> {
-        /// Removing a large file can take a while.
-        const FILES_PER_TURN: usize = 4;
-        for removed in 0..FILES_PER_TURN {
-            let Some(name) = shared.catalog.lock().garbage.pop() else { return Ok(removed > 0) };
+    /// Removing a file can take long, so it ends the turn.
+    fn remove_garbage(&mut self, shared: &Shared, now: Instant) -> io::Result<bool> {
+        let is_reusing = !self.room.is_full && !shared.options.reuse_within.is_zero();
+        let mut has_worked = false;
+        loop {
+            let Some(name) = shared.catalog.lock().garbage.pop_front() else {
+                return Ok(has_worked);
+            };
+            has_worked = true;
             self.flusher.unsynced.forget(name);
-            shared.folder.remove(name)?;
+            let is_kept = match name {
+                Name::Segment(copy, id) if is_reusing => {
+                    shared.spares.keep(&shared.folder, copy, id, now)?
+                }
+                _ => false,
+            };
+            if !is_kept && shared.folder.remove(name)? {
+                return Ok(true);
+            }
         }
-        Ok(true)
     }
 
     fn grow_journal(&mut self, shared: &Shared) -> io::Result<bool> {
