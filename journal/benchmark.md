@@ -1,0 +1,27 @@
+# How the benchmark measures
+
+**The problem.** The generator shares 32 cores with the cluster, must play 2,400 separate producers,
+and must not flatter either system. Kafka's own perf test is one producer to a JVM, times from the
+actual send, and checks nothing.
+
+**Our own client, on a few epoll threads.** A stock client for each producer would cost thousands of
+threads; that was reasoned, not tried. Ours takes 2 cores at 60,000 events a second and 3 at 180,000,
+and its p99 lag is 1 to 4 ms, which is counted in every wait. It has its own batch codec, so that
+Hawser's does not vouch for itself. Payloads follow from an event's identity, so that nothing is kept
+for retries and readers can check every byte.
+
+**Cross-check.** `testing/bench/cross-check.sh` gave one Kafka cluster 50,000 events a second from 16
+producers with 50 ms of linger. We saw p50 27.6, p99 52.7 and p99.9 55.3 ms. Kafka's perf test saw 30,
+55 to 56 and 58 to 63 in the 13 of its 16 reports that we kept.
+
+**Bisection was a mistake.** The first search doubled the rate and then bisected. On the baseline it
+met the limits at 117,000 after missing at 180,000 and at 127,000, and elections that those overloads
+had caused were still going on in the later runs. Now it climbs by a tenth and stops at the first miss.
+
+**Retention is short**, 15 s with 8 MiB segments, because a five-minute run would otherwise need some
+160 GB. So both systems roll and delete far more often than they would in production.
+
+**A wrong guess.** At the baseline, single disks were judged stalled for over a second while cores
+were idle. We blamed the kernel's deadline scheduler, which may starve a write for 5 s, and online
+discard. At 180,000 a second p99 was 35 ms with the scheduler off and 43 ms with discard off, and both
+collapsed at 260,000. The plainer cause is that three copies written twice fill the one device.
