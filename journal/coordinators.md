@@ -22,6 +22,14 @@ Both halves are planted bugs. Answering before the commit is caught within 6 see
 round was *not* caught in 2,000: the simulated members were themselves stuck while their coordinator was
 cut off. With a client that keeps asking each broker, it is caught at seed 570, and a story pins it down.
 
+## What we got wrong
+
+A new coordinator first opened as soon as its own log was committed. A long soak of the simulator showed the gap.
+A cut-off coordinator had expired its members, and got that onto one follower. Its successor, with too few
+copies to commit, went on answering their heartbeats. Then that follower was elected, and the expiry came
+back. A coordinator now opens only when every copy that may lead has adopted its epoch. The price is that
+a new one answers nothing while its partition has too few copies in sync.
+
 ## What is logged
 
 Kafka logs a classic group when its assignment is complete. We also log each round's start and end, and

@@ -169,11 +169,21 @@ impl Leader {
     }
 
     pub fn advance_commit(&self, log: &mut Log) {
-        let electable = self.peers.iter().filter(|peer| peer.is_electable()).map(Peer::durable);
-        let durable = electable.chain([self.own_durable(log)]);
-        if let Some(limit) = commit::limit(self.has_enough_in_sync(), durable) {
+        if let Some(limit) = self.commit_limit(log) {
             log.commit(limit);
         }
+    }
+
+    /// Whether every copy that may lead has taken this leader's log for its own. Until then one of
+    /// them may hold an earlier leader's last writes, and commit them if it is elected.
+    pub fn has_taken_over(&self, log: &Log) -> bool {
+        self.commit_limit(log).is_some() && self.knows_high_watermark(log)
+    }
+
+    fn commit_limit(&self, log: &Log) -> Option<Offset> {
+        let electable = self.peers.iter().filter(|peer| peer.is_electable()).map(Peer::durable);
+        let durable = electable.chain([self.own_durable(log)]);
+        commit::limit(self.has_enough_in_sync(), durable)
     }
 
     /// Sets the goal that all copies compact to. `suggested` is taken once the last is reached.

@@ -3,8 +3,8 @@
 //! # Invariant
 //!
 //! An office lasts for one leader epoch, and opens only when it has replayed the whole log, all of
-//! it committed. From then on nobody else appends to that log, so its machine is always the replay
-//! of the log's end.
+//! it committed, and no predecessor's writes can come back. From then on nobody else appends to
+//! that log, so its machine is always the replay of the log's end.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,15 +16,16 @@ use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_storage::Priority;
 
-use super::{Access, Kind, PATIENCE, last};
+use super::{Access, Kind};
 use crate::Broker;
 use crate::broker::Then;
+use crate::lookup::Leading;
 use crate::timers::Timer;
 
 const LOAD_CHUNK_BYTES: u32 = 1 << 20;
 /// Ends the step, so that a long load holds nothing else up.
 const BREATHER: Duration = Duration::from_millis(1);
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// One leadership of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,12 +139,10 @@ impl Broker {
     /// Replays the log from `next` on, a chunk at a time, and then opens the office.
     fn load<M: Kind>(&mut self, term: Term, next: Offset) {
         let Some(_) = self.office::<M>(term) else { return };
-        let log = self.as_leading(term.copy).expect("an office has its leader").log;
+        let Leading { leader, log, .. } = self.as_leading(term.copy).expect("an office has one");
         let rest = next.max(log.start())..log.end();
-        if log.committed() < rest.end {
-            self.when_committed(term.copy, last(rest.end), PATIENCE, move |broker, _| {
-                broker.load_after::<M>(BREATHER, term, next);
-            });
+        if !leader.has_taken_over(log) {
+            self.load_after::<M>(RETRY_PAUSE, term, next);
         } else if rest.is_empty() {
             self.office::<M>(term).expect("it was just found").is_open = true;
             self.prompt(term, M::resume);

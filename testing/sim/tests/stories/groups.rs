@@ -142,3 +142,21 @@ fn retention_cannot_be_turned_loose_on_offsets() {
     sim.run_until(|sim| sim.answer_to(asked).is_some());
     assert!(!sim.cluster().topic(offsets.topic).unwrap().settings.cleanup.delete);
 }
+
+#[test]
+fn a_coordinator_is_silent_while_its_predecessors_last_writes_could_still_come_back() {
+    let (mut sim, scans, offsets, old) = billing();
+    commit_offset(&mut sim, old, scans, 10).unwrap();
+    sim.run_for(seconds(1));
+    let [ally, heir] = brokers_of(&sim, offsets)[1..] else { panic!("it has three copies") };
+    let split = sim.lose(move |it| [old, ally].contains(&it.from) != [old, ally].contains(&it.to));
+    sim.begin(old, &requests::offset_commit(&GROUP, &sim.target(scans), 20), 9);
+    sim.run_until(|sim| sim.leader(offsets) == Some(heir));
+    sim.run_for(seconds(1));
+    assert_eq!(fetch_offset(&mut sim, heir, scans), Err(ErrorCode::CoordinatorLoadInProgress));
+
+    sim.kill(heir, Crash);
+    sim.clear(split);
+    let last = successor(&mut sim, offsets, heir);
+    assert_eq!(fetch_offset(&mut sim, last, scans), Ok(20));
+}
