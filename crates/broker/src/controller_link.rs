@@ -175,7 +175,7 @@ impl Broker {
             testimony: self.testimony(),
             stopping: self.phase.is_stopping(),
             arrivals: self.disks.arrivals(&self.cluster),
-            disks: self.disks.reports(),
+            disks: self.disks.reports(self.registered()),
             unreadable: self.disks.unreadable(),
             proposals,
             candidates: self.copies.leaderless().filter_map(|copy| self.candidate(copy)).collect(),

@@ -14,7 +14,7 @@ mod writes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::metadata::{Cluster, DiskState, Witness};
+use hawser_model::metadata::{self, Cluster, DiskState, Witness};
 use hawser_model::{CopyId, DiskId, Nonce};
 use hawser_protocol::peer::control::{Arrival, DiskReport};
 use hawser_replication::Log;
@@ -120,8 +120,22 @@ impl Disks {
         self.disks.values().filter_map(arrival).collect()
     }
 
-    pub fn reports(&self) -> Vec<DiskReport> {
-        self.disks.values().filter_map(Disk::report).collect()
+    /// An opening that failed and was given up for a new one is reported for as long as the
+    /// metadata has it in use, since the first report may have been lost.
+    pub fn reports(&self, own: Option<&metadata::Broker>) -> Vec<DiskReport> {
+        let given_up = own.into_iter().flat_map(|own| &own.disks).filter(|(_, known)| {
+            matches!(known.state, DiskState::Online | DiskState::Stalled | DiskState::Full)
+                && self.disks.values().all(|disk| disk.opening != known.opening)
+        });
+        let failed = given_up.map(|(&disk, known)| DiskReport {
+            disk,
+            opening: known.opening,
+            state: DiskState::Failed,
+            position: 0,
+            total_bytes: 0,
+            free_bytes: 0,
+        });
+        self.disks.values().filter_map(Disk::report).chain(failed).collect()
     }
 
     /// Each disk's path, and its report if it was ever opened.

@@ -1,5 +1,7 @@
 //! Disks that fail, hang, fill, rot, or come back without what they had.
 
+use hawser_model::metadata::DiskState;
+
 use crate::stage::*;
 
 /// Two partitions that [`A`] leads, each from its own disk.
@@ -175,4 +177,21 @@ fn an_emptied_disk_gets_new_copies_that_must_catch_up() {
     sim.audit();
     assert_ne!(sim.member_on(scans, A).unwrap().copy, old.copy);
     assert_eq!(sim.consume(scans), ["kept"]);
+}
+
+#[test]
+fn a_disk_that_fails_and_will_not_reopen_is_retired_though_the_first_report_was_lost() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let (disk, member) = (sim.disk_holding(scans, B), sim.member_on(scans, B).unwrap());
+    let unheard = sim.lose(|packet| {
+        packet.from == B && packet.message.as_ref().is_some_and(Message::is_for_controller)
+    });
+    sim.break_disk(disk, Fault::Eio);
+    sim.send(A, &truck.pack("the last straw"));
+    sim.run_for(millis(100));
+    sim.reopen(disk);
+    sim.run_for(millis(100));
+    sim.clear(unheard);
+
+    sim.run_until(|sim| sim.cluster().disk_state(&member) == Some(DiskState::Failed));
 }
