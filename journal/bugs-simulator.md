@@ -39,6 +39,18 @@ Test: `a_broker_goes_deaf`.
 A broker that caught up on a topic's creation and deletion in one step dropped the creation. Storage happened to
 tolerate it. The broker now passes on both. The shadow of each disk checks this in every run; 10 seeds in 4,000 hit it.
 
+## A dead disk stayed online
+
+A disk failed while its broker could not reach the controller, and an attempt to reopen it failed too. That attempt
+replaced the first failure in the broker's reports, so the controller never retired the disk, nor rebuilt its copies.
+Test: `a_disk_that_fails_and_will_not_reopen_is_retired_though_the_first_report_was_lost`.
+
+## Two in the coordinators
+
+A deposed coordinator's expiry of its members came back after its successor had kept them
+([coordinators](coordinators.md)). A correct transactional write was refused along with a straggler ahead of it
+([markers](transaction-markers.md)).
+
 ## Where the simulator was wrong
 
 - It took a gap that retention had trimmed away for one that was still missing.
