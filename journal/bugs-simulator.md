@@ -56,6 +56,7 @@ A deposed coordinator's expiry of its members came back after its successor had 
 - It took a gap that retention had trimmed away for one that was still missing.
 - It matched an acknowledgement to the batch of the latest epoch at that offset, which may be one that lost. And it
   looked only in the acknowledging broker's copy, which may have been deleted by the time the whole request is answered.
+- It called a copy damaged whose files a full disk had rightly removed, ahead of noting its deletion.
 - Its producer went on writing, from sequence 0, to a topic that it knew to be deleted.
 - Its budget let a new topic be placed wholly on disks that had just been wiped, and its operator forgot to lift a drain
   when the command was lost. Both left a partition rightly waiting.

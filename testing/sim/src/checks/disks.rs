@@ -26,6 +26,7 @@ pub struct Shadow {
     last_round: (BTreeMap<CopyId, Log>, Vec<Change>),
     writing: VecDeque<(Ticket, Position, Vec<Change>)>,
     reading: BTreeMap<ReadId, PartitionId>,
+    deleted: Vec<CopyId>,
     /// The latest metadata that it has durably noted.
     witnessed: Position,
     tampering: Tampering,
@@ -123,7 +124,10 @@ impl Checks {
         let found = recovered.copies.iter().map(|copy| (copy.copy, Log::recovered(copy)));
         let found: BTreeMap<CopyId, Log> = found.collect();
         let shadow = self.disks.entry(recovered.disk).or_default();
-        let is_hurt = |copy: &RecoveredCopy| copy.lost_tail || copy.state.is_none();
+        // A full disk removes a deleted copy's files before it can note the deletion.
+        let is_hurt = |copy: &RecoveredCopy| {
+            (copy.lost_tail || copy.state.is_none()) && !shadow.deleted.contains(&copy.copy)
+        };
         let hurt = recovered.lossy || recovered.copies.iter().any(is_hurt);
         assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone damaged {recovered:?}");
         if !hurt && shadow.tampering < Tampering::Anything {
@@ -180,6 +184,7 @@ impl Checks {
         let Some(partition) = logs.get(&copy).map(|log| log.partition) else {
             let is_member = self.cluster().partitions().any(|(_, it)| it.member(copy).is_some());
             assert!(!is_member, "copy {copy} was deleted while a member");
+            self.disks.entry(disk).or_default().deleted.push(copy);
             return self.coverage.count("log: copy deleted");
         };
         match *change {
