@@ -51,6 +51,13 @@ A deposed coordinator's expiry of its members came back after its successor had 
 ([coordinators](coordinators.md)). A correct transactional write was refused along with a straggler ahead of it
 ([markers](transaction-markers.md)).
 
+## Seen, and left
+
+A leader releases a suspect holder once the other in-sync copies are following it. But one that has died silently still
+looks as if it were, for up to a second or so. If that one's disk and the leader's are both lost within that time, the
+released copy has every record and may not lead, and the partition waits for an unclean election. Two seeds in 14,000 did
+this. Nothing wrong is ever answered. Asking the followers afresh before a release would narrow it; that was not tried.
+
 ## Where the simulator was wrong
 
 - It took a gap that retention had trimmed away for one that was still missing.
@@ -58,6 +65,7 @@ A deposed coordinator's expiry of its members came back after its successor had 
   looked only in the acknowledging broker's copy, which may have been deleted by the time the whole request is answered.
 - It called a copy damaged whose files a full disk had rightly removed, ahead of noting its deletion.
 - Its producer went on writing, from sequence 0, to a topic that it knew to be deleted.
+- Its budget booked a disk's loss when the disk failed, though a leader on it could still release other holders.
 - Its budget let a new topic be placed wholly on disks that had just been wiped, and its operator forgot to lift a drain
   when the command was lost. Both left a partition rightly waiting.
 - Its bound on recovery was a flat 90 s. One seed was still backfilling steadily, in chunks of 286 bytes on a 36 ms

@@ -62,11 +62,28 @@ impl Losses {
     /// For good. Its copies must find room on the broker's other disks, or elsewhere.
     pub fn destroy(&mut self, sim: &mut Sim, bay: Bay) {
         let has_room = matches!(bay, Bay::Store(_)) || sim.setup.disks_per_broker > 1;
-        if self.dead.is_none() && has_room && self.can_afford(sim, bay, Harm::Wipe) {
+        if self.dead.is_none() && has_room && self.retire(sim, bay) {
             count(sim, bay, "fault: disk dead for good", "fault: controller gone for good");
             sim.destroy_disk(bay);
             self.dead = Some(bay);
         }
+    }
+
+    /// Fails a disk, and says whether its contents may go too. That is known only once its broker
+    /// has let go of it: until then a leader on it can still release the other holders.
+    fn retire(&mut self, sim: &mut Sim, bay: Bay) -> bool {
+        if !self.can_afford(sim, bay, Harm::Failure) {
+            return false;
+        }
+        sim.break_disk(bay, Fault::Eio);
+        let is_let_go = sim.run_at_most(seconds(1), |sim| !sim.is_in_use(bay));
+        sim.run_for(millis(1));
+        let may_go = is_let_go && !sim.is_in_use(bay) && self.can_afford(sim, bay, Harm::Wipe);
+        sim.heal_disk(bay);
+        if !may_go {
+            sim.reopen(bay);
+        }
+        may_go
     }
 
     pub fn rot(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
@@ -103,16 +120,11 @@ impl Losses {
 
     /// It fails, and an empty one is put in its place while the broker runs.
     pub fn replace(&mut self, sim: &mut Sim, bay: Bay) {
-        if matches!(bay, Bay::Store(_)) || !self.can_afford(sim, bay, Harm::Wipe) {
-            return;
-        }
-        sim.break_disk(bay, Fault::Eio);
-        if sim.run_at_most(seconds(1), |sim| !sim.is_in_use(bay)) {
+        if matches!(bay, Bay::Data(..)) && self.retire(sim, bay) {
             sim.coverage().count("fault: disk replaced without a restart");
             sim.wipe(bay);
+            sim.reopen(bay);
         }
-        sim.heal_disk(bay);
-        sim.reopen(bay);
     }
 
     /// One strike makes a backup, and a later one puts it back, perhaps over the disk's successor.
