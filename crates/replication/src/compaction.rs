@@ -154,3 +154,46 @@ impl Compaction {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn marks(purged: u64, clean: u64) -> CompactionMarks {
+        let (purged, clean) = (Offset::new(purged), Offset::new(clean));
+        CompactionMarks { purged, clean, goal: clean, ..CompactionMarks::default() }
+    }
+
+    #[test]
+    fn a_chunk_that_may_hold_a_purged_key_is_refused() {
+        let mut new = Compaction::default();
+        new.merge(Offset::new(40), &marks(50, 80));
+
+        assert_eq!(new.judge(Offset::ZERO, &marks(0, 30)), Fit::SourceIsStale);
+        assert_eq!(new.judge(Offset::ZERO, &marks(0, 50)), Fit::Fits);
+        assert_eq!(new.judge(Offset::new(50), &marks(0, 0)), Fit::Fits);
+    }
+
+    #[test]
+    fn a_repair_from_a_dirtier_copy_has_to_be_compacted_again() {
+        let (mut own, now) = (Compaction::new(marks(0, 80)), Timestamp::new(0));
+        own.merge(Offset::new(10), &marks(0, 30));
+
+        let step = own.step(Offset::new(100), Duration::ZERO, now);
+
+        let dirty = Offset::new(30)..Offset::new(80);
+        assert!(matches!(step, CompactionStep::Order(order) if order.dirty == dirty));
+    }
+
+    #[test]
+    fn a_pass_proves_nothing_if_a_chunk_arrived_during_it() {
+        let (mut own, now, goal) = (Compaction::default(), Timestamp::new(0), Offset::new(80));
+        own.aims.goal = goal;
+        own.step(goal, Duration::ZERO, now);
+        own.merge(Offset::new(10), &marks(0, 0));
+
+        own.finish(Some(Compacted { before: goal, has_gravestones: false }), now);
+
+        assert_eq!(own.marks.clean, Offset::ZERO);
+    }
+}

@@ -3,6 +3,7 @@
 mod compaction;
 mod faults;
 mod journal;
+mod large;
 mod model;
 mod opening;
 mod real;

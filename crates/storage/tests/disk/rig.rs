@@ -206,13 +206,16 @@ impl Rig {
 
     /// The file of this kind that holds a record, and where in it the record's value is.
     pub fn find(&self, kind: &str, offset: u64) -> (String, u64) {
+        self.try_find(kind, offset).expect("no such record")
+    }
+
+    pub fn try_find(&self, kind: &str, offset: u64) -> Option<(String, u64)> {
         let value = value(offset).into_bytes();
-        let holders = self.files(kind).into_iter().find_map(|name| {
+        self.files(kind).into_iter().find_map(|name| {
             let at =
                 self.memory.read(&name).unwrap().windows(value.len()).position(|it| it == value)?;
             Some((name, at as u64))
-        });
-        holders.expect("no such record")
+        })
     }
 
     pub fn rot_record(&self, kind: &str, offset: u64) {
