@@ -33,4 +33,6 @@ disk.
 
 With kcat, 3 million records over 1 million keys and then 500,000 tombstones came down to 500,000 records on all three
 copies, which `hawser verify` found to agree. The brokers peaked at 111 to 130 MB. In the simulator one topic in six is
-compacted; 2,092 seeds made 176,813 passes.
+compacted; its first 2,092 seeds made 176,813 passes. Four failed the new checks. The one that we traced had dropped
+an aborted record before any disk knew that its marker was committed; a copy now tells its disk first, and 2,000 seeds
+showed no more of them.

@@ -26,10 +26,6 @@ pub struct RequestId {
 pub struct DiskSlot(pub u32);
 
 #[derive(Debug)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "most events are requests; a box would cost each one"
-)]
 pub enum Event {
     /// Precedes the connection's requests. Clients are let in only after [`Effect::Ready`].
     Connected {

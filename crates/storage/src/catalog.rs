@@ -9,6 +9,7 @@
 mod history;
 mod log;
 mod saved;
+mod uncommitted;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::log::{Location, Log};
 pub use self::saved::{Saved, StateFile};
+pub use self::uncommitted::Body;
 use crate::journal::Place;
 use crate::name::Name;
 use crate::record::{Entry, Life, Record};

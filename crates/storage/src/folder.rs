@@ -57,9 +57,8 @@ impl Folder {
         Ok(file)
     }
 
-    /// False if there was no such file.
-    pub fn remove(&self, name: Name) -> io::Result<bool> {
-        Ok(if_found(self.fs.remove(&name.to_string()))?.is_some())
+    pub fn remove(&self, name: Name) -> io::Result<()> {
+        if_found(self.fs.remove(&name.to_string())).map(drop)
     }
 
     /// The disk's room. Fails if someone has taken the folder away, or emptied it.

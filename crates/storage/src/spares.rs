@@ -95,7 +95,7 @@ fn names_in_use(copy: CopyId, id: FileId) -> [Name; 2] {
 fn rename(folder: &Folder, from: [Name; 2], to: [Name; 2]) -> io::Result<()> {
     for (from, to) in from.into_iter().zip(to) {
         match if_found(folder.fs.rename(&from.to_string(), &to.to_string())) {
-            Err(error) if is_full(&error) => _ = folder.remove(from)?,
+            Err(error) if is_full(&error) => folder.remove(from)?,
             renamed => _ = renamed?,
         }
     }

@@ -10,6 +10,7 @@ mod checkpointer;
 mod compaction;
 mod fill;
 mod flush;
+mod removal;
 mod retention;
 mod room;
 mod scrub;
@@ -30,7 +31,7 @@ pub use self::scrub::check_whole_segment;
 use crate::checkpoint::Twins;
 use crate::fs::is_full;
 use crate::journal::JournalFile;
-use crate::name::{FileId, Name};
+use crate::name::FileId;
 use crate::record::{Entry, Record};
 use crate::shared::{Purpose, Shared};
 use crate::{Completion, Lane};
@@ -124,7 +125,9 @@ impl Upkeep {
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
         match job {
-            Job::Remove => self.remove_garbage(shared, now.instant),
+            Job::Remove => {
+                removal::work(shared, &mut self.flusher.unsynced, self.room.is_full, now.instant)
+            }
             Job::Fill => fill::store_next(shared, self, out),
             Job::Compact => self.compactor.work(shared, self.room.is_full, out),
             Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),
@@ -173,28 +176,6 @@ impl Upkeep {
             }
         }
         self.journaled_bytes_at_last_tick = journaled_bytes;
-    }
-
-    /// Removing a file can take long, so it ends the turn.
-    fn remove_garbage(&mut self, shared: &Shared, now: Instant) -> io::Result<bool> {
-        let is_reusing = !self.room.is_full && !shared.options.reuse_within.is_zero();
-        let mut has_worked = false;
-        loop {
-            let Some(name) = shared.catalog.lock().garbage.pop_front() else {
-                return Ok(has_worked);
-            };
-            has_worked = true;
-            self.flusher.unsynced.forget(name);
-            let is_kept = match name {
-                Name::Segment(copy, id) if is_reusing => {
-                    shared.spares.keep(&shared.folder, copy, id, now)?
-                }
-                _ => false,
-            };
-            if !is_kept && shared.folder.remove(name)? {
-                return Ok(true);
-            }
-        }
     }
 
     fn grow_journal(&mut self, shared: &Shared) -> io::Result<bool> {

@@ -12,13 +12,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_model::{CompactionMarks, LeaderEpoch, Offset, PartitionId, Timestamp};
-use hawser_protocol::batch::{Batch, BatchHeader};
+use hawser_protocol::batch::Batch;
 use serde::{Deserialize, Serialize};
 
 use super::Saved;
 use super::history::History;
+use super::uncommitted::{Body, Uncommitted};
 use crate::name::{FileId, Name};
-use crate::record::{Edition, Life, LogEntry, Placement};
+use crate::record::{Edition, Life, LogEntry};
 use crate::segment::{Origin, Segment};
 
 #[derive(Serialize, Deserialize)]
@@ -39,14 +40,6 @@ pub struct Log {
     /// The segment that batches are being placed in.
     #[serde(skip)]
     pub placing: Option<FileId>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Uncommitted {
-    pub header: BatchHeader,
-    /// `None` only during recovery: it has rotted, or has yet to be read from its segment.
-    pub body: Option<Bytes>,
-    pub placement: Option<Placement>,
 }
 
 /// Where to read from some offset on.
@@ -105,7 +98,7 @@ impl Log {
 
     fn uncommitted_from(&self, index: usize) -> impl Iterator<Item = Batch> {
         let batches = self.uncommitted.range(index..);
-        batches.map_while(|it| Some(Batch { header: it.header, body: it.body.clone()? }))
+        batches.map_while(Uncommitted::batch)
     }
 
     pub fn uncommitted_mut(&mut self) -> impl Iterator<Item = &mut Uncommitted> {
@@ -122,17 +115,13 @@ impl Log {
         let (committed, end) = (self.committed, self.end());
         match entry {
             LogEntry::Batch(header) if header.base == end => {
-                self.uncommitted.push_back(Uncommitted { header, body: payload, placement: None });
+                self.uncommitted.push_back(Uncommitted { header, body: Body::Journaled(payload) });
             }
             LogEntry::Placed(header, placement) if header.base == end => {
                 self.history.expect(Segment::empty(placement.segment, Origin::Bypass, header.base));
                 self.placing = Some(placement.segment);
-                let body = payload.filter(|body| !body.is_empty());
-                self.uncommitted.push_back(Uncommitted {
-                    header,
-                    body,
-                    placement: Some(placement),
-                });
+                let body = Body::Placed(placement, payload.filter(|body| !body.is_empty()));
+                self.uncommitted.push_back(Uncommitted { header, body });
             }
             LogEntry::Leave => self.placing = None,
             LogEntry::Commit(offset) if offset <= end => self.commit(offset),
@@ -166,15 +155,20 @@ impl Log {
 
     fn commit(&mut self, offset: Offset) {
         while let Some(next) = self.uncommitted.pop_front_if(|it| it.header.end() <= offset) {
-            let Uncommitted { header, body, placement } = next;
+            let Uncommitted { header, body } = next;
             self.committed = header.end();
-            if let Some(placement) = placement {
-                let mut segment = self.history.segments()[&placement.segment];
-                segment.note(&header, placement.end);
-                self.history.store(segment, header.base..header.end());
-            } else if let Some(batch) = body.map(|body| Batch { header, body }) {
-                self.unwritten_bytes += batch.size() as u64;
-                self.unwritten.push_back(batch);
+            match body {
+                Body::Placed(placement, _) => {
+                    let mut segment = self.history.segments()[&placement.segment];
+                    segment.note(&header, placement.end);
+                    self.history.store(segment, header.base..header.end());
+                }
+                Body::Journaled(Some(body)) => {
+                    let batch = Batch { header, body };
+                    self.unwritten_bytes += batch.size() as u64;
+                    self.unwritten.push_back(batch);
+                }
+                Body::Journaled(None) => {}
             }
         }
     }
@@ -205,7 +199,7 @@ impl Log {
     pub fn release(&mut self, floor: Offset, growing: &[FileId]) -> Vec<Name> {
         let copy = self.life.copy;
         self.drop_unwritten_before(floor);
-        let placed = self.uncommitted.iter().filter_map(|it| Some(it.placement?.segment));
+        let placed = self.uncommitted.iter().filter_map(|it| Some(it.placement()?.segment));
         let growing: Vec<_> = placed.chain(self.placing).chain(growing.iter().copied()).collect();
         let segments = self.history.release(floor, &growing).into_iter();
         let states = self.saved.replaced.drain(..).map(|file| Name::State(copy, file));

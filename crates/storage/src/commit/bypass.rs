@@ -123,7 +123,10 @@ impl Bypass {
     /// Leaves a segment that cannot be continued, or that should be free to go.
     fn notice(&mut self, entry: &Entry, out: &mut Vec<Record>) {
         let (copy, spoiled_before) = match *entry {
-            Entry::Create(copy, _) | Entry::Delete(copy) => return drop(self.copies.remove(&copy)),
+            Entry::Create(copy, _) | Entry::Delete(copy) => {
+                self.copies.remove(&copy);
+                return;
+            }
             Entry::Log(copy, LogEntry::Truncate(_) | LogEntry::Skip(_)) => {
                 return self.leave(copy, out);
             }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use hawser_model::CopyId;
 use hawser_protocol::batch::BatchHeader;
 
+use crate::catalog::Body;
 use crate::fs::Access;
 use crate::record::{Entry, Placement, Record};
 use crate::segment::{Origin, Scanner, Segment, Step};
@@ -17,13 +18,15 @@ pub fn load_placed_tails(shared: &Shared) -> io::Result<()> {
     for copy in copies {
         let placed = shared.catalog.lock().update(copy, |log| {
             log.placing = None;
-            log.uncommitted_mut().map(|it| Some((it.header, it.placement?))).collect::<Vec<_>>()
+            log.uncommitted_mut().map(|it| Some((it.header, it.placement()?))).collect::<Vec<_>>()
         });
         let read = |placed: Option<_>| placed.map(|it| read_placed(shared, copy, it)).transpose();
         let bodies = placed.into_iter().flatten().map(read).collect::<io::Result<Vec<_>>>()?;
         shared.catalog.lock().update(copy, |log| {
             for (batch, body) in log.uncommitted_mut().zip(bodies) {
-                batch.body = body.unwrap_or(batch.body.take());
+                if let Body::Placed(_, bytes) = &mut batch.body {
+                    *bytes = body.flatten();
+                }
             }
         });
     }
