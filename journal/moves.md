@@ -41,6 +41,11 @@ chunks evenly, and makes each 20 ms' worth. On the same link the fleet's p99 wen
 Guessed wrong: that a floor should be generous, so that moves end soon. A floor above what is spare is a
 throttle set too high, which is the very thing that we meant to be rid of. It is now 2 MB/s.
 
+And that went too far the other way. On a machine loaded tenfold, torture stories gave up after 120 s of
+waiting for a restarted broker's copies to catch up. At the floor a chunk was 40 KB, and each waits for two
+syncs, so on a disk that slow the real rate is far below the floor. A chunk now lasts as long as storing one
+takes. And while a partition is short of copies, not merely moving, the floor is 16 MB/s.
+
 ## Overlap
 
 In these runs a chunk was read, sent, written and synced before the next was asked for, and a single move

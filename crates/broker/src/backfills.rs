@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use hawser_model::metadata::Partition;
 use hawser_model::{CopyId, Instant, NodeId, Offset};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
@@ -52,8 +53,8 @@ struct Job {
     plan: Backfill,
     /// Of the next chunk.
     stage: Stage,
-    /// The one before it is on its way to the disk.
-    is_storing: bool,
+    /// Since when the one before it has been on its way to the disk.
+    storing: Option<Instant>,
     lacks_source: bool,
     reported_bytes: u64,
 }
@@ -83,7 +84,7 @@ impl Backfills {
             slot,
             plan,
             stage: Stage::Queued,
-            is_storing: false,
+            storing: None,
             lacks_source: false,
             reported_bytes: 0,
         };
@@ -119,7 +120,7 @@ impl Backfills {
     fn chunks_under_way(&self) -> BTreeMap<DiskSlot, usize> {
         let mut counts = BTreeMap::new();
         for job in self.jobs.values() {
-            if job.is_storing || matches!(job.stage, Stage::Asked { .. }) {
+            if job.storing.is_some() || matches!(job.stage, Stage::Asked { .. }) {
                 *counts.entry(job.slot).or_default() += 1;
             }
         }
@@ -182,13 +183,20 @@ impl Broker {
         is_turn
     }
 
-    fn chunk_bytes(&self) -> u32 {
-        self.backfills.pacer.chunk_bytes(self.config.settings.backfill_chunk_bytes)
+    fn note_urgency_of(&mut self, copy: CopyId) {
+        let held = self.copies.get(copy);
+        if held
+            .and_then(|held| self.cluster.partition(held.replica.partition))
+            .is_some_and(is_short)
+        {
+            self.backfills.pacer.note_urgency(self.clock.now());
+        }
     }
 
     /// False if there was nothing to ask for just now, or nobody to ask.
     fn ask_for_chunk(&mut self, copy: CopyId) -> bool {
-        let (now, paced_bytes) = (self.clock.now(), self.chunk_bytes());
+        self.note_urgency_of(copy);
+        let now = self.clock.now();
         let held = self.copies.get(copy).expect("a job ends with its copy");
         let (id, log) = (held.replica.partition, &held.replica.log);
         if log.gaps().is_empty() {
@@ -197,14 +205,17 @@ impl Broker {
         }
         let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
         let topic = self.cluster.topic(id.topic).expect("a held copy has a topic");
-        let range = match job.is_storing {
+        let range = match job.storing.is_some() {
             true => job.plan.rest_of_window(log),
             false => job.plan.next_range(log, topic.settings.retention.segment_bytes),
         };
         let Some(range) = range else {
             // The last chunk of a window, or else the jump that left the gap, is not on disk yet.
-            job.stage =
-                if job.is_storing { Stage::HeldUp(None) } else { Stage::Resting { until: now } };
+            job.stage = if job.storing.is_some() {
+                Stage::HeldUp(None)
+            } else {
+                Stage::Resting { until: now }
+            };
             return false;
         };
         let source =
@@ -221,6 +232,8 @@ impl Broker {
             job.stage = Stage::Resting { until };
             return false;
         }
+        let paced_bytes =
+            self.backfills.pacer.chunk_bytes(self.config.settings.backfill_chunk_bytes);
         let max_bytes = throttle::chunk_bytes(&caps, paced_bytes);
         self.backfills.meters.spend(&caps, own, max_bytes, now);
         let request = RangeRequest { source: source.copy, target: copy, range, max_bytes };
@@ -237,7 +250,7 @@ impl Broker {
         };
         let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
         self.backfills.pacer.charge(Way::Fetching, bytes, asked_at);
-        if job.is_storing {
+        if job.storing.is_some() {
             job.stage = Stage::HeldUp(Some(Box::new(reply)));
         } else {
             self.store_chunk(reply);
@@ -250,7 +263,7 @@ impl Broker {
         let log = &mut self.copies.edit(copy).expect("a job ends with its copy").replica.log;
         if let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) {
             job.plan.received(request.source, &chunk);
-            (job.is_storing, job.lacks_source) = (true, false);
+            (job.storing, job.lacks_source) = (Some(self.clock.now()), false);
             self.disks.command(job.slot, Command::Fill { copy, chunk });
         } else {
             job.plan.failed_by(request.source);
@@ -260,7 +273,9 @@ impl Broker {
 
     pub(crate) fn finish_fill(&mut self, copy: CopyId, range: Range<Offset>, stored: bool) {
         let Some(job) = self.backfills.jobs.get_mut(&copy) else { return };
-        job.is_storing = false;
+        if let Some(since) = job.storing.take() {
+            self.backfills.pacer.stored_after(self.clock.now() - since);
+        }
         self.backfills.may_proceed = true;
         if !stored {
             job.stage = Stage::Resting { until: self.clock.now() + RETRY_AFTER };
@@ -274,4 +289,10 @@ impl Broker {
             }
         }
     }
+}
+
+/// Whether it has fewer copies in sync than it had before any move that is under way.
+fn is_short(partition: &Partition) -> bool {
+    let usual = partition.moving.as_ref().map_or(partition.members.len(), |it| it.original.len());
+    partition.in_sync().count() < usual
 }

@@ -13,6 +13,8 @@ use std::time::Duration;
 use hawser_model::Instant;
 
 const FLOOR_BYTES_PER_S: f64 = 2e6;
+/// The floor while some partition is short of copies, and not merely being moved.
+const URGENT_FLOOR_BYTES_PER_S: f64 = 16e6;
 const FIRST_BYTES_PER_S: f64 = 32e6;
 const WARM_UP: f64 = 2.0;
 const SPEED_UP: f64 = 1.06;
@@ -24,7 +26,7 @@ const HEADROOM: f64 = 3.0;
 const SPELL: Duration = Duration::from_millis(100);
 /// After this long without copying, it starts slowly again.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
-/// A chunk is as much as the rate allows in this time.
+/// A chunk is as much as the rate allows in this time, or in the time that storing one takes.
 const CHUNK_TIME: Duration = Duration::from_millis(20);
 
 /// Live writes may wait this much longer than when nothing is copied, besides their usual swings.
@@ -48,6 +50,8 @@ pub struct Pacer {
     /// For each way, when all that was copied will have been paid for.
     paid_until: [Instant; 2],
     copied_per_s: f64,
+    store_time: Duration,
+    urgent_until: Instant,
     spell: Spell,
     calm: Option<Calm>,
 }
@@ -73,6 +77,8 @@ impl Default for Pacer {
             has_hurt: false,
             paid_until: Default::default(),
             copied_per_s: 0.0,
+            store_time: Duration::ZERO,
+            urgent_until: Instant::default(),
             spell: Spell::default(),
             calm: None,
         }
@@ -86,8 +92,18 @@ impl Pacer {
         self.spell.waits += 1;
     }
 
+    /// On a disk that is slow to sync, small chunks would fall far short of even the floor.
+    pub fn stored_after(&mut self, time: Duration) {
+        self.store_time = (self.store_time * 3 + time) / 4;
+    }
+
+    pub fn note_urgency(&mut self, now: Instant) {
+        self.urgent_until = now + FORGET_AFTER;
+        self.bytes_per_s = self.bytes_per_s.max(URGENT_FLOOR_BYTES_PER_S);
+    }
+
     pub fn chunk_bytes(&self, most: u32) -> u32 {
-        most.min((self.bytes_per_s * CHUNK_TIME.as_secs_f64()) as u32)
+        most.min((self.bytes_per_s * CHUNK_TIME.max(self.store_time).as_secs_f64()) as u32)
     }
 
     /// When the next chunk may set out.
@@ -112,23 +128,26 @@ impl Pacer {
         self.copied_per_s = copied_per_s.max(self.copied_per_s * SLOW_DOWN);
         let idle_for = now - self.paid_until[0].max(self.paid_until[1]);
         if spell.copied_bytes > 0 || idle_for < SPELL {
-            return self.adjust(wait);
+            return self.adjust(wait, now);
         }
         if idle_for > FORGET_AFTER {
             (self.bytes_per_s, self.has_hurt) = (FIRST_BYTES_PER_S, false);
+            self.store_time = Duration::ZERO;
         }
         wait.into_iter().for_each(|wait| self.learn(wait, CALM_WEIGHT));
     }
 
-    fn adjust(&mut self, wait: Option<f64>) {
+    fn adjust(&mut self, wait: Option<f64>, now: Instant) {
+        let is_urgent = now < self.urgent_until;
+        let floor = if is_urgent { URGENT_FLOOR_BYTES_PER_S } else { FLOOR_BYTES_PER_S };
         let limit = |calm: &Calm| calm.mean * TOLERANCE + calm.swing * SWINGS + SLACK_S;
         let hurts = wait.zip(self.calm.as_ref()).is_some_and(|(wait, calm)| wait > limit(calm));
         self.has_hurt |= hurts;
         let rise = if self.has_hurt { SPEED_UP } else { WARM_UP };
         let wanted = self.bytes_per_s * if hurts { SLOW_DOWN } else { rise };
         let useful = (self.copied_per_s * HEADROOM).max(FIRST_BYTES_PER_S);
-        self.bytes_per_s = wanted.min(useful).max(FLOOR_BYTES_PER_S);
-        if let Some(wait) = wait.filter(|_| wanted < FLOOR_BYTES_PER_S || self.calm.is_none()) {
+        self.bytes_per_s = wanted.min(useful).max(floor);
+        if let Some(wait) = wait.filter(|_| wanted < floor || self.calm.is_none()) {
             self.learn(wait, FLOOR_WEIGHT);
         }
     }

@@ -43,7 +43,9 @@ impl Broker {
             return self.reply_with_range(to, request, None);
         };
         let (range, earlier) = (log.up_to_gap(range), log.marks());
-        let (max_bytes, began) = (max_bytes.min(self.chunk_bytes()), self.clock.now());
+        // The size is the fetcher's choice, since it knows what its disk needs. We choose the pace.
+        self.note_urgency_of(source);
+        let began = self.clock.now();
         self.backfills.reading += 1;
         self.read_from_disk(source, range, max_bytes, Priority::Bulk, move |broker, read| {
             broker.backfills.reading -= 1;
