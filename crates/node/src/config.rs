@@ -90,7 +90,6 @@ pub struct ClientLimits {
 #[derive(Clone, Debug)]
 pub struct ProcessSettings {
     pub log_level: tracing::Level,
-    pub network_threads: u32,
     /// The least time from one of the broker's rounds to the next, while many clients are busy.
     pub round_interval: Duration,
     /// How long a hand-over may take before the node exits regardless.
@@ -163,7 +162,7 @@ impl Default for ProcessSettings {
         let stop_timeout = Duration::from_secs(15);
         Self {
             log_level: tracing::Level::INFO,
-            network_threads: 0,
+
             round_interval: Duration::from_millis(1),
             stop_timeout,
         }

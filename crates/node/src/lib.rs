@@ -7,7 +7,6 @@
 //! |---|---|
 //! | main | signals, HTTP, and the control links, which so never wait behind data |
 //! | `broker` | the broker's state machine, its clients' connections and the live links |
-//! | `network-N` | the connections and live links instead, if the configuration asks |
 //! | `bulk` | the backfill links |
 //! | `decode` | requests that are too costly to check among other clients' |
 //! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |

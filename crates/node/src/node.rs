@@ -67,7 +67,6 @@ struct Node<'a> {
 
 struct BrokerThreads {
     broker: Handle,
-    network: Vec<Handle>,
     bulk: Handle,
 }
 
@@ -78,7 +77,7 @@ impl<'a> Node<'a> {
         let peer_port = Port::bind(&config.listen.peer, "listen.peer")?;
         let kafka_port = is_broker.then(|| Port::bind(&config.listen.kafka, "listen.kafka"));
         let kafka_port = kafka_port.transpose()?;
-        let threads = is_broker.then(|| BrokerThreads::start(config)).transpose()?;
+        let threads = is_broker.then(BrokerThreads::start).transpose()?;
 
         let node = Self::new(config, threads.as_ref(), Tls::start(&config.tls)?)?;
         node.folders.vet(&node.owner)?;
@@ -107,8 +106,7 @@ impl<'a> Node<'a> {
             controller: config.has_role(Role::Controller).then(Mailbox::new),
         };
         let control = Handle::current();
-        let live =
-            threads.map_or(&control, |threads| threads.network.last().unwrap_or(&threads.broker));
+        let live = threads.map_or(&control, |threads| &threads.broker);
         let bulk = threads.map_or(&control, |threads| &threads.bulk);
         let metadata = match roles.controller {
             Some(_) => threads::spawn_event_loop("metadata")?,
@@ -151,20 +149,14 @@ impl<'a> Node<'a> {
     ) -> Result<(Arc<Questions>, Arc<Disks>)> {
         let events = self.roles.broker.clone().context("the node is not a broker")?;
         let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
-        let clients = Clients::new(
-            limits,
-            (&threads.broker, &events),
-            (&threads.network, Pace::new(self.config.process.round_interval)),
-            self.tls.clone(),
-            metrics,
-        )?;
+        let clients = Clients::new(limits, events.clone(), self.tls.clone(), metrics)?;
         let broker = BrokerLoop {
             pace: Pace::new(self.config.process.round_interval),
-            responses: clients.responses(),
+            clients: Arc::clone(&clients),
             questions: Questions::new(events.clone()),
             disks: self.open_disks(&events)?,
             peers: Arc::clone(&self.peers),
-            ready: self.admit_when_ready(clients, port, open_files),
+            ready: self.admit_when_ready(clients, threads.broker.clone(), port, open_files),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
             events,
@@ -189,7 +181,13 @@ impl<'a> Node<'a> {
     }
 
     /// Until then clients are refused, so that they try another broker at once.
-    fn admit_when_ready(&self, clients: Clients, port: Port, open_files: u64) -> Arc<Notify> {
+    fn admit_when_ready(
+        &self,
+        clients: Arc<Clients>,
+        thread: Handle,
+        port: Port,
+        open_files: u64,
+    ) -> Arc<Notify> {
         let reserved = RESERVED_FILES + RESERVED_FILES_PER_DISK * self.config.disks.len() as u64;
         let spare_files = open_files - reserved.min(open_files / 2);
         let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());
@@ -201,7 +199,7 @@ impl<'a> Node<'a> {
                 Ok(listener) => {
                     tracing::info!(%address, "serving clients");
                     lifecycle.advance(Role::Broker, Phase::Running);
-                    clients.accept(listener, spare_files).await;
+                    clients.accept(listener, thread, spare_files).await;
                 }
                 Err(error) => lifecycle.fail(format!("{error:#}")),
             }
@@ -252,12 +250,9 @@ impl<'a> Node<'a> {
 }
 
 impl BrokerThreads {
-    fn start(config: &Config) -> Result<Self> {
-        let network = (0..config.process.network_threads)
-            .map(|index| threads::spawn_event_loop(&format!("network-{index}")));
+    fn start() -> Result<Self> {
         Ok(Self {
             broker: threads::spawn_event_loop("broker")?,
-            network: network.collect::<Result<_>>()?,
             bulk: threads::spawn_event_loop("bulk")?,
         })
     }

@@ -16,7 +16,6 @@ use crate::clock;
 const CROWD: usize = 48;
 const WINDOW: Duration = Duration::from_millis(100);
 
-#[derive(Clone)]
 pub struct Pace {
     round_interval: Duration,
     last_round: Instant,

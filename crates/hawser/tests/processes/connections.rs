@@ -43,7 +43,7 @@ fn idle_connections_and_false_lengths_take_next_to_no_memory() -> Result<()> {
 
 #[test]
 fn nonsense_on_any_port_closes_its_connection_and_harms_nobody() -> Result<()> {
-    let cluster = one_broker().set("process.network_threads", 2).start()?;
+    let cluster = one_broker().start()?;
     let node = cluster.node(1);
     for address in [cluster.bootstrap(), &node.peer, &node.http, &cluster.node(1001).peer] {
         let mut connection = Connection::to(address)?;

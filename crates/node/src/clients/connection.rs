@@ -13,10 +13,9 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::Commons;
+use super::Clients;
 use super::frames::{End, Frames};
 use super::pipeline::Pipeline;
-use crate::mailbox::Mailbox;
 use crate::tls::Tls;
 
 /// Answers that are ready together are written together, up to this much.
@@ -32,14 +31,13 @@ pub struct Connection<'a> {
     pub id: ConnectionId,
     pub client: IpAddr,
     pub pipeline: &'a Pipeline,
-    pub events: &'a Mailbox<Event>,
-    pub commons: &'a Commons,
+    pub clients: &'a Clients,
 }
 
 impl Connection<'_> {
     /// Returns when the connection has closed.
     pub async fn serve(&self, mut stream: TcpStream) {
-        match &self.commons.tls {
+        match &self.clients.tls {
             Some(tls) => Box::pin(self.serve_securely(tls, stream)).await,
             None => {
                 let (input, output) = stream.split();
@@ -55,7 +53,7 @@ impl Connection<'_> {
                 self.converse(input, output).await;
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                self.commons.metrics.client_handshakes_failed.inc();
+                self.clients.metrics.client_handshakes_failed.inc();
                 self.complain(format_args!("its TLS handshake failed: {error}"));
             }
             Err(_) => {}
@@ -73,9 +71,9 @@ impl Connection<'_> {
     }
 
     async fn read_to_end(&self, input: impl AsyncRead + Unpin) {
-        let Err(end) = self.read(Frames::new(input, self.commons)).await;
+        let Err(end) = self.read(Frames::new(input, self.clients)).await;
         if !matches!(end, End::Closed(_)) {
-            self.commons.metrics.client_connections_evicted.inc();
+            self.clients.metrics.client_connections_evicted.inc();
             self.complain(end);
         }
         let _ = Box::pin(timeout(LINGER, self.pipeline.emptied())).await;
@@ -85,7 +83,7 @@ impl Connection<'_> {
         &self,
         mut frames: Frames<'_, impl AsyncRead + Unpin>,
     ) -> Result<Infallible, End> {
-        let Commons { limits, decoder, metrics, .. } = self.commons;
+        let Clients { limits, decoder, metrics, .. } = self.clients;
         loop {
             let frame = frames.next().await?;
             metrics.client_requests.inc();
@@ -100,7 +98,7 @@ impl Connection<'_> {
             let request = decoder.decode(bytes, metrics).await?;
             let serial = self.pipeline.ask(&request.header, charge);
             let id = RequestId { connection: self.id, serial };
-            self.events.send(Event::Request { id, request });
+            self.clients.events.send(Event::Request { id, request });
             tokio::task::consume_budget().await;
         }
     }
@@ -108,7 +106,7 @@ impl Connection<'_> {
     async fn write(&self, mut output: impl AsyncWrite + Unpin) -> io::Result<()> {
         loop {
             let (bytes, hangs_up) = self.gather(self.pipeline.next_answer().await);
-            self.commons.metrics.client_sent_bytes.inc_by(bytes.len() as u64);
+            self.clients.metrics.client_sent_bytes.inc_by(bytes.len() as u64);
             output.write_all(&bytes).await?;
             output.flush().await?;
             if hangs_up {
@@ -135,7 +133,7 @@ impl Connection<'_> {
     }
 
     fn complain(&self, reason: impl Display) {
-        if self.commons.complaints.allows() {
+        if self.clients.complaints.allows() {
             tracing::info!(client = %self.client, "closing a connection: {reason}");
         }
     }
@@ -144,7 +142,7 @@ impl Connection<'_> {
     async fn idle(&self) {
         let (mut progress, mut checks) = (0, 0);
         while checks < IDLE_CHECKS {
-            sleep(self.commons.limits.idle_timeout / IDLE_CHECKS).await;
+            sleep(self.clients.limits.idle_timeout / IDLE_CHECKS).await;
             let before = std::mem::replace(&mut progress, self.pipeline.progress());
             let is_idle = before == progress && !self.pipeline.awaits_broker();
             checks = if is_idle { checks + 1 } else { 0 };

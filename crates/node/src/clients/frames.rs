@@ -15,7 +15,7 @@ use hawser_protocol::kafka::{self, Malformed};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep_until};
 
-use super::Commons;
+use super::Clients;
 use super::budget::{Advance, Charge};
 use crate::socket;
 
@@ -43,7 +43,7 @@ pub enum End {
 pub struct Frames<'a, R> {
     socket: R,
     unread: BytesMut,
-    commons: &'a Commons,
+    clients: &'a Clients,
 }
 
 /// A frame without its length.
@@ -59,14 +59,14 @@ impl Frame {
 }
 
 impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
-    pub fn new(socket: R, commons: &'a Commons) -> Self {
-        Self { socket, unread: BytesMut::new(), commons }
+    pub fn new(socket: R, clients: &'a Clients) -> Self {
+        Self { socket, unread: BytesMut::new(), clients }
     }
 
     pub async fn next(&mut self) -> Result<Frame, End> {
         loop {
             match kafka::request_size(&self.unread)?.map(|size| size - LENGTH_BYTES) {
-                Some(size) if size > self.commons.limits.max_request_bytes as usize => {
+                Some(size) if size > self.clients.limits.max_request_bytes as usize => {
                     return Err(End::TooLarge(size));
                 }
                 Some(size) if LENGTH_BYTES + size <= self.unread.len() => {
@@ -85,7 +85,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
 
     /// Waits for the memory to keep a frame until it is answered. Meanwhile nothing is read.
     pub async fn charge(&mut self, frame: Frame) -> (Bytes, Charge) {
-        let Commons { budget, metrics, .. } = self.commons;
+        let Clients { budget, metrics, .. } = self.clients;
         let (key, size) = (frame.key(), frame.bytes.len() as u32);
         if let Some(charge) = budget.try_charge(key, size) {
             return (frame.bytes, charge);
@@ -109,7 +109,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     }
 
     async fn finish_large(&mut self, size: usize) -> Result<Frame, End> {
-        let budget = &self.commons.budget;
+        let budget = &self.clients.budget;
         let mut bytes = std::mem::take(&mut self.unread)[LENGTH_BYTES..].to_vec();
         let mut advance = Advance::default();
         let mut deadline = Instant::now() + PACE_SLACK;

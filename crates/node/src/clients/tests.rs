@@ -24,7 +24,7 @@ struct Rig {
     address: SocketAddr,
     events: Mailbox<Event>,
     unseen: VecDeque<Event>,
-    responses: Responses,
+    clients: Arc<Clients>,
     metrics: Arc<Metrics>,
 }
 
@@ -33,19 +33,11 @@ impl Rig {
         let mut limits = ClientLimits::default();
         adjust(&mut limits);
         let (events, metrics) = (Mailbox::new(), Arc::new(Metrics::default()));
-        let broker = (&Handle::current(), &events);
-        let clients = Clients::new(
-            limits,
-            broker,
-            (&[], Pace::new(Duration::ZERO)),
-            None,
-            Arc::clone(&metrics),
-        )
-        .unwrap();
+        let clients = Clients::new(limits, events.clone(), None, Arc::clone(&metrics)).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, responses) = (listener.local_addr().unwrap(), clients.responses());
-        tokio::spawn(clients.accept(listener, u64::MAX));
-        Self { address, events, unseen: VecDeque::new(), responses, metrics }
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(Arc::clone(&clients).accept(listener, Handle::current(), u64::MAX));
+        Self { address, events, unseen: VecDeque::new(), clients, metrics }
     }
 
     /// With room for two large requests.
@@ -97,8 +89,7 @@ impl Rig {
     }
 
     fn respond(&mut self, id: RequestId, response: Response) {
-        self.responses.push(id, response);
-        self.responses.flush();
+        self.clients.respond(id, response);
     }
 
     fn answer(&mut self, id: RequestId) {
