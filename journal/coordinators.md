@@ -47,3 +47,23 @@ thread. Members joining at the same instant, in the state machine alone, on a bu
 | 1,000 members, 20,000 partitions | 3,085 ms, 42 MB | 78 ms, 0.54 MB |
 
 Three seconds is long enough to have the broker fenced. Small groups do not rest at all.
+
+## How soon a large group settles
+
+`hawser-bench group` runs 200 stock Java consumers on 5,000 partitions. Kafka makes a new classic group wait
+3 s, and again if more members come. Ours forms after half a second without an arrival, and members of the
+broker-assigned protocol call in every 200 ms while partitions are changing hands. Other values were not
+measured, nor was Kafka.
+
+Every run, in seconds, on a 32-core machine that other work kept at a load of 100 to 700:
+
+| protocol | all start at once | one more joins | it leaves |
+|---|---|---|---|
+| eager | 2.7, 3.9, 2.6 | 2.7, 2.7, 3.2 | 2.0, 3.1, 3.2 |
+| cooperative | 1.3, 3.1, 2.4 | 5.8, 7.3, 6.3 | 2.1, 3.1, 2.7 |
+| broker-assigned | 3.3, 11.7, 8.3, 4.8 | 1.3, 5.3, 4.7, 1.3 | 1.0, 3.8, 2.6, 1.3 |
+
+The goal is 5 s, and it is missed in two ways. A cooperative join takes two rounds, and members hear of each
+only at their next heartbeat, which the client sends every 3 s. And the broker-assigned figures swing with the
+machine's load: while the group of the last run formed, the clients used about 58 s of CPU and the whole cluster
+about 2 s. They need repeating on a quiet machine.
