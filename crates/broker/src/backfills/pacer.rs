@@ -194,9 +194,15 @@ mod tests {
     }
 
     #[test]
-    fn backfill_yields_to_live_writes_but_never_stops() {
+    fn backfill_yields_to_live_writes() {
         let (rate, wait) = copy_with(16e6);
         assert!((FLOOR_BYTES_PER_S..16e6).contains(&rate), "{rate}");
         assert!(wait < CALM * 3 / 2, "{wait:?}");
+    }
+
+    #[test]
+    fn with_nothing_to_spare_backfill_falls_to_its_floor_and_never_stops() {
+        let (rate, _) = copy_with(0.0);
+        assert!((FLOOR_BYTES_PER_S..1.5 * FLOOR_BYTES_PER_S).contains(&rate), "{rate}");
     }
 }

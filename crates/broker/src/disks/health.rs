@@ -15,6 +15,8 @@ use crate::Broker;
 
 /// A timeout is stretched to this many times the longest recent wait, and to as many times itself.
 const STRETCH: u32 = 6;
+/// A silence that all disks share stretches it less, since they may all have hung.
+const STRETCH_FOR_SILENCE: u32 = 4;
 /// A disk crawls at this many times its siblings' longest wait, and a quarter of the timeout.
 const CRAWL_FACTOR: u32 = 4;
 /// The longest wait is remembered with this half-life.
@@ -77,9 +79,11 @@ impl Health {
 impl Reading {
     fn looks_bad(self, siblings: impl Iterator<Item = Self> + Clone, timeout: Duration) -> bool {
         let strain = median(siblings.clone().map(|it| it.longest_wait.max(it.silence)));
+        let overload = median(siblings.clone().map(|it| it.longest_wait));
+        let most = stretch(timeout, overload).max(timeout * STRETCH_FOR_SILENCE);
         let is_comparable = siblings.clone().any(|it| it.usual_wait.is_some());
         let crawls = self.usual_wait > Some((strain * CRAWL_FACTOR).max(timeout / 4));
-        self.silence > stretch(timeout, strain) || crawls && is_comparable
+        self.silence > stretch(timeout, strain).min(most) || crawls && is_comparable
     }
 }
 
@@ -157,12 +161,14 @@ mod tests {
     #[test]
     fn a_hiccup_that_all_disks_share_is_waited_out_but_not_for_ever() {
         assert!(!is_bad(disk(2000, 1), disk(1900, 1)));
-        assert!(is_bad(disk(6100, 1), disk(6000, 1)));
+        assert!(is_bad(disk(4100, 1), disk(4000, 1)));
     }
 
     #[test]
     fn a_long_write_is_no_hang_while_all_disks_are_overloaded() {
         assert!(!is_bad(disk(2000, 500), disk(0, 400)));
+        assert!(!is_bad(disk(5000, 1200), disk(0, 1000)));
+        assert!(is_bad(disk(6100, 1200), disk(0, 1500)));
     }
 
     #[test]
