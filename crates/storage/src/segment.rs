@@ -77,11 +77,15 @@ impl Segment {
 
     /// What retention counts its age from: its records' time, or the broker's if they have none.
     pub fn retention_time(&self) -> Timestamp {
-        let latest_believed = self.last_appended_at.get().saturating_add(MOST_CLOCK_LEAD_MS);
         match self.greatest_time.get() {
             ..0 => self.last_appended_at,
-            time => Timestamp::new(time.min(latest_believed)),
+            _ => self.greatest_time.min(self.latest_believed_time()),
         }
+    }
+
+    /// No record that was appended by the end of this segment counts as later than this.
+    pub fn latest_believed_time(&self) -> Timestamp {
+        Timestamp::new(self.last_appended_at.get().saturating_add(MOST_CLOCK_LEAD_MS))
     }
 
     /// Takes in a batch whose frame ends at this position.

@@ -2,8 +2,9 @@
 //!
 //! # Invariant
 //!
-//! Segments expire whole and oldest first, the one being written included. A copy is looked at
-//! only when it has changed or one of its segments has come of age.
+//! Segments expire whole and oldest first, the one being written included. Missing history is taken
+//! to be as young as it could be. A copy is looked at only when it has changed or one of its
+//! segments has come of age.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -88,13 +89,16 @@ fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
     for (extent, segment) in log.history.extents(Offset::ZERO..log.committed) {
         if expired.insert(segment.id) {
             remaining_bytes -= segment.bytes;
-            let expires_at =
-                retention.age.map_or(NEVER, |age| after(segment.retention_time(), age));
-            let is_surplus = retention.bytes.is_some_and(|limit| remaining_bytes >= limit);
-            if expires_at >= now && !is_surplus && extent.end > log.start {
-                kept_until = expires_at;
-                break;
-            }
+        }
+        // The records of a gap would go with it, and may bear later times than its own.
+        let follows_gap = extent.start > before;
+        let time =
+            if follows_gap { segment.latest_believed_time() } else { segment.retention_time() };
+        let expires_at = retention.age.map_or(NEVER, |age| after(time, age));
+        let is_surplus = retention.bytes.is_some_and(|limit| remaining_bytes >= limit);
+        if expires_at >= now && !is_surplus && extent.end > log.start {
+            kept_until = expires_at;
+            break;
         }
         before = before.max(extent.end);
     }

@@ -55,6 +55,18 @@ fn records_without_a_time_go_by_the_brokers() {
 }
 
 #[test]
+fn missing_history_expires_only_when_no_record_in_it_could_be_younger() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
+    let (at, start) = (Offset::new(5), Offset::ZERO);
+    rig.write(Change::Jump { copy: COPY, at, start, state: "state".into() });
+    append_at(&mut rig, 5, 0, 0);
+
+    assert_eq!(expired_within(&mut rig, HOUR + 10 * SECOND), None);
+    assert_eq!(expired_within(&mut rig, SECOND), Some(6));
+}
+
+#[test]
 fn retention_by_size_keeps_at_least_that_size() {
     let mut rig = retaining(Retention { bytes: Some(10_000), segment_bytes: 3000, ..FOR_EVER });
     rig.append(0..100);
