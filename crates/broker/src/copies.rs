@@ -181,7 +181,7 @@ impl Broker {
         let followed = held.replica.following();
         held.replica.assign(partition, !self.disks.is_full(held.slot));
         if held.replica.following() != followed {
-            if let Some((leader, _)) = followed {
+            if let Some((leader, ..)) = followed {
                 self.pulls.unfollow(leader, copy, partition.epoch);
             }
             self.follow(copy);
@@ -194,7 +194,7 @@ impl Broker {
         self.copies.leaderless.remove(&copy);
         self.fetches.wake(held.replica.partition);
         self.backfills.forget(copy);
-        if let Some((leader, followed)) = held.replica.following() {
+        if let Some((leader, followed, _)) = held.replica.following() {
             let latest = self.cluster.partition(held.replica.partition).map(|now| now.epoch);
             self.pulls.unfollow(leader, copy, latest.unwrap_or(followed));
         }
@@ -250,13 +250,14 @@ impl Broker {
                 self.feeds.offer(peer, news);
             }
             needs_watching |= leader.needs_watching(log);
-        } else if let Some((follower, log)) = held.replica.as_follower() {
-            if let Some(progress) = follower.news(log) {
-                self.pulls.report(follower.leader, copy, progress);
-            }
         } else if self.disks.is_full(held.slot) {
-            // It follows nobody who could tell it to make room.
+            // It cannot wait for a leader, which may be gone, to tell it what has expired.
             held.replica.log.trim(held.expired);
+        }
+        if let Some((follower, log)) = held.replica.as_follower()
+            && let Some(progress) = follower.news(log)
+        {
+            self.pulls.report(follower.leader, copy, progress);
         }
 
         let log = &mut held.replica.log;

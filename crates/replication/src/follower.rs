@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! Once accepted, the log is a prefix of the leader's, gaps aside. Until then it reports nothing
-//! and believes nothing of what is committed, for its own end may be records that the leader
-//! never had.
+//! Once accepted, the log is a prefix of the leader's, gaps aside. Until then it vouches for no
+//! record and believes nothing of what is committed, for its own end may be records that the leader
+//! never had. A copy on a full disk is never accepted: it follows only the log's start.
 
 use hawser_model::{LeaderEpoch, NodeId, Nonce, Offset, PartitionId};
 use hawser_protocol::peer::pull::{Follow, Progress, Step};
@@ -15,7 +15,9 @@ use crate::Log;
 pub struct Follower {
     pub epoch: LeaderEpoch,
     pub leader: NodeId,
+    pub has_room: bool,
     state: State,
+    reported: Option<Progress>,
 }
 
 #[derive(Debug)]
@@ -23,15 +25,15 @@ enum State {
     Asking,
     Accepted {
         epoch_start: Offset,
-        reported: Option<Progress>,
     },
+    MakingRoom,
     /// It cannot take what this leader has. It keeps its bytes and waits for an operator.
     InConflict,
 }
 
 impl Follower {
-    pub fn new(epoch: LeaderEpoch, leader: NodeId) -> Self {
-        Self { epoch, leader, state: State::Asking }
+    pub fn new(epoch: LeaderEpoch, leader: NodeId, has_room: bool) -> Self {
+        Self { epoch, leader, has_room, state: State::Asking, reported: None }
     }
 
     pub fn is_accepted(&self) -> bool {
@@ -44,7 +46,8 @@ impl Follower {
 
     /// Starts over. Only what answers this very request may be given to [`Self::take`].
     pub fn ask(&mut self, log: &Log, partition: PartitionId, opening: Nonce) -> Follow {
-        self.state = State::Asking;
+        self.state = if self.has_room { State::Asking } else { State::MakingRoom };
+        self.reported = None;
         let runs = &log.epochs().0;
         let committed_runs = runs.partition_point(|&(_, first)| first < log.committed());
         Follow {
@@ -55,6 +58,7 @@ impl Follower {
             end: log.end(),
             epochs: runs[committed_runs.saturating_sub(1)..].to_vec(),
             needs_snapshot: log.ledger_is_lost(),
+            has_room: self.has_room,
         }
     }
 
@@ -62,7 +66,7 @@ impl Follower {
         match (step, &self.state) {
             (Step::Accept { keep, epoch_start }, State::Asking) if keep >= log.committed() => {
                 log.truncate(keep);
-                self.state = State::Accepted { epoch_start, reported: None };
+                self.state = State::Accepted { epoch_start };
             }
             (Step::Jump { at, start, state }, State::Accepted { .. }) => {
                 if !log.jump(at, start, state) {
@@ -75,9 +79,10 @@ impl Follower {
                 log.trim(start);
             }
             (Step::Compact(aims), State::Accepted { .. }) => log.compaction.aims = aims,
+            (Step::Trim { start }, State::MakingRoom) => log.trim(start),
             _ => self.state = State::InConflict,
         }
-        if let State::Accepted { epoch_start, .. } = self.state
+        if let State::Accepted { epoch_start } = self.state
             && log.end() >= epoch_start
         {
             log.adopt(self.epoch);
@@ -86,15 +91,21 @@ impl Follower {
 
     /// What the leader has not been told yet.
     pub fn news(&mut self, log: &Log) -> Option<Progress> {
-        let State::Accepted { epoch_start, reported } = &mut self.state else { return None };
         let on_disk = log.on_disk();
+        let (durable, adopted) = match self.state {
+            State::Accepted { epoch_start } => {
+                (on_disk.end, on_disk.adopted == Some(self.epoch) && on_disk.end >= epoch_start)
+            }
+            State::MakingRoom => (Offset::ZERO, false),
+            State::Asking | State::InConflict => return None,
+        };
         let progress = Progress {
-            durable: on_disk.end,
+            durable,
             start: on_disk.start,
-            adopted: on_disk.adopted == Some(self.epoch) && on_disk.end >= *epoch_start,
+            adopted,
             complete: log.is_complete(),
             clean: log.marks().clean,
         };
-        (reported.replace(progress) != Some(progress)).then_some(progress)
+        (self.reported.replace(progress) != Some(progress)).then_some(progress)
     }
 }

@@ -19,7 +19,7 @@ pub struct Replica {
 
 #[derive(Debug)]
 pub enum Role {
-    /// The partition has no leader, or this copy's disk can take no more.
+    /// The partition has no leader.
     Idle,
     Leader(Box<Leader>),
     Follower(Follower),
@@ -31,18 +31,18 @@ impl Replica {
     }
 
     /// Takes the role that the partition's latest metadata calls for.
-    pub fn assign(&mut self, partition: &Partition, may_follow: bool) {
+    pub fn assign(&mut self, partition: &Partition, has_room: bool) {
         let epoch = partition.epoch;
         self.role = match (partition.leading_member(), &mut self.role) {
             (_, Role::Leader(leader)) if leader.epoch() == epoch => {
                 return leader.confirm(partition);
             }
-            (_, Role::Follower(follower)) if follower.epoch == epoch && may_follow => return,
+            (_, Role::Follower(it)) if it.epoch == epoch && it.has_room == has_room => return,
             (Some(leader), _) if leader.copy == self.copy => {
                 Role::Leader(Box::new(Leader::new(self.copy, partition, &mut self.log)))
             }
-            (Some(leader), _) if may_follow => Role::Follower(Follower::new(epoch, leader.node)),
-            _ => Role::Idle,
+            (Some(leader), _) => Role::Follower(Follower::new(epoch, leader.node, has_room)),
+            (None, _) => Role::Idle,
         };
     }
 
@@ -74,8 +74,8 @@ impl Replica {
         }
     }
 
-    /// Whom it follows, and in which epoch.
-    pub fn following(&self) -> Option<(NodeId, LeaderEpoch)> {
-        self.follower().map(|follower| (follower.leader, follower.epoch))
+    /// Whom it follows, in which epoch, and whether with room for records.
+    pub fn following(&self) -> Option<(NodeId, LeaderEpoch, bool)> {
+        self.follower().map(|follower| (follower.leader, follower.epoch, follower.has_room))
     }
 }

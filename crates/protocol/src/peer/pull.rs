@@ -67,6 +67,8 @@ pub struct Follow {
     pub epochs: Vec<(LeaderEpoch, Offset)>,
     /// The follower's saved state is damaged: it can only start again from a snapshot.
     pub needs_snapshot: bool,
+    /// If its disk has none, it is told only where the log starts, so that it can make some.
+    pub has_room: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +136,10 @@ pub enum Step {
         start: Offset,
     },
     Compact(CompactionAims),
+    /// All that a follower without room is sent.
+    Trim {
+        start: Offset,
+    },
 }
 
 /// What a leader says about compaction. Both are zero on a topic that has never been compacted.

@@ -39,6 +39,7 @@ enum Stage {
     Accepting { epoch_start: Offset, needs_snapshot: bool },
     NeedsSnapshot,
     Streaming,
+    MakingRoom,
     Refusing,
     Refused,
 }
@@ -55,11 +56,15 @@ pub enum News {
 impl Subscription {
     pub fn new(log: &Log, epoch_start: Offset, identity: Joiner, follow: &Follow) -> Self {
         let keep = common_end(log, follow);
-        let accepting = Stage::Accepting { epoch_start, needs_snapshot: follow.needs_snapshot };
+        let stage = match keep {
+            None => Stage::Refusing,
+            Some(_) if !follow.has_room => Stage::MakingRoom,
+            Some(_) => Stage::Accepting { epoch_start, needs_snapshot: follow.needs_snapshot },
+        };
         Self {
             identity,
             progress: None,
-            stage: if keep.is_some() { accepting } else { Stage::Refusing },
+            stage,
             next: keep.unwrap_or_default(),
             told: (follow.committed, Offset::ZERO),
             told_aims: CompactionAims::default(),
@@ -85,6 +90,7 @@ impl Subscription {
         match self.stage {
             Stage::Accepting { .. } | Stage::Refusing => Some(News::Records),
             Stage::NeedsSnapshot => (log.committed() >= self.next).then_some(News::Records),
+            Stage::MakingRoom => (self.told.1 < log.start()).then_some(News::Bounds),
             Stage::Refused => None,
             Stage::Streaming if self.next < log.end() => {
                 (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(News::Records)
@@ -106,6 +112,10 @@ impl Subscription {
             (Stage::Refusing | Stage::Refused, _) => {
                 self.stage = Stage::Refused;
                 (Step::Conflict, 0)
+            }
+            (Stage::MakingRoom, _) => {
+                self.told.1 = log.start();
+                (Step::Trim { start: log.start() }, 0)
             }
             (Stage::Streaming, _) if self.told_aims != log.compaction.aims => {
                 self.told_aims = log.compaction.aims;

@@ -8,6 +8,7 @@ mod groups;
 mod in_sync;
 mod moves;
 mod producers;
+mod retention;
 mod stage;
 mod stalls;
 mod transactions;

@@ -1,0 +1,50 @@
+//! Records go when they expire or are deleted: never sooner, and from every copy.
+
+use hawser_model::Offset;
+use hawser_protocol::batch::Builder;
+use hawser_sim::clients::requests::delete_records;
+
+use crate::stage::*;
+
+#[test]
+fn a_copy_that_lacks_its_history_does_not_take_it_for_expired() {
+    let mut sim = Sim::with(short_memory(4));
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "86400000")]);
+    let batch = Builder::new().record(sim.true_wall_time(), None, Some(b"of today")).finish();
+    sim.write(&Parcel { partition: scans, batch });
+    sim.run_for(seconds(1));
+
+    let delay = sim.hold(is_backfill);
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_for(seconds(1));
+    sim.write(&Parcel::plain(scans, "two days late"));
+    sim.run_for(seconds(3));
+    sim.clear(delay);
+
+    assert_eq!(sim.run_until_led_by_another_than(scans, A), D);
+    assert_eq!(sim.consume(scans), ["of today", "two days late"]);
+    sim.audit();
+}
+
+#[test]
+fn deleting_records_frees_the_full_disks_of_followers_too() {
+    let (mut sim, scans, mut truck) = three_copies();
+    write_history(&mut sim, &mut truck, 300);
+    sim.run_for(seconds(5));
+    for node in [A, B, C] {
+        let disk = sim.disk_holding(scans, node);
+        let files = sim.drive(disk).files.clone();
+        files.set_capacity(Some(files.used_bytes()));
+    }
+    sim.run_for(seconds(2));
+    let scan = truck.pack("needs room");
+    assert!(sim.write_at(A, &scan).is_err());
+
+    let request = delete_records(&sim.target(scans), Offset::new(290)).with_timeout_ms(10_000);
+    let response = sim.request(sim.leader(scans).unwrap(), &request, 2).unwrap();
+
+    let result = &response.topics[0].partitions[0];
+    assert_eq!((result.error_code, result.low_watermark), (0, 290));
+    assert_eq!(sim.write(&scan), 300);
+    sim.audit();
+}
