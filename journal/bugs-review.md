@@ -25,6 +25,14 @@ copy works that out for itself.
 Such a copy now goes on following, and is sent nothing but the log's start.
 Test: `deleting_records_frees_the_full_disks_of_followers_too`.
 
+## Kafka's unclean election could discard a whole partition
+
+`kafka-leader-election --election-type unclean` was served as `hawser elect-unclean`, which starts a partition empty when
+none of its copies can be reached. So with three brokers down for a moment it gave up all of their partitions' records,
+reported success, and had the intact copies deleted when they came back. Kafka only ever elects a running copy, and its
+answer has no place for what is lost. That request is now refused unless some copy is running.
+Test: `kafkas_unclean_election_discards_nothing_while_every_copy_is_down`.
+
 ## Two tests that had been eased
 
 - When timeouts were stretched for overload, a hang of all of a broker's disks came to take six timeouts to notice, not

@@ -1,5 +1,5 @@
 //! ElectLeaders: hands partitions to their preferred copies, or, on an operator's explicit word,
-//! to whatever copy is left.
+//! to whatever copy is running.
 
 use hawser_model::PartitionId;
 use hawser_model::metadata::Partition;
@@ -59,7 +59,7 @@ fn partitions(broker: &Broker, request: &ElectLeadersRequest) -> Vec<(StrBytes, 
 fn operation(kind: i8, partition: PartitionId) -> Checked<Operation> {
     match kind {
         PREFERRED => Ok(Operation::ElectPreferred(partition)),
-        UNCLEAN => Ok(Operation::ElectUnclean(partition)),
+        UNCLEAN => Ok(Operation::ElectSurvivor(partition)),
         _ => Err(Rejection::new(ErrorCode::InvalidRequest, "an election is preferred or unclean")),
     }
 }

@@ -71,6 +71,9 @@ impl Decider {
             }
             Operation::ElectPreferred(id) => self.prefer(known(&self.draft, id)?),
             Operation::ElectUnclean(id) => self.elect_unclean(known(&self.draft, id)?).map(remark),
+            Operation::ElectSurvivor(id) => {
+                self.elect_survivor(known(&self.draft, id)?).map(remark)
+            }
             Operation::Drain { broker, disk } => self.drain(broker, disk),
             Operation::Undrain { broker, disk } => self.undrain(broker, disk),
             Operation::RemoveBroker(broker) => self.remove_broker(broker),

@@ -16,6 +16,16 @@ use super::{Decider, Outcome, reject};
 use crate::rules::{self, Fitness, Surroundings};
 
 impl Decider {
+    pub(super) fn elect_survivor(&mut self, id: PartitionId) -> Outcome<String> {
+        let mut places = self.draft.partition(id).members.iter().map(place);
+        if places.all(|it| self.draft.fitness(it) < Fitness::Ailing) {
+            let why =
+                "no copy is running; start one, or give up all records with `hawser elect-unclean`";
+            return reject(ErrorCode::EligibleLeadersNotAvailable, why);
+        }
+        self.elect_unclean(id)
+    }
+
     /// Returns what is lost, in words.
     pub(super) fn elect_unclean(&mut self, id: PartitionId) -> Outcome<String> {
         let (partition, name) = (self.draft.partition(id), self.draft.name(id));

@@ -2,6 +2,8 @@
 
 use hawser_protocol::peer::admin::{Alteration, Edit, Request};
 
+use hawser_protocol::kafka::messages::ElectLeadersRequest;
+
 use crate::stage::*;
 
 #[test]
@@ -203,4 +205,21 @@ fn a_new_leader_serves_the_gap_of_a_follower_that_knows_more_to_be_committed() {
 
     // B can commit nothing without C, and C cannot join without what B has.
     assert_eq!(sim.write(&truck.pack("unstuck")), 5);
+}
+
+#[test]
+fn kafkas_unclean_election_discards_nothing_while_every_copy_is_down() {
+    const UNCLEAN: i8 = 1;
+    let (mut sim, scans, mut truck) = three_copies_in(Setup { brokers: 4, ..Setup::default() });
+    sim.write(&truck.pack("kept"));
+    [A, B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.run_for(seconds(5));
+
+    let everywhere = ElectLeadersRequest::default().with_topic_partitions(None);
+    let response = sim.request(D, &everywhere.with_election_type(UNCLEAN), 2).unwrap();
+
+    let code = response.replica_election_results[0].partition_result[0].error_code;
+    assert_eq!(code, ErrorCode::EligibleLeadersNotAvailable.code());
+    start_all(&mut sim);
+    assert_eq!(sim.consume(scans), ["kept"]);
 }

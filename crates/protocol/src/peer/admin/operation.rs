@@ -23,6 +23,8 @@ pub enum Operation {
     /// Gives a leaderless partition to the best copy that can be reached, or starts it empty if
     /// there is none. Whatever that copy lacks is lost, and the plan says so.
     ElectUnclean(PartitionId),
+    /// Kafka's unclean election: the same, but it never starts a partition empty.
+    ElectSurvivor(PartitionId),
     /// Moves everything off a broker, or one of its disks, and places nothing more there.
     Drain {
         broker: NodeId,
