@@ -46,7 +46,7 @@ impl Follower {
 
     /// Starts over. Only what answers this very request may be given to [`Self::take`].
     pub fn ask(&mut self, log: &Log, partition: PartitionId, opening: Nonce) -> Follow {
-        self.state = if self.has_room { State::Asking } else { State::MakingRoom };
+        self.state = State::Asking;
         self.reported = None;
         let runs = &log.epochs().0;
         let committed_runs = runs.partition_point(|&(_, first)| first < log.committed());
@@ -79,7 +79,10 @@ impl Follower {
                 log.trim(start);
             }
             (Step::Compact(aims), State::Accepted { .. }) => log.compaction.aims = aims,
-            (Step::Trim { start }, State::MakingRoom) => log.trim(start),
+            (Step::Trim { start }, State::Asking | State::MakingRoom) => {
+                log.trim(start);
+                self.state = State::MakingRoom;
+            }
             _ => self.state = State::InConflict,
         }
         if let State::Accepted { epoch_start } = self.state

@@ -136,7 +136,7 @@ pub enum Step {
         start: Offset,
     },
     Compact(CompactionAims),
-    /// All that a follower without room is sent.
+    /// Answers a [`Follow`] that has no room, and is all that such a follower is ever sent.
     Trim {
         start: Offset,
     },

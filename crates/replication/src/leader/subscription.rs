@@ -39,7 +39,7 @@ enum Stage {
     Accepting { epoch_start: Offset, needs_snapshot: bool },
     NeedsSnapshot,
     Streaming,
-    MakingRoom,
+    MakingRoom { is_answered: bool },
     Refusing,
     Refused,
 }
@@ -58,7 +58,7 @@ impl Subscription {
         let keep = common_end(log, follow);
         let stage = match keep {
             None => Stage::Refusing,
-            Some(_) if !follow.has_room => Stage::MakingRoom,
+            Some(_) if !follow.has_room => Stage::MakingRoom { is_answered: false },
             Some(_) => Stage::Accepting { epoch_start, needs_snapshot: follow.needs_snapshot },
         };
         Self {
@@ -88,9 +88,11 @@ impl Subscription {
 
     pub fn news(&self, log: &Log, electable: bool) -> Option<News> {
         match self.stage {
-            Stage::Accepting { .. } | Stage::Refusing => Some(News::Records),
+            Stage::Accepting { .. }
+            | Stage::MakingRoom { is_answered: false }
+            | Stage::Refusing => Some(News::Records),
             Stage::NeedsSnapshot => (log.committed() >= self.next).then_some(News::Records),
-            Stage::MakingRoom => (self.told.1 < log.start()).then_some(News::Bounds),
+            Stage::MakingRoom { .. } => (self.told.1 < log.start()).then_some(News::Bounds),
             Stage::Refused => None,
             Stage::Streaming if self.next < log.end() => {
                 (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(News::Records)
@@ -113,7 +115,8 @@ impl Subscription {
                 self.stage = Stage::Refused;
                 (Step::Conflict, 0)
             }
-            (Stage::MakingRoom, _) => {
+            (Stage::MakingRoom { .. }, _) => {
+                self.stage = Stage::MakingRoom { is_answered: true };
                 self.told.1 = log.start();
                 (Step::Trim { start: log.start() }, 0)
             }
