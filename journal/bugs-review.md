@@ -1,7 +1,7 @@
 # Bugs found by reading the code
 
 A reviewer who had written none of it looked for what the simulator and the torture harness take on trust.
-Each bug was shown by a failing test before it was fixed.
+The first three were shown by failing stories before they were fixed.
 
 ## A move could delete records that had not expired
 
@@ -32,6 +32,10 @@ none of its copies can be reached. So with three brokers down for a moment it ga
 reported success, and had the intact copies deleted when they came back. Kafka only ever elects a running copy, and its
 answer has no place for what is lost. That request is now refused unless some copy is running.
 Test: `kafkas_unclean_election_discards_nothing_while_every_copy_is_down`.
+
+## A controller did not recognise a broker's disk
+
+It looked for a kind of file that brokers do not write. Test: `a_brokers_disk_is_refused`.
 
 ## Two tests that had been eased
 

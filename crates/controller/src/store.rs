@@ -155,7 +155,7 @@ fn failed(error: io::Error) -> OpenError {
 
 fn recover(fs: &dyn FileSystem, expected: &Label) -> Result<Stored, OpenError> {
     let names = fs.list().map_err(failed)?;
-    if let Some(name) = names.iter().find(|name| name.ends_with(".label")) {
+    if let Some(name) = names.iter().find(|name| name.ends_with(".checkpoint")) {
         return Err(OpenError::Refused(format!(
             "it holds a broker's data ({name}); give the controller a folder of its own"
         )));
@@ -326,5 +326,15 @@ mod tests {
         let before = fs.read(LOG).unwrap();
         assert!(matches!(open(&fs, 2), Err(OpenError::Refused(why)) if why.contains("node 1")));
         assert_eq!(fs.read(LOG).unwrap(), before);
+    }
+
+    #[test]
+    fn a_brokers_disk_is_refused() {
+        let (fs, node) = (MemoryFileSystem::new(), NodeId::new(1));
+        let (owner, id) = (Owner { cluster: "c".into(), node }, hawser_model::DiskId::new(1));
+        let options = hawser_storage::Options::tiny();
+        hawser_storage::Disk::open(Arc::new(fs.clone()), &owner, id, options, Default::default())
+            .unwrap();
+        assert!(matches!(open(&fs, 1), Err(OpenError::Refused(why)) if why.contains("broker")));
     }
 }
