@@ -19,6 +19,9 @@ separated the faults of tests and clients from ours.
 - kafka-python 3.0.12 drops a transactional request when its coordinator refuses a connection, and hangs.
   It did so with both brokers, so its test kills another broker.
 - franz-go's `Test848RegexBrokerResolves` failed with both: it counts `__consumer_offsets` as one of its topics.
+- On two busy cores sarama gave up during a blackout. It fails a batch once `Metadata.Retry.Max` lookups
+  (three) find no leader, whatever `Producer.Retry.Max` says. In a blackout of 4 s it stopped after 141
+  of 600 records; with that setting raised it stored all 600, once each.
 - Our first scripts used timestamps from 2023, and Kafka's retention deleted the records in mid-script.
 
 ## What found nothing
