@@ -55,7 +55,7 @@ A deposed coordinator's expiry of its members came back after its successor had 
 
 A leader releases a suspect holder once the other in-sync copies are following it. But one that has died silently still
 looks as if it were, for up to a second or so. If that one's disk and the leader's are both lost within that time, the
-released copy has every record and may not lead, and the partition waits for an unclean election. Two seeds in 14,000 did
+released copy has every record and may not lead, and the partition waits for an unclean election. Two seeds in 15,000 did
 this. Nothing wrong is ever answered. Asking the followers afresh before a release would narrow it; that was not tried.
 
 ## Where the simulator was wrong
