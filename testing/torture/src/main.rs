@@ -15,8 +15,6 @@ use hawser_torture::record::{Clients, Load, Pen, Recorder, copies, history_path}
 use hawser_torture::trial;
 
 const ROUNDS: u32 = 12;
-/// A soak stops after this many, since each keeps its files.
-const MOST_FAILURES: usize = 5;
 
 /// Breaks a real cluster under load, records what clients saw, and checks every promise.
 #[derive(Parser)]
@@ -109,7 +107,7 @@ impl Soak {
             (AtomicU64::new(first), Instant::now() + Duration::from_secs(self.minutes * 60));
         let (total, failed) = (Mutex::new(Summary::default()), Mutex::new(Vec::new()));
         let job = || {
-            while Instant::now() < end && failed.lock().unwrap().len() < MOST_FAILURES {
+            while Instant::now() < end && failed.lock().unwrap().len() < trial::FAILURES_KEPT {
                 let seed = next.fetch_add(1, Ordering::Relaxed);
                 match trial::random(seed, self.rounds) {
                     Ok(summary) => {

@@ -9,6 +9,7 @@ mod slots;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -26,6 +27,10 @@ use crate::nemesis::{DiskAt, Disks, Fault, Nemesis};
 use crate::record::{Clients, Health, Pen, Recorder, copies, history_path};
 
 const LOG_LINES_SHOWN: usize = 12;
+/// Each takes hundreds of megabytes, and one bug may fail every story.
+pub const FAILURES_KEPT: usize = 5;
+
+static FAILURES: AtomicUsize = AtomicUsize::new(0);
 
 pub struct Trial {
     recorder: Recorder,
@@ -73,6 +78,12 @@ pub fn run(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) ->
         Err(error) => format!("{setup:?}\n{timeline}{verdict}\nCUT SHORT: {error:#}"),
     };
     fs::write(dir.join("report.txt"), &report)?;
+    if FAILURES.fetch_add(1, Ordering::Relaxed) >= FAILURES_KEPT {
+        fs::remove_dir_all(&dir)?;
+        bail!(
+            "{report}\nIts files are not kept, since those of {FAILURES_KEPT} failures already are"
+        );
+    }
     bail!("{report}\nThe history, logs and disks are kept in {}", dir.display())
 }
 
