@@ -5,6 +5,7 @@
 //! A fault touches only this cluster's own processes, ports and files. Lifting it puts back the
 //! hardware and starts what it stopped; all other healing is left to the cluster.
 
+mod disks;
 mod fault;
 mod folder;
 mod network;
@@ -12,14 +13,11 @@ pub mod operator;
 pub mod plan;
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 pub use hawser_harness::Mishap;
 use hawser_harness::{Builder, Cluster, Node, Sandbox, Volumes, wait_until};
-use hawser_storage::fs::{self as storage, FaultyFileSystem, RealFileSystem};
-use serde_json::Value;
 
 pub use fault::{Cut, DiskAt, Fault, FileKind, Misbehaviour};
 use network::Network;
@@ -27,7 +25,6 @@ use plan::Scope;
 
 pub const DISKS_PER_BROKER: usize = 2;
 pub const CONTROLLERS: [u32; 3] = [1001, 1002, 1003];
-const ROTTEN_BITS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disks {
@@ -45,6 +42,7 @@ pub struct Nemesis {
     network: Option<Network>,
     /// The nodes that are meant not to be running.
     stopped: BTreeSet<u32>,
+    rots: usize,
 }
 
 impl Nemesis {
@@ -68,7 +66,7 @@ impl Nemesis {
         let mut cluster = shape.set("testing.fault_injection", true).start()?;
         cluster.hide_logs();
         let network = sandbox.map(|sandbox| Network::new(sandbox, cluster.nodes()));
-        let mut nemesis = Self { cluster, volumes, network, stopped: BTreeSet::new() };
+        let mut nemesis = Self { cluster, volumes, network, stopped: BTreeSet::new(), rots: 0 };
         // The network tells nodes apart by a mark that they get when we start them.
         nemesis.cluster.down()?;
         let ids: Vec<u32> = nemesis.cluster.nodes().iter().map(|node| node.id).collect();
@@ -150,11 +148,6 @@ impl Nemesis {
         meant_to_run.find(|node| !self.cluster.is_running(node.id))
     }
 
-    /// Duplicates a running broker's disk as a crash would leave it.
-    pub fn duplicate(&self, disk: DiskAt, to: &Path) -> Result<()> {
-        self.while_paused(disk.node, || folder::mirror(&self.path(disk), to))
-    }
-
     pub fn stop_all(&mut self) -> Result<()> {
         self.stopped.extend(self.cluster.nodes().iter().map(|node| node.id));
         self.cluster.down()
@@ -184,26 +177,6 @@ impl Nemesis {
         self.terminate(id)?;
         work(self)?;
         self.start_node(id)
-    }
-
-    /// Brings a failed disk back without a restart.
-    fn reopen(&self, disk: DiskAt) -> Result<()> {
-        let node = self.cluster.node(disk.node);
-        wait_until("a broker to notice that its disk has failed", || {
-            let health =
-                node.get("/health").and_then(|text| Ok(serde_json::from_str::<Value>(&text)?));
-            health.is_ok_and(|health| health["disks"][disk.index]["state"] == "failed")
-        })?;
-        self.command_disk(disk, &["heal"])?;
-        let path = self.path(disk).display().to_string();
-        self.cluster.hawser(&["disk", "open", "--http", &node.http, &path]).map(drop)
-    }
-
-    fn start_with_dead(&mut self, disk: DiskAt) -> Result<()> {
-        self.service(disk.node, |this| match &this.volumes {
-            Some(volumes) => volumes.suffer(&this.path(disk), Mishap::ShutDown),
-            None => folder::block(&this.path(disk)),
-        })
     }
 
     fn drain(&self, node: u32, disk: Option<usize>, option: &str) -> Result<String> {
@@ -241,48 +214,6 @@ impl Nemesis {
         self.cluster.wait_for_exit(id)
     }
 
-    fn back_up(&mut self, id: u32, from_clean_stop: bool) -> Result<()> {
-        let copy = |this: &Self| {
-            let mut disks = this.cluster.node(id).disks.iter();
-            disks.try_for_each(|disk| folder::mirror(disk, &folder::backup_of(disk)))
-        };
-        if from_clean_stop { self.service(id, copy) } else { self.while_paused(id, || copy(self)) }
-    }
-
-    fn restore(&mut self, id: u32) -> Result<()> {
-        self.kill(id)?;
-        for disk in &self.cluster.node(id).disks {
-            folder::mirror(&folder::backup_of(disk), disk)?;
-        }
-        self.start_node(id)
-    }
-
-    /// Does nothing if the disk has no such data yet.
-    fn rot(&self, disk: DiskAt, kind: FileKind, seed: u64) -> Result<()> {
-        let files =
-            FaultyFileSystem::new(std::sync::Arc::new(RealFileSystem::new(self.path(disk))));
-        let pattern = kind.suffix().to_owned();
-        match files.inject(storage::Fault::FlipBits { pattern, count: ROTTEN_BITS, seed }) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-            outcome => Ok(outcome?),
-        }
-    }
-
-    fn while_paused(&self, id: u32, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.cluster.pause(id)?;
-        wait_until_still(self.cluster.node(id).pid)?;
-        work()?;
-        self.cluster.resume(id)
-    }
-
-    /// Waits for a node that has only just been started.
-    fn command_disk(&self, disk: DiskAt, what: &[&str]) -> Result<()> {
-        let (http, index) = (&self.cluster.node(disk.node).http, disk.index.to_string());
-        let arguments = [&["fault", "--http", http, "--disk", &index], what].concat();
-        let what = format!("`hawser {}` to work", arguments.join(" "));
-        wait_until(&what, || self.cluster.hawser(&arguments).is_ok())
-    }
-
     pub fn path(&self, disk: DiskAt) -> PathBuf {
         self.cluster.node(disk.node).disks[disk.index].clone()
     }
@@ -301,15 +232,4 @@ impl Drop for Nemesis {
         // A process that writes to a frozen file system cannot be killed.
         self.volumes.iter().for_each(Volumes::thaw_all);
     }
-}
-
-/// A thread that has been told to stop first finishes the write that it is in.
-fn wait_until_still(pid: u32) -> Result<()> {
-    let is_still = |thread: fs::DirEntry| {
-        let status = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
-        status.rsplit_once(") ").is_none_or(|(_, fields)| fields.starts_with(['T', 'Z']))
-    };
-    wait_until("a paused node to be still", || {
-        fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().all(is_still)
-    })
 }

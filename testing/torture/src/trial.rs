@@ -12,7 +12,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hawser_harness::Sandbox;
 use tokio::sync::OwnedMutexGuard;
 
@@ -203,6 +203,12 @@ impl Trial {
         for disk in std::mem::take(&mut self.rotten) {
             self.wait(&format!("the rot on {disk:?} to be repaired"), || self.rot_on(disk))?;
         }
+        Ok(())
+    }
+
+    /// A story about rot proves nothing if there was no such file to spoil.
+    pub fn expect_rots(&self, count: usize) -> Result<()> {
+        ensure!(self.nemesis.rots() == count, "rot struck only {} times", self.nemesis.rots());
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_torture::nemesis::{CONTROLLERS, DiskAt, Disks, Fault, FileKind};
+use hawser_torture::record::Load;
 use hawser_torture::trial::Setup;
 
 use crate::{DISK, ride_out, seconds, tell};
@@ -111,14 +112,17 @@ fn rot(kind: FileKind) -> Result<()> {
         Fault::RotWhileDown { disk: disk(2), kind, seed: 2 },
         Fault::RotWhileDown { disk: disk(3), kind, seed: 3 },
     ];
-    tell(Setup::default(), |trial| {
+    // Only a large state gets a file of its own.
+    let load = Load { producers: 2500, rounds_per_second: 500 };
+    tell(Setup { load, ..Setup::default() }, |trial| {
         // Lets segments roll and states be saved.
-        trial.sleep(seconds(8))?;
-        faults.iter().try_for_each(|fault| {
+        trial.sleep(seconds(12))?;
+        for fault in &faults {
             trial.inject(fault)?;
             trial.lift(fault)?;
-            trial.heal()
-        })
+            trial.heal()?;
+        }
+        trial.expect_rots(faults.len())
     })
 }
 
@@ -155,6 +159,7 @@ fn a_disk_whose_checkpoints_have_both_rotted_is_given_up_and_its_copies_rebuilt(
         trial.sleep(seconds(3))?;
         trial.inject(&first)?;
         trial.inject(&second)?;
+        trial.expect_rots(2)?;
         trial.lift(&first)?;
         trial.protected_without(&[])?;
         trial.inject(&Fault::WipeDisk(DISK))?;

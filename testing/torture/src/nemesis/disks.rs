@@ -1,0 +1,107 @@
+//! The faults that work on what a node keeps on its disks.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use hawser_harness::wait_until;
+use hawser_storage::fs::{self as storage, FaultyFileSystem, RealFileSystem};
+use serde_json::Value;
+
+use super::{DiskAt, FileKind, Mishap, Nemesis, folder};
+
+const ROTTEN_BITS: u32 = 3;
+
+impl Nemesis {
+    /// Duplicates a running broker's disk as a crash would leave it.
+    pub fn duplicate(&self, disk: DiskAt, to: &Path) -> Result<()> {
+        self.while_paused(disk.node, || folder::mirror(&self.path(disk), to))
+    }
+
+    /// Brings a failed disk back without a restart.
+    pub(super) fn reopen(&self, disk: DiskAt) -> Result<()> {
+        let node = self.cluster.node(disk.node);
+        wait_until("a broker to notice that its disk has failed", || {
+            let health =
+                node.get("/health").and_then(|text| Ok(serde_json::from_str::<Value>(&text)?));
+            health.is_ok_and(|health| health["disks"][disk.index]["state"] == "failed")
+        })?;
+        self.command_disk(disk, &["heal"])?;
+        let path = self.path(disk).display().to_string();
+        self.cluster.hawser(&["disk", "open", "--http", &node.http, &path]).map(drop)
+    }
+
+    pub(super) fn start_with_dead(&mut self, disk: DiskAt) -> Result<()> {
+        self.service(disk.node, |this| match &this.volumes {
+            Some(volumes) => volumes.suffer(&this.path(disk), Mishap::ShutDown),
+            None => folder::block(&this.path(disk)),
+        })
+    }
+
+    pub(super) fn back_up(&mut self, id: u32, from_clean_stop: bool) -> Result<()> {
+        let copy = |this: &Self| {
+            let mut disks = this.cluster.node(id).disks.iter();
+            disks.try_for_each(|disk| folder::mirror(disk, &folder::backup_of(disk)))
+        };
+        if from_clean_stop { self.service(id, copy) } else { self.while_paused(id, || copy(self)) }
+    }
+
+    pub(super) fn restore(&mut self, id: u32) -> Result<()> {
+        self.kill(id)?;
+        for disk in &self.cluster.node(id).disks {
+            folder::mirror(&folder::backup_of(disk), disk)?;
+        }
+        self.start_node(id)
+    }
+
+    /// Does nothing if the disk has no such data yet. A running node flips the bits itself.
+    pub(super) fn rot(&mut self, disk: DiskAt, kind: FileKind, seed: u64) -> Result<()> {
+        let (pattern, count) = (kind.suffix().to_owned(), ROTTEN_BITS);
+        let has_rotted = if self.stopped.contains(&disk.node) {
+            let files = FaultyFileSystem::new(Arc::new(RealFileSystem::new(self.path(disk))));
+            files.inject(storage::Fault::FlipBits { pattern, count, seed }).is_ok()
+        } else {
+            let (count, seed) = (format!("--count={count}"), format!("--seed={seed}"));
+            self.try_disk_command(disk, &["flip-bits", "--pattern", &pattern, &count, &seed])
+                .is_ok()
+        };
+        self.rots += usize::from(has_rotted);
+        Ok(())
+    }
+
+    /// How many times rot has found something to spoil.
+    pub fn rots(&self) -> usize {
+        self.rots
+    }
+
+    fn while_paused(&self, id: u32, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.cluster.pause(id)?;
+        wait_until_still(self.cluster.node(id).pid)?;
+        work()?;
+        self.cluster.resume(id)
+    }
+
+    /// Waits for a node that has only just been started.
+    pub(super) fn command_disk(&self, disk: DiskAt, what: &[&str]) -> Result<()> {
+        wait_until(&format!("{disk:?} to take {what:?}"), || {
+            self.try_disk_command(disk, what).is_ok()
+        })
+    }
+
+    fn try_disk_command(&self, disk: DiskAt, what: &[&str]) -> Result<String> {
+        let (http, index) = (&self.cluster.node(disk.node).http, disk.index.to_string());
+        self.cluster.hawser(&[&["fault", "--http", http, "--disk", &index], what].concat())
+    }
+}
+
+/// A thread that has been told to stop first finishes the write that it is in.
+fn wait_until_still(pid: u32) -> Result<()> {
+    let is_still = |thread: fs::DirEntry| {
+        let status = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        status.rsplit_once(") ").is_none_or(|(_, fields)| fields.starts_with(['T', 'Z']))
+    };
+    wait_until("a paused node to be still", || {
+        fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().all(is_still)
+    })
+}
