@@ -185,7 +185,7 @@ fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) ->
     *shared.pool.lock() = Pool::new(vec![file], Vec::new(), 0);
     let mut names = flusher.unsynced.names();
     while !names.is_empty() {
-        flusher.unsynced.sync_some(&mut names)?;
+        flusher.unsynced.sync_some(&mut names, usize::MAX)?;
     }
     folder.fs.sync_folder()?;
     let mut catalog = shared.catalog.lock();

@@ -16,12 +16,14 @@ use crate::journal::JournalFile;
 use crate::name::Name;
 use crate::shared::Shared;
 
+const FILES_PER_TURN: usize = 16;
+
 pub struct Checkpointer {
     twins: Twins,
     underway: Option<Underway>,
     /// Set to have one taken although nothing has been journaled.
     pub is_wanted: bool,
-    last_begun_at: Instant,
+    last_ended_at: Instant,
     journaled_bytes_at_last: u64,
 }
 
@@ -37,7 +39,7 @@ impl Checkpointer {
             twins,
             underway: None,
             is_wanted: false,
-            last_begun_at: now,
+            last_ended_at: now,
             journaled_bytes_at_last: 0,
         }
     }
@@ -50,15 +52,21 @@ impl Checkpointer {
                 shared.pool.lock().free_before(underway.oldest_needed);
                 shared.wake(Lane::Journal);
                 self.underway = None;
+                self.last_ended_at = now.instant;
             }
-            Some(underway) => flusher.unsynced.sync_some(&mut underway.to_sync)?,
+            Some(underway) => {
+                // A fill gets one sync in its turn. Where syncs are slow, long turns here would
+                // leave a repair almost none of them.
+                let most = if shared.inbox.lock().fills.is_empty() { FILES_PER_TURN } else { 1 };
+                flusher.unsynced.sync_some(&mut underway.to_sync, most)?;
+            }
             None => {
                 if !self.is_due(shared, now.instant) {
                     return Ok(false);
                 }
                 // Whatever is still in memory would have to go into the checkpoint itself.
                 flusher.flush(shared)?;
-                self.begin(shared, now.instant, flusher.unsynced.names());
+                self.begin(shared, flusher.unsynced.names());
             }
         }
         Ok(true)
@@ -71,12 +79,11 @@ impl Checkpointer {
         self.is_wanted
             || pool.awaits_checkpoint()
             || journaled_bytes >= shared.options.checkpoint_bytes.max(1)
-            || journaled_bytes > 0 && now - self.last_begun_at >= interval
+            || journaled_bytes > 0 && now - self.last_ended_at >= interval
     }
 
-    fn begin(&mut self, shared: &Shared, now: Instant, to_sync: Vec<Name>) {
+    fn begin(&mut self, shared: &Shared, to_sync: Vec<Name>) {
         self.journaled_bytes_at_last = shared.pool.lock().written_bytes;
-        self.last_begun_at = now;
         self.is_wanted = false;
         let catalog = shared.catalog.lock();
         let encoded = self.twins.encode(&shared.folder.label, &catalog);

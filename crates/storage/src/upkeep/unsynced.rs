@@ -17,7 +17,6 @@ use crate::shared::Shared;
 /// Writing back starts once a file has this much waiting.
 const WRITE_BACK_BYTES: u64 = 1 << 20;
 const BYTES_PER_TURN: u64 = 4 << 20;
-const FILES_PER_TURN: usize = 16;
 
 #[derive(Default)]
 pub struct Unsynced {
@@ -79,9 +78,9 @@ impl Unsynced {
 
     /// Syncs a few of these, and takes them off the list. All of their data is sent first, so
     /// that one commit of the file system's own journal serves for them all.
-    pub fn sync_some(&mut self, names: &mut Vec<Name>) -> io::Result<()> {
+    pub fn sync_some(&mut self, names: &mut Vec<Name>, most: usize) -> io::Result<()> {
         let (mut group, mut bytes) = (Vec::new(), 0);
-        while bytes < BYTES_PER_TURN && group.len() < FILES_PER_TURN {
+        while bytes < BYTES_PER_TURN && group.len() < most {
             let Some(name) = names.pop() else { break };
             if let Some(dirty) = self.files.remove(&name) {
                 dirty.file.release(dirty.released..dirty.end);
