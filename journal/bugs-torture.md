@@ -31,6 +31,11 @@ it does that when told that a batch is out of order, and that can double records
 proved, since its debug log was off; it is on now. Our guess was a batch that overtook its predecessor
 on the way to the new leader, so a gap now gets a retriable answer early in a leader's epoch.
 
+**Controllers on slow disks fell behind for good.** With 500 ms on every operation, each Raft write took
+its own sync, and they came faster than that, so nothing committed in two minutes. The store now takes all
+the writes that are waiting in one sync, as the brokers' journals always did.
+Story: `controllers_whose_disks_are_all_slow_still_replace_a_dead_leader`.
+
 ## In the harness, or in a client
 
 Each of these first looked like a bug in the system.

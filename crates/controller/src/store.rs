@@ -122,6 +122,19 @@ impl Store {
 }
 
 impl Write {
+    /// One write with the effect of both. A store that took them one sync at a time would fall
+    /// behind for good on a slow disk.
+    pub fn followed_by(mut self, later: Self) -> Self {
+        if later.snapshot.is_some() {
+            return later;
+        }
+        if let Some(first) = later.entries.first() {
+            self.entries.retain(|entry| entry.position.index < first.position.index);
+        }
+        self.entries.extend(later.entries);
+        Self { ballot: later.ballot, ..self }
+    }
+
     /// About how much this adds to the file.
     pub(crate) fn appended_bytes(&self) -> u64 {
         let bytes: usize = self.entries.iter().map(|entry| entry.data.len()).sum();
@@ -274,6 +287,13 @@ mod tests {
     fn a_later_entry_replaces_the_tail_that_it_conflicts_with() {
         let fs = disk_with([append(1, 1), append(1, 2), append(1, 3), append(2, 2)]);
         assert_eq!(terms(&fs), [1, 2]);
+    }
+
+    #[test]
+    fn writes_taken_together_leave_what_they_would_one_by_one() {
+        let later = [append(1, 3), append(1, 4), append(2, 2), append(2, 3)];
+        let together = later.into_iter().reduce(Write::followed_by).unwrap();
+        assert_eq!(terms(&disk_with([append(1, 1), append(1, 2), together])), [1, 2, 2]);
     }
 
     #[test]

@@ -131,9 +131,12 @@ fn persist(
     writes: &mpsc::Receiver<Write>,
     events: &Mailbox<Event>,
 ) -> Result<(), OpenError> {
-    for write in writes {
+    for first in writes {
+        let waiting: Vec<_> = writes.try_iter().collect();
+        let count = 1 + waiting.len();
+        let write = waiting.into_iter().fold(first, Write::followed_by);
         store.persist(write).map_err(|error| OpenError::Failed(error.to_string()))?;
-        events.send(Event::Persisted);
+        events.send_all((0..count).map(|_| Event::Persisted));
     }
     Ok(())
 }
