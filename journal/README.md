@@ -1,0 +1,49 @@
+# The journal
+
+One entry for each key decision, written when it was made: the problem, the options with their numbers,
+and the wrong guesses. Entries are not kept up to date. For how things are now, see [docs/](../docs/architecture.md).
+
+## The shape
+
+- [What we took from Kafka's design, and what we changed](what-we-took-from-kafka.md)
+- [The pull protocol](pull-protocol.md)
+- [How copies are laid out on a disk](storage-layout.md)
+- [Telling a torn write from rot, and recovering in bounded time](disk-recovery.md)
+- [The Kafka codec: a library, except where records pass](codec-library.md)
+- [The Raft library, and voters that forget](raft-library.md)
+
+## Faults
+
+- [Failure detection](failure-detection.md)
+- [Who may lead](who-may-lead.md)
+- [Overload must not look like failure](overload.md)
+- [The simulator](simulator.md)
+
+## Moves
+
+- [Moves: tail first, and paced by feedback](moves.md)
+- [Moving 2 TB in the simulator](long-move.md)
+- [Placement, repair and balance](placement.md)
+
+## Groups, transactions and compaction
+
+- [Coordinators run ahead of their logs](coordinators.md)
+- [Markers that may be late, lost or repeated](transaction-markers.md)
+- [Compaction on which copies cannot disagree](compaction.md)
+
+## Speed and scale
+
+- [The baseline](baseline.md)
+- [How the benchmark measures](benchmark.md)
+- [The controller with 1,000 brokers](controller-at-scale.md)
+- [Pushing back on clients](pushing-back.md)
+- [How a broker's work is dealt to threads](threads.md)
+
+## Bugs, by what found them
+
+- [Bugs found by the controller's own checks](bugs-controller-stories.md)
+- [Bugs found by reading the code](bugs-review.md)
+- [Bugs that the simulator found](bugs-simulator.md)
+- [What stock clients and real Kafka showed](bugs-stock-clients.md)
+- [Bugs found by storage's own tests](bugs-storage-tests.md)
+- [Bugs found by the torture harness](bugs-torture.md)
