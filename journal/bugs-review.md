@@ -1,7 +1,7 @@
 # Bugs found by reading the code
 
 A reviewer who had written none of it looked for what the simulator and the torture harness take on trust.
-The first three were shown by failing stories before they were fixed.
+All but the controller's were shown by failing stories before they were fixed.
 
 ## A move could delete records that had not expired
 
@@ -24,6 +24,11 @@ copy works that out for itself.
 
 Such a copy now goes on following, and is sent nothing but the log's start.
 Test: `deleting_records_frees_the_full_disks_of_followers_too`.
+
+Three real brokers, written to until their 96 MB file systems were full, then showed a second half. The last writes
+were left uncommitted, so a new leader could not learn its high watermark without room, and would not delete up to it
+without knowing it. It now deletes what it knows to be committed, and has the client ask again.
+Test: `a_leader_that_cannot_learn_its_high_watermark_for_want_of_room_still_deletes_records`.
 
 ## Kafka's unclean election could discard a whole partition
 

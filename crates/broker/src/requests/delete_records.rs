@@ -80,9 +80,16 @@ impl Deletion {
     ) -> Result<Offset, ErrorCode> {
         let leading = broker.copies.edit_leader(copy).filter(|_| confirmed);
         let (leader, log) = leading.ok_or(ErrorCode::NotLeaderOrFollower)?;
-        let start = match Offset::from_wire(self.before) {
+        let asked = Offset::from_wire(self.before);
+        let start = match asked {
             Some(offset) if offset <= log.committed() => offset,
-            _ if !leader.knows_high_watermark(log) => return Err(ErrorCode::NotLeaderOrFollower),
+            _ if !leader.knows_high_watermark(log) => {
+                // On full disks it can find out only once this much has made room.
+                if asked.map_or(self.before == HIGH_WATERMARK, |offset| offset <= log.end()) {
+                    log.trim(log.committed());
+                }
+                return Err(ErrorCode::NotLeaderOrFollower);
+            }
             None if self.before == HIGH_WATERMARK => log.committed(),
             _ => return Err(ErrorCode::OffsetOutOfRange),
         };

@@ -6,6 +6,15 @@ use hawser_sim::clients::requests::delete_records;
 
 use crate::stage::*;
 
+fn fill_every_disk(sim: &mut Sim, partition: PartitionId) {
+    for node in [A, B, C] {
+        let disk = sim.disk_holding(partition, node);
+        let files = sim.drive(disk).files.clone();
+        files.set_capacity(Some(files.used_bytes()));
+    }
+    sim.run_for(seconds(2));
+}
+
 #[test]
 fn a_copy_that_lacks_its_history_does_not_take_it_for_expired() {
     let mut sim = Sim::with(short_memory(4));
@@ -31,12 +40,7 @@ fn deleting_records_frees_the_full_disks_of_followers_too() {
     let (mut sim, scans, mut truck) = three_copies();
     write_history(&mut sim, &mut truck, 300);
     sim.run_for(seconds(5));
-    for node in [A, B, C] {
-        let disk = sim.disk_holding(scans, node);
-        let files = sim.drive(disk).files.clone();
-        files.set_capacity(Some(files.used_bytes()));
-    }
-    sim.run_for(seconds(2));
+    fill_every_disk(&mut sim, scans);
     let scan = truck.pack("needs room");
     assert!(sim.write_at(A, &scan).is_err());
 
@@ -45,6 +49,28 @@ fn deleting_records_frees_the_full_disks_of_followers_too() {
 
     let result = &response.topics[0].partitions[0];
     assert_eq!((result.error_code, result.low_watermark), (0, 290));
+    assert_eq!(sim.write(&scan), 300);
+    sim.audit();
+}
+
+#[test]
+fn a_leader_that_cannot_learn_its_high_watermark_for_want_of_room_still_deletes_records() {
+    let (mut sim, scans, mut truck) = three_copies();
+    write_history(&mut sim, &mut truck, 300);
+    sim.run_for(seconds(5));
+    let scan = truck.pack("stranded");
+    strand(&mut sim, A, &scan);
+    sim.kill(A, Blackout);
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+    fill_every_disk(&mut sim, scans);
+    sim.clear_all();
+    sim.run_for(seconds(2));
+    assert_eq!(sim.end_offset_at(A, scans), Err(ErrorCode::OffsetNotAvailable));
+
+    let request = delete_records(&sim.target(scans), Offset::new(301));
+    sim.request(A, &request, 2).unwrap();
+
     assert_eq!(sim.write(&scan), 300);
     sim.audit();
 }
