@@ -11,7 +11,7 @@ mod log;
 mod saved;
 mod uncommitted;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::Witness;
 use hawser_model::{CopyId, Incarnation};
@@ -44,9 +44,9 @@ pub struct Catalog {
     /// The copies that have changed since upkeep last looked.
     #[serde(skip)]
     pub changed: BTreeSet<CopyId>,
-    /// Files that nothing refers to any more. A segment comes before its index.
+    /// Files that nothing refers to any more.
     #[serde(skip)]
-    pub garbage: VecDeque<Name>,
+    pub garbage: Vec<Name>,
 }
 
 /// A record that cannot follow those before it: the bug of whoever asked for it.
@@ -70,7 +70,7 @@ impl Catalog {
             backlog_bytes: 0,
             unflushed: BTreeSet::new(),
             changed: BTreeSet::new(),
-            garbage: VecDeque::new(),
+            garbage: Vec::new(),
         }
     }
 

@@ -25,7 +25,6 @@ mod recovered;
 mod recovery;
 mod segment;
 mod shared;
-mod spares;
 mod state_file;
 mod upkeep;
 mod walk;

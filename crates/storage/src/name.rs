@@ -20,23 +20,13 @@ pub enum Name {
     /// Has the number of its segment.
     Index(CopyId, FileId),
     State(CopyId, FileId),
-    /// These two wait to be written over.
-    SpareSegment(FileId),
-    SpareIndex(FileId),
 }
 
 impl Name {
     pub fn parse(text: &str) -> Option<Self> {
         let (stem, kind) = text.split_once('.')?;
         let name = match stem.split_once('-') {
-            None => {
-                let file = FileId(stem.parse().ok()?);
-                match kind {
-                    "spare-segment" => Self::SpareSegment(file),
-                    "spare-index" => Self::SpareIndex(file),
-                    _ => Self::Journal(file),
-                }
-            }
+            None => Self::Journal(FileId(stem.parse().ok()?)),
             Some((copy, file)) => {
                 let (copy, file) = (CopyId::new(copy.parse().ok()?), FileId(file.parse().ok()?));
                 match kind {
@@ -52,8 +42,6 @@ impl Name {
     pub fn file(self) -> FileId {
         match self {
             Self::Journal(file)
-            | Self::SpareSegment(file)
-            | Self::SpareIndex(file)
             | Self::Segment(_, file)
             | Self::Index(_, file)
             | Self::State(_, file) => file,
@@ -65,8 +53,6 @@ impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Journal(file) => write!(f, "{:08}.journal", file.0),
-            Self::SpareSegment(file) => write!(f, "{:08}.spare-segment", file.0),
-            Self::SpareIndex(file) => write!(f, "{:08}.spare-index", file.0),
             Self::Segment(copy, file) => write!(f, "{copy}-{:08}.segment", file.0),
             Self::Index(copy, file) => write!(f, "{copy}-{:08}.index", file.0),
             Self::State(copy, file) => write!(f, "{copy}-{:08}.state", file.0),

@@ -20,6 +20,7 @@ pub struct Options {
     pub checkpoint_interval: Duration,
     /// A copy whose appends are usually this large writes them only once, straight to a segment.
     pub skip_journal_bytes: u64,
+    /// Those writes use direct I/O. That halves their CPU, but a reader that lags goes to the device.
     pub skip_page_cache: bool,
     /// How much committed data gathers in memory before it is written to segments.
     pub flush_bytes: u64,
@@ -29,8 +30,6 @@ pub struct Options {
     pub segment_bytes: u64,
     /// How much of a segment one index entry stands for. Fixed when the disk is labelled.
     pub index_interval_bytes: u64,
-    /// A segment's file is kept this long after its end, in case a new one can be written over it.
-    pub reuse_within: Duration,
     /// The most files that are held open while they wait for a sync.
     pub open_files: usize,
     /// The disk is full when it has less room than this, and until it has twice as much.
@@ -58,7 +57,6 @@ impl Default for Options {
             backlog_bytes: 32 * MIB,
             segment_bytes: 1024 * MIB,
             index_interval_bytes: 64 * KIB,
-            reuse_within: Duration::from_secs(10),
             open_files: 256,
             reserve_bytes: 128 * MIB,
             compaction_keys: 800_000,
@@ -83,7 +81,6 @@ impl Options {
             backlog_bytes: 16 * KIB,
             segment_bytes: 4 * KIB,
             index_interval_bytes: 512,
-            reuse_within: Duration::from_millis(400),
             open_files: 4,
             reserve_bytes: 16 * KIB,
             compaction_keys: 16,

@@ -5,9 +5,7 @@
 //! No lock here is held across I/O, and none is taken while another is held.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::metadata::Witness;
@@ -17,12 +15,10 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::catalog::Catalog;
 use crate::folder::Folder;
-use crate::fs::{Access, File};
 use crate::journal::Pool;
 use crate::name::FileId;
 use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
-use crate::spares::Spares;
 use crate::{
     Change, Command, Compacted, CompactionOrder, Lane, Options, Priority, ReadId, Ticket, TimeQuery,
 };
@@ -33,7 +29,6 @@ pub struct Shared {
     pub catalog: Mutex<Catalog>,
     pub pool: Mutex<Pool>,
     pub inbox: Mutex<Inbox>,
-    pub spares: Spares,
     bells: [Bell; Lane::ALL.len()],
 }
 
@@ -128,8 +123,8 @@ impl Request {
 
 impl Shared {
     pub fn new(folder: Folder, options: Options, catalog: Catalog) -> Self {
-        let (pool, inbox, spares, bells) = Default::default();
-        Self { folder, options, catalog: Mutex::new(catalog), pool, inbox, spares, bells }
+        let (pool, inbox, bells) = Default::default();
+        Self { folder, options, catalog: Mutex::new(catalog), pool, inbox, bells }
     }
 
     pub fn submit(&self, command: Command) {
@@ -139,18 +134,6 @@ impl Shared {
 
     pub fn policy(&self, copy: CopyId) -> Policy {
         self.inbox.lock().policies.get(&copy).copied().unwrap_or(Policy::KEEP_ALL)
-    }
-
-    /// The file for a segment that follows the copy's last, and will probably be as large.
-    pub fn begin_segment(
-        &self,
-        copy: CopyId,
-        id: FileId,
-        access: Access,
-    ) -> io::Result<Arc<dyn File>> {
-        let expected_bytes =
-            self.catalog.lock().logs().get(&copy).map_or(0, |log| log.history.recent_bytes());
-        self.spares.create(&self.folder, copy, id, expected_bytes, access)
     }
 
     pub fn note(&self, records: Vec<Record>, purpose: Purpose) {

@@ -125,9 +125,7 @@ impl Upkeep {
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
         match job {
-            Job::Remove => {
-                removal::work(shared, &mut self.flusher.unsynced, self.room.is_full, now.instant)
-            }
+            Job::Remove => removal::work(shared, &mut self.flusher.unsynced),
             Job::Fill => fill::store_next(shared, self, out),
             Job::Compact => self.compactor.work(shared, self.room.is_full, out),
             Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),
@@ -141,10 +139,6 @@ impl Upkeep {
     fn tick(&mut self, shared: &Shared, now: Now, out: &mut Vec<Completion>) -> io::Result<()> {
         let space = shared.folder.inspect()?;
         self.room.review(shared, space, out);
-        let is_old =
-            |since| self.room.is_full || now.instant - since >= shared.options.reuse_within;
-        let unused = shared.spares.give_up(is_old);
-        shared.catalog.lock().garbage.extend(unused);
         let sizes = self.prune(shared);
         self.retainer.review(shared, sizes.iter().map(|(copy, _)| *copy), now.wall, out);
         self.room.report_usage(sizes, space, out);

@@ -89,7 +89,6 @@ keys! {
     storage.backlog_bytes,
     storage.segment_bytes,
     storage.index_interval_bytes,
-    storage.reuse_within,
     storage.open_files,
     storage.reserve_bytes,
     storage.compaction_keys,

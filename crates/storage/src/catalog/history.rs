@@ -41,11 +41,6 @@ impl History {
         &self.segments
     }
 
-    /// The size of the larger of the two newest segments. The very newest may not be whole yet.
-    pub fn recent_bytes(&self) -> u64 {
-        self.segments.values().rev().take(2).map(|segment| segment.bytes).max().unwrap_or(0)
-    }
-
     /// The whole of each extent that overlaps the range, in order.
     pub fn extents(
         &self,

@@ -219,7 +219,7 @@ impl Bypass {
         let access = if shared.options.skip_page_cache { Access::Direct } else { Access::Buffered };
         self.has_created |= segment.bytes == 0;
         let file = match segment.bytes {
-            0 => Some(shared.begin_segment(copy, segment.id, access)?),
+            0 => Some(shared.folder.create(segment.name(copy), access)?),
             _ => shared.folder.open(segment.name(copy), access)?,
         };
         self.unsynced.extend(file.clone().map(|file| (segment.id, file)));

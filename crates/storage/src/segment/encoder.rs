@@ -40,11 +40,6 @@ impl Encoder {
             slots.add(cursor, segment.bytes);
             self.frames.push(cursor.position..segment.bytes);
         }
-        // Writing part of a block that a reused file already has would make the system read it first.
-        let block_end = segment.bytes.next_multiple_of(BLOCK_BYTES as u64);
-        if block_end > segment.bytes && file.size()? >= block_end {
-            self.buffer.resize(skip + (block_end - position) as usize, 0);
-        }
         file.write_at(position, &self.buffer[skip..])?;
         slots.write(folder, copy)?;
         Ok(segment)

@@ -116,7 +116,7 @@ impl Flusher {
                 .update_life(life, |log| log.saved.note_written(generation, pieces.len(), *grown))
         });
         if stored.is_none() && existing.is_none() {
-            catalog.garbage.push_back(name);
+            catalog.garbage.push(name);
         }
         grown.map(drop)
     }

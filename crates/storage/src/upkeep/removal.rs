@@ -1,52 +1,39 @@
-//! Disposes of the files that nothing refers to.
+//! Removes the files that nothing refers to.
 //!
 //! Freeing blocks can be slow, and writes soon wait if this lane does. So a turn frees only a few
-//! megabytes, and a segment's file is first offered for reuse.
+//! files and a few megabytes, and a large file is first cut shorter.
 
 use std::io;
 
-use hawser_model::Instant;
-
 use super::unsynced::Unsynced;
-use crate::fs::{self, Access};
+use crate::fs::{Access, is_full};
 use crate::name::Name;
 use crate::shared::Shared;
 
 const BYTES_PER_TURN: u64 = 16 << 20;
+const FILES_PER_TURN: usize = 8;
 
-pub fn work(
-    shared: &Shared,
-    unsynced: &mut Unsynced,
-    is_full: bool,
-    now: Instant,
-) -> io::Result<bool> {
-    let is_reusing = !is_full && !shared.options.reuse_within.is_zero();
-    let mut has_worked = false;
-    loop {
-        let Some(name) = shared.catalog.lock().garbage.pop_front() else { return Ok(has_worked) };
-        has_worked = true;
+pub fn work(shared: &Shared, unsynced: &mut Unsynced) -> io::Result<bool> {
+    let (mut files, mut bytes) = (0, 0);
+    while files < FILES_PER_TURN && bytes < BYTES_PER_TURN {
+        let Some(name) = shared.catalog.lock().garbage.pop() else { break };
         unsynced.forget(name);
-        let is_kept = match name {
-            Name::Segment(copy, id) if is_reusing => {
-                shared.spares.keep(&shared.folder, copy, id, now)?
-            }
-            _ => false,
-        };
-        if !is_kept && remove_some(shared, name)? {
-            return Ok(true);
-        }
+        bytes += remove_some(shared, name)?;
+        files += 1;
     }
+    Ok(files > 0)
 }
 
-/// False if there is no such file. A large one is cut shorter, and stays garbage.
-fn remove_some(shared: &Shared, name: Name) -> io::Result<bool> {
-    let Some(file) = shared.folder.open(name, Access::Buffered)? else { return Ok(false) };
-    let rest = file.size()?.saturating_sub(BYTES_PER_TURN);
+/// Returns how much it freed. What is left of the file stays garbage.
+fn remove_some(shared: &Shared, name: Name) -> io::Result<u64> {
+    let Some(file) = shared.folder.open(name, Access::Buffered)? else { return Ok(0) };
+    let bytes = file.size()?;
+    let rest = bytes.saturating_sub(BYTES_PER_TURN);
     match (rest > 0).then(|| file.resize(rest)) {
-        Some(Ok(())) => shared.catalog.lock().garbage.push_front(name),
+        Some(Ok(())) => shared.catalog.lock().garbage.push(name),
         // On a copy-on-write file system even shortening may take room.
-        Some(Err(error)) if !fs::is_full(&error) => return Err(error),
+        Some(Err(error)) if !is_full(&error) => return Err(error),
         _ => shared.folder.remove(name)?,
     }
-    Ok(true)
+    Ok(bytes - rest)
 }

@@ -46,11 +46,8 @@ impl Unsynced {
         {
             dirty.file.sync()?;
         }
-        let file = match (position, name) {
-            (0, Name::Segment(copy, id)) => {
-                Some(shared.begin_segment(copy, id, Access::Buffered)?)
-            }
-            (0, _) => Some(shared.folder.create(name, Access::Buffered)?),
+        let file = match position {
+            0 => Some(shared.folder.create(name, Access::Buffered)?),
             _ => shared.folder.open(name, Access::Buffered)?,
         };
         let dirty = file.clone().map(|file| Dirty { file, released: position, end: position });

@@ -1,13 +1,13 @@
-//! Appends that skip the journal, and files that are written over.
+//! Appends that skip the journal.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::Offset;
-use hawser_storage::fs::{Fault, FileSystem};
+use hawser_storage::fs::Fault;
 use hawser_storage::{Change, Options};
 
-use crate::rig::{COPY, Rig, batch, batches, offsets};
+use crate::rig::{COPY, Rig, batch, batches, until_idle};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Far more than the threshold, in batches.
@@ -105,35 +105,18 @@ fn without_room_in_its_segment_an_append_goes_to_the_journal_after_all() {
 }
 
 #[test]
-fn a_new_segment_takes_over_an_expired_ones_file_and_never_shows_what_that_held() {
-    let mut rig = Rig::new();
-    rig.append(0..60);
-    rig.save(60, b"state");
-    rig.write(Change::Trim { copy: COPY, start: Offset::new(14) });
-    rig.pass(rig.options.tick);
-    let spare = rig.files(".spare-segment").remove(0);
-    let old = rig.memory.read(&spare).unwrap();
+fn a_large_file_is_removed_a_little_at_a_time() {
+    let mut rig = Rig::with(Options::default());
+    let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 40 << 20])];
+    rig.write(Change::Append { copy: COPY, batches: huge, committed: Offset::new(1) });
+    rig.queue(vec![Change::Delete { copy: COPY }]);
 
-    rig.append(60..75);
-    rig.save(75, b"state");
-    rig.checkpoint();
-    let (reused, _) = rig.find(".segment", 74);
-    assert_eq!(rig.find(".segment", 13).0, reused);
+    let mut sizes = vec![rig.bytes_in(".segment")];
+    until_idle(|lane| {
+        sizes.push(rig.bytes_in(".segment"));
+        rig.work(lane)
+    });
 
-    // It is as if the device had lost the new writes.
-    rig.overwrite(&reused, 0, &old);
-    assert!(rig.read(60..75).is_err());
-    assert_eq!(rig.take_damage(), [offsets(70..75)]);
-}
-
-#[test]
-fn a_spare_file_that_nothing_takes_over_is_removed() {
-    let mut rig = Rig::new();
-    rig.append(0..60);
-    rig.write(Change::Delete { copy: COPY });
-    assert!(!rig.files(".spare-segment").is_empty());
-
-    rig.pass(SECOND);
-
-    assert_eq!(rig.files("").len(), rig.files(".journal").len() + 2);
+    sizes.dedup();
+    assert_eq!(sizes.iter().map(|size| size >> 20).collect::<Vec<_>>(), [40, 24, 8, 0]);
 }

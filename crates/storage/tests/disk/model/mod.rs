@@ -133,7 +133,7 @@ impl World {
                 fs,
                 &owner(),
                 DiskId::new(self.random.random()),
-                Options::tiny(),
+                Options { skip_page_cache: self.random.random(), ..Options::tiny() },
                 self.now,
             ) {
                 Ok((disk, recovered)) => {
