@@ -1,7 +1,7 @@
 # Bugs found by the torture harness
 
-Real processes, with the Java client and librdkafka, under faults. None of these lost an
-acknowledged record. The first three lie where the simulator cannot look: in what a stock client
+Real processes, with the Java client and librdkafka, under faults. One lost acknowledged
+records, and is described last. The first three lie where the simulator cannot look: in what a stock client
 really does, and in what the kernel really does.
 
 ## In the system
@@ -35,6 +35,24 @@ on the way to the new leader, so a gap now gets a retriable answer early in a le
 its own sync, and they came faster than that, so nothing committed in two minutes. The store now takes all
 the writes that are waiting in one sync, as the brokers' journals always did.
 Story: `controllers_whose_disks_are_all_slow_still_replace_a_dead_leader`.
+
+**Repairs starved where syncs were slow.** With a dozen clusters on one busy device, a wiped broker
+had not got a few megabytes back after two minutes. We first put it down to the machine. But a turn of
+a checkpoint was sixteen syncs, checkpoints ran back to back, and a turn of a fill was one small chunk.
+A checkpoint now syncs one file a turn while fills wait, and its interval counts from the end of the
+last. The pacer's smallest chunk was raised at the same time and the machine grew quieter, so how much
+each did was not measured.
+
+**A broker with older disks led alone, and acknowledged records were lost** (once, in
+`a_broker_with_older_disks_does_not_lead_though_it_is_first_back_after_a_blackout`). Our simulated
+power cut failed the disks a few milliseconds before it killed the process, and that was long enough
+for two brokers to report them. A failed disk counts as gone, so the third broker had nobody to be
+compared with; and it had been put back by one second, less than the controllers' note of its
+position is old. When the others returned intact they raised the alarm and kept their records, but
+the leader had given stale answers and went on to reuse offsets. The power cut is now silent, as a
+real one is. **The hole itself is open:** it takes two disks that really fail, and a third copy put
+back by a few seconds at most. Closing it means that a lone copy that crashed waits until the failed
+disks have been replaced, which would cost availability in a far commoner case.
 
 ## In the harness, or in a client
 

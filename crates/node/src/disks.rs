@@ -22,7 +22,7 @@ use crate::api::{DiskHealth, DiskPhase};
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::{clock, threads};
+use crate::{clock, process, threads};
 
 pub struct Disks {
     owner: Owner,
@@ -137,6 +137,9 @@ impl Disks {
         let mut completions = Vec::new();
         loop {
             let worked = disk.work(lane, clock::now(), &mut completions);
+            if process::is_losing_power() {
+                return;
+            }
             for completion in &completions {
                 if let Completion::Failed { reason } = completion {
                     self.note_failure(slot, reason);
@@ -151,6 +154,9 @@ impl Disks {
     }
 
     fn give_up(&self, slot: DiskSlot, reason: String) {
+        if process::is_losing_power() {
+            return;
+        }
         self.note_failure(slot, &reason);
         self.report(slot, DiskEvent::Unreadable { reason });
     }

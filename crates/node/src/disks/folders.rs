@@ -89,9 +89,14 @@ impl Folders {
         Ok(())
     }
 
+    pub fn allow_faults(&self) -> Result<()> {
+        ensure!(self.testing.fault_injection, "start the node with testing.fault_injection = true");
+        Ok(())
+    }
+
     /// Blocks. `disk` counts the configuration's disks, and `None` means all.
     pub fn inject(&self, disk: Option<usize>, fault: &Fault) -> Result<()> {
-        ensure!(self.testing.fault_injection, "start the node with testing.fault_injection = true");
+        self.allow_faults()?;
         let folders = self.folders.lock().clone();
         let root = match disk {
             Some(index) => &folders.get(index).context("the node has no such disk")?.path,
