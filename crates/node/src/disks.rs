@@ -22,7 +22,7 @@ use crate::api::{DiskHealth, DiskPhase};
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::{clock, process, threads};
+use crate::{clock, threads};
 
 pub struct Disks {
     owner: Owner,
@@ -137,9 +137,6 @@ impl Disks {
         let mut completions = Vec::new();
         loop {
             let worked = disk.work(lane, clock::now(), &mut completions);
-            if process::is_losing_power() {
-                return;
-            }
             for completion in &completions {
                 if let Completion::Failed { reason } = completion {
                     self.note_failure(slot, reason);
@@ -154,9 +151,6 @@ impl Disks {
     }
 
     fn give_up(&self, slot: DiskSlot, reason: String) {
-        if process::is_losing_power() {
-            return;
-        }
         self.note_failure(slot, &reason);
         self.report(slot, DiskEvent::Unreadable { reason });
     }

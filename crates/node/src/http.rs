@@ -110,8 +110,6 @@ async fn inject(State(node): Node, Json(injection): Json<Injection>) -> Result<J
 }
 
 async fn cut_power(node: Node, Json(()): Json<()>) -> Result<Json<()>, Refusal> {
-    node.folders.allow_faults().map_err(refuse)?;
-    process::lose_power();
     let done = inject(node, Json(Injection { disk: None, fault: Fault::LoseUnsynced })).await?;
     tokio::spawn(async {
         tokio::time::sleep(LAST_WORDS).await;

@@ -1,7 +1,6 @@
 //! What concerns the whole process: its log, its limits, and how it dies.
 
 use std::backtrace::Backtrace;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use tokio::signal::unix::{self, SignalKind};
@@ -31,17 +30,6 @@ fn raise_open_file_limit() -> u64 {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}
-
-static IS_LOSING_POWER: AtomicBool = AtomicBool::new(false);
-
-/// A machine that loses power reports nothing, though our disks fail a moment before we die.
-pub fn lose_power() {
-    IS_LOSING_POWER.store(true, Ordering::SeqCst);
-}
-
-pub fn is_losing_power() -> bool {
-    IS_LOSING_POWER.load(Ordering::SeqCst)
 }
 
 /// Ends as abruptly as in a power cut.

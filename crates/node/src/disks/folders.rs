@@ -89,14 +89,9 @@ impl Folders {
         Ok(())
     }
 
-    pub fn allow_faults(&self) -> Result<()> {
-        ensure!(self.testing.fault_injection, "start the node with testing.fault_injection = true");
-        Ok(())
-    }
-
     /// Blocks. `disk` counts the configuration's disks, and `None` means all.
     pub fn inject(&self, disk: Option<usize>, fault: &Fault) -> Result<()> {
-        self.allow_faults()?;
+        ensure!(self.testing.fault_injection, "start the node with testing.fault_injection = true");
         let folders = self.folders.lock().clone();
         let root = match disk {
             Some(index) => &folders.get(index).context("the node has no such disk")?.path,
