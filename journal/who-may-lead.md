@@ -17,7 +17,10 @@ The leader is, in this order (`crates/controller/src/rules/election.rs`):
    not known to be gone has reported. After 30 s two suffice. One does only if all others are gone.
 3. Otherwise nobody, and `hawser status` says for whom the partition waits.
 
-Gone means a failed or replaced disk, or a removed broker. A disk that opens behind its noted position,
+Gone means a replaced disk, a removed broker, or a failed disk whose broker still runs 5 s into the vacancy.
+At first any failed disk was gone, until a torture story lost records: a power cut made two brokers report
+their disks failed as they died, and the third, put back by a second, led alone.
+ A disk that opens behind its noted position,
 or admits to damage, holds nothing. Positions are noted every 2 s.
 
 Only reasoned about: trusting any restarted copy, since we sync before we acknowledge (one old disk

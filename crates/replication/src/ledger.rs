@@ -83,9 +83,10 @@ impl Ledger {
         if !self.is_sweep_due(expiry) {
             return;
         }
-        self.swept_at = Some(self.log_time);
+        // Going by the last search, so that one jump of a leader's clock forgets nobody.
+        let then = self.swept_at.replace(self.log_time).unwrap_or_default();
         let forgotten = self.producers.remove_where(|producer| {
-            self.log_time - producer.last_seen > expiry
+            then - producer.last_seen > expiry
                 && self.transactions.open_since(producer.id).is_none()
         });
         if forgotten.is_some() {

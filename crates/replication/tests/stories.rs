@@ -298,6 +298,10 @@ fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
 
     trio.wall = Timestamp::new(2 * DAY.as_millis() as i64);
     trio.commit(batch(8, 0, 0));
+    assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)), "the clock may only have jumped");
+
+    trio.wall = Timestamp::new(3 * DAY.as_millis() as i64);
+    trio.commit(batch(8, 0, 1));
     assert_eq!(trio.judge(&scan(1)), Verdict::Unverifiable);
     assert_eq!(trio.judge(&batch(9, 0, 1)), Verdict::OutOfOrder);
 }

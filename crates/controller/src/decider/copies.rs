@@ -1,7 +1,7 @@
 //! What brokers say about single copies: proposals, candidacies and figures.
 
 use hawser_model::NodeId;
-use hawser_model::metadata::{Member, Partition};
+use hawser_model::metadata::{DiskState, Member, Partition};
 use hawser_protocol::peer::control::{Candidate, CopyReport, Joiner, Proposal};
 
 use super::Decider;
@@ -51,7 +51,10 @@ impl Decider {
         let report =
             (opening, Report { position: candidate.position, complete: candidate.complete });
         let is_news = vacancy.reports.insert(candidate.copy, report) != Some(report);
-        if is_news || self.draft.view(id).is_out_of_patience() {
+        let has_failed =
+            |it: &Member| self.draft.cluster().disk_state(it) == Some(DiskState::Failed);
+        let any_failed = self.draft.partition(id).members.iter().any(has_failed);
+        if is_news || any_failed || self.draft.view(id).is_out_of_patience() {
             self.draft.review([id]);
         }
     }

@@ -21,6 +21,9 @@ use crate::ledger::{Decisions, Ledger};
 use crate::notes::{Note, Notes};
 use crate::rules::{self, Fitness, Report, Surroundings};
 
+/// Longer than it takes a controller, even one that has just started, to fence a dead broker.
+const OUTLIVING: Duration = Duration::from_secs(5);
+
 pub struct Draft {
     cluster: Cluster,
     notes: Notes,
@@ -243,8 +246,22 @@ impl Draft {
     }
 }
 
+impl View<'_> {
+    /// When power fails, disks often report errors just before their broker dies, and come back
+    /// with it. So a comparison passes over a failed disk only once its broker has outlived it.
+    fn may_return_from_failure(&self, member: &Member) -> bool {
+        let cluster = self.draft.cluster();
+        let is_live = cluster.broker(member.node).is_some_and(|it| it.state == BrokerState::Live);
+        let is_recent = self.vacancy.is_some_and(|it| self.draft.now - it.since < OUTLIVING);
+        cluster.disk_state(member) == Some(DiskState::Failed) && (is_recent || !is_live)
+    }
+}
+
 impl Surroundings for View<'_> {
     fn fitness(&self, member: &Member) -> Fitness {
+        if self.may_return_from_failure(member) {
+            return Fitness::Away;
+        }
         self.draft.fitness(place(member))
     }
 

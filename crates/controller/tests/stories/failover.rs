@@ -151,6 +151,36 @@ fn two_doubtful_copies_suffice_after_a_wait_but_one_never_does() {
 }
 
 #[test]
+fn a_disk_that_failed_as_its_broker_died_is_waited_for() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+    world.kill(A);
+    [B, C].into_iter().for_each(|id| world.disk(id, scans).state = DiskState::Failed);
+    world.run_for(seconds(1));
+    [B, C].into_iter().for_each(|id| world.kill(id));
+
+    world.start(A);
+    world.run_for(seconds(100));
+
+    assert_eq!(world.leader(scans), None);
+}
+
+#[test]
+fn a_failed_disk_is_passed_over_once_its_broker_has_outlived_it() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+    world.kill(A);
+    [B, C].into_iter().for_each(|id| world.disk(id, scans).state = DiskState::Failed);
+
+    world.start(A);
+    world.run_for(seconds(2));
+    assert_eq!(world.leader(scans), None);
+
+    world.run_for(seconds(5));
+    assert_eq!(world.leader(scans), Some(A));
+}
+
+#[test]
 fn when_two_copies_are_wiped_the_third_wins_only_if_it_was_a_holder() {
     for was_released in [false, true] {
         let mut world = World::with_brokers(3);
