@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_torture::nemesis::{CONTROLLERS, DiskAt, Disks, Fault, FileKind};
+use hawser_torture::nemesis::{CONTROLLERS, DiskAt, Disks, Fault, FileKind, Misbehaviour};
 use hawser_torture::record::Load;
 use hawser_torture::trial::Setup;
 
@@ -61,6 +61,26 @@ fn a_broker_with_older_disks_does_not_lead_though_it_is_first_back_after_a_black
         trial.lift(&rewind)?;
         trial.outage(seconds(5))?;
         trial.lift(&others)
+    })
+}
+
+#[test]
+fn a_broker_with_older_disks_waits_for_those_whose_disks_failed_as_they_went_down() -> Result<()> {
+    let rewind = Fault::Rewind { node: 1, from_clean_stop: false };
+    let disks = [(2, 0), (2, 1), (3, 0), (3, 1)].map(|(node, index)| DiskAt { node, index });
+    let kills = [2, 3].map(Fault::Kill);
+    tell(Setup::default(), |trial| {
+        trial.inject(&rewind)?;
+        trial.progress()?;
+        disks
+            .iter()
+            .try_for_each(|&disk| trial.inject(&Fault::Misbehave(disk, Misbehaviour::Eio)))?;
+        // Long enough for the failures to be reported.
+        trial.sleep(Duration::from_millis(200))?;
+        kills.iter().try_for_each(|kill| trial.inject(kill))?;
+        trial.lift(&rewind)?;
+        trial.outage(seconds(5))?;
+        kills.iter().try_for_each(|kill| trial.lift(kill))
     })
 }
 
