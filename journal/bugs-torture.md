@@ -49,10 +49,11 @@ power cut failed the disks a few milliseconds before it killed the process, and 
 for two brokers to report them. A failed disk counts as gone, so the third broker had nobody to be
 compared with; and it had been put back by one second, less than the controllers' note of its
 position is old. When the others returned intact they raised the alarm and kept their records, but
-the leader had given stale answers and went on to reuse offsets. The power cut is now silent, as a
-real one is. **The hole itself is open:** it takes two disks that really fail, and a third copy put
-back by a few seconds at most. Closing it means that a lone copy that crashed waits until the failed
-disks have been replaced, which would cost availability in a far commoner case.
+the leader had given stale answers and went on to reuse offsets. Our first thought was to make the power cut
+silent, which would only have hidden it: real disks also fail just before their machine does. A failed
+disk is now waited for while its broker is down ([who may lead](who-may-lead.md)).
+Test: `a_broker_with_older_disks_waits_for_those_whose_disks_failed_as_they_went_down`, which failed
+three times out of three before.
 
 ## In the harness, or in a client
 
