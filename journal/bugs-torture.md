@@ -71,6 +71,11 @@ Each of these first looked like a bug in the system.
   coordinator dies (its issues 5456 and 5511). The worker abandons the call and takes a new epoch.
 - librdkafka reports `NOT_COORDINATOR` on an offset fetch to the application, and the member read
   nothing more in that run. The worker subscribes again.
+- Java's new consumer once threw "Cannot set a new position without a valid current position" just
+  after a leader died. We take it for a race between the client's own threads, but did not prove that.
+  The worker then reads its partitions again from the start.
+- The workers outlived a harness that was killed, waiting for writers that could never finish. Ninety
+  of them were a good part of the load that we had blamed on others.
 
 ## Where the harness had no teeth
 

@@ -37,8 +37,11 @@ public class Worker {
 
         System.in.read();
         stopping = true;
-        for (Thread writer : writers) writer.join();
-        note("finished", "client", "java");
+        // On a thread of its own, so that a stuck writer cannot keep us alive once our input closes.
+        start("java", name -> {
+            for (Thread writer : writers) writer.join();
+            note("finished", "client", name);
+        });
         System.in.readAllBytes();
         Runtime.getRuntime().halt(0);
     }
@@ -182,7 +185,17 @@ public class Worker {
         while (true) {
             consumer.subscribe(List.of(SCANS), listener);
             long leaveAt = System.nanoTime() + Duration.ofSeconds(5 + random(20)).toNanos();
-            while (stopping || System.nanoTime() < leaveAt) poll(name, consumer);
+            while (stopping || System.nanoTime() < leaveAt) {
+                try {
+                    poll(name, consumer);
+                } catch (IllegalStateException error) {
+                    if (!error.getMessage().startsWith("Cannot set a new position")) throw error;
+                    // The new consumer's own threads can race at a change of leader, and the poll
+                    // may have dropped records. Reading it all again skips nothing.
+                    listener.onPartitionsAssigned(consumer.assignment());
+                    consumer.seekToBeginning(consumer.assignment());
+                }
+            }
             try {
                 consumer.unsubscribe();
             } catch (org.apache.kafka.common.errors.TimeoutException unanswered) {

@@ -239,6 +239,14 @@ def start(role, name, *arguments):
     return thread
 
 
+def finish(name, writers):
+    # If a writer is stuck, the log shows where.
+    faulthandler.dump_traceback_later(60)
+    for writer in writers:
+        writer.join()
+    note("finished", client=name)
+
+
 def main():
     writers = [start(produce, f"rdkafka-{number}") for number in range(PRODUCERS)]
     writers.append(start(lambda name: Clerk(name).run(), "rdkafka-clerk"))
@@ -249,11 +257,8 @@ def main():
 
     sys.stdin.readline()
     stopping.set()
-    # If a writer is stuck, the log shows where.
-    faulthandler.dump_traceback_later(60)
-    for writer in writers:
-        writer.join()
-    note("finished", client="rdkafka")
+    # On a thread of its own, so that a stuck writer cannot keep us alive once our input closes.
+    start(finish, "rdkafka", writers)
     sys.stdin.read()
     os._exit(0)
 
