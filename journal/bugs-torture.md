@@ -77,6 +77,13 @@ Each of these first looked like a bug in the system.
 - The workers outlived a harness that was killed, waiting for writers that could never finish. Ninety
   of them were a good part of the load that we had blamed on others.
 
+One more took a reproduction to pin down. With two brokers killed 11 ms apart, a librdkafka reader never read
+three partitions again. In 12 runs of 16 plain consumers, 8 got stuck. In each log that we read, the client's main
+thread fell silent for good just after it dropped a broker that had left the metadata with an
+`OffsetForLeaderEpoch` queued. Listing dead brokers for a while would avoid that, but would leave the request to
+time out, a minute by default, for every client. The worker now replaces a consumer whose main thread has stopped,
+at the same offsets. A consumer that the brokers merely fail to serve still fails the run.
+
 ## Where the harness had no teeth
 
 We built the real binary with bugs that the simulator plants, and two went uncaught.

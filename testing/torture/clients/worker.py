@@ -22,6 +22,7 @@ SCANS, LEDGER = "scans", "ledger"
 PRODUCERS, MEMBERS = 2, 2
 REQUEST_TIMEOUT_S = 2
 COORDINATOR_MOVED = (KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_NOT_AVAILABLE)
+DEADLOCKED_AFTER_S = 10
 
 COMMON = {
     "bootstrap.servers": sys.argv[1],
@@ -172,14 +173,40 @@ class Clerk:
         return not found.error
 
 
+class Reader:
+    """A consumer that can tell when librdkafka's main thread has deadlocked.
+
+    Version 2.16 can, when a broker leaves the metadata with an OffsetForLeaderEpoch still queued
+    for it. That thread reports statistics on a timer, whatever the brokers do or fail to do, so
+    their absence blames the client alone.
+    """
+
+    def __init__(self, settings):
+        self.pulse = time.monotonic()
+        self.consumer = Consumer(settings | {"statistics.interval.ms": 500, "stats_cb": self.beat})
+
+    def beat(self, _):
+        self.pulse = time.monotonic()
+
+    def is_alive(self):
+        return time.monotonic() - self.pulse < DEADLOCKED_AFTER_S
+
+    def abandon(self):
+        print("librdkafka's main thread has stopped; replacing the consumer", file=sys.stderr)
+        threading.Thread(target=self.consumer.close, daemon=True).start()
+
+
 def read_alone(name, topic):
     note("reader", reader=name, team=name, topic=topic)
     settings = {"group.id": name, "enable.auto.commit": False, "auto.offset.reset": "error"}
-    consumer = Consumer(READING | settings)
-    partitions = range(count_partitions(consumer, topic))
-    consumer.assign([TopicPartition(topic, partition, 0) for partition in partitions])
+    reader = Reader(READING | settings)
+    positions = dict.fromkeys(range(count_partitions(reader.consumer, topic)), 0)
     while True:
-        poll(name, consumer)
+        reader.consumer.assign([TopicPartition(topic, *it) for it in positions.items()])
+        while reader.is_alive():
+            poll(name, reader.consumer, positions)
+        reader.abandon()
+        reader = Reader(READING | settings)
 
 
 def read_in_group(name, group):
@@ -196,16 +223,20 @@ def read_in_group(name, group):
         "session.timeout.ms": 6000,
         "heartbeat.interval.ms": 1000,
     }
-    consumer = Consumer(READING | settings)
+    reader = Reader(READING | settings)
     while True:
-        consumer.subscribe([SCANS], on_assign=assigned)
-        while poll(name, consumer):
+        reader.consumer.subscribe([SCANS], on_assign=assigned)
+        while reader.is_alive() and poll(name, reader.consumer, {}):
             pass
-        # librdkafka does not ask again for the offsets that it missed, until it is reassigned.
-        consumer.unsubscribe()
+        if reader.is_alive():
+            # librdkafka does not ask again for the offsets that it missed, until it is reassigned.
+            reader.consumer.unsubscribe()
+        else:
+            reader.abandon()
+            reader = Reader(READING | settings)
 
 
-def poll(name, consumer):
+def poll(name, consumer, positions):
     """False if the group's coordinator had moved when it was asked for offsets."""
     message = consumer.poll(0.1)
     if message is None:
@@ -215,6 +246,7 @@ def poll(name, consumer):
             return False
         note("complaint", client=name, error=str(message.error()))
         return True
+    positions[message.partition()] = message.offset() + 1
     note(
         "read",
         reader=name,
