@@ -38,6 +38,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [The controller with 1,000 brokers](controller-at-scale.md)
 - [Pushing back on clients](pushing-back.md)
 - [How a broker's work is dealt to threads](threads.md)
+- [Large appends skip the journal](writing-once.md)
 
 ## Bugs, by what found them
 
