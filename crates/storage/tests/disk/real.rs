@@ -141,10 +141,17 @@ fn a_direct_read_of_a_file_that_is_growing_does_not_fail() {
     let writer = fs.create("growing", Access::Buffered).unwrap();
     let reader = fs.open("growing", Access::Direct).unwrap();
     std::thread::scope(|scope| {
-        let appends = scope.spawn(|| (0..200_000).try_for_each(|end| writer.write_at(end, b"x")));
-        let mut buffer = AlignedBuffer::default();
-        while !appends.is_finished() {
-            reader.read_at(0, buffer.get(1 << 20)).unwrap();
+        // Each read waits for the appends to be written back, so it is the reads that are counted.
+        let reads = scope.spawn(|| {
+            let mut buffer = AlignedBuffer::default();
+            (0..5000).try_for_each(|_| reader.read_at(0, buffer.get(1 << 20)).map(drop))
+        });
+        for end in (0..).take_while(|_| !reads.is_finished()) {
+            writer.write_at(end % 200_000, b"x").unwrap();
+            if end % 200_000 == 199_999 {
+                writer.resize(0).unwrap();
+            }
         }
+        reads.join().unwrap().unwrap();
     });
 }
