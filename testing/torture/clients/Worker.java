@@ -189,7 +189,8 @@ public class Worker {
                 try {
                     poll(name, consumer);
                 } catch (IllegalStateException error) {
-                    if (!error.getMessage().startsWith("Cannot set a new position")) throw error;
+                    if (!protocol.equals("consumer") || !error.getMessage().startsWith("Cannot set a new position")) throw error;
+                    error.printStackTrace();
                     // The new consumer's own threads can race at a change of leader, and the poll
                     // may have dropped records. Reading it all again skips nothing.
                     listener.onPartitionsAssigned(consumer.assignment());
