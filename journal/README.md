@@ -49,3 +49,4 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [What stock clients and real Kafka showed](bugs-stock-clients.md)
 - [Bugs found by storage's own tests](bugs-storage-tests.md)
 - [Bugs found by the torture harness](bugs-torture.md)
+- [Bugs in the test suite itself](bugs-test-suite.md)

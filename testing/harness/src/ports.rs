@@ -6,10 +6,11 @@
 //! so a killed node's port is still free when it comes back. All lie below the ephemeral range.
 
 use std::fs::File;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
 
 const PORTS: Range<u16> = 10_000..20_000;
 const BLOCK_PORTS: u16 = 20;
@@ -51,12 +52,23 @@ fn claim(block: u16) -> Option<File> {
     let path = format!("/tmp/.hawser-ports-{block}");
     let lock = File::open(&path).or_else(|_| File::create(&path)).ok()?;
     lock.try_lock().ok()?;
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    (block..block + BLOCK_PORTS).all(is_free).then_some(lock)
+    (block..block + BLOCK_PORTS).all(|port| probe(port).is_ok()).then_some(lock)
+}
+
+/// Binds and never listens. A process that another thread is starting has a copy of our socket
+/// until it execs, and only a socket that listens would keep the port from its owner meanwhile.
+fn probe(port: u16) -> rustix::io::Result<()> {
+    let socket = socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    bind(&socket, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, port))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+    use std::process::Command;
+    use std::thread;
+
     use super::*;
 
     #[test]
@@ -64,5 +76,28 @@ mod tests {
         let (first, second) = (Ports::reserve(45).unwrap(), Ports::reserve(45).unwrap());
         assert_eq!(first.range().len(), 45);
         assert!(first.range().all(|port| !second.range().contains(&port)));
+    }
+
+    #[test]
+    fn a_port_that_a_stranger_listens_on_is_not_free() {
+        let stranger = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        assert!(probe(stranger.local_addr().unwrap().port()).is_err());
+    }
+
+    #[test]
+    fn a_reserved_port_can_be_listened_on_while_other_threads_start_processes() {
+        thread::scope(|scope| {
+            let start_processes = || (0..100).for_each(|_| drop(Command::new("true").status()));
+            let others = [(); 4].map(|()| scope.spawn(start_processes));
+            // Each port is used once, since a child may inherit this test's listeners too.
+            let mut used = Vec::new();
+            while used.len() < 40 && !others.iter().all(|other| other.is_finished()) {
+                let ports = Ports::reserve(BLOCK_PORTS).unwrap();
+                for port in ports.range().rev() {
+                    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).unwrap();
+                }
+                used.push(ports);
+            }
+        });
     }
 }

@@ -85,12 +85,13 @@ fn a_bad_setting_is_refused_before_anything_is_written() -> Result<()> {
 #[test]
 fn a_taken_port_is_named_and_no_node_is_left_running() -> Result<()> {
     let (dir, ports) = (tempfile::tempdir()?, Ports::reserve(18)?);
-    let squatter = TcpListener::bind(("127.0.0.1", ports.base() + 1))?;
+    let taken = ports.base() + 1;
+    let squatter = TcpListener::bind(("127.0.0.1", taken))?;
     let mut up = hawser();
     up.args(["cluster", "up", "--detach", "--base-port", &ports.base().to_string(), "--dir"]);
     let complaint = complaint_of(up.arg(dir.path()));
     assert!(complaint.contains(&format!("listen on {}", squatter.local_addr()?)), "{complaint}");
-    drop(squatter);
-    assert!(ports.range().all(|port| TcpStream::connect(("127.0.0.1", port)).is_err()));
+    let answers = |&port: &u16| TcpStream::connect(("127.0.0.1", port)).is_ok();
+    assert_eq!(Vec::from_iter(ports.range().filter(answers)), [taken]);
     Ok(())
 }

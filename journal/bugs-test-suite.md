@@ -1,0 +1,16 @@
+# Bugs in the test suite itself
+
+A test that fails now and then teaches everyone to run it again. These did, or could have.
+
+## A reserved port was still taken
+
+One CI run failed with `EADDRINUSE`, binding a port that the harness had reserved a line earlier.
+
+The harness found out whether a port was free by listening on it and closing the socket. Tests run as
+threads of one process, and start other processes. Between its `clone` and its `exec`, a child has a
+copy of every socket, close-on-exec or not. So the probe could go on listening after we had closed it.
+
+With four threads starting `true` in a loop, a test that binds what it has reserved failed 90 runs of
+100. The probe now binds with `SO_REUSEADDR` and never listens, which stands in nobody's way: 0 of 300.
+The lock on a block of ports is inherited in the same way, but that only makes the next caller take
+another block. The failed test also expected its own listener to be gone once dropped; it now keeps it.
