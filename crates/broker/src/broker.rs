@@ -112,7 +112,7 @@ impl Broker {
 
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Connected { connection, client } => {
+            Event::Connected { connection, client, .. } => {
                 self.connections.open(connection, client, self.clock.now());
             }
             Event::Request { id, request } => self.serve(id, request),

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use hawser_access::User;
 use hawser_model::metadata::Address;
 use hawser_model::{NodeId, Nonce};
 use hawser_protocol::kafka::{Request, Response};
@@ -31,6 +32,7 @@ pub enum Event {
     Connected {
         connection: ConnectionId,
         client: IpAddr,
+        user: User,
     },
     /// A connection's requests come in order, without waiting for earlier answers.
     Request {

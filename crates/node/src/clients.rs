@@ -10,6 +10,7 @@ mod budget;
 mod connection;
 mod decode;
 mod frames;
+mod login;
 mod pipeline;
 
 use std::sync::Arc;
@@ -78,7 +79,6 @@ impl Clients {
         let Ok(stream) = TcpStream::from_std(stream) else { return };
         let (client, pipeline) = (seat.client, Arc::new(Pipeline::default()));
         self.pipelines.lock().insert(id, Arc::clone(&pipeline));
-        self.events.send(Event::Connected { connection: id, client });
 
         Connection { id, client, pipeline: &pipeline, clients: &self }.serve(stream).await;
         drop(seat);

@@ -7,6 +7,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use hawser_access::User;
 use hawser_broker::{ConnectionId, Event, RequestId};
 use hawser_protocol::kafka::{Header, Response};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -40,17 +41,19 @@ impl Connection<'_> {
         match &self.clients.tls {
             Some(tls) => Box::pin(self.serve_securely(tls, stream)).await,
             None => {
+                let Some(user) = self.log_in(&mut stream).await else { return };
                 let (input, output) = stream.split();
-                self.converse(input, output).await;
+                self.converse(user, input, output).await;
             }
         }
     }
 
     async fn serve_securely(&self, tls: &Tls, stream: TcpStream) {
         match tls.accept_client(stream).await {
-            Ok(stream) => {
+            Ok(mut stream) => {
+                let Some(user) = self.log_in(&mut stream).await else { return };
                 let (input, output) = tokio::io::split(stream);
-                self.converse(input, output).await;
+                self.converse(user, input, output).await;
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 self.clients.metrics.client_handshakes_failed.inc();
@@ -60,7 +63,17 @@ impl Connection<'_> {
         }
     }
 
-    async fn converse(&self, input: impl AsyncRead + Unpin, output: impl AsyncWrite + Unpin) {
+    async fn converse(
+        &self,
+        user: User,
+        input: impl AsyncRead + Unpin,
+        output: impl AsyncWrite + Unpin,
+    ) {
+        self.clients.events.send(Event::Connected {
+            connection: self.id,
+            client: self.client,
+            user,
+        });
         // In this order, an answer that is ready is written before the reader gives up on it.
         tokio::select! {
             biased;

@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_access::User;
 use hawser_broker::{Broker, ConnectionId, DiskEvent, DiskSlot, Effect, Event, Found, RequestId};
 use hawser_controller::{Controller, Store};
 use hawser_model::metadata::Cluster;
@@ -131,7 +132,10 @@ impl Rig {
         let leader = self.cluster().partition(id).and_then(|it| it.leading_member());
         let leader = leader.expect("it has a leader").node;
         let client = Ipv4Addr::LOCALHOST.into();
-        self.step_broker(leader, Some(Event::Connected { connection: CLIENT, client }));
+        self.step_broker(
+            leader,
+            Some(Event::Connected { connection: CLIENT, client, user: User::anonymous() }),
+        );
         self.write_on(leader, micros(BATCH_BYTES * 1_000_000 / bytes_per_s), 0);
     }
 

@@ -10,6 +10,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use hawser_access::User;
 use hawser_broker::{ConnectionId, Event, RequestId};
 use hawser_model::{Map, NodeId};
 use hawser_protocol::kafka::client::{self, Call};
@@ -136,7 +137,10 @@ impl Sim {
                 Session { client, node, life, closed: false, admitted: 0, exchanges, last_arrival };
             sim.connections.sessions.insert(id, session);
             let client = Ipv4Addr::LOCALHOST.into();
-            sim.tell_broker(node, Event::Connected { connection: id, client });
+            sim.tell_broker(
+                node,
+                Event::Connected { connection: id, client, user: User::anonymous() },
+            );
         });
     }
 
