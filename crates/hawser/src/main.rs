@@ -1,11 +1,14 @@
 //! The `hawser` command.
 
 mod cluster;
+mod consume;
 mod disk;
 mod fault;
+mod group;
 mod http;
 mod node;
 mod operate;
+mod produce;
 mod remote;
 mod show;
 mod status;
@@ -34,8 +37,14 @@ enum Command {
     Cluster(cluster::Command),
     /// Show brokers, disks, endangered partitions and moves
     Status(status::Arguments),
-    /// Create, list, describe or delete topics
+    /// Create, list, describe, change or delete topics
     Topic(topic::Arguments),
+    /// Write each line of standard input to a topic, exactly once
+    Produce(produce::Arguments),
+    /// Print a topic's records
+    Consume(consume::Arguments),
+    /// Show consumer groups and their lag, or move their offsets
+    Group(group::Arguments),
     #[command(flatten)]
     Operate(operate::Command),
     /// Compare the committed contents of every copy
@@ -66,6 +75,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cluster(command) => cluster::run(command)?,
         Command::Status(arguments) => return status::run(&arguments),
         Command::Topic(arguments) => topic::run(arguments)?,
+        Command::Produce(arguments) => produce::run(&arguments)?,
+        Command::Consume(arguments) => consume::run(&arguments)?,
+        Command::Group(arguments) => group::run(&arguments)?,
         Command::Operate(command) => operate::run(command)?,
         Command::Verify(arguments) => return verify::run(&arguments),
         Command::Disk(command) => disk::run(command)?,

@@ -1,6 +1,8 @@
 //! A running cluster, as the command line reaches it: through any broker's Kafka address.
 
+mod brokers;
 mod connection;
+mod partitions;
 
 use std::collections::BTreeMap;
 
@@ -14,7 +16,9 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
 
 use crate::http;
+pub use brokers::Brokers;
 pub use connection::{Connection, Resource};
+pub use partitions::{Isolation, Offsets, Position};
 
 const METADATA_VERSION: i16 = 12;
 
@@ -22,8 +26,8 @@ const METADATA_VERSION: i16 = 12;
 #[derive(clap::Args)]
 pub struct Target {
     /// The Kafka addresses of one or more brokers
-    #[arg(long, global = true, value_delimiter = ',', value_name = "HOST:PORT")]
-    #[arg(default_value = "127.0.0.1:9092")]
+    #[arg(long, short, global = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    #[arg(env = "HAWSER_BOOTSTRAP", default_value = "127.0.0.1:9092")]
     bootstrap: Vec<String>,
     /// Print JSON, one value to a line
     #[arg(long, global = true)]
@@ -31,11 +35,15 @@ pub struct Target {
 }
 
 impl Target {
+    fn connect(&self, address: &str) -> Result<Connection> {
+        Connection::open(address)
+    }
+
     /// Tries each address in turn, so that a command outlives the broker that it began with.
     fn with_any_broker<T>(&self, call: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
         let mut outcome = Err(anyhow!("give a broker's address with --bootstrap"));
         for address in &self.bootstrap {
-            outcome = Connection::open(address).and_then(|mut broker| call(&mut broker));
+            outcome = self.connect(address).and_then(|mut broker| call(&mut broker));
             if outcome.is_ok() {
                 break;
             }
@@ -56,7 +64,7 @@ impl Target {
         Ok(metadata)
     }
 
-    pub fn addresses(&self) -> Result<BTreeMap<BrokerId, String>> {
+    fn addresses(&self) -> Result<BTreeMap<BrokerId, String>> {
         let request = metadata_request(Some(Vec::new()));
         let brokers = self.with_any_broker(|it| it.call(&request, METADATA_VERSION))?.brokers;
         Ok(brokers.iter().map(|it| (it.node_id, join(&it.host, &it.port.to_string()))).collect())
@@ -106,7 +114,15 @@ pub fn id_of(topic: &MetadataResponseTopic) -> TopicId {
 
 /// Fails unless `code` means success.
 pub fn check(code: i16) -> Result<()> {
-    ErrorCode::try_from_code(code).map_or(Ok(()), |error| Err(anyhow!("{error}")))
+    ErrorCode::try_from_code(code).map_or(Ok(()), |error| Err(error.into()))
+}
+
+/// [`check`], in the broker's own words if it gave any.
+pub fn explain(code: i16, message: &Option<StrBytes>) -> Result<()> {
+    match message.as_ref().filter(|message| !message.is_empty()) {
+        Some(message) => check(code).with_context(|| message.to_string()),
+        None => check(code),
+    }
 }
 
 fn join(host: &str, port: &str) -> String {

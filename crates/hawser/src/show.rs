@@ -1,9 +1,10 @@
 //! Tables, sizes and lists, as people read them.
 
 use std::fmt::Display;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use comfy_table::{Table, presets};
+use hawser_model::Timestamp;
 use hawser_protocol::peer::admin::{MoveStatus, Place, PlannedMove};
 use indicatif::{DecimalBytes, HumanDuration};
 
@@ -19,6 +20,23 @@ pub fn table<const N: usize>(
 
 pub fn bytes(count: u64) -> String {
     DecimalBytes(count).to_string()
+}
+
+pub fn date(time: Timestamp) -> String {
+    /// The last that RFC 3339 can write, in the year 9999.
+    const LATEST_MS: u64 = 253_402_300_799_999;
+    match u64::try_from(time.get()) {
+        Ok(ms @ ..=LATEST_MS) => {
+            humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(ms)).to_string()
+        }
+        _ => time.to_string(),
+    }
+}
+
+/// Reads `NAME=VALUE`.
+pub fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
 }
 
 pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {

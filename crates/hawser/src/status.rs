@@ -1,7 +1,7 @@
 //! `hawser status`: brokers, disks, endangered partitions and moves, and what each waits for.
 
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hawser_model::metadata::{BrokerState, DiskState};
@@ -14,7 +14,9 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
-#[command(after_help = "Exit code: 0 healthy, 2 degraded, 3 some partition takes no writes.")]
+#[command(
+    after_help = "Exit code: 0 healthy, 1 no answer, 2 degraded, 3 some partition takes no writes."
+)]
 pub struct Arguments {
     #[command(flatten)]
     target: Target,
@@ -22,8 +24,11 @@ pub struct Arguments {
     #[arg(long)]
     disks: bool,
     /// Show it again every second
-    #[arg(long)]
+    #[arg(long, short)]
     watch: bool,
+    /// Return only once the cluster is healthy, or after this long, such as 10m
+    #[arg(long, value_name = "TIME", conflicts_with = "watch")]
+    wait: Option<humantime::Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,9 +38,9 @@ enum Health {
     Unavailable = 3,
 }
 
-pub fn run(Arguments { target, disks, watch }: &Arguments) -> Result<ExitCode> {
+pub fn run(Arguments { target, disks, watch, wait }: &Arguments) -> Result<ExitCode> {
     if !watch {
-        let status = target.status()?;
+        let status = once_healthy(target, wait.map_or(Duration::ZERO, Duration::from))?;
         target.print(&status, |status| describe(status, *disks));
         return Ok(ExitCode::from(health(&status) as u8));
     }
@@ -45,6 +50,24 @@ pub fn run(Arguments { target, disks, watch }: &Arguments) -> Result<ExitCode> {
                 target.print(&status, |it| CLEAR_SCREEN.to_owned() + &describe(it, *disks))
             }
             Err(error) => eprintln!("{error:#}"),
+        }
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+}
+
+/// The first status that is healthy, or the last when patience runs out.
+fn once_healthy(target: &Target, patience: Duration) -> Result<Status> {
+    let (began, mut last_said) = (Instant::now(), String::new());
+    loop {
+        let reason = match target.status() {
+            outcome if began.elapsed() >= patience => return outcome,
+            Ok(status) if matches!(health(&status), Health::Healthy) => return Ok(status),
+            Ok(status) => summary(&status).trim_end().replace('\n', ". "),
+            Err(error) => format!("{error:#}"),
+        };
+        if reason != last_said {
+            eprintln!("waiting: {reason}");
+            last_said = reason;
         }
         std::thread::sleep(WATCH_INTERVAL);
     }

@@ -1,11 +1,13 @@
-//! `hawser topic`: creates, lists, describes and deletes topics.
+//! `hawser topic`: creates, lists, describes, changes and deletes topics.
 
-use anyhow::{Context, Result, bail};
+mod settings;
+
+use anyhow::{Result, anyhow, bail};
 use hawser_protocol::kafka::messages::BrokerId;
-use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
+use hawser_protocol::peer::admin::{Growth, Layout, NewTopic, Reply, Request};
 use serde::Serialize;
 
-use crate::remote::{self, Target};
+use crate::remote::{self, Brokers, Position, Target};
 use crate::show;
 
 #[derive(clap::Args)]
@@ -21,18 +23,29 @@ enum Command {
     /// Create a topic
     Create {
         name: String,
-        #[arg(long)]
+        /// [default: the cluster's]
+        #[arg(long, short)]
         partitions: Option<u32>,
-        #[arg(long)]
+        /// Of each partition [default: the cluster's]
+        #[arg(long, short)]
         copies: Option<u16>,
         /// A topic setting, under Kafka's name
-        #[arg(long = "set", value_name = "KEY=VALUE")]
-        settings: Vec<String>,
+        #[arg(long = "set", value_name = "KEY=VALUE", value_parser = show::parse_pair)]
+        settings: Vec<(String, String)>,
     },
     /// List the topics
     List,
-    /// Show who holds and leads each partition
+    /// Show each partition's offsets, and who holds and leads it
     Describe { name: String },
+    /// Show a topic's settings, or change them
+    Settings(settings::Arguments),
+    /// Add partitions. Most keys will then belong to another partition than before
+    Grow {
+        name: String,
+        /// How many it is to have in all
+        #[arg(long, short)]
+        partitions: u32,
+    },
     /// Delete a topic and all its records
     Delete { name: String },
 }
@@ -51,16 +64,14 @@ struct Described {
     epoch: i32,
     brokers: Vec<i32>,
     in_sync: Vec<i32>,
+    start: Option<i64>,
+    end: Option<i64>,
 }
 
 pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
     match command {
         Command::Create { name, partitions, copies, settings } => {
-            let settings = settings.iter().map(|setting| {
-                let (key, value) = setting.split_once('=').context("write --set as KEY=VALUE")?;
-                Ok((key.to_owned(), value.to_owned()))
-            });
-            let settings = settings.collect::<Result<_>>()?;
+            let settings = settings.into_iter().collect();
             create(
                 &target,
                 NewTopic { name, layout: Layout::Counts { partitions, copies }, settings },
@@ -68,6 +79,8 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
         }
         Command::List => list(&target),
         Command::Describe { name } => describe(&target, &name),
+        Command::Settings(asked) => settings::run(&target, asked),
+        Command::Grow { name, partitions } => grow(&target, &name, partitions),
         Command::Delete { name } => delete(&target, &name),
     }
 }
@@ -76,7 +89,7 @@ fn create(target: &Target, topic: NewTopic) -> Result<()> {
     let name = &topic.name.clone();
     let reply = target.ask(&Request::CreateTopics { topics: vec![topic], validate_only: false })?;
     let Reply::Created(results) = &reply else { bail!("unexpected answer: {reply:?}") };
-    let created = results[0].as_ref().map_err(|it| anyhow::anyhow!("{}", it.message))?;
+    let created = results[0].as_ref().map_err(|it| anyhow!("{}", it.message))?;
     let (partitions, copies) = (created.partitions as usize, created.copies.into());
     target.print(&Listed { name, partitions, copies }, |_| {
         format!("Created {name}: {partitions} partition(s), {copies} copies of each.")
@@ -101,29 +114,51 @@ fn list(target: &Target) -> Result<()> {
 
 fn describe(target: &Target, name: &str) -> Result<()> {
     let numbers = |ids: Vec<BrokerId>| ids.into_iter().map(|id| id.0).collect();
+    let mut brokers = Brokers::of(target)?;
+    let starts = brokers.survey(name, Position::Start)?;
+    let ends = brokers.survey(name, Position::END)?;
     let partitions = target.topic(name)?.partitions.into_iter().map(|it| Described {
         partition: it.partition_index,
         leader: Some(it.leader_id.0).filter(|&id| id >= 0),
         epoch: it.leader_epoch,
         brokers: numbers(it.replica_nodes),
         in_sync: numbers(it.isr_nodes),
+        start: starts.get(&it.partition_index).copied(),
+        end: ends.get(&it.partition_index).copied(),
     });
     target.print(&partitions.collect::<Vec<_>>(), |partitions| {
         let rows = partitions.iter().map(|it| {
             let (index, epoch) = (it.partition.to_string(), it.epoch.to_string());
-            [index, show::list(it.leader), epoch, show::list(&it.brokers), show::list(&it.in_sync)]
+            let [brokers, in_sync] = [&it.brokers, &it.in_sync].map(show::list);
+            let [start, end] = [it.start, it.end].map(show::list);
+            [index, show::list(it.leader), epoch, brokers, in_sync, start, end]
         });
-        show::table(["PARTITION", "LEADER", "EPOCH", "BROKERS", "IN SYNC"], rows)
+        show::table(["PARTITION", "LEADER", "EPOCH", "BROKERS", "IN SYNC", "START", "END"], rows)
     });
     Ok(())
 }
 
 fn delete(target: &Target, name: &str) -> Result<()> {
-    let reply = target.ask(&Request::DeleteTopics(vec![remote::id_of(&target.topic(name)?)]))?;
-    let Reply::Each(results) = &reply else { bail!("unexpected answer: {reply:?}") };
-    if let Err(rejection) = &results[0] {
-        bail!("{}", rejection.message);
-    }
+    change(target, &Request::DeleteTopics(vec![remote::id_of(&target.topic(name)?)]))?;
     target.print(&serde_json::json!({ "deleted": name }), |_| format!("Deleted {name}."));
     Ok(())
+}
+
+fn grow(target: &Target, name: &str, total: u32) -> Result<()> {
+    let growth = Growth { topic: remote::id_of(&target.topic(name)?), total, assigned: None };
+    change(target, &Request::CreatePartitions { topics: vec![growth], validate_only: false })?;
+    target.print(&serde_json::json!({ "name": name, "partitions": total }), |_| {
+        format!("{name} has {total} partitions now.")
+    });
+    Ok(())
+}
+
+/// Puts a request about one topic to the controller.
+fn change(target: &Target, request: &Request) -> Result<()> {
+    match target.ask(request)? {
+        Reply::Each(mut results) if results.len() == 1 => {
+            results.remove(0).map_err(|rejection| anyhow!(rejection.message))
+        }
+        reply => bail!("unexpected answer: {reply:?}"),
+    }
 }

@@ -20,7 +20,7 @@ use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, ListOffsetsReques
 use indicatif::ProgressBar;
 use serde::Serialize;
 
-use crate::remote::{self, Connection, Resource, Target};
+use crate::remote::{self, Brokers, Connection, Resource, Target};
 use crate::show;
 
 /// Asks a broker for its own copy, whether it leads or not.
@@ -61,12 +61,12 @@ pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
         let name = remote::name_of(topic);
         let (mut partitions, mut brokers) = (topic.partitions.clone(), Brokers::of(target)?);
         for index in 0..partitions.len() {
-            let mut outcome = brokers.compare(name, &partitions[index]);
+            let mut outcome = compare(&mut brokers, name, &partitions[index]);
             for _ in 1..TRIES {
                 if outcome.is_err() {
                     std::thread::sleep(RETRY_AFTER);
                     (partitions, brokers) = (target.topic(name)?.partitions, Brokers::of(target)?);
-                    outcome = brokers.compare(name, &partitions[index]);
+                    outcome = compare(&mut brokers, name, &partitions[index]);
                 }
             }
             report.add(format!("{name}-{index}"), &partitions[index], outcome);
@@ -107,11 +107,6 @@ impl Report {
     }
 }
 
-struct Brokers {
-    addresses: BTreeMap<BrokerId, String>,
-    open: BTreeMap<BrokerId, Connection>,
-}
-
 /// One copy, read from start to end.
 struct Cursor {
     broker: BrokerId,
@@ -119,49 +114,39 @@ struct Cursor {
     batches: VecDeque<Batch>,
 }
 
-impl Brokers {
-    fn of(target: &Target) -> Result<Self> {
-        Ok(Self { addresses: target.addresses()?, open: BTreeMap::new() })
-    }
-
-    fn connection(&mut self, id: BrokerId) -> Result<&mut Connection> {
-        if !self.open.contains_key(&id) {
-            let address = self.addresses.get(&id).context("its leader or a copy is down")?;
-            self.open.insert(id, Connection::open(address)?);
+fn compare(
+    brokers: &mut Brokers,
+    topic: &str,
+    partition: &MetadataResponsePartition,
+) -> Result<Finding> {
+    let (name, index) = (TopicName(topic.to_owned().into()), partition.partition_index);
+    let leader = brokers.connection(partition.leader_id)?;
+    let policy = leader.setting(Resource::Topic, topic, "cleanup.policy")?;
+    let is_compacted = policy.is_some_and(|policy| policy.contains("compact"));
+    let start = offset(leader, &name, index, EARLIEST)?;
+    let end = offset(leader, &name, index, LATEST)?;
+    let cursor = |&broker| Cursor { broker, next: start, batches: VecDeque::new() };
+    let mut cursors: Vec<_> = partition.isr_nodes.iter().map(cursor).collect();
+    let mut bytes = 0;
+    loop {
+        for cursor in cursors.iter_mut().filter(|it| it.batches.is_empty() && it.next < end) {
+            let fetched = fetch(brokers.connection(cursor.broker)?, &name, index, cursor.next)?;
+            cursor.batches = Batch::parse_all(fetched.records.unwrap_or_default())?.into();
+            let last = cursor.batches.back().context("a copy lags")?;
+            cursor.next = last.header.end();
+            cursor.batches.retain(|batch| batch.header.base < end);
+            bytes += cursor.batches.iter().map(Batch::size).sum::<usize>() as u64;
         }
-        Ok(self.open.get_mut(&id).expect("it was just opened"))
-    }
-
-    fn compare(&mut self, topic: &str, partition: &MetadataResponsePartition) -> Result<Finding> {
-        let (name, index) = (TopicName(topic.to_owned().into()), partition.partition_index);
-        let leader = self.connection(partition.leader_id)?;
-        let policy = leader.setting(Resource::Topic, topic, "cleanup.policy")?;
-        let is_compacted = policy.is_some_and(|policy| policy.contains("compact"));
-        let start = offset(leader, &name, index, EARLIEST)?;
-        let end = offset(leader, &name, index, LATEST)?;
-        let cursor = |&broker| Cursor { broker, next: start, batches: VecDeque::new() };
-        let mut cursors: Vec<_> = partition.isr_nodes.iter().map(cursor).collect();
-        let mut bytes = 0;
-        loop {
-            for cursor in cursors.iter_mut().filter(|it| it.batches.is_empty() && it.next < end) {
-                let fetched = fetch(self.connection(cursor.broker)?, &name, index, cursor.next)?;
-                cursor.batches = Batch::parse_all(fetched.records.unwrap_or_default())?.into();
-                let last = cursor.batches.back().context("a copy lags")?;
-                cursor.next = last.header.end();
-                cursor.batches.retain(|batch| batch.header.base < end);
-                bytes += cursor.batches.iter().map(Batch::size).sum::<usize>() as u64;
-            }
-            let fronts = cursors.iter().filter_map(|cursor| cursor.batches.front());
-            let Some(base) = fronts.map(|batch| batch.header.base).min() else {
-                return Ok(Finding::Agree { bytes });
-            };
-            let found = cursors.iter_mut().filter_map(|cursor| {
-                Some((cursor.broker, cursor.batches.pop_front_if(|it| it.header.base == base)?))
-            });
-            let found: Vec<_> = found.collect();
-            if let Some(how) = difference(&found, cursors.len(), is_compacted)? {
-                return Ok(Finding::Differ(format!("at offset {base}, {how}")));
-            }
+        let fronts = cursors.iter().filter_map(|cursor| cursor.batches.front());
+        let Some(base) = fronts.map(|batch| batch.header.base).min() else {
+            return Ok(Finding::Agree { bytes });
+        };
+        let found = cursors.iter_mut().filter_map(|cursor| {
+            Some((cursor.broker, cursor.batches.pop_front_if(|it| it.header.base == base)?))
+        });
+        let found: Vec<_> = found.collect();
+        if let Some(how) = difference(&found, cursors.len(), is_compacted)? {
+            return Ok(Finding::Differ(format!("at offset {base}, {how}")));
         }
     }
 }

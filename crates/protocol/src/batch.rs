@@ -16,7 +16,7 @@ mod record;
 pub use build::Builder;
 pub use check::{Allowance, Invalid};
 pub use compression::Compression;
-pub use record::{Record, Records};
+pub use record::{Record, RecordHeader, Records};
 
 use bytes::{Buf, BufMut, Bytes};
 use hawser_model::{

@@ -1,6 +1,7 @@
 //! The binary as its users meet it: real processes, sockets, signals and folders.
 
 mod client;
+mod command_line;
 mod connections;
 mod disks;
 mod local_cluster;

@@ -3,7 +3,7 @@
 use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
 
 use super::layout::{self, Fields};
-use super::{Compression, Outcome, Stamp, Submitted, record};
+use super::{Compression, Outcome, RecordHeader, Stamp, Submitted, record};
 
 #[derive(Clone, Debug)]
 pub struct Builder {
@@ -52,12 +52,22 @@ impl Builder {
     }
 
     pub fn push(&mut self, time: Timestamp, key: Option<&[u8]>, value: Option<&[u8]>) {
+        self.push_with_headers(time, key, value, &[]);
+    }
+
+    pub fn push_with_headers(
+        &mut self,
+        time: Timestamp,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        headers: &[RecordHeader],
+    ) {
         let fields = &mut self.fields;
         if fields.count == 0 {
             fields.base_timestamp = time;
         }
         let timestamp_delta = time.get().wrapping_sub(fields.base_timestamp.get());
-        record::write(&mut self.records, timestamp_delta, fields.count, [key, value]);
+        record::write(&mut self.records, timestamp_delta, fields.count, [key, value], headers);
         fields.max_timestamp = fields.max_timestamp.max(time);
         fields.last_offset_delta = fields.count;
         fields.count += 1;

@@ -23,6 +23,18 @@ pub struct Record<'a> {
     pub encoded: &'a [u8],
 }
 
+/// A header's name, and its value if it has one.
+pub type RecordHeader<'a> = (&'a [u8], Option<&'a [u8]>);
+
+impl<'a> Record<'a> {
+    pub fn headers(&self) -> Vec<RecordHeader<'a>> {
+        let mut headers = Vec::new();
+        read_with_headers(&mut &*self.encoded, |name, value| headers.push((name, value)))
+            .expect("it was read once before");
+        headers
+    }
+}
+
 /// A batch's records, decompressed and known to be well formed.
 #[derive(Clone, Debug)]
 pub struct Records {
@@ -124,10 +136,17 @@ impl<Field> Parsed<Field> {
 }
 
 pub fn read<S: Source>(source: &mut S) -> Result<Parsed<S::Field>, Invalid> {
+    read_with_headers(source, |_, _| {})
+}
+
+fn read_with_headers<S: Source>(
+    source: &mut S,
+    on_header: impl FnMut(S::Field, Option<S::Field>),
+) -> Result<Parsed<S::Field>, Invalid> {
     let mut record = Within { source, bytes_left: MAX_VARINT_BYTES };
     let length = record.int().ok_or(Invalid::Count)?;
     record.bytes_left = length.try_into().map_err(|_| Invalid::Record)?;
-    record.parse().filter(|_| record.bytes_left == 0).ok_or(Invalid::Record)
+    record.parse(on_header).filter(|_| record.bytes_left == 0).ok_or(Invalid::Record)
 }
 
 /// Clients refuse a longer one where 32 bits are expected, even if its value is small.
@@ -140,14 +159,16 @@ struct Within<'a, S> {
 }
 
 impl<S: Source> Within<'_, S> {
-    fn parse(&mut self) -> Option<Parsed<S::Field>> {
+    fn parse(
+        &mut self,
+        mut on_header: impl FnMut(S::Field, Option<S::Field>),
+    ) -> Option<Parsed<S::Field>> {
         let _attributes = self.byte()?;
         let timestamp_delta = varint::read_signed(|| self.byte())?;
         let offset_delta = self.int()?.try_into().ok()?;
         let (key, value) = (self.nullable_field()?, self.nullable_field()?);
         for _header in 0..u32::try_from(self.int()?).ok()? {
-            let _name = self.nullable_field()??;
-            let _value = self.nullable_field()?;
+            on_header(self.nullable_field()??, self.nullable_field()?);
         }
         Some(Parsed { timestamp_delta, offset_delta, key, value })
     }
@@ -173,28 +194,33 @@ impl<S: Source> Within<'_, S> {
     }
 }
 
-/// Writes a record without headers.
 pub fn write(
     out: &mut Vec<u8>,
     timestamp_delta: i64,
     offset_delta: i32,
     key_and_value: [Option<&[u8]>; 2],
+    headers: &[RecordHeader],
 ) {
-    const ATTRIBUTES_AND_HEADER_COUNT_BYTES: usize = 2;
+    const ATTRIBUTES_BYTES: usize = 1;
     let wire_length = |field: Option<&[u8]>| field.map_or(-1, |bytes| bytes.len() as i64);
     let size = |field| varint::signed_size(wire_length(field)) + field.map_or(0, <[u8]>::len);
-    let length = ATTRIBUTES_AND_HEADER_COUNT_BYTES
+    let put = |out: &mut Vec<u8>, field: Option<&[u8]>| {
+        varint::write_signed(out, wire_length(field));
+        out.put_slice(field.unwrap_or_default());
+    };
+    let header_fields = headers.iter().flat_map(|&(name, value)| [Some(name), value]);
+    let length = ATTRIBUTES_BYTES
         + varint::signed_size(timestamp_delta)
         + varint::signed_size(offset_delta.into())
-        + key_and_value.into_iter().map(size).sum::<usize>();
+        + key_and_value.into_iter().map(size).sum::<usize>()
+        + varint::signed_size(headers.len() as i64)
+        + header_fields.clone().map(size).sum::<usize>();
 
     varint::write_signed(out, length as i64);
     out.put_u8(0);
     varint::write_signed(out, timestamp_delta);
     varint::write_signed(out, offset_delta.into());
-    for field in key_and_value {
-        varint::write_signed(out, wire_length(field));
-        out.put_slice(field.unwrap_or_default());
-    }
-    out.put_u8(0);
+    key_and_value.into_iter().for_each(|field| put(out, field));
+    varint::write_signed(out, headers.len() as i64);
+    header_fields.for_each(|field| put(out, field));
 }

@@ -1,0 +1,189 @@
+//! `hawser consume`: prints a topic's records.
+//!
+//! # Invariant
+//!
+//! Each record is printed once and in its partition's order, whoever leads meanwhile. A group's
+//! offsets are committed only after the records before them have been printed.
+
+mod aborted;
+mod format;
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hawser_protocol::batch::Batch;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
+use hawser_protocol::kafka::messages::fetch_response::PartitionData;
+use hawser_protocol::kafka::messages::{FetchRequest, TopicName};
+
+use self::aborted::Aborted;
+use self::format::Format;
+use crate::group::Group;
+use crate::remote::{self, Brokers, Isolation, Offsets, Position, Target};
+
+const FETCH_VERSION: i16 = 12;
+const PARTITION_FETCH_BYTES: i32 = 1 << 20;
+const FETCH_BYTES: i32 = 8 << 20;
+/// One thread asks every leader in turn, so it waits here and not at any of them.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+#[command(after_help = "Example: hawser consume scans --from -5 --format '%p:%o %k %v'")]
+pub struct Arguments {
+    #[command(flatten)]
+    target: Target,
+    topic: String,
+    #[arg(long, short, default_value = "start", allow_negative_numbers = true)]
+    #[arg(value_name = "POSITION", help = format!("Where to begin: {}", Position::HELP))]
+    from: Position,
+    /// Stop at this position, such as `end` [default: wait for more]
+    #[arg(long, short, value_name = "POSITION", allow_negative_numbers = true)]
+    until: Option<Position>,
+    /// Stop after this many records
+    #[arg(long, short = 'n')]
+    count: Option<u64>,
+    /// [default: all]
+    #[arg(long = "partition", short, value_delimiter = ',', value_name = "PARTITION")]
+    partitions: Vec<u32>,
+    /// Go on from this group's offsets, and commit them. It must have no members
+    #[arg(long, short)]
+    group: Option<String>,
+    /// Also show open and aborted transactions
+    #[arg(long)]
+    uncommitted: bool,
+    /// %v value, %k key, %p partition, %o offset, %d date, %h headers, %t tab, %% percent
+    #[arg(long, default_value = "%v", conflicts_with = "json")]
+    format: Format,
+}
+
+struct Reader<'a> {
+    asked: &'a Arguments,
+    isolation: Isolation,
+    next: Offsets,
+    /// Empty if there is no end.
+    ends: Offsets,
+    records_left: u64,
+}
+
+pub fn run(asked: &Arguments) -> Result<()> {
+    let (topic, mut brokers) = (&asked.topic, Brokers::of(&asked.target)?);
+    let mut reader = Reader::new(asked, &mut brokers)?;
+    let group = asked.group.as_deref().map(Group);
+    if let Some(group) = &group {
+        group.ensure_empty(&mut brokers)?;
+        let mut committed = group.offsets(&mut brokers)?.remove(topic).unwrap_or_default();
+        committed.retain(|index, _| reader.next.contains_key(index));
+        reader.next.extend(committed);
+    }
+    while !reader.unfinished().is_empty() {
+        let (before, mut text) = (reader.next.clone(), Vec::new());
+        let outcome = brokers.persist(|brokers| reader.read(brokers, &mut text));
+        io::stdout().write_all(&text)?;
+        outcome?;
+        match &group {
+            _ if reader.next == before => std::thread::sleep(POLL_INTERVAL),
+            Some(group) => group.commit(&mut brokers, topic, &reader.next)?,
+            None => {}
+        }
+    }
+    Ok(())
+}
+
+impl<'a> Reader<'a> {
+    fn new(asked: &'a Arguments, brokers: &mut Brokers) -> Result<Self> {
+        let isolation =
+            if asked.uncommitted { Isolation::Everything } else { Isolation::Committed };
+        let partitions = brokers.choose(&asked.topic, &asked.partitions)?;
+        let mut locate = |position| {
+            brokers.persist(|it| it.locate(&asked.topic, &partitions, position, isolation))
+        };
+        let (next, ends) = (locate(asked.from)?, asked.until.map(locate).transpose()?);
+        let records_left = asked.count.unwrap_or(u64::MAX);
+        Ok(Self { asked, isolation, next, ends: ends.unwrap_or_default(), records_left })
+    }
+
+    fn unfinished(&self) -> Vec<i32> {
+        self.next.keys().copied().filter(|index| !self.is_finished(*index)).collect()
+    }
+
+    fn is_finished(&self, index: i32) -> bool {
+        self.records_left == 0 || self.next[&index] >= self.end(index)
+    }
+
+    fn end(&self, index: i32) -> i64 {
+        self.ends.get(&index).copied().unwrap_or(i64::MAX)
+    }
+
+    /// Asks each leader once.
+    fn read(&mut self, brokers: &mut Brokers, text: &mut Vec<u8>) -> Result<()> {
+        let topic = &self.asked.topic;
+        for (leader, indexes) in brokers.by_leader(topic, self.unfinished())? {
+            let answer = brokers.call(leader, &self.request(&indexes), FETCH_VERSION)?;
+            remote::check(answer.error_code)?;
+            for fetched in answer.responses.into_iter().flat_map(|it| it.partitions) {
+                let index = fetched.partition_index;
+                if fetched.error_code == ErrorCode::OffsetOutOfRange.code() {
+                    self.skip_what_is_gone(brokers, index)?;
+                } else {
+                    self.take(fetched, text).with_context(|| format!("{topic}-{index}"))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn request(&self, indexes: &[i32]) -> FetchRequest {
+        let wanted = indexes.iter().map(|&index| {
+            let partition = FetchPartition::default().with_partition(index);
+            partition
+                .with_fetch_offset(self.next[&index])
+                .with_partition_max_bytes(PARTITION_FETCH_BYTES)
+        });
+        let topic = FetchTopic::default().with_topic(TopicName(self.asked.topic.clone().into()));
+        FetchRequest::default()
+            .with_isolation_level(self.isolation as i8)
+            .with_max_bytes(FETCH_BYTES)
+            .with_topics(vec![topic.with_partitions(wanted.collect())])
+    }
+
+    fn skip_what_is_gone(&mut self, brokers: &mut Brokers, index: i32) -> Result<()> {
+        let (topic, wanted) = (&self.asked.topic, self.next[&index]);
+        let position = Position::Offset(wanted.unsigned_abs());
+        let nearest = brokers.locate(topic, &[index], position, self.isolation)?[&index];
+        eprintln!("{topic}-{index} has no offset {wanted}; going on from {nearest}");
+        self.next.insert(index, nearest);
+        Ok(())
+    }
+
+    fn take(&mut self, fetched: PartitionData, text: &mut Vec<u8>) -> Result<()> {
+        remote::check(fetched.error_code)?;
+        let index = fetched.partition_index;
+        let mut aborted = Aborted::new(fetched.aborted_transactions.unwrap_or_default());
+        for batch in Batch::parse_all(fetched.records.unwrap_or_default())? {
+            if aborted.shows(&batch.header) {
+                self.print(index, &batch, text)?;
+            }
+            if self.is_finished(index) {
+                break;
+            }
+            self.next.insert(index, batch.header.end().to_wire().min(self.end(index)));
+        }
+        Ok(())
+    }
+
+    fn print(&mut self, index: i32, batch: &Batch, text: &mut Vec<u8>) -> Result<()> {
+        let (records, wanted) = (batch.records()?, self.next[&index]..self.end(index));
+        let records = records.iter().filter(|record| wanted.contains(&record.offset.to_wire()));
+        for record in records.take(self.records_left as usize) {
+            match self.asked.target.json {
+                true => format::write_json(index, &record, text),
+                false => self.asked.format.write(index, &record, text),
+            }
+            self.records_left -= 1;
+            self.next.insert(index, record.offset.to_wire() + 1);
+        }
+        Ok(())
+    }
+}

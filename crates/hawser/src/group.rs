@@ -1,0 +1,164 @@
+//! `hawser group`: lists, describes, rewinds and deletes consumer groups.
+
+mod coordinator;
+mod lag;
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use hawser_protocol::kafka::messages::ListGroupsRequest;
+use serde::Serialize;
+use serde_json::json;
+
+pub use self::coordinator::Group;
+use self::lag::Report;
+use crate::remote::{self, Brokers, Isolation, Position, Target};
+use crate::show;
+
+const LIST_GROUPS_VERSION: i16 = 4;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    target: Target,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the groups, and how far behind each is
+    List,
+    /// Show each partition's offset, lag and reader
+    Describe { group: String },
+    /// Move the offsets of a group that has no members
+    Reset(Reset),
+    /// Forget a group that has no members, and its offsets
+    Delete { group: String },
+}
+
+#[derive(clap::Args)]
+struct Reset {
+    group: String,
+    #[arg(long, value_name = "POSITION", allow_negative_numbers = true, help = Position::HELP)]
+    to: Position,
+    /// [default: all in which it has offsets]
+    #[arg(long = "topic", short, value_delimiter = ',', value_name = "TOPIC")]
+    topics: Vec<String>,
+    /// [default: all]
+    #[arg(long = "partition", short, value_delimiter = ',', value_name = "PARTITION")]
+    #[arg(requires = "topics")]
+    partitions: Vec<u32>,
+    /// Show what would be done, and do nothing
+    #[arg(long)]
+    plan: bool,
+}
+
+#[derive(Serialize)]
+struct Listed {
+    group: String,
+    state: String,
+    members: usize,
+    lag: i64,
+}
+
+#[derive(Serialize)]
+struct Moved {
+    topic: String,
+    partition: i32,
+    from: Option<i64>,
+    to: i64,
+}
+
+pub fn run(Arguments { target, command }: &Arguments) -> Result<()> {
+    let brokers = &mut Brokers::of(target)?;
+    match command {
+        Command::List => target.print(&list(brokers)?, |groups| {
+            let rows = groups.iter().map(|it| {
+                [it.group.clone(), it.state.clone(), it.members.to_string(), it.lag.to_string()]
+            });
+            show::table(["GROUP", "STATE", "MEMBERS", "LAG"], rows)
+        }),
+        Command::Describe { group } => {
+            let report = Report::of(brokers, &Group(group))?.with_context(|| unknown(group))?;
+            target.print(&report, Report::describe);
+        }
+        Command::Reset(asked) => {
+            target.print(&reset(brokers, asked)?, |moved| describe_reset(moved, asked.plan));
+        }
+        Command::Delete { group } => {
+            Group(group).membership(brokers)?.with_context(|| unknown(group))?;
+            Group(group).ensure_empty(brokers)?;
+            Group(group).delete(brokers)?;
+            target.print(&json!({ "deleted": group }), |_| format!("Deleted {group}."));
+        }
+    }
+    Ok(())
+}
+
+fn unknown(group: &str) -> String {
+    format!("there is no group '{group}'; `hawser group list` shows them")
+}
+
+fn list(brokers: &mut Brokers) -> Result<Vec<Listed>> {
+    let names = brokers.persist(|brokers| {
+        let mut names = BTreeSet::new();
+        for id in brokers.ids() {
+            let answer = brokers.call(id, &ListGroupsRequest::default(), LIST_GROUPS_VERSION)?;
+            remote::check(answer.error_code)?;
+            names.extend(answer.groups.iter().map(|group| group.group_id.to_string()));
+        }
+        Ok(names)
+    })?;
+    let reports = names.iter().filter_map(|name| Report::of(brokers, &Group(name)).transpose());
+    let listed = |Report { group, state, members, lag, .. }| Listed {
+        group,
+        state,
+        members: members.len(),
+        lag,
+    };
+    reports.map(|report| report.map(listed)).collect()
+}
+
+fn reset(brokers: &mut Brokers, asked: &Reset) -> Result<Vec<Moved>> {
+    let group = Group(&asked.group);
+    if !asked.plan {
+        group.ensure_empty(brokers)?;
+    }
+    let before = group.offsets(brokers)?;
+    let topics = if asked.topics.is_empty() {
+        before.keys().collect()
+    } else {
+        Vec::from_iter(&asked.topics)
+    };
+    ensure!(!topics.is_empty(), "group '{}' has no offsets yet; name a --topic", asked.group);
+
+    // Every topic is looked up before any is changed, so that a misspelt one changes nothing.
+    let mut after = Vec::new();
+    for topic in topics {
+        let partitions = brokers.choose(topic, &asked.partitions)?;
+        let locate =
+            |it: &mut Brokers| it.locate(topic, &partitions, asked.to, Isolation::Committed);
+        after.push((topic, brokers.persist(locate)?));
+    }
+    let mut moved = Vec::new();
+    for (topic, offsets) in after {
+        if !asked.plan {
+            group.commit(brokers, topic, &offsets)?;
+        }
+        moved.extend(offsets.into_iter().map(|(partition, to)| {
+            let from = before.get(topic).and_then(|offsets| offsets.get(&partition)).copied();
+            Moved { topic: topic.clone(), partition, from, to }
+        }));
+    }
+    Ok(moved)
+}
+
+fn describe_reset(moved: &[Moved], only_planned: bool) -> String {
+    let rows = moved.iter().map(|it| {
+        [it.topic.clone(), it.partition.to_string(), show::list(it.from), it.to.to_string()]
+    });
+    let verb = if only_planned { "Would move" } else { "Moved" };
+    let table = show::table(["TOPIC", "PARTITION", "FROM", "TO"], rows);
+    format!("{table}{verb} {} offset(s).", moved.len())
+}

@@ -1,0 +1,111 @@
+//! All of a cluster's brokers, for commands that must reach a leader or a coordinator.
+//!
+//! # Invariant
+//!
+//! After any failure all that was known is forgotten, so no try goes by a stale leader or reads a
+//! late answer from an old connection.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::client::Call;
+use hawser_protocol::kafka::messages::BrokerId;
+
+use super::{Connection, Target};
+
+/// Outlasts any failover, and a restart of the whole cluster.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// Trouble that passes sooner than this is not worth a word.
+const QUIET_FOR: Duration = Duration::from_secs(2);
+
+pub struct Brokers<'a> {
+    target: &'a Target,
+    addresses: BTreeMap<BrokerId, String>,
+    leaders: BTreeMap<String, Vec<BrokerId>>,
+    open: BTreeMap<BrokerId, Connection>,
+}
+
+impl<'a> Brokers<'a> {
+    pub fn of(target: &'a Target) -> Result<Self> {
+        let (leaders, open) = Default::default();
+        Ok(Self { target, addresses: target.addresses()?, leaders, open })
+    }
+
+    /// Those that are up.
+    pub fn ids(&self) -> Vec<BrokerId> {
+        self.addresses.keys().copied().collect()
+    }
+
+    /// Of each partition, in order.
+    pub fn leaders(&mut self, topic: &str) -> Result<&[BrokerId]> {
+        if !self.leaders.contains_key(topic) {
+            let mut partitions = self.target.topic(topic)?.partitions;
+            partitions.sort_by_key(|partition| partition.partition_index);
+            let leaders = partitions.iter().map(|partition| partition.leader_id).collect();
+            self.leaders.insert(topic.to_owned(), leaders);
+        }
+        Ok(&self.leaders[topic])
+    }
+
+    /// Sorts some of a topic's partitions by who leads them.
+    pub fn by_leader(
+        &mut self,
+        topic: &str,
+        partitions: impl IntoIterator<Item = i32>,
+    ) -> Result<BTreeMap<BrokerId, Vec<i32>>> {
+        let (leaders, mut sorted) = (self.leaders(topic)?, BTreeMap::<_, Vec<_>>::new());
+        for index in partitions {
+            let leader = leaders.get(index as usize).context(ErrorCode::UnknownTopicOrPartition)?;
+            sorted.entry(*leader).or_default().push(index);
+        }
+        Ok(sorted)
+    }
+
+    pub fn connection(&mut self, id: BrokerId) -> Result<&mut Connection> {
+        if !self.open.contains_key(&id) {
+            let advice = "a broker that it needs is down; see `hawser status`";
+            self.open.insert(id, self.target.connect(self.addresses.get(&id).context(advice)?)?);
+        }
+        Ok(self.open.get_mut(&id).expect("it was just opened"))
+    }
+
+    pub fn call<C: Call>(
+        &mut self,
+        id: BrokerId,
+        request: &C,
+        version: i16,
+    ) -> Result<C::Response> {
+        self.connection(id)?.call(request, version).inspect_err(|_| _ = self.open.remove(&id))
+    }
+
+    pub fn call_any<C: Call>(&self, request: &C, version: i16) -> Result<C::Response> {
+        self.target.with_any_broker(|broker| broker.call(request, version))
+    }
+
+    /// Tries until it works, a broker refuses for good, or patience runs out.
+    pub fn persist<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
+        let (began, mut has_spoken) = (Instant::now(), false);
+        loop {
+            let error = match attempt(self) {
+                Err(error) if !is_final(&error) && began.elapsed() < PATIENCE => error,
+                outcome => return outcome,
+            };
+            if began.elapsed() > QUIET_FOR && !std::mem::replace(&mut has_spoken, true) {
+                eprintln!("still trying: {error:#}");
+            }
+            std::thread::sleep(RETRY_AFTER);
+            self.open.clear();
+            self.leaders.clear();
+            if let Ok(addresses) = self.target.addresses() {
+                self.addresses = addresses;
+            }
+        }
+    }
+}
+
+fn is_final(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<ErrorCode>().is_some_and(|code| !code.is_retriable())
+}

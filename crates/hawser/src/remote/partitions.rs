@@ -1,0 +1,154 @@
+//! Places in a topic's partitions: how people name them, and what offsets they stand for.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use hawser_protocol::kafka::messages::list_offsets_request::{
+    ListOffsetsPartition, ListOffsetsTopic,
+};
+use hawser_protocol::kafka::messages::{BrokerId, ListOffsetsRequest, TopicName};
+
+use super::{Brokers, check};
+
+const LIST_OFFSETS_VERSION: i16 = 7;
+const EARLIEST: i64 = -2;
+const LATEST: i64 = -1;
+
+/// One for each of some partitions of one topic.
+pub type Offsets = BTreeMap<i32, i64>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Isolation {
+    Everything = 0,
+    /// Stops short of open transactions.
+    Committed = 1,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Position {
+    Start,
+    Offset(u64),
+    /// So many offsets before the end.
+    Last(u64),
+    /// The first record at or after so many milliseconds since 1970.
+    Time(i64),
+}
+
+impl Position {
+    pub const END: Self = Self::Last(0);
+    pub const HELP: &str = "start, end, an offset, -10 (ten before the end), 90m (that long ago) \
+                            or 2027-01-31T12:00:00Z";
+
+    /// `found` is the offset for a [`Self::Time`], if any record is that late.
+    fn within(self, start: i64, end: i64, found: Option<i64>) -> i64 {
+        let wanted = match self {
+            Self::Start => start,
+            Self::Offset(offset) => offset.try_into().unwrap_or(end),
+            Self::Last(count) => end.saturating_sub_unsigned(count),
+            Self::Time(_) => found.unwrap_or(end),
+        };
+        wanted.min(end).max(start)
+    }
+}
+
+impl FromStr for Position {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let time = || {
+            let ago = humantime::parse_duration(text).ok();
+            let time = ago.and_then(|ago| SystemTime::now().checked_sub(ago));
+            let time = time.or_else(|| humantime::parse_rfc3339_weak(text).ok())?;
+            Some(Self::Time(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64))
+        };
+        match (text, text.parse::<i64>()) {
+            ("start", _) => Ok(Self::Start),
+            ("end", _) => Ok(Self::END),
+            (_, Ok(offset @ 0..)) => Ok(Self::Offset(offset.unsigned_abs())),
+            (_, Ok(back)) => Ok(Self::Last(back.unsigned_abs())),
+            _ => time().ok_or_else(|| format!("write {}", Self::HELP)),
+        }
+    }
+}
+
+impl Brokers<'_> {
+    /// The partitions that were asked for, or all of them if none was.
+    pub fn choose(&mut self, topic: &str, asked: &[u32]) -> Result<Vec<i32>> {
+        let count = self.leaders(topic)?.len() as u32;
+        let exist = asked.iter().all(|index| *index < count);
+        ensure!(exist, "'{topic}' has {count} partitions, numbered from 0");
+        let chosen = (0..count).filter(|index| asked.is_empty() || asked.contains(index));
+        Ok(chosen.map(|index| index as i32).collect())
+    }
+
+    /// Where a position lies in each partition. One that is out of range gives the nearer end.
+    pub fn locate(
+        &mut self,
+        topic: &str,
+        partitions: &[i32],
+        position: Position,
+        isolation: Isolation,
+    ) -> Result<Offsets> {
+        let mut list = |what| self.list_offsets(topic, partitions, what, isolation);
+        let starts = list(EARLIEST)?;
+        let found = if let Position::Time(time) = position { list(time)? } else { Offsets::new() };
+        let ends = list(LATEST)?;
+        let place = |index: &i32| {
+            let (start, end) = starts.get(index).zip(ends.get(index)).context("no offset")?;
+            Ok((*index, position.within(*start, *end, found.get(index).copied())))
+        };
+        partitions.iter().map(place).collect()
+    }
+
+    /// [`Self::locate`] for a report, which is wanted most when something is down: it asks once,
+    /// and leaves out the partitions of any leader that fails.
+    pub fn survey(&mut self, topic: &str, position: Position) -> Result<Offsets> {
+        let all = self.choose(topic, &[])?;
+        let located = self.by_leader(topic, all)?.into_values().filter_map(|partitions| {
+            self.locate(topic, &partitions, position, Isolation::Everything).ok()
+        });
+        Ok(located.flatten().collect())
+    }
+
+    fn list_offsets(
+        &mut self,
+        topic: &str,
+        partitions: &[i32],
+        what: i64,
+        isolation: Isolation,
+    ) -> Result<Offsets> {
+        let mut offsets = Offsets::new();
+        for (leader, indexes) in self.by_leader(topic, partitions.iter().copied())? {
+            let query = ListOffsetsPartition::default().with_timestamp(what);
+            let queries = indexes.into_iter().map(|it| query.clone().with_partition_index(it));
+            let asked = ListOffsetsTopic::default().with_name(TopicName(topic.to_owned().into()));
+            let request = ListOffsetsRequest::default()
+                .with_replica_id(BrokerId(-1))
+                .with_isolation_level(isolation as i8)
+                .with_topics(vec![asked.with_partitions(queries.collect())]);
+            let answer = self.call(leader, &request, LIST_OFFSETS_VERSION)?;
+            for row in answer.topics.iter().flat_map(|it| &it.partitions) {
+                check(row.error_code)
+                    .with_context(|| format!("{topic}-{}", row.partition_index))?;
+                offsets.extend((row.offset >= 0).then_some((row.partition_index, row.offset)));
+            }
+        }
+        Ok(offsets)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_way_of_naming_a_place_stays_within_the_log() {
+        let within = |text: &str| text.parse::<Position>().unwrap().within(10, 20, None);
+        assert_eq!(["start", "end", "15", "-3"].map(within), [10, 20, 15, 17]);
+        assert_eq!(["0", "99", "-99", "5m"].map(within), [10, 20, 10, 20]);
+        assert_eq!("1970-01-01T00:00:07Z".parse(), Ok(Position::Time(7000)));
+        assert!("yesterday".parse::<Position>().unwrap_err().contains("start, end"));
+    }
+}

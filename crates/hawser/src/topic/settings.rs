@@ -1,0 +1,76 @@
+//! `hawser topic settings`: shows a topic's settings, after any changes that were asked for.
+
+use anyhow::{Context, Result};
+use hawser_protocol::kafka::messages::DescribeConfigsRequest;
+use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
+use hawser_protocol::peer::admin::{Alteration, Edit, Request};
+use serde::Serialize;
+
+use crate::remote::{self, Brokers, Resource, Target};
+use crate::show;
+
+const DESCRIBE_CONFIGS_VERSION: i16 = 4;
+/// The source of a value that was set on the topic itself.
+const SET_ON_TOPIC: i8 = 1;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    name: String,
+    /// Under Kafka's name, such as retention.ms=86400000
+    #[arg(long, value_name = "KEY=VALUE", value_parser = show::parse_pair)]
+    set: Vec<(String, String)>,
+    /// Go back to the cluster's default
+    #[arg(long, value_name = "KEY")]
+    unset: Vec<String>,
+    /// Also those that have no effect in Hawser, and why
+    #[arg(long)]
+    all: bool,
+}
+
+#[derive(Serialize)]
+struct Setting {
+    key: String,
+    value: String,
+    is_default: bool,
+    /// Why it has no effect, if it has none.
+    remark: Option<String>,
+}
+
+pub fn run(target: &Target, Arguments { name, set, unset, all }: Arguments) -> Result<()> {
+    let topic = remote::id_of(&target.topic(&name)?);
+    let edits = set.into_iter().map(|(key, value)| (key, Edit::Set(value)));
+    let edits: Vec<_> = edits.chain(unset.into_iter().map(|key| (key, Edit::Delete))).collect();
+    if !edits.is_empty() {
+        let topics = vec![Alteration { topic, replace_all: false, edits }];
+        super::change(target, &Request::AlterTopics { topics, validate_only: false })?;
+    }
+    let mut settings = settings_of(target, name)?;
+    settings.retain(|it| all || !it.is_default || it.remark.is_none());
+    target.print(&settings, |settings| {
+        let rows = settings.iter().map(|it| {
+            let source = if it.is_default { "default" } else { "topic" }.to_owned();
+            [it.key.clone(), it.value.clone(), source, it.remark.clone().unwrap_or_default()]
+        });
+        show::table(["KEY", "VALUE", "FROM", ""], rows)
+    });
+    Ok(())
+}
+
+fn settings_of(target: &Target, name: String) -> Result<Vec<Setting>> {
+    let resource = DescribeConfigsResource::default()
+        .with_resource_type(Resource::Topic as i8)
+        .with_resource_name(name.into())
+        .with_configuration_keys(None);
+    let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+    let request = request.with_include_documentation(true);
+    let mut answer = Brokers::of(target)?.call_any(&request, DESCRIBE_CONFIGS_VERSION)?;
+    let described = answer.results.pop().context("the broker described nothing")?;
+    remote::explain(described.error_code, &described.error_message)?;
+    let settings = described.configs.into_iter().map(|it| Setting {
+        key: it.name.to_string(),
+        value: it.value.unwrap_or_default().to_string(),
+        is_default: it.config_source != SET_ON_TOPIC,
+        remark: it.documentation.map(|remark| remark.to_string()),
+    });
+    Ok(settings.collect())
+}

@@ -1,0 +1,141 @@
+//! The everyday commands: `topic`, `produce`, `consume`, `group` and `status`.
+
+use std::io::{Seek, Write};
+use std::process::{Command, Stdio};
+
+use anyhow::Result;
+use hawser_harness::{Cluster, run, wait_until};
+use serde_json::{Value, json};
+
+use crate::{client, complaint_of, hawser, one_broker};
+
+/// `words` are split at spaces.
+fn command(cluster: &Cluster, words: &str) -> Command {
+    let mut command = hawser();
+    command.args(words.split(' ')).env("HAWSER_BOOTSTRAP", cluster.bootstrap());
+    command
+}
+
+fn say(cluster: &Cluster, words: &str) -> Result<String> {
+    run(&mut command(cluster, words))
+}
+
+fn ask(cluster: &Cluster, words: &str) -> Result<Value> {
+    Ok(serde_json::from_str(&run(command(cluster, words).arg("--json"))?)?)
+}
+
+fn feed(command: &mut Command, input: impl AsRef<[u8]>) -> Result<String> {
+    let mut file = tempfile::tempfile()?;
+    file.write_all(input.as_ref())?;
+    file.rewind()?;
+    run(command.stdin(file))
+}
+
+fn numbers(range: std::ops::Range<u32>) -> String {
+    range.map(|number| format!("{number}\n")).collect()
+}
+
+#[test]
+fn what_is_produced_is_consumed_from_any_position_in_any_form() -> Result<()> {
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans")?;
+    feed(&mut command(&cluster, "produce scans -z zstd"), numbers(0..10))?;
+    assert_eq!(say(&cluster, "consume scans --until end")?, numbers(0..10));
+    assert_eq!(say(&cluster, "consume scans --from -3 --until -1")?, numbers(7..9));
+    assert_eq!(say(&cluster, "consume scans --from 4 -n 2 --format %p:%o=%v")?, "0:4=4\n0:5=5\n");
+    assert_eq!(say(&cluster, "consume scans --from 1d -n 1")?, "0\n");
+
+    let mut produce = command(&cluster, "produce scans -s = -H depot=east");
+    feed(&mut produce, b"truck=\xff\nvan\n")?;
+    let binary = ask(&cluster, "consume scans --from 10 -n 1")?;
+    assert_eq!((&binary["key"], &binary["value"]), (&json!("truck"), &json!({"base64": "/w=="})));
+    assert_eq!(binary["headers"], json!([["depot", "east"]]));
+    assert_eq!(ask(&cluster, "consume scans --from 11 -n 1")?["value"], Value::Null);
+    assert_eq!(ask(&cluster, "topic describe scans")?[0]["end"], 12);
+
+    let complaint = complaint_of(&mut command(&cluster, "consume scnas"));
+    assert!(complaint.contains("there is no topic 'scnas'"), "{complaint}");
+    say(&cluster, "topic settings scans --set max.message.bytes=100")?;
+    let complaint = feed(&mut produce, [b'x'; 200]).unwrap_err().to_string();
+    assert!(complaint.contains("MessageTooLarge"), "{complaint}");
+    cluster.finish()
+}
+
+#[test]
+fn lines_land_once_and_in_order_although_the_leader_dies() -> Result<()> {
+    const HALF: u32 = 100_000;
+    let cluster = Cluster::builder().controllers(1).start()?;
+    say(&cluster, "topic create scans")?;
+    let mut consume = command(&cluster, &format!("consume scans -n {}", 2 * HALF));
+    let consumer = std::thread::spawn(move || run(&mut consume));
+    let mut producer = command(&cluster, "produce scans").stdin(Stdio::piped()).spawn()?;
+    let mut input = producer.stdin.take().unwrap();
+
+    // This is far more than a pipe holds, so the producer is at work when it returns.
+    input.write_all(numbers(0..HALF).as_bytes())?;
+    cluster.kill(client::leader(cluster.bootstrap())?)?;
+    input.write_all(numbers(HALF..2 * HALF).as_bytes())?;
+    drop(input);
+
+    assert!(producer.wait()?.success());
+    assert!(consumer.join().unwrap()? == numbers(0..2 * HALF));
+    assert_eq!(ask(&cluster, "topic describe scans")?[0]["end"], 2 * HALF);
+    assert_eq!(command(&cluster, "status").output()?.status.code(), Some(2));
+    cluster.finish()
+}
+
+#[test]
+fn keys_and_headers_mean_the_same_to_librdkafka() -> Result<()> {
+    let cluster = one_broker().start()?;
+    let lines: String = (0..50).map(|truck| format!("truck-{truck}=scan\n")).collect();
+    say(&cluster, "topic create ours -p 7")?;
+    say(&cluster, "topic create theirs -p 5")?;
+    say(&cluster, "topic grow theirs -p 7")?;
+    let kcat = |words: &str| -> Result<Command> {
+        let mut kcat = hawser_stock::kcat()?;
+        kcat.args(["-b", cluster.bootstrap()]).args(words.split(' '));
+        Ok(kcat)
+    };
+    feed(&mut command(&cluster, "produce ours -s = -H depot=east"), &lines)?;
+    feed(&mut kcat("-P -t theirs -K = -H depot=east -X partitioner=murmur2")?, &lines)?;
+
+    let sorted =
+        |text: String| text.lines().map(String::from).collect::<std::collections::BTreeSet<_>>();
+    let ours = sorted(run(&mut kcat("-C -t ours -e -f %p,%k,%s,%h\\n")?)?);
+    assert_eq!(ours.len(), 50);
+    assert_eq!(ours, sorted(say(&cluster, "consume theirs --until end --format %p,%k,%v,%h")?));
+    cluster.finish()
+}
+
+#[test]
+fn a_group_shows_its_lag_and_is_rewound_only_while_it_is_empty() -> Result<()> {
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans")?;
+    feed(&mut command(&cluster, "produce scans"), numbers(0..10))?;
+    assert_eq!(say(&cluster, "consume scans -g billing -n 4")?, numbers(0..4));
+    let listed = json!([{"group": "billing", "state": "Empty", "members": 0, "lag": 6}]);
+    assert_eq!(ask(&cluster, "group list")?, listed);
+
+    say(&cluster, "group reset billing --to start --plan")?;
+    assert_eq!(say(&cluster, "consume scans -g billing -n 1")?, "4\n");
+    say(&cluster, "group reset billing --to -2")?;
+    assert_eq!(say(&cluster, "consume scans -g billing --until end")?, numbers(8..10));
+
+    let mut kcat = hawser_stock::kcat()?;
+    let mut member =
+        kcat.args(["-b", cluster.bootstrap(), "-q", "-G", "billing", "scans"]).spawn()?;
+    let joined = wait_until("a member to be given the partition", || {
+        let described = ask(&cluster, "group describe billing").unwrap_or_default();
+        described["members"][0]["partitions"] == json!({"scans": [0]})
+    });
+    let refusal = say(&cluster, "group reset billing --to start");
+    member.kill()?;
+    member.wait()?;
+    joined?;
+    assert!(refusal.unwrap_err().to_string().contains("stop them first"));
+
+    say(&cluster, "group reset audit --to end --topic scans")?;
+    say(&cluster, "group delete audit")?;
+    assert!(complaint_of(&mut command(&cluster, "group describe audit")).contains("no group"));
+    cluster.finish()
+}
