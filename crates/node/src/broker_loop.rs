@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::api::Phase;
-use crate::clients::Clients;
+use crate::clients::Outbox;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
 use crate::disks::Disks;
@@ -26,7 +26,7 @@ const CHECKUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct BrokerLoop {
     pub events: Mailbox<Event>,
     pub pace: Pace,
-    pub clients: Arc<Clients>,
+    pub answers: Outbox,
     pub questions: Arc<Questions>,
     pub disks: Arc<Disks>,
     pub peers: Arc<Peers>,
@@ -60,6 +60,7 @@ impl BrokerLoop {
 
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
             effects.drain(..).for_each(|effect| self.carry_out(effect));
+            self.answers.send();
             self.questions.give_vitals(&broker);
             if has_exited {
                 return;
@@ -75,7 +76,7 @@ impl BrokerLoop {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Respond { id, response } => self.clients.respond(id, response),
+            Effect::Respond { id, response } => self.answers.put(id, response),
             Effect::Answer { id, reply } => self.questions.answer(id, reply),
             Effect::Send { to, message } => self.peers.send(to, message),
             Effect::Locate { node, address } => self.peers.locate(node, &address),

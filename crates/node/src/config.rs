@@ -90,6 +90,8 @@ pub struct ClientLimits {
 #[derive(Clone, Debug)]
 pub struct ProcessSettings {
     pub log_level: tracing::Level,
+    /// The most threads that take over the sockets when the broker's own thread is full.
+    pub network_threads: u32,
     /// The least time from one of the broker's rounds to the next, while many clients are busy.
     pub round_interval: Duration,
     /// How long a hand-over may take before the node exits regardless.
@@ -159,12 +161,11 @@ impl Default for ClientLimits {
 
 impl Default for ProcessSettings {
     fn default() -> Self {
-        let stop_timeout = Duration::from_secs(15);
         Self {
             log_level: tracing::Level::INFO,
-
+            network_threads: 4,
             round_interval: Duration::from_millis(1),
-            stop_timeout,
+            stop_timeout: Duration::from_secs(15),
         }
     }
 }

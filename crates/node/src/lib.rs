@@ -19,6 +19,7 @@ mod clients;
 mod clock;
 pub mod config;
 mod controller_loop;
+mod crew;
 mod disks;
 mod http;
 mod lifecycle;

@@ -38,6 +38,8 @@ metrics! {
     broker_events: Counter,
     /// Time spent in the broker's state machine.
     broker_step_microseconds: Counter,
+    /// Network threads at work. With none, the state machine's thread serves the sockets.
+    network_threads: Gauge,
     /// Open client connections.
     client_connections: Gauge,
     /// Client connections closed at once, for being over a limit.

@@ -17,9 +17,10 @@ use tokio::sync::Notify;
 
 use crate::api::Phase;
 use crate::broker_loop::{BrokerLoop, Questions};
-use crate::clients::Clients;
-use crate::config::{Config, Role};
+use crate::clients::{Clients, Outbox};
+use crate::config::{Config, ProcessSettings, Role};
 use crate::controller_loop::ControllerLoop;
+use crate::crew::Crew;
 use crate::disks::Disks;
 use crate::disks::folders::{self, Folders};
 use crate::http::Http;
@@ -66,7 +67,7 @@ struct Node<'a> {
 }
 
 struct BrokerThreads {
-    broker: Handle,
+    broker: Arc<Crew>,
     bulk: Handle,
 }
 
@@ -77,7 +78,7 @@ impl<'a> Node<'a> {
         let peer_port = Port::bind(&config.listen.peer, "listen.peer")?;
         let kafka_port = is_broker.then(|| Port::bind(&config.listen.kafka, "listen.kafka"));
         let kafka_port = kafka_port.transpose()?;
-        let threads = is_broker.then(BrokerThreads::start).transpose()?;
+        let threads = is_broker.then(|| BrokerThreads::start(&config.process)).transpose()?;
 
         let node = Self::new(config, threads.as_ref(), Tls::start(&config.tls)?)?;
         node.folders.vet(&node.owner)?;
@@ -106,13 +107,14 @@ impl<'a> Node<'a> {
             controller: config.has_role(Role::Controller).then(Mailbox::new),
         };
         let control = Handle::current();
-        let live = threads.map_or(&control, |threads| &threads.broker);
+        let live =
+            threads.map_or_else(|| Crew::of_one(control.clone()), |it| Arc::clone(&it.broker));
         let bulk = threads.map_or(&control, |threads| &threads.bulk);
         let metadata = match roles.controller {
             Some(_) => threads::spawn_event_loop("metadata")?,
             None => control.clone(),
         };
-        let links = peers::Threads { metadata, live: live.clone(), bulk: bulk.clone(), control };
+        let links = peers::Threads { metadata, live, bulk: bulk.clone(), control };
         let metrics = Arc::new(Metrics::default());
         Ok(Self {
             config,
@@ -149,20 +151,23 @@ impl<'a> Node<'a> {
     ) -> Result<(Arc<Questions>, Arc<Disks>)> {
         let events = self.roles.broker.clone().context("the node is not a broker")?;
         let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
-        let clients = Clients::new(limits, events.clone(), self.tls.clone(), metrics)?;
+        let crew = &threads.broker;
+        let clients =
+            Clients::new(limits, Arc::clone(crew), events.clone(), self.tls.clone(), metrics)?;
         let broker = BrokerLoop {
             pace: Pace::new(self.config.process.round_interval),
-            clients: Arc::clone(&clients),
+            answers: Outbox::new(Arc::clone(&clients)),
             questions: Questions::new(events.clone()),
             disks: self.open_disks(&events)?,
             peers: Arc::clone(&self.peers),
-            ready: self.admit_when_ready(clients, threads.broker.clone(), port, open_files),
+            ready: self.admit_when_ready(clients, port, open_files),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
             events,
         };
         let shared = (Arc::clone(&broker.questions), Arc::clone(&broker.disks));
-        threads.broker.spawn(broker.run(broker_config(self.config)));
+        crew.home().spawn(broker.run(broker_config(self.config)));
+        crew.home().spawn(Arc::clone(crew).supervise(Arc::clone(&self.metrics)));
         Ok(shared)
     }
 
@@ -181,13 +186,7 @@ impl<'a> Node<'a> {
     }
 
     /// Until then clients are refused, so that they try another broker at once.
-    fn admit_when_ready(
-        &self,
-        clients: Arc<Clients>,
-        thread: Handle,
-        port: Port,
-        open_files: u64,
-    ) -> Arc<Notify> {
+    fn admit_when_ready(&self, clients: Arc<Clients>, port: Port, open_files: u64) -> Arc<Notify> {
         let reserved = RESERVED_FILES + RESERVED_FILES_PER_DISK * self.config.disks.len() as u64;
         let spare_files = open_files - reserved.min(open_files / 2);
         let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());
@@ -199,7 +198,7 @@ impl<'a> Node<'a> {
                 Ok(listener) => {
                     tracing::info!(%address, "serving clients");
                     lifecycle.advance(Role::Broker, Phase::Running);
-                    clients.accept(listener, thread, spare_files).await;
+                    clients.accept(listener, spare_files).await;
                 }
                 Err(error) => lifecycle.fail(format!("{error:#}")),
             }
@@ -250,9 +249,10 @@ impl<'a> Node<'a> {
 }
 
 impl BrokerThreads {
-    fn start() -> Result<Self> {
+    fn start(settings: &ProcessSettings) -> Result<Self> {
+        let home = threads::spawn_event_loop("broker")?;
         Ok(Self {
-            broker: threads::spawn_event_loop("broker")?,
+            broker: Crew::new(home, settings.network_threads as usize, settings.round_interval),
             bulk: threads::spawn_event_loop("bulk")?,
         })
     }

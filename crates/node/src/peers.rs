@@ -9,20 +9,22 @@
 mod inbound;
 mod outbound;
 mod unsent;
-mod wire;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use hawser_model::metadata::Address;
 use hawser_model::{Map, NodeId};
 use hawser_protocol::peer::{Channel, Hello, Message};
 use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use self::outbound::Link;
 use self::unsent::Broadcasts;
 use crate::config::Config;
+use crate::crew::Crew;
 use crate::log_throttle::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -40,7 +42,7 @@ pub struct Threads {
     pub control: Handle,
     /// A controller's links to brokers. They carry metadata, which must not hold up the quorum.
     pub metadata: Handle,
-    pub live: Handle,
+    pub live: Arc<Crew>,
     pub bulk: Handle,
 }
 
@@ -57,7 +59,13 @@ pub struct Peers {
     broadcasts: Broadcasts,
     refusals: LogThrottle,
     known: Mutex<Map<NodeId, Peer>>,
+    live_links_started: AtomicU64,
 }
+
+/// A link's connection, with or without TLS.
+trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 struct Peer {
     address: watch::Sender<Address>,
@@ -85,6 +93,7 @@ impl Peers {
             broadcasts: Broadcasts::default(),
             refusals: LogThrottle::default(),
             known: Mutex::new(known.collect()),
+            live_links_started: AtomicU64::new(0),
         })
     }
 
@@ -114,18 +123,28 @@ impl Peers {
         Hello { cluster, node: self.id, to, address, channel }
     }
 
-    fn sending_thread(&self, to: NodeId, channel: Channel) -> &Handle {
+    fn spawn_sender(
+        &self,
+        to: NodeId,
+        channel: Channel,
+        link: impl Future<Output = ()> + Send + 'static,
+    ) {
         match channel {
-            Channel::Control if !self.voters.contains(&to) => &self.threads.metadata,
-            _ => self.thread(channel),
+            Channel::Control if !self.voters.contains(&to) => {
+                drop(self.threads.metadata.spawn(link))
+            }
+            _ => self.spawn(channel, link),
         }
     }
 
-    fn thread(&self, channel: Channel) -> &Handle {
+    fn spawn(&self, channel: Channel, link: impl Future<Output = ()> + Send + 'static) {
         match channel {
-            Channel::Control => &self.threads.control,
-            Channel::Live => &self.threads.live,
-            Channel::Bulk => &self.threads.bulk,
+            Channel::Control => drop(self.threads.control.spawn(link)),
+            Channel::Live => {
+                let number = self.live_links_started.fetch_add(1, Ordering::Relaxed);
+                self.threads.live.spawn(number, link);
+            }
+            Channel::Bulk => drop(self.threads.bulk.spawn(link)),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Listening, and reading without keeping a buffer for every quiet connection.
 
+mod roving;
+
 use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -9,9 +11,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::BytesMut;
 use hawser_model::metadata::Address;
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockRef, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpStream};
+
+pub use roving::Socket;
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: i32 = 65_535;
@@ -25,7 +29,7 @@ const KEEPALIVE: TcpKeepalive =
 
 /// A port that is ours, but refuses connections until it is opened.
 pub struct Port {
-    socket: Socket,
+    socket: socket2::Socket,
     complaint: String,
 }
 
@@ -35,7 +39,7 @@ impl Port {
         let bind = || {
             let mut places = (address.host.as_str(), address.port).to_socket_addrs()?;
             let place = places.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let socket = Socket::new(Domain::for_address(place), Type::STREAM, None)?;
+            let socket = socket2::Socket::new(Domain::for_address(place), Type::STREAM, None)?;
             socket.set_reuse_address(true)?;
             socket.set_nonblocking(true)?;
             socket.bind(&place.into())?;
@@ -62,10 +66,10 @@ impl Port {
 }
 
 /// The next connection. Running out of files only delays it.
-pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub async fn accept(listener: &TcpListener) -> (Socket, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok((stream, from)) if tune(&stream).is_ok() => return (stream, from),
+            Ok((stream, from)) if tune(&stream).is_ok() => return (Socket::new(stream), from),
             Ok(_) => {}
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {

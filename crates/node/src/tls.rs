@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
@@ -23,6 +22,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::config::TlsFiles;
+use crate::socket::Socket;
 use crate::threads;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -66,15 +66,12 @@ impl Tls {
         self.current.read().peers.is_some()
     }
 
-    pub async fn accept_client(
-        &self,
-        stream: TcpStream,
-    ) -> io::Result<server::TlsStream<TcpStream>> {
+    pub async fn accept_client(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {
         let acceptor = self.current.read().clients.clone();
         self.handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream))).await??
     }
 
-    pub async fn accept_peer(&self, stream: TcpStream) -> io::Result<server::TlsStream<TcpStream>> {
+    pub async fn accept_peer(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {
         timeout(HANDSHAKE_TIMEOUT, self.for_peers().0.accept(stream)).await?
     }
 
@@ -82,8 +79,8 @@ impl Tls {
     pub async fn connect_to_peer(
         &self,
         host: &str,
-        stream: TcpStream,
-    ) -> io::Result<client::TlsStream<TcpStream>> {
+        stream: Socket,
+    ) -> io::Result<client::TlsStream<Socket>> {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         timeout(HANDSHAKE_TIMEOUT, self.for_peers().1.connect(name, stream)).await?
     }

@@ -11,12 +11,12 @@ use hawser_access::User;
 use hawser_broker::{ConnectionId, Event, RequestId};
 use hawser_protocol::kafka::{Header, Response};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::Clients;
 use super::frames::{End, Frames};
 use super::pipeline::Pipeline;
+use crate::socket::Socket;
 use crate::tls::Tls;
 
 /// Answers that are ready together are written together, up to this much.
@@ -37,18 +37,17 @@ pub struct Connection<'a> {
 
 impl Connection<'_> {
     /// Returns when the connection has closed.
-    pub async fn serve(&self, mut stream: TcpStream) {
+    pub async fn serve(&self, stream: Socket) {
         match &self.clients.tls {
             Some(tls) => Box::pin(self.serve_securely(tls, stream)).await,
             None => {
-                let Some(user) = self.log_in(&mut stream).await else { return };
-                let (input, output) = stream.split();
-                self.converse(user, input, output).await;
+                let Some(user) = self.log_in(&mut &stream).await else { return };
+                self.converse(user, &stream, &stream).await;
             }
         }
     }
 
-    async fn serve_securely(&self, tls: &Tls, stream: TcpStream) {
+    async fn serve_securely(&self, tls: &Tls, stream: Socket) {
         match tls.accept_client(stream).await {
             Ok(mut stream) => {
                 let Some(user) = self.log_in(&mut stream).await else { return };

@@ -23,7 +23,7 @@ struct State {
     /// The serial of the first slot.
     first: u64,
     slots: VecDeque<Slot>,
-    /// The connection's task, which both reads and writes.
+    /// The connection's task, which both reads and writes. It changes when it changes threads.
     task: Option<Waker>,
     wants_room: bool,
 }
@@ -105,8 +105,11 @@ impl Pipeline {
         poll_fn(move |context| {
             let mut state = self.0.lock();
             let found = ready(&mut state);
-            if found.is_none() && state.task.is_none() {
-                state.task = Some(context.waker().clone());
+            if found.is_none() {
+                state
+                    .task
+                    .get_or_insert_with(|| context.waker().clone())
+                    .clone_from(context.waker());
             }
             found.map_or(Poll::Pending, Poll::Ready)
         })

@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{BufMut, BytesMut};
+use hawser_broker::RequestId;
 use hawser_model::Timestamp;
 use hawser_protocol::batch::{Builder, Compression};
 use hawser_protocol::kafka::messages::{ApiVersionsRequest, FetchRequest};
-use hawser_protocol::kafka::{Request, RequestBody, client};
+use hawser_protocol::kafka::{Request, RequestBody, Response, client};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::*;
@@ -33,10 +35,12 @@ impl Rig {
         let mut limits = ClientLimits::default();
         adjust(&mut limits);
         let (events, metrics) = (Mailbox::new(), Arc::new(Metrics::default()));
-        let clients = Clients::new(limits, events.clone(), None, Arc::clone(&metrics)).unwrap();
+        let crew = Crew::new(Handle::current(), 2, Duration::ZERO);
+        let clients =
+            Clients::new(limits, crew, events.clone(), None, Arc::clone(&metrics)).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(Arc::clone(&clients).accept(listener, Handle::current(), u64::MAX));
+        tokio::spawn(Arc::clone(&clients).accept(listener, u64::MAX));
         Self { address, events, unseen: VecDeque::new(), clients, metrics }
     }
 
@@ -89,7 +93,9 @@ impl Rig {
     }
 
     fn respond(&mut self, id: RequestId, response: Response) {
-        self.clients.respond(id, response);
+        let mut answers = Outbox::new(Arc::clone(&self.clients));
+        answers.put(id, response);
+        answers.send();
     }
 
     fn answer(&mut self, id: RequestId) {
@@ -147,6 +153,25 @@ async fn requests_overlap_and_are_answered_in_order_up_to_a_hang_up() {
     assert_eq!(next_answer(&mut client).await, Some(0));
     assert_eq!(next_answer(&mut client).await, Some(2));
     assert_eq!(next_answer(&mut client).await, None);
+}
+
+#[tokio::test]
+async fn a_connection_loses_nothing_as_it_moves_between_threads() {
+    let mut rig = Rig::new(|_| {}).await;
+    let mut client = rig.client_sending(&[]).await;
+    let mut threads = [1, 0, 2, 0, 0].into_iter().cycle();
+    let mut reshuffle = |rig: &Rig| rig.clients.crew.engage(threads.next().unwrap());
+    for number in 0..50 {
+        let ping = frame(&ApiVersionsRequest::default(), 0, number);
+        for part in ping.chunks(7) {
+            reshuffle(&rig);
+            client.write_all(part).await.unwrap();
+        }
+        let (id, _) = rig.request().await;
+        reshuffle(&rig);
+        rig.answer(id);
+        assert_eq!(next_answer(&mut client).await, Some(number));
+    }
 }
 
 #[tokio::test]

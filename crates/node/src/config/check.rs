@@ -12,6 +12,7 @@ const MAX_CLUSTER_NAME_BYTES: usize = 100;
 const MIN_REQUEST_BYTES: u32 = 1 << 10;
 const MIN_REQUEST_MEMORY_BYTES: u32 = 1 << 20;
 const MAX_BACKFILL_CHUNK_BYTES: u32 = 64 << 20;
+const MAX_NETWORK_THREADS: u32 = 64;
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(20);
 
 type Checked = Result<(), BadSetting>;
@@ -88,6 +89,8 @@ fn limits(config: &Config) -> Checked {
     require(fits, "clients.request_memory_bytes", "give at least \"1 MiB\"")?;
     let fits = config.broker.backfill_chunk_bytes <= MAX_BACKFILL_CHUNK_BYTES;
     require(fits, "broker.backfill_chunk_bytes", "give at most \"64 MiB\"")?;
+    let fits = config.process.network_threads <= MAX_NETWORK_THREADS;
+    require(fits, "process.network_threads", "give at most 64")?;
     let fits = config.process.round_interval <= MAX_ROUND_INTERVAL;
     require(fits, "process.round_interval", "give at most \"20ms\"")
 }

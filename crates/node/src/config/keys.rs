@@ -43,6 +43,7 @@ keys! {
     clients.max_connections_per_address,
     clients.idle_timeout,
     process.log_level,
+    process.network_threads,
     process.round_interval,
     process.stop_timeout,
     testing.fault_injection,

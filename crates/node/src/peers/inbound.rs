@@ -11,16 +11,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
 use hawser_protocol::peer::{BadFrame, Channel, Hello, Message};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 
-use super::Peers;
-use super::wire::{self, Stream};
-use crate::socket;
+use super::{Peers, Stream};
+use crate::socket::{self, Socket};
 
+const TLS_ADVICE: &str = "its TLS handshake failed; set tls.peer_ca alike on every node";
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const HELLO_CHUNK_BYTES: usize = 1 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
@@ -39,11 +39,11 @@ impl Peers {
         }
     }
 
-    async fn greet(self: Arc<Self>, stream: TcpStream, from: SocketAddr) {
+    async fn greet(self: Arc<Self>, stream: Socket, from: SocketAddr) {
         match timeout(HELLO_TIMEOUT, self.open(stream)).await {
             Ok(Ok(link)) => {
                 let node = link.hello.node;
-                self.thread(link.hello.channel).clone().spawn(async move {
+                Arc::clone(&self).spawn(link.hello.channel, async move {
                     let Err(error) = self.receive(link).await;
                     if error.is::<BadFrame>() {
                         tracing::warn!(%node, "dropping a link: {error}");
@@ -52,31 +52,21 @@ impl Peers {
             }
             Ok(Err(error)) if !is_plain_disconnection(&error) => {
                 if self.refusals.allows() {
-                    tracing::warn!(%from, "refusing a link: {error}");
+                    tracing::warn!(%from, "refusing a link: {error:#}");
                 }
             }
             Ok(Err(_)) | Err(_) => {}
         }
     }
 
-    async fn open(&self, mut stream: TcpStream) -> Result<Link> {
-        let mut unread = BytesMut::new();
-        let Some(tls) = &self.tls else {
-            let hello = self.read_hello(&mut stream, &mut unread).await?;
-            let stream = Box::new(self.rehome(stream, hello.channel)?);
-            return Ok(Link { hello, stream, unread });
+    async fn open(&self, socket: Socket) -> Result<Link> {
+        let mut stream: Box<dyn Stream> = match &self.tls {
+            Some(tls) => Box::new(tls.accept_peer(socket).await.context(TLS_ADVICE)?),
+            None => Box::new(socket),
         };
-        let channel = wire::read_mark(&mut stream).await?;
-        let mut stream = Box::new(tls.accept_peer(self.rehome(stream, channel)?).await?);
+        let mut unread = BytesMut::new();
         let hello = self.read_hello(&mut stream, &mut unread).await?;
         Ok(Link { hello, stream, unread })
-    }
-
-    /// From now on it is the channel's thread that watches the socket.
-    fn rehome(&self, stream: TcpStream, channel: Channel) -> io::Result<TcpStream> {
-        let stream = stream.into_std()?;
-        let _there = self.thread(channel).enter();
-        TcpStream::from_std(stream)
     }
 
     async fn read_hello(&self, stream: &mut impl Stream, unread: &mut BytesMut) -> Result<Hello> {

@@ -20,10 +20,10 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Peers;
 use super::unsent::Unsent;
-use super::wire::{self, Stream};
+use super::{Peers, Stream};
 use crate::mailbox::Mailbox;
+use crate::socket::Socket;
 
 /// A connection is given up when what it sent has gone unacknowledged for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,7 +68,7 @@ impl Link {
             was_up: false,
         };
         let outbox = link.outbox.clone();
-        peers.sending_thread(to, channel).spawn(link.run());
+        peers.spawn_sender(to, channel, link.run());
         outbox
     }
 
@@ -103,8 +103,9 @@ impl Link {
         }
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
+        let stream = Socket::new(stream);
         match &self.peers.tls {
-            Some(tls) => wire::secure(stream, tls, &host, self.channel).await,
+            Some(tls) => Ok(Box::new(tls.connect_to_peer(&host, stream).await?)),
             None => Ok(Box::new(stream)),
         }
     }

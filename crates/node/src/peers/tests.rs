@@ -34,7 +34,7 @@ impl Node {
         let threads = Threads {
             control: here.clone(),
             metadata: here.clone(),
-            live: here.clone(),
+            live: Crew::of_one(here.clone()),
             bulk: here,
         };
         let peers = Peers::new(&config, roles, threads, None, Arc::default());

@@ -1,0 +1,56 @@
+//! Carries the broker's answers to the threads that will write them.
+//!
+//! Waking a connection's task from another thread takes a system call. So a step's answers cross
+//! to each thread together, and are handed out there.
+
+use std::sync::Arc;
+
+use hawser_broker::RequestId;
+use hawser_protocol::kafka::Response;
+
+use super::Clients;
+use crate::crew::Post;
+
+type Answers = Vec<(RequestId, Response)>;
+
+/// The answers of one step.
+pub struct Outbox {
+    clients: Arc<Clients>,
+    /// By network thread.
+    crossing: Vec<Answers>,
+}
+
+impl Outbox {
+    pub fn new(clients: Arc<Clients>) -> Self {
+        Self { clients, crossing: Vec::new() }
+    }
+
+    pub fn put(&mut self, id: RequestId, response: Response) {
+        match self.clients.crew.post_of(id.connection.0) {
+            Post::Home => self.clients.hand_out([(id, response)]),
+            Post::Network(index) => {
+                self.crossing.resize_with(self.crossing.len().max(index + 1), Vec::new);
+                self.crossing[index].push((id, response));
+            }
+        }
+    }
+
+    pub fn send(&mut self) {
+        for (index, answers) in self.crossing.iter_mut().enumerate() {
+            if !answers.is_empty() {
+                let (clients, answers) = (Arc::clone(&self.clients), std::mem::take(answers));
+                let thread = self.clients.crew.thread(Post::Network(index));
+                thread.spawn(async move { clients.hand_out(answers) });
+            }
+        }
+    }
+}
+
+impl Clients {
+    fn hand_out(&self, answers: impl IntoIterator<Item = (RequestId, Response)>) {
+        let pipelines = self.pipelines.read();
+        for (id, response) in answers {
+            pipelines[&id.connection].answer(id.serial, response);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The threads that serve a broker's sockets: its own, and under load a few more.
+//!
+//! One thread that does everything wakes nobody, which is the quickest and cheapest way until that
+//! thread is full. Then all connections and live links move to network threads, and leave the
+//! broker's thread to the state machine. They come back when the load has passed.
+//!
+//! # Invariant
+//!
+//! A task moves only between two of its polls, and loses nothing by it. Where a task runs affects
+//! its speed alone.
+
+mod staffing;
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::Handle;
+
+use self::staffing::{Load, Staffing};
+use crate::metrics::Metrics;
+use crate::threads;
+
+/// How often the threads' load is measured.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Crew {
+    home: Handle,
+    /// Each is started when it is first needed.
+    network: Vec<OnceLock<Handle>>,
+    /// How many of them are at work.
+    engaged: AtomicUsize,
+    round_interval: Duration,
+}
+
+/// Where a task runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Post {
+    Home,
+    Network(usize),
+}
+
+type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+impl Crew {
+    pub fn new(home: Handle, most_network_threads: usize, round_interval: Duration) -> Arc<Self> {
+        let network = vec![OnceLock::new(); most_network_threads];
+        Arc::new(Self { home, network, engaged: AtomicUsize::new(0), round_interval })
+    }
+
+    /// Everything runs on this one thread.
+    pub fn of_one(thread: Handle) -> Arc<Self> {
+        Self::new(thread, 0, Duration::ZERO)
+    }
+
+    pub fn home(&self) -> &Handle {
+        &self.home
+    }
+
+    pub fn engaged(&self) -> usize {
+        self.engaged.load(Ordering::Relaxed)
+    }
+
+    /// Each task goes to its new post when it is next woken.
+    pub fn engage(&self, network_threads: usize) {
+        self.engaged.store(network_threads, Ordering::Relaxed);
+    }
+
+    /// Tasks with consecutive numbers are dealt to the threads in turn.
+    pub fn post_of(&self, number: u64) -> Post {
+        let index = number.checked_rem(self.engaged() as u64);
+        index.map_or(Post::Home, |index| Post::Network(index as usize))
+    }
+
+    pub fn thread(&self, post: Post) -> &Handle {
+        let Post::Network(index) = post else { return &self.home };
+        self.network[index].get_or_init(|| {
+            let name = format!("network-{index}");
+            threads::spawn_resting_event_loop(&name, self.round_interval / 2)
+                .expect("a node cannot run without its threads")
+        })
+    }
+
+    /// Runs a task wherever its number is posted. Its sockets must be [`crate::socket::Socket`]s.
+    pub fn spawn(self: &Arc<Self>, number: u64, task: impl Future<Output = ()> + Send + 'static) {
+        Arc::clone(self).resume(number, Box::pin(task));
+    }
+
+    fn resume(self: Arc<Self>, number: u64, mut task: Task) {
+        let post = self.post_of(number);
+        self.thread(post).clone().spawn(async move {
+            let has_ended = poll_fn(|context| match self.post_of(number) == post {
+                true => task.as_mut().poll(context).map(|()| true),
+                false => Poll::Ready(false),
+            });
+            if !has_ended.await {
+                self.resume(number, task);
+            }
+        });
+    }
+
+    /// Keeps as many network threads at work as the load calls for. Runs on the home thread.
+    pub async fn supervise(self: Arc<Self>, metrics: Arc<Metrics>) {
+        let mut staffing = Staffing::new(self.network.len());
+        let mut before = self.time_sheet().await;
+        while !self.network.is_empty() {
+            tokio::time::sleep(REVIEW_INTERVAL).await;
+            let now = self.time_sheet().await;
+            self.engage(staffing.review(now.load_since(&before)));
+            metrics.network_threads.set(self.engaged() as i64);
+            before = now;
+        }
+    }
+
+    async fn time_sheet(&self) -> TimeSheet {
+        let (taken, home) = (Instant::now(), threads::processor_time());
+        let mut network = Duration::ZERO;
+        for thread in self.network.iter().filter_map(OnceLock::get) {
+            network += thread.spawn(async { threads::processor_time() }).await.unwrap_or_default();
+        }
+        TimeSheet { taken, home, network }
+    }
+}
+
+/// The processor time that the threads have had so far.
+struct TimeSheet {
+    taken: Instant,
+    home: Duration,
+    network: Duration,
+}
+
+impl TimeSheet {
+    fn load_since(&self, earlier: &Self) -> Load {
+        let cores = |now: Duration, then| {
+            now.saturating_sub(then).div_duration_f64(self.taken - earlier.taken)
+        };
+        Load { home: cores(self.home, earlier.home), network: cores(self.network, earlier.network) }
+    }
+}

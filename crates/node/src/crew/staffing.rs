@@ -1,0 +1,93 @@
+//! How many network threads a load calls for.
+//!
+//! It goes by the processor time that the threads get, not by how busy they feel. So a machine
+//! with no core to spare never calls in more threads, which could only slow it further.
+//!
+//! # Invariant
+//!
+//! A steady load settles on one answer: threads are let go only when those that remain would be
+//! well short of calling them back.
+
+/// The share of a core at which a thread's queue begins to grow.
+const FULL: f64 = 0.8;
+/// Threads are let go if the rest would stay below this.
+const EASY: f64 = 0.65;
+/// How many reviews in a row must find that.
+const EASY_REVIEWS: u32 = 10;
+
+/// In cores.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub home: f64,
+    /// Of all network threads together.
+    pub network: f64,
+}
+
+pub struct Staffing {
+    most: usize,
+    engaged: usize,
+    easy_reviews: u32,
+}
+
+impl Staffing {
+    pub fn new(most: usize) -> Self {
+        Self { most, engaged: 0, easy_reviews: 0 }
+    }
+
+    /// Returns how many network threads should work from now on.
+    pub fn review(&mut self, load: Load) -> usize {
+        let would_be_easy = self.engaged > 0 && load.on_each_of(self.engaged - 1) < EASY;
+        self.easy_reviews = if would_be_easy { self.easy_reviews + 1 } else { 0 };
+        if load.on_each_of(self.engaged) > FULL {
+            self.engaged = self.most.min(self.engaged + 1);
+        } else if self.easy_reviews == EASY_REVIEWS {
+            (self.engaged, self.easy_reviews) = (self.engaged - 1, 0);
+        }
+        self.engaged
+    }
+}
+
+impl Load {
+    /// What each thread that serves sockets would bear, with this many network threads.
+    fn on_each_of(self, network_threads: usize) -> f64 {
+        match network_threads {
+            0 => self.home + self.network,
+            count => self.network / count as f64,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The staff at each review, while the state machine and the sockets want this many cores.
+    fn offer(staffing: &mut Staffing, state_machine: f64, sockets: f64) -> Vec<usize> {
+        let review = |_| {
+            staffing.review(match staffing.engaged {
+                0 => Load { home: (state_machine + sockets).min(1.0), network: 0.0 },
+                count => Load { home: state_machine, network: sockets.min(count as f64) },
+            })
+        };
+        (0..100).map(review).collect()
+    }
+
+    #[test]
+    fn threads_come_quickly_with_a_load_and_leave_slowly_after_it() {
+        let mut staffing = Staffing::new(4);
+        assert_eq!(offer(&mut staffing, 0.3, 0.4), [0; 100]);
+        assert_eq!(offer(&mut staffing, 0.5, 2.0)[..4], [1, 2, 3, 3]);
+
+        let afterwards = offer(&mut staffing, 0.1, 0.1);
+        assert_eq!((afterwards[5], afterwards[99]), (3, 0));
+    }
+
+    #[test]
+    fn any_steady_load_settles_within_the_limit() {
+        for (start, tenths) in (0..=3).flat_map(|start| (0..50).map(move |it| (start, it))) {
+            let mut staffing = Staffing { engaged: start, ..Staffing::new(3) };
+            let staff = offer(&mut staffing, 0.2, f64::from(tenths) / 10.0);
+            assert!(staff[50..].iter().all(|&count| count == staff[50] && count <= 3));
+        }
+    }
+}
