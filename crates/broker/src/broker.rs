@@ -136,7 +136,7 @@ impl Broker {
             Message::RangeRequest(request) => self.take_range_request(from, request),
             Message::RangeReply(reply) => self.take_range_reply(reply),
             Message::Transaction(message) => self.take_transaction_message(from, message),
-            Message::ToController(_) | Message::Quorum(_) => {
+            Message::ToController(_) | Message::Quorum(_) | Message::Survey(_) => {
                 tracing::warn!(%from, "a node takes this broker for a controller");
             }
         }

@@ -83,6 +83,11 @@ impl Coordinators {
         self.needs_review = true;
     }
 
+    /// The group coordinators that have finished loading.
+    pub fn groups(&self) -> impl Iterator<Item = &Groups> {
+        self.groups.offices.values().filter(|office| office.is_open).map(|office| &office.machine)
+    }
+
     /// A leader can be deposed, or lose its disk, with no word from the controller.
     pub fn tick(&mut self) {
         self.needs_review |=

@@ -56,15 +56,25 @@ pub struct Waits {
 }
 
 impl Waits {
-    const BOUNDS_MICROS: [u64; 14] = [
-        250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000,
-        1_000_000, 2_500_000, 10_000_000,
+    const BOUNDS_MICROS: [u64; 18] = [
+        250, 500, 1_000, 2_500, 5_000, 7_500, 10_000, 15_000, 25_000, 35_000, 50_000, 75_000,
+        100_000, 250_000, 500_000, 1_000_000, 2_500_000, 10_000_000,
     ];
 
     pub fn observe(&mut self, wait: Duration) {
         let micros = wait.as_micros() as u64;
         self.counts[Self::BOUNDS_MICROS.partition_point(|bound| *bound < micros)] += 1;
         self.total += wait;
+    }
+
+    /// Those that have been observed since `earlier` was copied from this.
+    pub fn since(&self, earlier: &Self) -> Self {
+        let counts = std::array::from_fn(|bucket| self.counts[bucket] - earlier.counts[bucket]);
+        Self { counts, total: self.total - earlier.total }
+    }
+
+    pub fn mean(&self) -> Duration {
+        self.total.div_f64(self.counts.iter().sum::<u64>().max(1) as f64)
     }
 
     /// Each bucket's upper bound, which the last lacks, and how many waits fell in it alone.
@@ -87,10 +97,15 @@ impl Vitals {
 }
 
 impl Broker {
+    /// Leaves out the counts of copies and partitions, and so costs next to nothing.
+    pub fn traffic(&self) -> Vitals {
+        let disks = self.disks.vitals(self.clock.now());
+        Vitals { tally: self.tally.clone(), disks, ..Vitals::default() }
+    }
+
     /// Walks this broker's copies, so it is for when someone asks.
     pub fn vitals(&self) -> Vitals {
-        let disks = self.disks.vitals(self.clock.now());
-        let mut vitals = Vitals { tally: self.tally.clone(), disks, ..Vitals::default() };
+        let mut vitals = self.traffic();
         for replica in self.copies.ids().filter_map(|id| Some(&self.copies.get(id)?.replica)) {
             vitals.copies += 1;
             vitals.backfilling += u64::from(!replica.log.is_complete());

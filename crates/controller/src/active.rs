@@ -3,17 +3,20 @@
 //! # Invariant
 //!
 //! The decider runs ahead of the committed log, but nothing that it knows leaves here until it is
-//! committed. When the term ends, all of this is thrown away.
+//! committed, except in the overview, which is only to be looked at. When the term ends, all of
+//! this is thrown away.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_model::{Instant, Lineage, NodeId, Nonce};
-use hawser_protocol::peer::admin::Reply;
+use hawser_model::metadata::BrokerState;
+use hawser_model::{Instant, Lineage, NodeId, Nonce, Now, TopicId};
+use hawser_protocol::peer::admin::{Reply, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
 use hawser_protocol::peer::control::{Registration, Testimony};
+use hawser_protocol::peer::survey::{Overview, PartitionView};
 
-use crate::decider::{Admission, Decider, Draft};
+use crate::decider::{Admission, Decider, Draft, News};
 use crate::feed::Feed;
 use crate::ledger::Ledger;
 use crate::quorum::Quorum;
@@ -58,16 +61,18 @@ impl Active {
         lineage: Lineage,
         out: &mut Vec<Effect>,
     ) -> Self {
-        tracing::info!(term = ledger.applied.term, "this controller is now the active one");
         for broker in ledger.cluster.brokers() {
             out.push(Effect::Locate { node: broker.id, address: broker.peer.clone() });
             out.push(alive(broker.id, ledger));
         }
+        let (term, since) = (ledger.applied.term, draft.now);
+        let mut decider = Decider::new(draft, ledger, settings.clone(), lineage);
+        decider.mention(News::controller_took_over(id, term));
         Self {
             id,
-            term: ledger.applied.term,
-            since: draft.now,
-            decider: Decider::new(draft, ledger, settings.clone(), lineage),
+            term,
+            since,
+            decider,
             feed: Feed::default(),
             welcomes: BTreeMap::new(),
             decided: Vec::new(),
@@ -89,12 +94,33 @@ impl Active {
             FromBroker::Ask { id, request } => {
                 let mut reply = self.decider.ask(now, id, request);
                 if let Reply::Status(status) = &mut reply {
-                    status.active_controller = self.id;
-                    status.missing_controllers = quorum.missing(now);
+                    self.add_controllers(now, status, quorum);
                 }
                 self.decided.push(Answer { to: from, id, reply });
             }
         }
+    }
+
+    fn add_controllers(&self, now: Instant, status: &mut Status, quorum: &Quorum) {
+        status.active_controller = self.id;
+        status.missing_controllers = quorum.missing(now);
+    }
+
+    pub fn overview(&self, now: Instant, quorum: &Quorum) -> Overview {
+        let (mut status, ledger) = (self.decider.status(), quorum.ledger());
+        self.add_controllers(now, &mut status, quorum);
+        let running = ledger.cluster.brokers().filter(|it| it.state != BrokerState::Fenced);
+        Overview {
+            status,
+            peers: running.map(|broker| (broker.id, broker.peer.clone())).collect(),
+            topics: self.decider.topic_summaries(),
+            timeline: ledger.timeline.entries(),
+            leader_changes: self.decider.leader_changes(),
+        }
+    }
+
+    pub fn partitions(&self, topic: TopicId, first: u32) -> Vec<PartitionView> {
+        self.decider.partition_views(topic, first)
     }
 
     fn register(
@@ -160,7 +186,7 @@ impl Active {
     }
 
     /// Proposes all that was decided in this step as one entry.
-    pub fn propose(&mut self, now: Instant, quorum: &mut Quorum) {
+    pub fn propose(&mut self, now: Now, quorum: &mut Quorum) {
         let decisions = self.decider.finish_step(now);
         if !decisions.is_empty() {
             quorum.propose(&decisions);

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use hawser_model::metadata::{Address, Cluster};
-use hawser_model::{Instant, Lineage, NodeId, Now};
+use hawser_model::{Instant, Lineage, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController, Testimony};
+use hawser_protocol::peer::survey::{Overview, PartitionView};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -70,12 +71,14 @@ impl Effect {
 struct AwakeClock {
     asleep: Duration,
     expected_by: Instant,
+    last_read: Instant,
 }
 
 impl AwakeClock {
     fn read(&mut self, now: Instant) -> Instant {
         self.asleep += now - (self.expected_by + LATENESS_TOLERATED);
-        Instant::default() + (now - (Instant::default() + self.asleep))
+        self.last_read = Instant::default() + (now - (Instant::default() + self.asleep));
+        self.last_read
     }
 
     fn set_alarm(&mut self, awake: Instant) -> Instant {
@@ -97,7 +100,8 @@ impl Controller {
     ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let quorum = Quorum::new(id, voters, &settings, stored, rng.random(), now.instant);
-        let clock = AwakeClock { asleep: Duration::ZERO, expected_by: now.instant };
+        let clock =
+            AwakeClock { asleep: Duration::ZERO, expected_by: now.instant, last_read: now.instant };
         Self { id, settings, clock, quorum, active: None, spare_draft: None, rng }
     }
 
@@ -111,6 +115,16 @@ impl Controller {
         &self.quorum.ledger().cluster
     }
 
+    /// As of the last step. `None` unless this controller is the active one.
+    pub fn overview(&self) -> Option<Overview> {
+        Some(self.active.as_ref()?.overview(self.clock.last_read, &self.quorum))
+    }
+
+    /// A page of a topic's partitions. `None` unless this controller is the active one.
+    pub fn partitions(&self, topic: TopicId, first: u32) -> Option<Vec<PartitionView>> {
+        Some(self.active.as_ref()?.partitions(topic, first))
+    }
+
     /// Takes all the events that have arrived, perhaps none. Returns when to call again at latest.
     pub fn step(
         &mut self,
@@ -118,14 +132,14 @@ impl Controller {
         events: impl IntoIterator<Item = Event>,
         out: &mut Vec<Effect>,
     ) -> Instant {
-        let now = self.clock.read(now.instant);
+        let (now, wall) = (self.clock.read(now.instant), now.wall);
         for event in events {
             self.handle(now, event, out);
         }
         self.quorum.advance(now, out);
         self.follow_quorum(now, out);
         if let Some(active) = &mut self.active {
-            active.propose(now, &mut self.quorum);
+            active.propose(Now { instant: now, wall }, &mut self.quorum);
         }
         let wake = self.quorum.advance(now, out);
         self.follow_quorum(now, out);

@@ -7,6 +7,7 @@
 
 mod balance;
 mod brokers;
+mod chronicle;
 mod copies;
 mod disks;
 mod draft;
@@ -16,6 +17,7 @@ mod leadership;
 mod liveness;
 mod mover;
 mod operations;
+mod overview;
 mod placement;
 mod relief;
 mod repair;
@@ -27,13 +29,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::Record;
-use hawser_model::{CopyId, Instant, Lineage, Map, NodeId, TopicSettings};
+use hawser_model::{CopyId, Instant, Lineage, Map, NodeId, Now, TopicSettings};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Place, Rejection, Reply, Request};
 use hawser_protocol::peer::control::{AskId, CopyReport};
 
 use self::balance::Balancer;
 pub use self::brokers::Admission;
+use self::chronicle::Chronicle;
+pub use self::chronicle::News;
 pub use self::draft::Draft;
 use self::liveness::Contact;
 use self::repair::Repair;
@@ -69,6 +73,7 @@ pub struct Decider {
     balance_round: Chore,
     repair: Repair,
     balancer: Balancer,
+    chronicle: Chronicle,
 }
 
 /// Something to do every so often.
@@ -96,6 +101,7 @@ impl Decider {
             balance_round: Chore { interval: BALANCE_INTERVAL, due: now + FIGURES_WAIT },
             repair: Repair::default(),
             balancer: Balancer::default(),
+            chronicle: Chronicle::default(),
             settings,
         };
         if ledger.cluster.lineage().is_none() {
@@ -106,7 +112,7 @@ impl Decider {
     }
 
     /// Does the chores that are due, and hands over all that was decided since the last call.
-    pub fn finish_step(&mut self, now: Instant) -> Decisions {
+    pub fn finish_step(&mut self, Now { instant: now, wall }: Now) -> Decisions {
         self.draft.now = now;
         if self.liveness_check.is_due(now) {
             self.fence_the_silent();
@@ -124,7 +130,8 @@ impl Decider {
         if self.balance_round.is_due(now) {
             self.balance();
         }
-        self.draft.take_decisions()
+        let timeline = self.take_entries(wall);
+        Decisions { timeline, ..self.draft.take_decisions() }
     }
 
     /// A request that changed something gets the same reply if it is repeated.

@@ -9,10 +9,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_model::metadata::{Change, Cluster, Position, Record, Witness};
+use hawser_protocol::peer::survey::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::notes::{Note, Notes};
 use crate::store::Item;
+use crate::timeline::Timeline;
 
 /// A broker that has missed more records than this is sent a snapshot instead.
 const RECENT_RECORDS: usize = 50_000;
@@ -22,6 +24,7 @@ const RECENT_RECORDS: usize = 50_000;
 pub struct Decisions {
     pub records: Vec<Record>,
     pub notes: Vec<Note>,
+    pub timeline: Vec<Entry>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -29,6 +32,7 @@ pub struct Ledger {
     /// Its position is that of the last entry that concerned brokers.
     pub cluster: Arc<Cluster>,
     pub notes: Notes,
+    pub timeline: Timeline,
     pub applied: Position,
     /// The first entry of each term.
     terms: Vec<Position>,
@@ -46,7 +50,7 @@ struct Recent {
 
 impl Decisions {
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.notes.is_empty()
+        self.records.is_empty() && self.notes.is_empty() && self.timeline.is_empty()
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -71,7 +75,7 @@ impl Ledger {
 
     /// An entry without data opens a term.
     pub fn apply(&mut self, position: Position, data: &[u8]) {
-        let Decisions { records, notes } = match data {
+        let Decisions { records, notes, timeline } = match data {
             [] => Decisions::default(),
             _ => postcard::from_bytes(data).expect("a committed entry decodes"),
         };
@@ -81,6 +85,7 @@ impl Ledger {
         }
         self.applied = position;
         notes.iter().for_each(|note| self.notes.apply(note));
+        timeline.into_iter().for_each(|entry| self.timeline.push(entry));
         if opens_term || !records.is_empty() {
             let cluster = Arc::make_mut(&mut self.cluster);
             for record in &records {

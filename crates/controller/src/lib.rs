@@ -18,6 +18,7 @@ mod quorum;
 pub mod rules;
 mod settings;
 mod store;
+mod timeline;
 
 pub use controller::{Controller, Effect, Event};
 pub use settings::Settings;

@@ -15,6 +15,7 @@ mod offsets;
 mod record;
 mod scope;
 
+pub use admin::Progress;
 pub use commit::{Commit, Committer, Position};
 pub use consumer::Rejection;
 pub use offsets::Committed;

@@ -12,6 +12,12 @@ pub const METRICS: &str = "/metrics";
 pub const HEALTH: &str = "/health";
 /// GET: [`Health`], with status 200 if it is ready and 503 if not.
 pub const READY: &str = "/ready";
+/// GET, for the console: brokers, disks, topics, traffic and the timeline.
+pub const CLUSTER: &str = "/api/cluster";
+/// GET, for the console: every group's lag.
+pub const GROUPS: &str = "/api/groups";
+/// GET, for the console: a page of a topic's partitions.
+pub const PARTITIONS: &str = "/api/partitions/{topic}/{first}";
 /// POST an `admin::Request` to any broker, for the active controller's `admin::Reply`.
 pub const ADMIN: &str = "/admin";
 /// POST a [`DiskToOpen`] to a broker.

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
-use hawser_broker::{Broker, Effect, Event, Vitals};
+use hawser_broker::{Broker, Effect, Event};
 use hawser_model::Map;
 use hawser_protocol::peer::admin;
 use parking_lot::Mutex;
@@ -15,19 +14,19 @@ use crate::clients::Outbox;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
 use crate::disks::Disks;
+use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::pace::Pace;
 use crate::peers::Peers;
 
-const CHECKUP_TIMEOUT: Duration = Duration::from_secs(2);
-
 pub struct BrokerLoop {
     pub events: Mailbox<Event>,
     pub pace: Pace,
     pub answers: Outbox,
     pub questions: Arc<Questions>,
+    pub inspector: Inspector<Broker>,
     pub disks: Arc<Disks>,
     pub peers: Arc<Peers>,
     /// Told when clients may be let in.
@@ -36,10 +35,9 @@ pub struct BrokerLoop {
     pub metrics: Arc<Metrics>,
 }
 
-/// Questions for the broker, and through it for the controller.
+/// Questions for the controller, put through the broker.
 pub struct Questions {
     events: Mailbox<Event>,
-    checkups: Mailbox<oneshot::Sender<Vitals>>,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<admin::Reply>>>,
 }
@@ -61,7 +59,7 @@ impl BrokerLoop {
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
             effects.drain(..).for_each(|effect| self.carry_out(effect));
             self.answers.send();
-            self.questions.give_vitals(&broker);
+            self.inspector.admit(&broker);
             if has_exited {
                 return;
             }
@@ -90,25 +88,7 @@ impl BrokerLoop {
 
 impl Questions {
     pub fn new(events: Mailbox<Event>) -> Arc<Self> {
-        Arc::new(Self {
-            events,
-            checkups: Mailbox::new(),
-            next_id: AtomicU64::new(0),
-            waiting: Mutex::default(),
-        })
-    }
-
-    /// Taken after the broker's next step, which is never far off. `None` if it is stuck or gone.
-    pub async fn vitals(&self) -> Option<Vitals> {
-        let (sender, vitals) = oneshot::channel();
-        self.checkups.send(sender);
-        tokio::time::timeout(CHECKUP_TIMEOUT, vitals).await.ok()?.ok()
-    }
-
-    fn give_vitals(&self, broker: &Broker) {
-        let mut checkups = Vec::new();
-        self.checkups.receive_now(&mut checkups);
-        checkups.into_iter().for_each(|checkup| drop(checkup.send(broker.vitals())));
+        Arc::new(Self { events, next_id: AtomicU64::new(0), waiting: Mutex::default() })
     }
 
     /// `None` if no controller answered in time.

@@ -17,6 +17,7 @@ use crate::api::Phase;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
 use crate::disks::folders::Folders;
+use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -32,6 +33,7 @@ pub struct ControllerLoop {
     pub voters: Vec<NodeId>,
     pub settings: Settings,
     pub events: Mailbox<Event>,
+    pub inspector: Inspector<Controller>,
     pub peers: Arc<Peers>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
@@ -91,6 +93,7 @@ impl ControllerLoop {
             let next = controller.step(now, events.drain(..), &mut effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect, writes));
             self.metrics.active_controller.set(controller.is_active().into());
+            self.inspector.admit(&controller);
             if stop_by.is_some_and(|time| now.instant >= time || !controller.is_active()) {
                 return Some(());
             }

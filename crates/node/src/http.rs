@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -20,8 +20,11 @@ use crate::disks::folders::Folders;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::process;
+use crate::survey::Surveyor;
 
-const METRICS_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// The same text, for a browser or an old scraper.
+const PLAIN_METRICS: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// Time for the answer to leave before a power cut takes the process.
 const LAST_WORDS: Duration = Duration::from_millis(5);
 
@@ -31,6 +34,7 @@ pub struct Http {
     pub metrics: Arc<Metrics>,
     pub folders: Arc<Folders>,
     pub broker: Option<(Arc<Questions>, Arc<Disks>)>,
+    pub surveyor: Arc<Surveyor>,
 }
 
 type Node = State<Arc<Http>>;
@@ -38,7 +42,7 @@ type Refusal = (StatusCode, String);
 
 impl Http {
     /// Every POST must be of JSON, which a web page cannot send here without our consent.
-    pub async fn serve(self, listener: TcpListener) {
+    pub async fn serve(self, console: Router, listener: TcpListener) {
         let routes = Router::new()
             .route(api::METRICS, get(metrics))
             .route(api::HEALTH, get(health))
@@ -47,7 +51,9 @@ impl Http {
             .route(api::DISKS, post(open_disk))
             .route(api::FAULT, post(inject))
             .route(api::POWER_CUT, post(cut_power));
-        axum::serve(listener, routes.with_state(Arc::new(self))).await.expect("it never ends");
+        axum::serve(listener, routes.with_state(Arc::new(self)).merge(console))
+            .await
+            .expect("it never ends");
     }
 
     fn broker(&self) -> Result<&(Arc<Questions>, Arc<Disks>), Refusal> {
@@ -59,13 +65,14 @@ fn refuse(reason: impl std::fmt::Display) -> Refusal {
     (StatusCode::BAD_REQUEST, reason.to_string())
 }
 
-async fn metrics(State(node): Node) -> impl IntoResponse {
+async fn metrics(State(node): Node, headers: HeaderMap) -> impl IntoResponse {
     node.metrics.ready.set(node.lifecycle.state().is_ready().into());
-    let vitals = match &node.broker {
-        Some((questions, _)) => questions.vitals().await,
-        None => None,
-    };
-    ([(header::CONTENT_TYPE, METRICS_FORMAT)], node.metrics.text(vitals))
+    let accepted = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
+    let is_open = accepted.is_some_and(|formats| formats.contains("openmetrics"));
+    let format = if is_open { OPEN_METRICS } else { PLAIN_METRICS };
+    let thread = node.surveyor.thread.clone();
+    let text = thread.spawn(async move { node.metrics.text(&node.surveyor).await });
+    ([(header::CONTENT_TYPE, format)], text.await.unwrap_or_default())
 }
 
 async fn health(State(node): Node) -> Json<Health> {

@@ -8,6 +8,7 @@
 //! | main | signals, HTTP, and the control links, which so never wait behind data |
 //! | `broker` | the broker's state machine, its clients' connections and the live links |
 //! | `bulk` | the backfill links |
+//! | `survey`, `log` | questions between nodes for the console and metrics; the text log |
 //! | `decode` | requests that are too costly to check among other clients' |
 //! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |
 //! | `journal-N`, `upkeep-N`, `reads-N` | the lanes of disk N |
@@ -18,11 +19,14 @@ mod broker_loop;
 mod clients;
 mod clock;
 pub mod config;
+mod console;
 mod controller_loop;
 mod crew;
 mod disks;
 mod http;
+mod inspector;
 mod lifecycle;
+mod log;
 mod log_throttle;
 mod mailbox;
 mod metrics;
@@ -31,6 +35,7 @@ mod pace;
 mod peers;
 mod process;
 mod socket;
+mod survey;
 mod threads;
 mod tls;
 

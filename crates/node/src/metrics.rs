@@ -1,11 +1,18 @@
 //! What a node counts. Each figure is an atomic, so counting takes no lock.
 
+mod cluster;
+mod groups;
 mod vitals;
 
-use hawser_broker::Vitals;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+
+use crate::log;
+use crate::survey::Surveyor;
 
 macro_rules! metrics {
     ($(#[doc = $help:literal] $name:ident: $kind:ty,)*) => {
@@ -66,18 +73,34 @@ metrics! {
     peer_links_broken: Counter,
     /// Disks that have failed or could not be opened.
     disk_failures: Counter,
+    /// Lines left out of the log because it could not be written fast enough.
+    log_lines_dropped: Counter,
 }
 
 impl Metrics {
     /// In Prometheus's format.
-    pub fn text(&self, broker: Option<Vitals>) -> String {
+    pub async fn text(&self, surveyor: &Arc<Surveyor>) -> String {
+        let (vitals, lags, overview) =
+            tokio::join!(surveyor.own_vitals(), surveyor.own_lags(), surveyor.own_overview());
+        self.log_lines_dropped.inner().store(log::dropped_lines(), Ordering::Relaxed);
         let mut registry = self.registry();
-        if let Some(vitals) = broker {
+        if let Some(vitals) = vitals {
             registry.register_collector(Box::new(vitals::Reading(vitals)));
+        }
+        if let Some(lags) = lags {
+            registry.register_collector(Box::new(groups::Reading(lags)));
+        }
+        if let Some(overview) = overview {
+            registry.register_collector(Box::new(cluster::Reading(overview)));
         }
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to a string cannot fail");
         text
     }
+}
+
+/// The library writes a label's value as it is given, and clients choose some of them.
+fn escape(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }

@@ -19,11 +19,13 @@ use crate::api::Phase;
 use crate::broker_loop::{BrokerLoop, Questions};
 use crate::clients::{Clients, Outbox};
 use crate::config::{Config, ProcessSettings, Role};
+use crate::console::Console;
 use crate::controller_loop::ControllerLoop;
 use crate::crew::Crew;
 use crate::disks::Disks;
 use crate::disks::folders::{self, Folders};
 use crate::http::Http;
+use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -31,8 +33,9 @@ use crate::pace::Pace;
 use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
 use crate::socket::Port;
+use crate::survey::{Machines, Surveyor};
 use crate::tls::Tls;
-use crate::{process, threads};
+use crate::{log, process, threads};
 
 /// Open files that clients may not take: for links, and for each disk.
 const RESERVED_FILES: u64 = 1024;
@@ -52,6 +55,7 @@ pub fn run(config: &Config) -> Result<()> {
         Node::start(config, open_files)?.run(stop_signals).await
     });
     runtime.shutdown_background();
+    log::finish();
     outcome
 }
 
@@ -59,6 +63,7 @@ struct Node<'a> {
     config: &'a Config,
     owner: Owner,
     roles: Roles,
+    machines: Machines,
     folders: Arc<Folders>,
     peers: Arc<Peers>,
     tls: Option<Arc<Tls>>,
@@ -86,14 +91,18 @@ impl<'a> Node<'a> {
         node.start_controller()?;
         let broker = threads.zip(kafka_port);
         let broker = broker.map(|(threads, port)| node.start_broker(&threads, port, open_files));
+        let surveyor = node.start_surveyor()?;
+        let console =
+            Console::routes(node.owner.clone(), Arc::clone(&node.peers), Arc::clone(&surveyor));
         let http = Http {
             owner: node.owner.clone(),
             lifecycle: node.lifecycle.clone(),
             metrics: Arc::clone(&node.metrics),
             folders: Arc::clone(&node.folders),
             broker: broker.transpose()?,
+            surveyor,
         };
-        tokio::spawn(http.serve(http_listener));
+        tokio::spawn(http.serve(console, http_listener));
         Ok(node)
     }
 
@@ -105,6 +114,11 @@ impl<'a> Node<'a> {
         let roles = Roles {
             broker: config.has_role(Role::Broker).then(Mailbox::new),
             controller: config.has_role(Role::Controller).then(Mailbox::new),
+            survey: Mailbox::new(),
+        };
+        let machines = Machines {
+            broker: roles.broker.is_some().then(Inspector::new),
+            controller: roles.controller.is_some().then(Inspector::new),
         };
         let control = Handle::current();
         let live =
@@ -123,9 +137,16 @@ impl<'a> Node<'a> {
             peers: Peers::new(config, roles.clone(), links, tls.clone(), Arc::clone(&metrics)),
             lifecycle: Lifecycle::new(config),
             roles,
+            machines,
             tls,
             metrics,
         })
+    }
+
+    fn start_surveyor(&self) -> Result<Arc<Surveyor>> {
+        let (thread, inbox) = (threads::spawn_event_loop("survey")?, self.roles.survey.clone());
+        let (peers, metrics) = (Arc::clone(&self.peers), Arc::clone(&self.metrics));
+        Ok(Surveyor::start(thread, inbox, peers, self.machines.clone(), metrics))
     }
 
     fn start_controller(&self) -> Result<()> {
@@ -135,6 +156,7 @@ impl<'a> Node<'a> {
             voters: self.config.voters(),
             settings: self.config.controller.clone(),
             events,
+            inspector: self.machines.controller.clone().context("the node is not a controller")?,
             peers: Arc::clone(&self.peers),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
@@ -158,6 +180,7 @@ impl<'a> Node<'a> {
             pace: Pace::new(self.config.process.round_interval),
             answers: Outbox::new(Arc::clone(&clients)),
             questions: Questions::new(events.clone()),
+            inspector: self.machines.broker.clone().context("the node is not a broker")?,
             disks: self.open_disks(&events)?,
             peers: Arc::clone(&self.peers),
             ready: self.admit_when_ready(clients, port, open_files),

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use hawser_model::metadata::Address;
 use hawser_model::{Map, NodeId};
-use hawser_protocol::peer::{Channel, Hello, Message};
+use hawser_protocol::peer::{Channel, Hello, Message, survey};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
@@ -35,6 +35,7 @@ use crate::tls::Tls;
 pub struct Roles {
     pub broker: Option<Mailbox<hawser_broker::Event>>,
     pub controller: Option<Mailbox<hawser_controller::Event>>,
+    pub survey: Mailbox<(NodeId, survey::Message)>,
 }
 
 /// Where each channel's links run.
@@ -97,6 +98,10 @@ impl Peers {
         })
     }
 
+    pub fn voters(&self) -> &[NodeId] {
+        &self.voters
+    }
+
     pub fn locate(&self, node: NodeId, address: &Address) {
         let mut known = self.known.lock();
         let peer = known.entry(node).or_insert_with(|| Peer::at(address));
@@ -157,6 +162,9 @@ impl Peer {
 
 impl Roles {
     fn deliver(&self, from: NodeId, message: Message) {
+        if let Message::Survey(message) = message {
+            return self.survey.send((from, message));
+        }
         match (message.is_for_controller(), &self.controller, &self.broker) {
             (true, Some(controller), _) => {
                 controller.send(hawser_controller::Event::Message { from, message });

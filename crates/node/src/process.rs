@@ -5,11 +5,11 @@ use std::backtrace::Backtrace;
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use tokio::signal::unix::{self, SignalKind};
 
+use crate::log;
+
 /// Returns how many files the process may have open.
 pub fn prepare(log_level: tracing::Level) -> u64 {
-    let log = tracing_subscriber::fmt().with_max_level(log_level).with_target(false);
-    // A full disk under the log must not become a panic.
-    log.with_writer(std::io::stderr).log_internal_errors(false).init();
+    log::start(log_level);
     abort_on_panic();
     raise_open_file_limit()
 }
@@ -20,6 +20,7 @@ fn abort_on_panic() {
         let thread = std::thread::current();
         let (name, trace) = (thread.name().unwrap_or("?"), Backtrace::force_capture());
         tracing::error!("thread {name} {}\n{trace}", panic.to_string().replace('\n', " "));
+        log::finish();
         std::process::abort();
     }));
 }

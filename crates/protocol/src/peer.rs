@@ -11,6 +11,7 @@ pub mod backfill;
 pub mod control;
 mod frame;
 pub mod pull;
+pub mod survey;
 pub mod transaction;
 
 pub use frame::{BadFrame, Hello, VERSION};
@@ -29,6 +30,8 @@ pub enum Message {
     RangeRequest(backfill::RangeRequest),
     RangeReply(backfill::RangeReply),
     Transaction(transaction::Message),
+    /// For the shell, and not for either role.
+    Survey(survey::Message),
 }
 
 /// Each has its own connection, so that none queues behind another.
@@ -42,7 +45,9 @@ pub enum Channel {
 impl Message {
     pub fn channel(&self) -> Channel {
         match self {
-            Self::ToController(_) | Self::ToBroker(_) | Self::Quorum(_) => Channel::Control,
+            Self::ToController(_) | Self::ToBroker(_) | Self::Quorum(_) | Self::Survey(_) => {
+                Channel::Control
+            }
             Self::Pull(_) | Self::Feed(_) | Self::Transaction(_) => Channel::Live,
             Self::RangeRequest(_) | Self::RangeReply(_) => Channel::Bulk,
         }

@@ -37,7 +37,7 @@ pub struct Term {
 
 pub struct Office<M> {
     term: Term,
-    is_open: bool,
+    pub is_open: bool,
     pub machine: M,
     /// The requests that the machine is keeping waiting.
     pub tickets: BTreeMap<Ticket, Then<Reply>>,

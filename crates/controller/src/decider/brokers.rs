@@ -6,8 +6,8 @@ use hawser_model::metadata::{Broker, BrokerState, DiskState};
 use hawser_model::{Incarnation, Instant, NodeId};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
-use super::Decider;
 use super::liveness::Contact;
+use super::{Decider, News};
 
 /// The outcome of a registration.
 #[derive(Debug, PartialEq, Eq)]
@@ -52,7 +52,10 @@ impl Decider {
         }
         let Registration { boot, rack, kafka, peer, .. } = registration.clone();
         let incarnation = self.draft.cluster().next_incarnation();
-        tracing::info!(%id, %incarnation, "broker registered");
+        self.announce(match known {
+            Some(_) => News::broker_restarted(id),
+            None => News::broker_joined(id, &kafka),
+        });
         let state = BrokerState::Live;
         self.draft.put_broker(Broker { id, incarnation, boot, state, rack, kafka, peer, disks });
         self.draft.review_broker(id);
@@ -84,7 +87,9 @@ impl Decider {
 
     pub fn peer_down(&mut self, now: Instant, id: NodeId) {
         self.draft.now = now;
-        if self.draft.cluster().broker(id).is_some_and(|it| it.state != BrokerState::Fenced) {
+        let state = self.draft.cluster().broker(id).map(|broker| broker.state);
+        if let Some(state) = state.filter(|&state| state != BrokerState::Fenced) {
+            self.announce(News::broker_ended(id, state));
             self.fence(id);
         }
     }
@@ -98,6 +103,8 @@ impl Decider {
     pub(super) fn fence_the_silent(&mut self) {
         let silent = self.running().filter(|(_, contact)| contact.is_silent(self.draft.now));
         let silent: Vec<_> = silent.map(|(id, _)| id).collect();
+        let Some(first) = silent.first() else { return };
+        self.announce(News::brokers_silent(&silent, self.contacts[first].silence(self.draft.now)));
         silent.iter().for_each(|&id| self.mark_fenced(id));
         silent.iter().for_each(|&id| self.draft.review_broker(id));
     }
@@ -122,13 +129,13 @@ impl Decider {
 
     fn set_state(&mut self, id: NodeId, state: BrokerState) {
         if self.broker(id).state != state {
+            self.announce(News::broker_heard(id, state));
             self.put_state(id, state);
             self.draft.review_broker(id);
         }
     }
 
     fn put_state(&mut self, id: NodeId, state: BrokerState) {
-        tracing::info!(%id, ?state, "broker changed state");
         self.draft.put_broker(Broker { state, ..self.broker(id).clone() });
     }
 

@@ -13,7 +13,7 @@ use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{Arrival, DiskReport, Heartbeat};
 use hawser_storage::fs::Space;
 
-use super::Decider;
+use super::{Decider, News};
 use crate::notes::Note;
 use crate::rules::{self, Reopening};
 
@@ -61,10 +61,17 @@ impl Decider {
         for disk in new.disks.values_mut().filter(|disk| is_unreadable(disk, beat)) {
             disk.state = DiskState::Failed;
         }
-        let mut affected = BTreeSet::<PartitionId>::new();
+        let (mut affected, mut changed) = (BTreeSet::<PartitionId>::new(), Vec::new());
         for (&disk, it) in new.disks.iter().filter(|&(disk, it)| old.disks.get(disk) != Some(it)) {
-            tracing::info!(broker = %id, %disk, path = it.path, state = ?it.state, "disk changed");
+            let arrival = arrivals.iter().find(|(arrival, _)| arrival.disk == disk);
+            // A disk that is new here has had no crash.
+            let is_known = old.disks.contains_key(&disk);
+            let found = arrival.map(|&(_, found)| if is_known { found } else { Reopening::Intact });
+            changed.push((it.path.as_str(), it.state, found));
             affected.extend(&self.draft.index.disk(Place { broker: id, disk }).partitions);
+        }
+        if !changed.is_empty() {
+            self.announce(News::disks_changed(id, &changed));
         }
         self.draft.put_broker(new);
         for (arrival, _) in arrivals {

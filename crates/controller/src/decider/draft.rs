@@ -16,6 +16,7 @@ use hawser_model::{CopyId, Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId
 use hawser_protocol::peer::admin::Place;
 use hawser_storage::fs::Space;
 
+use super::chronicle::Shifts;
 use super::index::{Index, Size, is_displaced, place, wanted_copies};
 use crate::ledger::{Decisions, Ledger};
 use crate::notes::{Note, Notes};
@@ -31,6 +32,8 @@ pub struct Draft {
     /// Present during a trial.
     undo: Option<Vec<trial::Undo>>,
     pub index: Index,
+    /// What has been recorded and not yet told.
+    pub shifts: Shifts,
     pub now: Instant,
     pub brokers_changed_at: Instant,
     comparison_wait: Duration,
@@ -64,6 +67,7 @@ impl Draft {
             pending: Decisions::default(),
             undo: None,
             index: Index::default(),
+            shifts: Shifts::default(),
             now,
             brokers_changed_at: now,
             comparison_wait,
@@ -160,6 +164,11 @@ impl Draft {
     pub fn record(&mut self, record: Record) {
         let undo = self.undo.is_some().then(|| self.undo_for(&record));
         self.undo.iter_mut().zip(undo).for_each(|(list, undo)| list.push(undo));
+        if let Record::Partition(id, new) = &record
+            && let Some(old) = self.cluster.partition(*id)
+        {
+            self.shifts.observe(*id, old, new);
+        }
         self.apply(&record);
         self.notes.follow(&record);
         self.pending.records.push(record);

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Member, Partition, Standing};
-use hawser_model::{DiskId, Map, NodeId, PartitionId};
+use hawser_model::{DiskId, Map, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::Place;
 
 use crate::rules::{brokers_in_sync, target};
@@ -28,6 +28,7 @@ pub struct Index {
     disks: BTreeMap<Place, DiskTally>,
     brokers: Map<NodeId, BrokerTally>,
     sizes: Map<PartitionId, Size>,
+    topic_sizes: Map<TopicId, Size>,
     pub partitions: u32,
     pub unprotected: u32,
     pub endangered: BTreeSet<PartitionId>,
@@ -67,9 +68,10 @@ enum Direction {
 }
 
 impl Size {
-    /// Whether the difference is too small to sway any decision.
+    /// Whether the difference is too small to sway any decision, or to mislead an operator.
     pub fn is_near(self, other: Self) -> bool {
-        self.bytes.abs_diff(other.bytes) <= self.bytes / SIZE_PRECISION
+        (self.bytes_per_second == 0) == (other.bytes_per_second == 0)
+            && self.bytes.abs_diff(other.bytes) <= self.bytes / SIZE_PRECISION
             && self.weight().abs_diff(other.weight()) <= self.weight() / SIZE_PRECISION
     }
 
@@ -112,12 +114,18 @@ impl Index {
         }
         if new.is_none() {
             self.sizes.remove(&id);
+            // Partitions go only with their whole topic.
+            self.topic_sizes.remove(&id.topic);
         }
     }
 
     pub fn resize(&mut self, id: PartitionId, partition: &Partition, size: Size) {
         self.count_load(id, partition, Direction::Out);
-        self.sizes.insert(id, size);
+        let old = self.sizes.insert(id, size).unwrap_or_default();
+        let topic = self.topic_sizes.entry(id.topic).or_default();
+        topic.bytes = topic.bytes + size.bytes - old.bytes;
+        topic.bytes_per_second =
+            topic.bytes_per_second + size.bytes_per_second - old.bytes_per_second;
         self.count_load(id, partition, Direction::In);
     }
 
@@ -163,6 +171,11 @@ impl Index {
 
     pub fn size(&self, id: PartitionId) -> Size {
         self.sizes.get(&id).copied().unwrap_or_default()
+    }
+
+    /// The sum over its partitions.
+    pub fn topic_size(&self, id: TopicId) -> Size {
+        self.topic_sizes.get(&id).copied().unwrap_or_default()
     }
 
     pub fn broker(&self, id: NodeId) -> &BrokerTally {

@@ -74,6 +74,10 @@ impl Contact {
         self.heard_at = now;
     }
 
+    pub fn silence(&self, now: Instant) -> Duration {
+        now - self.heard_at
+    }
+
     pub fn is_overdue(&self, now: Instant) -> bool {
         now - self.heard_at >= self.least_timeout / 2
     }

@@ -44,7 +44,7 @@ impl Decider {
         }
         match trial {
             Some(trial) => self.draft.end_trial(trial),
-            None => log_outcomes(operations, &plans),
+            None => self.mention_operations(operations, &plans),
         }
         plans
     }
@@ -233,12 +233,4 @@ pub fn plan_of(draft: &Draft, partitions: &[PartitionId]) -> Plan {
 
 pub fn remark(words: String) -> Plan {
     Plan { moves: Vec::new(), remarks: vec![words] }
-}
-
-fn log_outcomes(operations: &[Operation], plans: &[Outcome<Plan>]) {
-    for (operation, plan) in operations.iter().zip(plans) {
-        if let Ok(Plan { moves, remarks }) = plan {
-            tracing::info!(?operation, moves = moves.len(), ?remarks, "operation carried out");
-        }
-    }
 }

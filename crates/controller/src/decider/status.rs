@@ -15,7 +15,7 @@ const LONGEST_LIST: usize = 1000;
 
 impl Decider {
     /// What only the quorum knows is left for the caller to fill in.
-    pub(super) fn status(&self) -> Status {
+    pub fn status(&self) -> Status {
         let (draft, index) = (&self.draft, &self.draft.index);
         let mut endangered: Vec<_> = index.endangered.iter().copied().collect();
         endangered

@@ -14,7 +14,7 @@ use hawser_protocol::peer::admin::{Place, Rejection};
 
 use super::draft::Draft;
 use super::placement::{Placer, expected_brokers, listed_disks};
-use super::{Decider, Outcome, reject};
+use super::{Decider, News, Outcome, reject};
 use crate::notes::Note;
 use crate::rules;
 
@@ -73,7 +73,7 @@ impl Decider {
         let placer = self.check_shape(&shape, budget)?;
         let id = (!validate_only).then(|| self.draft.cluster().next_topic());
         if let Some(id) = id {
-            tracing::info!(name, shape.partitions, shape.copies, "topic created");
+            self.mention(News::topic_created(name, shape.partitions, shape.copies));
             self.put_topic(id, name, settings.clone());
             self.add_partitions(id, &shape, placer);
         }
@@ -105,7 +105,7 @@ impl Decider {
         if topic.is_internal() {
             return reject(ErrorCode::InvalidRequest, "the brokers' own topics cannot be deleted");
         }
-        tracing::info!(topic.name, "topic deleted");
+        self.mention(News::topic_deleted(&topic.name));
         self.draft.record(Record::RemoveTopic(id));
         Ok(())
     }

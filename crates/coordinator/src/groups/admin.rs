@@ -1,5 +1,6 @@
 //! Listing, describing and deleting groups.
 
+use hawser_model::PartitionId;
 use hawser_model::metadata::Cluster;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::list_groups_response::ListedGroup;
@@ -9,7 +10,15 @@ use hawser_protocol::kafka::messages::{
 
 use super::Groups;
 use super::group::{Group, Membership};
-use crate::{Context, wire};
+use crate::{Context, Name, wire};
+
+/// How far a group has read.
+pub struct Progress {
+    pub group: Name,
+    pub state: &'static str,
+    pub members: usize,
+    pub offsets: Vec<(PartitionId, i64)>,
+}
 
 impl Groups {
     pub fn list(&self) -> impl Iterator<Item = ListedGroup> {
@@ -23,6 +32,18 @@ impl Groups {
                 .with_group_type(kind.into())
                 .with_protocol_type(wire(protocol_type))
                 .with_group_state(state.into())
+        })
+    }
+
+    /// Walks every offset, so it is for when someone asks.
+    pub fn progress(&self) -> impl Iterator<Item = Progress> {
+        self.groups.iter().filter(|(_, group)| !group.is_blank()).map(|(id, group)| {
+            let (state, members) = match &group.membership {
+                Membership::Classic(group) => (group.state(), group.member_count()),
+                Membership::Consumer(group) => (group.state(), group.member_count()),
+            };
+            let offsets = group.offsets.committed().map(|(id, it)| (id, it.offset)).collect();
+            Progress { group: id.clone(), state, members, offsets }
         })
     }
 

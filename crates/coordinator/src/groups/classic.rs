@@ -198,6 +198,10 @@ impl Classic {
         self.generation.changed_at.is_none() && self.members.is_empty() && self.invited.is_empty()
     }
 
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
     pub fn has_members(&self) -> bool {
         !self.members.is_empty()
     }

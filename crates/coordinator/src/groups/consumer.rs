@@ -205,6 +205,10 @@ impl Consumer {
         if current { Ok(()) } else { Err(ErrorCode::StaleMemberEpoch) }
     }
 
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
     pub fn has_members(&self) -> bool {
         !self.members.is_empty()
     }

@@ -50,10 +50,13 @@ impl Offsets {
         self.committed.keys().copied()
     }
 
+    pub fn committed(&self) -> impl Iterator<Item = (PartitionId, &Committed)> {
+        self.committed.iter().map(|(partition, offset)| (*partition, offset))
+    }
+
     /// Those that no open transaction may replace.
     pub fn settled(&self) -> impl Iterator<Item = (PartitionId, &Committed)> {
-        let all = self.committed.iter().map(|(partition, offset)| (*partition, offset));
-        all.filter(|(partition, _)| !self.is_pending(*partition))
+        self.committed().filter(|(partition, _)| !self.is_pending(*partition))
     }
 
     pub fn put(&mut self, partition: PartitionId, offset: Committed, by: Option<ProducerId>) {

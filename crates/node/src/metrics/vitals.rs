@@ -90,7 +90,7 @@ impl Reading {
 }
 
 fn label(path: &str) -> [(&'static str, String); 1] {
-    [("disk", path.replace(['"', '\\', '\n'], "_"))]
+    [("disk", super::escape(path))]
 }
 
 fn histogram(mut metric: MetricEncoder, waits: &Waits) -> fmt::Result {

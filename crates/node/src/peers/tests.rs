@@ -30,7 +30,11 @@ impl Node {
         let mut config = Config { cluster: cluster.to_owned(), id, ..Config::default() };
         config.listen.peer = address;
         let (events, here) = (Mailbox::new(), Handle::current());
-        let roles = Roles { broker: Some(Mailbox::new()), controller: Some(events.clone()) };
+        let roles = Roles {
+            broker: Some(Mailbox::new()),
+            controller: Some(events.clone()),
+            survey: Mailbox::new(),
+        };
         let threads = Threads {
             control: here.clone(),
             metadata: here.clone(),

@@ -3,7 +3,7 @@
 use hawser_model::Instant;
 use hawser_model::metadata::Record;
 
-use super::{Draft, Vacancy};
+use super::{Draft, Shifts, Vacancy};
 use crate::notes::Notes;
 
 /// The point to go back to. Trials may nest, and must end in reverse order.
@@ -11,6 +11,7 @@ use crate::notes::Notes;
 pub struct Trial {
     outer: Option<Vec<Undo>>,
     notes: Notes,
+    shifts: Shifts,
     pending_records: usize,
     pending_notes: usize,
     brokers_changed_at: Instant,
@@ -29,6 +30,7 @@ impl Draft {
         Trial {
             outer: self.undo.replace(Vec::new()),
             notes: self.notes.clone(),
+            shifts: self.shifts.clone(),
             pending_records: self.pending.records.len(),
             pending_notes: self.pending.notes.len(),
             brokers_changed_at: self.brokers_changed_at,
@@ -46,6 +48,7 @@ impl Draft {
             }
         }
         self.notes = trial.notes;
+        self.shifts = trial.shifts;
         self.pending.records.truncate(trial.pending_records);
         self.pending.notes.truncate(trial.pending_notes);
         self.brokers_changed_at = trial.brokers_changed_at;

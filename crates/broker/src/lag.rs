@@ -1,0 +1,106 @@
+//! How far consumer groups are behind. Nothing here bears on what a broker does.
+//!
+//! A group's coordinator knows its offsets, and other brokers know where the partitions end. The
+//! shell carries the question between them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_coordinator::Groups;
+use hawser_coordinator::groups::Progress;
+use hawser_model::{Map, NodeId, Offset, PartitionId, TopicId};
+use hawser_protocol::peer::survey::{Extent, GroupLag, TopicLag};
+
+use crate::Broker;
+
+/// The groups that one broker coordinates, and what they read.
+#[derive(Default)]
+pub struct Readers {
+    groups: Vec<Progress>,
+    topics: BTreeMap<TopicId, String>,
+    /// Whom to ask about which partitions.
+    pub leaders: BTreeMap<NodeId, BTreeSet<PartitionId>>,
+}
+
+impl Broker {
+    /// Walks the offsets of every group here, so it is for when someone asks.
+    pub fn readers(&self) -> Readers {
+        let groups: Vec<_> = self.coordinators.groups().flat_map(Groups::progress).collect();
+        let mut readers = Readers::default();
+        for &(id, _) in groups.iter().flat_map(|group| &group.offsets) {
+            let Some(topic) = self.cluster.topic(id.topic) else { continue };
+            readers.topics.entry(id.topic).or_insert_with(|| topic.name.clone());
+            if let Some(leader) = self.cluster.partition(id).and_then(|it| it.leading_member()) {
+                readers.leaders.entry(leader.node).or_default().insert(id);
+            }
+        }
+        Readers { groups, ..readers }
+    }
+
+    /// Of those that this broker leads.
+    pub fn extents(&self, partitions: &[PartitionId]) -> Vec<Extent> {
+        let extent = |&partition: &PartitionId| {
+            let leading = self.leading(self.cluster.partition(partition)?).ok()?;
+            let bounds = leading.log.bounds();
+            let extent = Extent { partition, start: bounds.start, end: bounds.high_watermark };
+            leading.leader.knows_high_watermark(leading.log).then_some(extent)
+        };
+        partitions.iter().filter_map(extent).collect()
+    }
+}
+
+impl Readers {
+    pub fn lags(&self, extents: impl IntoIterator<Item = Extent>) -> Vec<GroupLag> {
+        let extents = extents.into_iter().map(|extent| (extent.partition, extent)).collect();
+        let lag = |progress: &Progress| GroupLag {
+            group: progress.group.to_string(),
+            state: progress.state.to_owned(),
+            members: progress.members as u32,
+            topics: (progress.offsets.chunk_by(|a, b| a.0.topic == b.0.topic))
+                .filter_map(|offsets| self.topic_lag(offsets, &extents))
+                .collect(),
+        };
+        self.groups.iter().map(lag).collect()
+    }
+
+    /// `None` if the topic has been deleted.
+    fn topic_lag(
+        &self,
+        offsets: &[(PartitionId, i64)],
+        extents: &Map<PartitionId, Extent>,
+    ) -> Option<TopicLag> {
+        let behind = offsets.iter().filter_map(|(partition, offset)| {
+            // What retention has deleted will never be read.
+            let Extent { start, end, .. } = *extents.get(partition)?;
+            Some(end - Offset::from_wire(*offset).unwrap_or(start).max(start).min(end))
+        });
+        Some(TopicLag {
+            topic: self.topics.get(&offsets[0].0.topic)?.clone(),
+            partitions: offsets.len() as u32,
+            unmeasured: (offsets.len() - behind.clone().count()) as u32,
+            records: behind.clone().sum(),
+            worst_records: behind.max().unwrap_or(0),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lag_counts_only_records_that_exist_and_owns_up_to_partitions_not_measured() {
+        let topic = TopicId::new(1);
+        let partition = |index| PartitionId { topic, index };
+        // Behind; behind retention; beyond the end; without a leader.
+        let offsets = (0..).map(partition).zip([130, 5, 900, 0]).collect();
+        let group = Progress { group: "billing".into(), state: "Stable", members: 1, offsets };
+        let topics = [(topic, "scans".to_owned())].into();
+        let readers = Readers { groups: vec![group], topics, ..Readers::default() };
+        let (start, end) = (Offset::new(100), Offset::new(150));
+        let extents = (0..3).map(|index| Extent { partition: partition(index), start, end });
+
+        let TopicLag { records, worst_records, unmeasured, .. } =
+            readers.lags(extents)[0].topics[0];
+        assert_eq!((records, worst_records, unmeasured), (20 + 50, 50, 1));
+    }
+}

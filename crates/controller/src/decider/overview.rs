@@ -1,0 +1,54 @@
+//! What the console shows of topics and their partitions.
+
+use std::cmp::Reverse;
+
+use hawser_model::metadata::{Member, Partition, Topic};
+use hawser_model::{PartitionId, TopicId};
+use hawser_protocol::peer::survey::{CopyView, PartitionView, TopicSummary};
+
+use super::Decider;
+use super::index::{place, wanted_copies};
+
+const MOST_TOPICS: usize = 500;
+const PARTITIONS_PER_PAGE: usize = 100;
+
+impl Decider {
+    pub fn leader_changes(&self) -> u64 {
+        self.chronicle.leader_changes
+    }
+
+    pub fn topic_summaries(&self) -> Vec<TopicSummary> {
+        let mut topics: Vec<_> = self.draft.cluster().topics().collect();
+        topics.sort_by_cached_key(|topic| Reverse(self.draft.index.topic_size(topic.id).bytes));
+        topics.into_iter().take(MOST_TOPICS).map(|topic| self.summary(topic)).collect()
+    }
+
+    fn summary(&self, topic: &Topic) -> TopicSummary {
+        let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic: topic.id, index });
+        let size = self.draft.index.topic_size(topic.id);
+        TopicSummary {
+            id: topic.id,
+            name: topic.name.clone(),
+            partitions: topic.partitions.len() as u32,
+            copies: topic.partitions.first().map_or(0, wanted_copies) as u32,
+            endangered: self.draft.index.endangered.range(first..=last).count() as u32,
+            compacted: topic.settings.cleanup.compact,
+            bytes: size.bytes,
+            bytes_per_second: size.bytes_per_second,
+        }
+    }
+
+    pub fn partition_views(&self, topic: TopicId, first: u32) -> Vec<PartitionView> {
+        let view = |(id, partition): (PartitionId, &Partition)| {
+            let copy = |member: &Member| CopyView {
+                place: place(member),
+                standing: member.standing,
+                leads: partition.leader == Some(member.copy),
+            };
+            let copies = partition.members.iter().map(copy).collect();
+            PartitionView { index: id.index, bytes: self.draft.index.size(id).bytes, copies }
+        };
+        let all = self.draft.cluster().topic(topic).into_iter().flat_map(Topic::partitions);
+        all.skip(first as usize).take(PARTITIONS_PER_PAGE).map(view).collect()
+    }
+}

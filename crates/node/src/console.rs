@@ -1,0 +1,177 @@
+//! The web console: its files, which are in `crates/node/console`, and what they ask for.
+//!
+//! # Invariant
+//!
+//! It only reads. However many browsers look at one node, the cluster is asked as if by one.
+
+mod assets;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use bytes::Bytes;
+use hawser_model::{NodeId, Timestamp, TopicId};
+use hawser_protocol::peer::survey::{Answer, GroupLag, Overview, Question};
+use hawser_storage::Owner;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use self::traffic::{BrokerTraffic, Point, Traffic};
+use crate::peers::Peers;
+use crate::survey::{Cache, Surveyor};
+use crate::{api, clock};
+
+const CLUSTER_FRESHNESS: Duration = Duration::from_millis(700);
+const GROUPS_FRESHNESS: Duration = Duration::from_millis(1500);
+/// Of each of the two lists of partitions. The totals count them all.
+const MOST_LISTED: usize = 100;
+
+pub struct Console {
+    owner: Owner,
+    peers: Arc<Peers>,
+    surveyor: Arc<Surveyor>,
+    /// The last that any controller gave, and when.
+    overview: Mutex<Option<(Timestamp, Arc<Overview>)>>,
+    traffic: Mutex<Traffic>,
+    cluster_json: Cache<Bytes>,
+    groups_json: Cache<Bytes>,
+}
+
+#[derive(Serialize)]
+struct ClusterReport<'a> {
+    cluster: &'a str,
+    node: NodeId,
+    version: &'a str,
+    now: Timestamp,
+    controllers: &'a [NodeId],
+    overview: Option<Arc<Overview>>,
+    /// When the overview was taken, if no controller has just answered.
+    stale_since: Option<Timestamp>,
+    /// Those that answered.
+    brokers: BTreeMap<NodeId, BrokerTraffic>,
+    history: Vec<Point>,
+}
+
+#[derive(Default, Serialize)]
+struct GroupsReport {
+    groups: Vec<GroupLag>,
+    /// The groups that these brokers coordinate are missing.
+    silent: Vec<NodeId>,
+}
+
+impl Console {
+    pub fn routes(owner: Owner, peers: Arc<Peers>, surveyor: Arc<Surveyor>) -> Router {
+        let console = Self {
+            owner,
+            peers,
+            surveyor,
+            overview: Mutex::default(),
+            traffic: Mutex::default(),
+            cluster_json: Cache::new(CLUSTER_FRESHNESS),
+            groups_json: Cache::new(GROUPS_FRESHNESS),
+        };
+        Router::new()
+            .route("/", get(assets::index))
+            .route("/console/{*file}", get(assets::file))
+            .route(api::CLUSTER, get(cluster))
+            .route(api::GROUPS, get(groups))
+            .route(api::PARTITIONS, get(partitions))
+            .with_state(Arc::new(console))
+    }
+
+    async fn report_on_cluster(&self) -> Bytes {
+        let is_fresh = self.refresh_overview().await;
+        let questions = self.traffic.lock().questions(self.brokers(), clock::now().wall);
+        let mut answers = self.surveyor.ask(questions);
+        let mut brokers = BTreeMap::new();
+        while let Some(answer) = answers.join_next().await {
+            if let Ok((id, Some(Answer::Pulse(pulse)))) = answer {
+                brokers.insert(id, self.traffic.lock().add(id, pulse, clock::now().wall));
+            }
+        }
+        let (now, (taken_at, overview)) = (clock::now().wall, self.overview.lock().clone().unzip());
+        json(&ClusterReport {
+            cluster: &self.owner.cluster,
+            node: self.owner.node,
+            version: env!("CARGO_PKG_VERSION"),
+            now,
+            controllers: self.peers.voters(),
+            overview,
+            stale_since: taken_at.filter(|_| !is_fresh),
+            brokers,
+            history: self.traffic.lock().history(now),
+        })
+    }
+
+    async fn report_on_groups(&self) -> Bytes {
+        let is_old = |(at, _): &(Timestamp, _)| clock::now().wall - *at > GROUPS_FRESHNESS;
+        if self.overview.lock().as_ref().is_none_or(is_old) {
+            self.refresh_overview().await;
+        }
+        let questions = self.brokers().into_iter().map(|id| (id, Question::Groups));
+        let mut report = GroupsReport::default();
+        for (id, answer) in self.surveyor.ask(questions).join_all().await {
+            match answer {
+                Some(Answer::Groups(groups)) => report.groups.extend(groups),
+                _ => report.silent.push(id),
+            }
+        }
+        report.groups.sort_by(|a, b| a.group.cmp(&b.group));
+        json(&report)
+    }
+
+    /// False if no controller answers.
+    async fn refresh_overview(&self) -> bool {
+        let answer = self.surveyor.ask_controllers(Question::Overview).await;
+        let Some(Answer::Overview(overview)) = answer else { return false };
+        let mut overview = Arc::unwrap_or_clone(overview);
+        overview.status.endangered.truncate(MOST_LISTED);
+        overview.status.moves.truncate(MOST_LISTED);
+        overview.peers.iter().for_each(|(id, address)| self.peers.locate(*id, address));
+        *self.overview.lock() = Some((clock::now().wall, Arc::new(overview)));
+        true
+    }
+
+    fn brokers(&self) -> Vec<NodeId> {
+        let overview = self.overview.lock();
+        overview.iter().flat_map(|(_, overview)| &overview.peers).map(|(id, _)| *id).collect()
+    }
+}
+
+async fn cluster(State(console): State<Arc<Console>>) -> Response {
+    let thread = console.surveyor.thread.clone();
+    let report = async move { console.cluster_json.get(console.report_on_cluster()).await };
+    respond(thread.spawn(report).await.unwrap_or_default())
+}
+
+async fn groups(State(console): State<Arc<Console>>) -> Response {
+    let thread = console.surveyor.thread.clone();
+    let report = async move { console.groups_json.get(console.report_on_groups()).await };
+    respond(thread.spawn(report).await.unwrap_or_default())
+}
+
+async fn partitions(
+    State(console): State<Arc<Console>>,
+    Path((topic, first)): Path<(TopicId, u32)>,
+) -> Response {
+    match console.surveyor.ask_controllers(Question::Partitions { topic, first }).await {
+        Some(Answer::Partitions(page)) => Json(page).into_response(),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "no controller answered in time").into_response(),
+    }
+}
+
+fn json(report: &impl Serialize) -> Bytes {
+    serde_json::to_vec(report).expect("plain data encodes").into()
+}
+
+fn respond(json: Bytes) -> Response {
+    let headers = [(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")];
+    (headers, json).into_response()
+}

@@ -1,0 +1,150 @@
+//! Adds up the brokers' pulses into one history of the cluster's traffic.
+//!
+//! # Invariant
+//!
+//! Each second of each broker is counted once, however often it is reported, and at the time that
+//! this node's clock gives it.
+
+use std::collections::BTreeMap;
+
+use hawser_broker::Waits;
+use hawser_model::{Map, NodeId, Timestamp};
+use hawser_protocol::peer::survey::{DiskPulse, Pulse, Question, Second};
+use serde::Serialize;
+
+use crate::survey::RECORDED_SECONDS;
+
+/// A second is shown when it is this old. By then every broker has noted it.
+const SETTLING_MS: i64 = 1200;
+/// A clock whose error seems to change by more than this has been set.
+const CLOCK_JUMP_MS: i64 = 2000;
+
+#[derive(Default)]
+pub struct Traffic {
+    sums: BTreeMap<i64, Second>,
+    sources: Map<NodeId, Source>,
+}
+
+struct Source {
+    /// How far its clock is ahead of ours.
+    ahead_ms: i64,
+    /// The last second that was counted, by our clock.
+    counted: i64,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Point {
+    second: i64,
+    records_in: u64,
+    bytes_in: u64,
+    bytes_out: u64,
+    /// Of the waits for a commit. `None` if nothing was written.
+    p50_micros: Option<u64>,
+    p99_micros: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct BrokerTraffic {
+    latest: Option<Point>,
+    connections: u64,
+    disks: Vec<DiskPulse>,
+}
+
+impl Traffic {
+    /// Each broker is asked only for what has not been counted.
+    pub fn questions(&self, brokers: Vec<NodeId>, now: Timestamp) -> Vec<(NodeId, Question)> {
+        let question = |id| {
+            let missing = now.get() / 1000 - self.sources.get(&id).map_or(0, |it| it.counted);
+            (
+                id,
+                Question::Pulse { seconds: (missing + 1).clamp(1, RECORDED_SECONDS.into()) as u32 },
+            )
+        };
+        brokers.into_iter().map(question).collect()
+    }
+
+    pub fn add(&mut self, broker: NodeId, pulse: Pulse, now: Timestamp) -> BrokerTraffic {
+        let ahead_ms = pulse.now.get() - now.get();
+        let source = self.sources.entry(broker).or_insert(Source { ahead_ms, counted: 0 });
+        if (ahead_ms - source.ahead_ms).abs() > CLOCK_JUMP_MS {
+            source.ahead_ms = ahead_ms;
+        }
+        for second in &pulse.seconds {
+            let end = second.end - source.ahead_ms / 1000;
+            if end > source.counted {
+                source.counted = end;
+                add_to(self.sums.entry(end).or_insert(Second { end, ..Second::default() }), second);
+            }
+        }
+        let latest = pulse.seconds.last().map(Point::of);
+        BrokerTraffic { latest, connections: pulse.connections, disks: pulse.disks }
+    }
+
+    pub fn history(&mut self, now: Timestamp) -> Vec<Point> {
+        let settled = (now.get() - SETTLING_MS + 1000) / 1000;
+        self.sums = self.sums.split_off(&(settled - i64::from(RECORDED_SECONDS)));
+        self.sums.range(..=settled).map(|(_, sum)| Point::of(sum)).collect()
+    }
+}
+
+fn add_to(sum: &mut Second, part: &Second) {
+    sum.records_in += part.records_in;
+    sum.bytes_in += part.bytes_in;
+    sum.bytes_out += part.bytes_out;
+    sum.commit_waits.resize(sum.commit_waits.len().max(part.commit_waits.len()), 0);
+    sum.commit_waits.iter_mut().zip(&part.commit_waits).for_each(|(sum, part)| *sum += part);
+}
+
+impl Point {
+    fn of(second: &Second) -> Self {
+        let &Second { end, records_in, bytes_in, bytes_out, ref commit_waits } = second;
+        let [p50_micros, p99_micros] = [0.5, 0.99].map(|share| quantile(commit_waits, share));
+        Self { second: end, records_in, bytes_in, bytes_out, p50_micros, p99_micros }
+    }
+}
+
+/// As Prometheus estimates it: the waits in a bucket are taken to be evenly spread.
+fn quantile(counts: &[u32], share: f64) -> Option<u64> {
+    let mut rank = share * counts.iter().map(|&count| f64::from(count)).sum::<f64>();
+    let mut lower = 0.0;
+    for ((upper, _), &count) in Waits::default().buckets().zip(counts) {
+        let (upper, count) = (upper.map_or(lower, |it| it.as_micros() as f64), f64::from(count));
+        if count > 0.0 && rank <= count {
+            return Some((lower + (upper - lower) * rank / count).round() as u64);
+        }
+        (rank, lower) = (rank - count, upper);
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::RangeInclusive;
+
+    use super::*;
+
+    fn pulse(now_ms: i64, seconds: RangeInclusive<i64>) -> Pulse {
+        let seconds = seconds.map(|end| Second { end, records_in: 10, ..Second::default() });
+        let now = Timestamp::new(now_ms);
+        Pulse { now, seconds: seconds.collect(), connections: 0, disks: Vec::new() }
+    }
+
+    #[test]
+    fn seconds_that_come_twice_or_by_a_wrong_clock_are_counted_once_and_in_place() {
+        let (mut traffic, now) = (Traffic::default(), Timestamp::new(1_002_500));
+        traffic.add(NodeId::new(1), pulse(1_002_500, 1000..=1001), now);
+        traffic.add(NodeId::new(1), pulse(1_002_500, 1001..=1002), now);
+        traffic.add(NodeId::new(2), pulse(1_062_500, 1060..=1062), now);
+
+        let history = traffic.history(now);
+        let counted: Vec<_> = history.iter().map(|it| (it.second, it.records_in)).collect();
+        assert_eq!(counted, [(1000, 20), (1001, 20), (1002, 20)]);
+    }
+
+    #[test]
+    fn a_quantile_lies_within_its_bucket() {
+        assert_eq!(quantile(&[0, 0, 98, 2], 0.5), Some(755));
+        assert_eq!(quantile(&[0, 0, 98, 2], 0.99), Some(1750));
+        assert_eq!(quantile(&[0, 0], 0.5), None);
+    }
+}

@@ -1,0 +1,47 @@
+//! Lets other threads look at a state machine between two of its steps.
+
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+
+use crate::mailbox::Mailbox;
+
+/// A state machine that has not stepped in this time is stuck, or gone.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+type Look<M> = Box<dyn FnOnce(&M) + Send>;
+
+pub struct Inspector<M>(Mailbox<Look<M>>);
+
+impl<M> Inspector<M> {
+    pub fn new() -> Self {
+        Self(Mailbox::new())
+    }
+
+    /// `look` runs on the machine's own thread after its next step, which is never far off.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&M) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, seen) = oneshot::channel();
+        self.0.send(Box::new(move |machine| {
+            if !sender.is_closed() {
+                drop(sender.send(look(machine)));
+            }
+        }));
+        tokio::time::timeout(PATIENCE, seen).await.ok()?.ok()
+    }
+
+    /// For the machine's own loop to call.
+    pub fn admit(&self, machine: &M) {
+        let mut looks = Vec::new();
+        self.0.receive_now(&mut looks);
+        looks.into_iter().for_each(|look| look(machine));
+    }
+}
+
+impl<M> Clone for Inspector<M> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}

@@ -1,0 +1,178 @@
+//! Asks other nodes what they see, and answers them, for the console and for metrics.
+//!
+//! # Invariant
+//!
+//! Nothing is sent unless somebody is looking. It has a thread of its own, and borrows a state
+//! machine's only to copy figures out.
+
+mod cache;
+mod recorder;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use hawser_broker::{Broker, Vitals};
+use hawser_controller::Controller;
+use hawser_model::{Map, NodeId};
+use hawser_protocol::peer;
+use hawser_protocol::peer::survey::{Answer, GroupLag, Message, Overview, Question};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+pub use self::cache::Cache;
+pub use self::recorder::RECORDED_SECONDS;
+use self::recorder::Recorder;
+use crate::inspector::Inspector;
+use crate::mailbox::Mailbox;
+use crate::metrics::Metrics;
+use crate::peers::Peers;
+
+/// How long an answer is waited for. A broker that is asked about groups asks others in turn.
+const PATIENCE: Duration = Duration::from_millis(800);
+const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(2);
+/// However many ask, these are worked out no more often than this.
+const OVERVIEW_FRESHNESS: Duration = Duration::from_millis(400);
+const LAG_FRESHNESS: Duration = Duration::from_secs(1);
+
+pub struct Surveyor {
+    pub thread: Handle,
+    peers: Arc<Peers>,
+    machines: Machines,
+    recorder: Recorder,
+    overview: Cache<Option<Arc<Overview>>>,
+    lags: Cache<Option<Vec<GroupLag>>>,
+    next_id: AtomicU64,
+    waiting: Mutex<Map<u64, oneshot::Sender<Answer>>>,
+}
+
+/// Those of the roles that this node has.
+#[derive(Clone)]
+pub struct Machines {
+    pub broker: Option<Inspector<Broker>>,
+    pub controller: Option<Inspector<Controller>>,
+}
+
+impl Surveyor {
+    pub fn start(
+        thread: Handle,
+        inbox: Mailbox<(NodeId, Message)>,
+        peers: Arc<Peers>,
+        machines: Machines,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        let surveyor = Arc::new(Self {
+            recorder: Recorder::start(&thread, machines.broker.clone(), metrics),
+            thread,
+            peers,
+            machines,
+            overview: Cache::new(OVERVIEW_FRESHNESS),
+            lags: Cache::new(LAG_FRESHNESS),
+            // So that a late answer to an earlier process is not taken for one to this.
+            next_id: AtomicU64::new(rand::random()),
+            waiting: Mutex::default(),
+        });
+        surveyor.thread.spawn(Arc::clone(&surveyor).listen(inbox));
+        surveyor
+    }
+
+    /// Yields each answer as it comes, or `None` for a node that gives none in time.
+    pub fn ask(
+        self: &Arc<Self>,
+        questions: impl IntoIterator<Item = (NodeId, Question)>,
+    ) -> JoinSet<(NodeId, Option<Answer>)> {
+        let mut answers = JoinSet::new();
+        self.waiting.lock().retain(|_, asker| !asker.is_closed());
+        for (node, question) in questions {
+            let is_relayed = matches!(question, Question::Groups);
+            let patience = if is_relayed { PATIENCE_FOR_GROUPS } else { PATIENCE };
+            let (id, (asker, answer)) =
+                (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+            self.waiting.lock().insert(id, asker);
+            self.peers.send(node, peer::Message::Survey(Message::Question { id, question }));
+            let answer = async move { tokio::time::timeout(patience, answer).await.ok()?.ok() };
+            answers.spawn_on(async move { (node, answer.await) }, &self.thread);
+        }
+        answers
+    }
+
+    /// Only the active one answers.
+    pub async fn ask_controllers(self: &Arc<Self>, question: Question) -> Option<Answer> {
+        let mut answers = self.ask(self.peers.voters().iter().map(|&id| (id, question.clone())));
+        loop {
+            if let Ok((_, Some(answer))) = answers.join_next().await? {
+                return Some(answer);
+            }
+        }
+    }
+
+    /// `None` unless this node has a broker that is stepping.
+    pub async fn own_vitals(&self) -> Option<Vitals> {
+        self.machines.broker.as_ref()?.inspect(Broker::vitals).await
+    }
+
+    /// `None` unless this node is the active controller.
+    pub async fn own_overview(&self) -> Option<Arc<Overview>> {
+        let controller = self.machines.controller.as_ref()?;
+        self.overview
+            .get(async { controller.inspect(Controller::overview).await?.map(Arc::new) })
+            .await
+    }
+
+    /// Of the groups that this node coordinates.
+    pub async fn own_lags(self: &Arc<Self>) -> Option<Vec<GroupLag>> {
+        let measure = async {
+            let mut readers = self.machines.broker.as_ref()?.inspect(Broker::readers).await?;
+            let questions = std::mem::take(&mut readers.leaders).into_iter();
+            let questions = questions.map(|(id, led)| (id, Question::Extents(Vec::from_iter(led))));
+            let answers = self.ask(questions).join_all().await.into_iter();
+            Some(readers.lags(answers.flat_map(|(_, answer)| match answer {
+                Some(Answer::Extents(extents)) => extents,
+                _ => Vec::new(),
+            })))
+        };
+        self.lags.get(measure).await
+    }
+
+    async fn listen(self: Arc<Self>, inbox: Mailbox<(NodeId, Message)>) {
+        let mut messages = Vec::new();
+        loop {
+            inbox.receive(&mut messages).await;
+            for (from, message) in messages.drain(..) {
+                match message {
+                    Message::Question { id, question } => {
+                        tokio::spawn(Arc::clone(&self).reply(from, id, question));
+                    }
+                    Message::Answer { id, answer } => {
+                        let asker = self.waiting.lock().remove(&id);
+                        // Whoever asked may have gone.
+                        let _ = asker.zip(answer).map(|(asker, answer)| asker.send(answer));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn reply(self: Arc<Self>, to: NodeId, id: u64, question: Question) {
+        let answer = self.answer(question).await;
+        self.peers.send(to, peer::Message::Survey(Message::Answer { id, answer }));
+    }
+
+    async fn answer(self: &Arc<Self>, question: Question) -> Option<Answer> {
+        let Machines { broker, controller } = &self.machines;
+        Some(match question {
+            Question::Overview => Answer::Overview(self.own_overview().await?),
+            Question::Partitions { topic, first } => {
+                let page = controller.as_ref()?.inspect(move |it| it.partitions(topic, first));
+                Answer::Partitions(page.await??)
+            }
+            Question::Pulse { seconds } => Answer::Pulse(self.recorder.pulse(seconds)),
+            Question::Groups => Answer::Groups(self.own_lags().await?),
+            Question::Extents(ids) => {
+                Answer::Extents(broker.as_ref()?.inspect(move |it| it.extents(&ids)).await?)
+            }
+        })
+    }
+}

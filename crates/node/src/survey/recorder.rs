@@ -1,0 +1,107 @@
+//! Notes a broker's counters once a second, so that the console's charts are full when it opens.
+//!
+//! This is all that the console costs while nobody looks: a copy of a few counters, sent nowhere.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_broker::{Broker, DiskVitals, Vitals, Waits};
+use hawser_model::Now;
+use hawser_protocol::peer::survey::{DiskPulse, Pulse, Second};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::clock;
+use crate::inspector::Inspector;
+use crate::metrics::Metrics;
+
+pub const RECORDED_SECONDS: u32 = 300;
+
+#[derive(Clone)]
+pub struct Recorder {
+    metrics: Arc<Metrics>,
+    record: Arc<Mutex<Record>>,
+}
+
+#[derive(Default)]
+struct Record {
+    seconds: VecDeque<Second>,
+    disks: Vec<DiskPulse>,
+}
+
+struct Reading {
+    at: Now,
+    vitals: Vitals,
+    bytes_out: u64,
+}
+
+impl Recorder {
+    pub fn start(
+        thread: &Handle,
+        broker: Option<Inspector<Broker>>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        let recorder = Self { metrics, record: Arc::default() };
+        if let Some(broker) = broker {
+            thread.spawn(recorder.clone().run(broker));
+        }
+        recorder
+    }
+
+    pub fn pulse(&self, seconds: u32) -> Pulse {
+        let record = self.record.lock();
+        let first = record.seconds.len().saturating_sub(seconds as usize);
+        Pulse {
+            now: clock::now().wall,
+            seconds: record.seconds.range(first..).cloned().collect(),
+            connections: self.metrics.client_connections.get().try_into().unwrap_or(0),
+            disks: record.disks.clone(),
+        }
+    }
+
+    async fn run(self, broker: Inspector<Broker>) {
+        let mut before = None;
+        loop {
+            let into_second_ms = clock::now().wall.get().rem_euclid(1000) as u64;
+            tokio::time::sleep(Duration::from_millis(1001 - into_second_ms)).await;
+            let Some((at, vitals)) = broker.inspect(|it| (clock::now(), it.traffic())).await else {
+                continue;
+            };
+            let reading = Reading { at, vitals, bytes_out: self.metrics.client_sent_bytes.get() };
+            if let Some(before) = &before {
+                self.record.lock().add(before, &reading);
+            }
+            before = Some(reading);
+        }
+    }
+}
+
+impl Record {
+    fn add(&mut self, before: &Reading, after: &Reading) {
+        let elapsed = (after.at.instant - before.at.instant).as_secs_f64();
+        let rate = |count: u64| (count as f64 / elapsed).round() as u64;
+        let (old, new) = (&before.vitals.tally, &after.vitals.tally);
+        let waits = new.commit_waits.since(&old.commit_waits);
+        if self.seconds.len() == RECORDED_SECONDS as usize {
+            self.seconds.pop_front();
+        }
+        self.seconds.push_back(Second {
+            end: after.at.wall.get() / 1000,
+            records_in: rate(new.records_appended - old.records_appended),
+            bytes_in: rate(new.bytes_appended - old.bytes_appended),
+            bytes_out: rate(after.bytes_out - before.bytes_out),
+            commit_waits: waits.buckets().map(|(_, count)| count as u32).collect(),
+        });
+        let disks = after.vitals.disks.iter();
+        self.disks = disks.filter_map(|disk| disk_pulse(&before.vitals, disk)).collect();
+    }
+}
+
+fn disk_pulse(before: &Vitals, disk: &DiskVitals) -> Option<DiskPulse> {
+    let report = disk.report?;
+    let is_same = |old: &&DiskVitals| old.report.is_some_and(|it| it.opening == report.opening);
+    let old = before.disks.iter().find(is_same).map(|old| &old.sync_waits);
+    let mean = disk.sync_waits.since(old.unwrap_or(&Waits::default())).mean();
+    Some(DiskPulse { disk: report.disk, sync_micros: mean.max(disk.backlog).as_micros() as u64 })
+}

@@ -1,0 +1,79 @@
+//! Questions that one node puts to others, for the console and for metrics.
+//!
+//! They are asked only while somebody looks, change nothing, and may go unanswered. The answers
+//! are not confirmed with a quorum, so they are for people to read and never for code to act on.
+
+mod overview;
+mod pulse;
+
+use std::sync::Arc;
+
+use hawser_model::{Offset, PartitionId, TopicId};
+use serde::{Deserialize, Serialize};
+
+pub use overview::{CopyView, Entry, Overview, PartitionView, Tone, TopicSummary};
+pub use pulse::{DiskPulse, Pulse, Second};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Question {
+        id: u64,
+        question: Question,
+    },
+    /// `None` from a node that is in no position to say, such as a standby controller.
+    Answer {
+        id: u64,
+        answer: Option<Answer>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// For the active controller.
+    Overview,
+    /// For the active controller: a page of a topic's partitions.
+    Partitions { topic: TopicId, first: u32 },
+    /// For a broker: its traffic in so many of the last seconds.
+    Pulse { seconds: u32 },
+    /// For a broker: the groups that it coordinates.
+    Groups,
+    /// For a broker: how far these partitions reach, of those that it leads.
+    Extents(Vec<PartitionId>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Overview(Arc<Overview>),
+    Partitions(Vec<PartitionView>),
+    Pulse(Pulse),
+    Groups(Vec<GroupLag>),
+    Extents(Vec<Extent>),
+}
+
+/// The committed records of a partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub partition: PartitionId,
+    pub start: Offset,
+    pub end: Offset,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupLag {
+    pub group: String,
+    pub state: String,
+    pub members: u32,
+    pub topics: Vec<TopicLag>,
+}
+
+/// Over the partitions of one topic in which a group has committed an offset.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopicLag {
+    pub topic: String,
+    pub partitions: u32,
+    /// Those whose leader did not say where they end. They add nothing to the lag.
+    pub unmeasured: u32,
+    pub records: u64,
+    /// In the partition that is furthest behind.
+    pub worst_records: u64,
+}

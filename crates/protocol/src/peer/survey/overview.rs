@@ -1,0 +1,67 @@
+//! The whole cluster, as the active controller sees it.
+
+use hawser_model::metadata::{Address, Standing};
+use hawser_model::{NodeId, Timestamp, TopicId};
+use serde::{Deserialize, Serialize};
+
+use crate::peer::admin::{Place, Status};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    pub status: Status,
+    /// Where each broker that is not down listens for its peers.
+    pub peers: Vec<(NodeId, Address)>,
+    /// The largest first. A long list is cut short.
+    pub topics: Vec<TopicSummary>,
+    /// The oldest first.
+    pub timeline: Vec<Entry>,
+    /// Since this controller took over, for whatever reason.
+    pub leader_changes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TopicSummary {
+    pub id: TopicId,
+    pub name: String,
+    pub partitions: u32,
+    pub copies: u32,
+    pub endangered: u32,
+    pub compacted: bool,
+    /// Of one copy of each partition. Both are kept only as exactly as placement needs them.
+    pub bytes: u64,
+    pub bytes_per_second: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionView {
+    pub index: u32,
+    pub bytes: u64,
+    pub copies: Vec<CopyView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyView {
+    pub place: Place,
+    pub standing: Standing,
+    pub leads: bool,
+}
+
+/// One event in the life of the cluster, however many partitions it touched.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub at: Timestamp,
+    pub tone: Tone,
+    /// What happened.
+    pub title: String,
+    /// Why, and what came of it. It may be empty.
+    pub detail: String,
+}
+
+/// The gravest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Tone {
+    Failure,
+    Warning,
+    Recovery,
+    Routine,
+}
