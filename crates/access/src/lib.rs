@@ -1,5 +1,19 @@
-//! Who a client is, and what it may do. It decides, and does no I/O.
+//! Who a client or a node is, and what it may do.
+//!
+//! It decides, and does no I/O: the shell brings the bytes and the random numbers. The users and
+//! ACLs themselves are part of the cluster's metadata.
 
+mod accounts;
+mod node_secret;
+mod rights;
+pub mod sasl;
+pub mod scram;
+mod secret;
 mod user;
 
+pub use accounts::{Accounts, Refused};
+pub use hawser_model::metadata::Operation;
+pub use node_secret::{Meeting, NodeSecret, Side};
+pub use rights::{Resource, Rights};
+pub use secret::{Random, Secret};
 pub use user::{Proof, User};

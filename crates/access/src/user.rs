@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use hawser_model::metadata::{Access, AccessVersion};
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
     /// As ACLs and quotas name it, without `User:`.
@@ -19,15 +21,19 @@ pub enum Proof {
     Certificate,
     /// The one in the node's configuration.
     AdminPassword,
-    /// It holds for as long as this account does.
-    Password {
-        account: u64,
-    },
+    /// That of the account which was created then.
+    Password(AccessVersion),
 }
 
 impl User {
     /// Everyone, while authentication is off.
     pub fn anonymous() -> Self {
         Self { name: "ANONYMOUS".into(), proof: Proof::Nothing, is_super: true }
+    }
+
+    /// A login outlasts a change of password, but not its account.
+    pub fn has_been_deleted(&self, access: &Access) -> bool {
+        let Proof::Password(created) = self.proof else { return false };
+        access.account(&self.name).is_none_or(|account| account.created != created)
     }
 }

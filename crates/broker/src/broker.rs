@@ -112,15 +112,15 @@ impl Broker {
 
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Connected { connection, client, .. } => {
-                self.connections.open(connection, client, self.clock.now());
+            Event::Connected { connection, client, user } => {
+                self.connections.open(connection, client, user, self.clock.now());
             }
             Event::Request { id, request } => self.serve(id, request),
             Event::Disconnected(connection) => {
                 self.connections.close(connection);
                 self.close_fetch_sessions(connection);
             }
-            Event::Ask { id, request } => self.ask_for_operator(id, request),
+            Event::Ask { id, rights, request } => self.ask_for_operator(id, &rights, request),
             Event::Message { from, message } => self.receive(from, message),
             Event::PeerDown(node) => self.controller.lose(node),
             Event::Disk { slot, event } => self.hear_from_disk(slot, event),

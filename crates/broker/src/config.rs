@@ -20,7 +20,31 @@ pub struct Config {
     /// Where the command line finds the HTTP interface.
     pub http_port: u16,
     pub controllers: Vec<NodeId>,
+    pub security: Security,
     pub settings: Settings,
+}
+
+/// What a broker must know of how its clients are let in.
+#[derive(Clone, Debug, Default)]
+pub struct Security {
+    /// Without authentication there are no ACLs.
+    pub authenticates: bool,
+    /// The user whose password is in the configuration.
+    pub admin: Option<String>,
+    pub tls: bool,
+    pub sasl: bool,
+}
+
+impl Security {
+    /// In Kafka's words.
+    pub(crate) fn protocol(&self) -> &'static str {
+        match (self.sasl, self.tls) {
+            (false, false) => "PLAINTEXT",
+            (false, true) => "SSL",
+            (true, false) => "SASL_PLAINTEXT",
+            (true, true) => "SASL_SSL",
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

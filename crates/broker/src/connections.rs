@@ -3,9 +3,11 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use hawser_access::User;
 use hawser_model::{Instant, Map};
 
 use crate::ConnectionId;
+use crate::authorization::Caller;
 use crate::requests::Setbacks;
 
 /// A connection this young has only just chosen this broker, perhaps for want of any other.
@@ -21,13 +23,15 @@ pub struct Connections {
 
 pub struct Connection {
     pub client: IpAddr,
+    pub caller: Caller,
     pub setbacks: Setbacks,
     since: Instant,
 }
 
 impl Connections {
-    pub fn open(&mut self, id: ConnectionId, client: IpAddr, now: Instant) {
-        self.open.insert(id, Connection { client, setbacks: Setbacks::default(), since: now });
+    pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, now: Instant) {
+        let (caller, setbacks) = (Caller::new(user), Setbacks::default());
+        self.open.insert(id, Connection { client, caller, setbacks, since: now });
     }
 
     pub fn close(&mut self, id: ConnectionId) {

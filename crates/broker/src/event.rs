@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use hawser_access::User;
+use hawser_access::{Rights, User};
 use hawser_model::metadata::Address;
 use hawser_model::{NodeId, Nonce};
 use hawser_protocol::kafka::{Request, Response};
@@ -43,6 +43,7 @@ pub enum Event {
     /// A question for the controller from the HTTP interface, answered by [`Effect::Answer`].
     Ask {
         id: u64,
+        rights: Rights,
         request: admin::Request,
     },
     Message {

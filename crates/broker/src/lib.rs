@@ -4,6 +4,7 @@
 //! of its state, and adds the methods that work on that piece. A request that has to wait leaves
 //! a closure behind: for a commit, a confirmation, a read, a timer or the controller.
 
+mod authorization;
 mod backfills;
 mod broker;
 mod clock;
@@ -29,7 +30,7 @@ mod timers;
 mod vitals;
 
 pub use broker::Broker;
-pub use config::{Config, Settings};
+pub use config::{Config, Security, Settings};
 pub use disks::Found;
 pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, RequestId};
 pub use lag::Readers;

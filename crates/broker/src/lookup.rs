@@ -1,5 +1,6 @@
 //! From the way a client names a partition to the copy that may answer for it.
 
+use hawser_access::{Operation, Rights};
 use hawser_model::metadata::{Partition, Topic};
 use hawser_model::{CopyId, LeaderEpoch, PartitionId, TopicId};
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
@@ -55,6 +56,18 @@ impl Broker {
         found.ok_or(ErrorCode::UnknownTopicOrPartition)
     }
 
+    /// A client that lacks the right is not told whether the partition exists.
+    pub(crate) fn find_for(
+        &self,
+        rights: &Rights,
+        operation: Operation,
+        topic: &TopicRef,
+        index: i32,
+    ) -> Result<Named<'_>, ErrorCode> {
+        self.check_topic(rights, operation, topic)?;
+        self.find(topic, index)
+    }
+
     pub(crate) fn leading(&self, partition: &Partition) -> Result<Leading<'_>, ErrorCode> {
         let member = partition.leading_member().filter(|leader| leader.node == self.config.id);
         let copy = member.ok_or(ErrorCode::NotLeaderOrFollower)?.copy;
@@ -68,14 +81,15 @@ impl Broker {
         Some(Leading { copy, slot: held.slot, leader, log: &held.replica.log })
     }
 
-    /// The leader of a partition, for a client that agrees on its epoch.
+    /// The leader of a partition, for a client that may see it and agrees on its epoch.
     pub(crate) fn find_leader(
         &self,
+        rights: &Rights,
         topic: &TopicRef,
         index: i32,
         claimed_epoch: i32,
     ) -> Result<Leading<'_>, ErrorCode> {
-        let named = self.find(topic, index)?;
+        let named = self.find_for(rights, Operation::Describe, topic, index)?;
         named.admit(LeaderEpoch::from_wire(claimed_epoch))?;
         self.leading(named.partition)
     }

@@ -68,7 +68,7 @@ impl Broker {
 
     fn note_affected(&self, record: &Record, affected: &mut Affected) {
         match record {
-            Record::Genesis(_) | Record::Throttle(_) => {}
+            Record::Genesis(_) | Record::Access(_) | Record::Throttle(_) => {}
             Record::Broker(broker) => affected.brokers.push(broker.id),
             Record::RemoveBroker(id) => affected.brokers.push(*id),
             Record::Topic { id, .. } | Record::RemoveTopic(id) => {

@@ -1,5 +1,8 @@
 //! Kafka's requests, a file to each. They translate; the copies and the controller decide.
+//!
+//! Each checks the rights of whoever sent it, before it looks at anything else.
 
+mod acls;
 mod admin;
 mod alter_configs;
 mod alter_partition_reassignments;
@@ -26,6 +29,8 @@ mod offset_commit;
 mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
+mod sasl;
+mod scram_credentials;
 mod setbacks;
 mod transaction_admin;
 mod transactions;
@@ -33,7 +38,7 @@ mod write_txn_markers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_protocol::kafka::{ErrorCode, Request, RequestBody, StrBytes, api_versions};
+use hawser_protocol::kafka::{ErrorCode, Request, RequestBody, Response, StrBytes, api_versions};
 
 use crate::{Broker, RequestId};
 pub use fetch::Fetches;
@@ -43,6 +48,9 @@ pub use setbacks::Setbacks;
 
 impl Broker {
     pub(crate) fn serve(&mut self, id: RequestId, Request { header, body }: Request) {
+        if !self.review_rights(id.connection) {
+            return self.respond(id, Response::HangUp);
+        }
         let version = header.version;
         match body {
             RequestBody::Produce(request) => produce::handle(self, id, version, request),
@@ -67,7 +75,7 @@ impl Broker {
                 alter_replica_log_dirs::handle(self, id, request)
             }
             RequestBody::DescribeLogDirs(request) => describe_log_dirs::handle(self, id, request),
-            RequestBody::ElectLeaders(request) => elect_leaders::handle(self, id, request),
+            RequestBody::ElectLeaders(request) => elect_leaders::handle(self, id, version, request),
             RequestBody::AlterPartitionReassignments(request) => {
                 alter_partition_reassignments::handle(self, id, request)
             }
@@ -110,6 +118,17 @@ impl Broker {
             RequestBody::ListTransactions(request) => transaction_admin::list(self, id, request),
             RequestBody::DescribeTransactions(request) => {
                 transaction_admin::describe(self, id, request)
+            }
+            RequestBody::SaslHandshake(_) => sasl::handshake(self, id),
+            RequestBody::SaslAuthenticate(_) => sasl::authenticate(self, id),
+            RequestBody::DescribeAcls(request) => acls::describe(self, id, request),
+            RequestBody::CreateAcls(request) => acls::create(self, id, request),
+            RequestBody::DeleteAcls(request) => acls::delete(self, id, request),
+            RequestBody::DescribeUserScramCredentials(request) => {
+                scram_credentials::describe(self, id, request)
+            }
+            RequestBody::AlterUserScramCredentials(request) => {
+                scram_credentials::alter(self, id, request)
             }
             RequestBody::DescribeProducers(request) => {
                 describe_producers::handle(self, id, request)

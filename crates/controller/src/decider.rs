@@ -5,6 +5,7 @@
 //! All that must outlive a controller is in the records and notes. The rest (who was heard when,
 //! sizes, candidacies) brokers repeat to each new controller.
 
+mod access;
 mod balance;
 mod brokers;
 mod chronicle;
@@ -169,6 +170,9 @@ impl Decider {
             }
             Request::Operate { operations, dry_run } => {
                 Reply::Plans(self.operate(&operations, dry_run))
+            }
+            Request::ChangeAccess(lists) => {
+                Reply::Each(lists.into_iter().map(|it| self.change_access(it)).collect())
             }
             Request::Status => Reply::Status(Box::new(self.status())),
             Request::SetThrottles(throttles) => {

@@ -54,6 +54,8 @@ pub struct Groups {
 pub struct Client {
     pub id: Name,
     pub host: IpAddr,
+    /// `None` if no ACL binds it.
+    pub user: Option<Name>,
 }
 
 impl Client {

@@ -5,12 +5,16 @@
 //! A [`Cluster`] equals a replay of the metadata log up to its position. One function,
 //! [`Cluster::apply`], does that replay on controllers and brokers alike.
 
+mod access;
+mod acl;
 mod broker;
 mod cluster;
 mod partition;
 mod record;
 mod throttles;
 
+pub use access::{Access, AccessChange, AccessVersion, Account, Credential, ScramHash};
+pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
 pub use partition::{Member, Move, MoveReason, Partition, Standing};

@@ -96,7 +96,7 @@ impl Questions {
         let (id, (sender, reply)) =
             (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         self.waiting.lock().insert(id, sender);
-        self.events.send(Event::Ask { id, request });
+        self.events.send(Event::Ask { id, rights: hawser_access::Rights::UNLIMITED, request });
         reply.await.ok()
     }
 

@@ -291,6 +291,7 @@ fn broker_config(config: &Config) -> hawser_broker::Config {
         peer: config.advertised_peer().clone(),
         http_port: config.listen.http.port,
         controllers: config.voters(),
+        security: Default::default(),
         settings: config.broker.clone(),
     }
 }

@@ -61,6 +61,7 @@ impl Setup {
             peer: address(9093),
             http_port: 0,
             controllers: self.controllers().collect(),
+            security: Default::default(),
             settings: self.broker.clone(),
         }
     }

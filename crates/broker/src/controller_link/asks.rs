@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hawser_access::Rights;
 use hawser_model::Instant;
 use hawser_model::metadata::Position;
 use hawser_protocol::peer::admin::{Reply, Request};
@@ -50,7 +51,12 @@ impl Broker {
         self.send_ask(serial);
     }
 
-    pub(crate) fn ask_for_operator(&mut self, id: u64, request: Request) {
+    pub(crate) fn ask_for_operator(&mut self, id: u64, rights: &Rights, request: Request) {
+        if let Err(rejection) = self.authorize_ask(rights, &request) {
+            return self
+                .effects
+                .push(Effect::Answer { id, reply: Some(Reply::Forbidden(rejection)) });
+        }
         self.ask(request, OPERATOR_PATIENCE, move |broker, reply| {
             broker.effects.push(Effect::Answer { id, reply });
         });

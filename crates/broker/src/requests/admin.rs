@@ -54,6 +54,9 @@ pub fn forward<Item, T: Outcome>(
     request: impl FnOnce(Vec<Item>) -> Request,
     then: impl FnOnce(&mut Broker, Vec<Checked<T>>) + Send + 'static,
 ) {
+    if items.iter().all(Result::is_err) {
+        return then(broker, items.into_iter().filter_map(Result::err).map(Err).collect());
+    }
     let refused: Vec<_> = items.iter().map(|item| item.as_ref().err().cloned()).collect();
     let patience = Duration::from_millis(timeout_ms.try_into().unwrap_or(0)).max(LEAST_PATIENCE);
     broker.ask(request(items.into_iter().flatten().collect()), patience, |broker, reply| {
@@ -85,6 +88,21 @@ pub fn nodes(brokers: &[BrokerId]) -> Checked<Vec<NodeId>> {
 /// known here. If no controller answers, the request that follows will say so.
 pub fn with_fresh_metadata(broker: &mut Broker, then: impl FnOnce(&mut Broker) + Send + 'static) {
     broker.ask(Request::Barrier, WAIT_FOR_METADATA, |broker, _| then(broker));
+}
+
+/// For what must never be answered from old metadata. `then` is told why it may not go on.
+pub fn if_up_to_date(
+    broker: &mut Broker,
+    permitted: Checked<()>,
+    then: impl FnOnce(&mut Broker, Checked<()>) + Send + 'static,
+) {
+    if permitted.is_err() {
+        return then(broker, permitted);
+    }
+    broker.ask(Request::Barrier, LEAST_PATIENCE, |broker, reply| {
+        let silence = || Rejection::new(ErrorCode::RequestTimedOut, "no controller answers");
+        then(broker, reply.map(drop).ok_or_else(silence));
+    });
 }
 
 pub fn topic_id(broker: &Broker, topic: &TopicRef) -> Checked<TopicId> {

@@ -1,5 +1,7 @@
 //! AlterConfigs and IncrementalAlterConfigs: a topic's settings, or a broker's throttles.
 
+use hawser_access::Operation::AlterConfigs;
+use hawser_access::Rights;
 use hawser_model::metadata::Throttle;
 use hawser_protocol::kafka::messages::{
     AlterConfigsRequest, AlterConfigsResponse, IncrementalAlterConfigsRequest,
@@ -10,7 +12,7 @@ use hawser_protocol::peer::admin::{Alteration, Edit, Rejection, Request};
 
 use super::admin::{self, Checked};
 use super::broker_settings::{self, THROTTLES};
-use super::describe_configs::{BROKER, TOPIC, unknown_resource};
+use super::describe_configs::{BROKER, TOPIC, owner, unknown_resource};
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
@@ -51,7 +53,7 @@ pub fn replace(broker: &mut Broker, id: RequestId, request: AlterConfigsRequest)
         validate_only: request.validate_only,
         edits: resource.configs.iter().map(|it| parse(&it.name, SET, &it.value)).collect(),
     });
-    grant_all(broker, wishes.collect(), move |broker, results| {
+    grant_all(broker, broker.rights(id), wishes.collect(), move |broker, results| {
         let rows = rows!(alter_configs_response, request, results);
         broker.respond(id, AlterConfigsResponse::default().with_responses(rows));
     });
@@ -66,7 +68,7 @@ pub fn edit(broker: &mut Broker, id: RequestId, request: IncrementalAlterConfigs
         edits: (resource.configs.iter().map(|it| parse(&it.name, it.config_operation, &it.value)))
             .collect(),
     });
-    grant_all(broker, wishes.collect(), move |broker, results| {
+    grant_all(broker, broker.rights(id), wishes.collect(), move |broker, results| {
         let rows = rows!(incremental_alter_configs_response, request, results);
         broker.respond(id, IncrementalAlterConfigsResponse::default().with_responses(rows));
     });
@@ -88,14 +90,16 @@ fn parse(name: &str, operation: i8, value: &Option<StrBytes>) -> Checked<(String
 
 fn grant_all(
     broker: &mut Broker,
+    rights: Rights,
     wishes: Vec<Wish>,
     then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
 ) {
-    admin::with_fresh_metadata(broker, |broker| broker.gather(wishes, grant, then));
+    let begin = move |broker: &mut Broker, wish, part| grant(broker, &rights, wish, part);
+    admin::with_fresh_metadata(broker, |broker| broker.gather(wishes, begin, then));
 }
 
-fn grant(broker: &mut Broker, wish: Wish, part: Part<Checked<()>>) {
-    match request_for(broker, wish) {
+fn grant(broker: &mut Broker, rights: &Rights, wish: Wish, part: Part<Checked<()>>) {
+    match request_for(broker, rights, wish) {
         Ok(request) => admin::forward(
             broker,
             vec![Ok(())],
@@ -109,8 +113,9 @@ fn grant(broker: &mut Broker, wish: Wish, part: Part<Checked<()>>) {
     }
 }
 
-fn request_for(broker: &Broker, wish: Wish) -> Checked<Request> {
+fn request_for(broker: &Broker, rights: &Rights, wish: Wish) -> Checked<Request> {
     let Wish { kind, name, replace_all, validate_only, edits } = wish;
+    rights.demand(AlterConfigs, owner(kind, &name))?;
     match kind {
         TOPIC => {
             let topic = admin::topic_id(broker, &TopicRef::Name(name))?;

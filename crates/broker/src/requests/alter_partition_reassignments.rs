@@ -1,5 +1,7 @@
 //! AlterPartitionReassignments: moves a partition to other brokers, or cancels its move.
 
+use hawser_access::Operation::Alter;
+use hawser_access::Resource;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::alter_partition_reassignments_request::ReassignablePartition;
 use hawser_protocol::kafka::messages::alter_partition_reassignments_response::{
@@ -14,6 +16,10 @@ use super::admin::{self, Checked};
 use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
+    if let Err(why) = broker.rights(id).demand(Alter, Resource::Cluster) {
+        let refusal = Response::default().with_error_message(Some(why.message.into()));
+        return broker.respond(id, refusal.with_error_code(why.code));
+    }
     admin::with_fresh_metadata(broker, move |broker| {
         let may_change_copies = request.allow_replication_factor_change;
         let asked = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |p| (it, p)));

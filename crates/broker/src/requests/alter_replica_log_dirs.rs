@@ -1,5 +1,7 @@
 //! AlterReplicaLogDirs: moves copies between this broker's disks.
 
+use hawser_access::Operation::Alter;
+use hawser_access::Resource;
 use hawser_model::metadata::DiskState;
 use hawser_protocol::kafka::messages::alter_replica_log_dirs_response::{
     AlterReplicaLogDirPartitionResult, AlterReplicaLogDirTopicResult,
@@ -14,13 +16,15 @@ use super::admin::{self, Checked};
 use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: AlterReplicaLogDirsRequest) {
+    let permitted = broker.rights(id).demand(Alter, Resource::Cluster);
     admin::with_fresh_metadata(broker, move |broker| {
         let (mut asked, mut operations) = (Vec::new(), Vec::new());
         for dir in &request.dirs {
             for topic in &dir.topics {
                 for &index in &topic.partitions {
                     asked.push((topic.name.0.clone(), index));
-                    operations.push(operation(broker, &dir.path, &topic.name, index));
+                    let operation = |()| operation(broker, &dir.path, &topic.name, index);
+                    operations.push(permitted.clone().and_then(operation));
                 }
             }
         }

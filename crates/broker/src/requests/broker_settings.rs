@@ -10,6 +10,9 @@ use hawser_protocol::peer::admin::Rejection;
 use super::admin::Checked;
 use crate::Broker;
 
+/// How the command line finds the HTTP interface. Any user may ask for it.
+pub const HTTP_PORT: &str = "hawser.http.port";
+
 pub const THROTTLES: [(&str, Flow); 3] = [
     ("follower.replication.throttled.rate", Flow::In),
     ("leader.replication.throttled.rate", Flow::Out),
@@ -26,13 +29,13 @@ pub fn fixed(broker: &Broker) -> Vec<(&'static str, String)> {
     let (config, settings) = (&broker.config, &broker.config.settings);
     let paths: Vec<_> = broker.disks.by_path().map(|(path, _)| path).collect();
     vec![
-        ("advertised.listeners", format!("PLAINTEXT://{}", config.kafka)),
+        ("advertised.listeners", format!("{}://{}", config.security.protocol(), config.kafka)),
         ("auto.create.topics.enable", settings.auto_create_topics.to_string()),
         ("broker.heartbeat.interval.ms", settings.heartbeat_interval.as_millis().to_string()),
         ("broker.id", config.id.to_string()),
         ("broker.rack", config.rack.clone().unwrap_or_default()),
         ("delete.topic.enable", true.to_string()),
-        ("hawser.http.port", config.http_port.to_string()),
+        (HTTP_PORT, config.http_port.to_string()),
         ("log.dirs", paths.join(",")),
         ("node.id", config.id.to_string()),
         ("producer.id.expiration.ms", settings.producer_expiry.as_millis().to_string()),

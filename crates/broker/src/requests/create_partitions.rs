@@ -1,5 +1,7 @@
 //! CreatePartitions: adds partitions to a topic.
 
+use hawser_access::Operation::Alter;
+use hawser_access::{Resource, Rights};
 use hawser_protocol::kafka::TopicRef;
 use hawser_protocol::kafka::messages::create_partitions_request::CreatePartitionsTopic;
 use hawser_protocol::kafka::messages::create_partitions_response::CreatePartitionsTopicResult;
@@ -11,8 +13,9 @@ use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsRequest) {
     let CreatePartitionsRequest { topics: asked, timeout_ms, validate_only, .. } = request;
+    let rights = broker.rights(id);
     admin::with_fresh_metadata(broker, move |broker| {
-        let topics = asked.iter().map(|topic| growth(broker, topic)).collect();
+        let topics = asked.iter().map(|topic| growth(broker, &rights, topic)).collect();
         let request = |topics| Request::CreatePartitions { topics, validate_only };
         admin::forward(broker, topics, timeout_ms, request, move |broker, results| {
             let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
@@ -21,7 +24,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsReque
     });
 }
 
-fn growth(broker: &Broker, asked: &CreatePartitionsTopic) -> Checked<Growth> {
+fn growth(broker: &Broker, rights: &Rights, asked: &CreatePartitionsTopic) -> Checked<Growth> {
+    rights.demand(Alter, Resource::Topic(&asked.name))?;
     let topic = admin::topic_id(broker, &TopicRef::Name(asked.name.0.clone()))?;
     // Some clients send an empty list for "no assignment".
     let assigned = asked.assignments.as_ref().filter(|list| !list.is_empty()).map(|list| {

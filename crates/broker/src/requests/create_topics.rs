@@ -1,5 +1,7 @@
 //! CreateTopics.
 
+use hawser_access::Operation::{Create, DescribeConfigs};
+use hawser_access::{Resource, Rights};
 use hawser_model::TopicSettings;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
@@ -21,16 +23,19 @@ impl Outcome for CreatedTopic {
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: CreateTopicsRequest) {
     let CreateTopicsRequest { topics: asked, timeout_ms, validate_only, .. } = request;
-    let topics = asked.iter().map(new_topic).collect();
+    let rights = broker.rights(id);
+    let topics = asked.iter().map(|asked| new_topic(&rights, asked)).collect();
     let request = |topics| Request::CreateTopics { topics, validate_only };
     admin::forward(broker, topics, timeout_ms, request, move |broker, results| {
-        let rows = asked.into_iter().zip(results).map(|(asked, it)| row(broker, asked, it));
+        let rows =
+            asked.into_iter().zip(results).map(|(asked, it)| row(broker, &rights, asked, it));
         let response = CreateTopicsResponse::default().with_topics(rows.collect());
         broker.respond(id, response);
     });
 }
 
-fn new_topic(asked: &CreatableTopic) -> Checked<NewTopic> {
+fn new_topic(rights: &Rights, asked: &CreatableTopic) -> Checked<NewTopic> {
+    rights.demand_of_topic_or_cluster(Create, &asked.name)?;
     let settings = asked.configs.iter().map(|config| match &config.value {
         Some(value) => Ok((config.name.to_string(), value.to_string())),
         None => Err(Rejection::new(ErrorCode::InvalidConfig, format!("{} is null", config.name))),
@@ -71,6 +76,7 @@ fn count(asked: i32, code: ErrorCode, what: &str) -> Checked<Option<u32>> {
 
 fn row(
     broker: &Broker,
+    rights: &Rights,
     asked: CreatableTopic,
     result: Checked<CreatedTopic>,
 ) -> CreatableTopicResult {
@@ -79,8 +85,11 @@ fn row(
     let row = row.with_error_code(code).with_error_message(message);
     let Ok(created) = result else { return row };
     let uuid = created.id.zip(broker.cluster.lineage()).map(|(id, lineage)| id.to_uuid(lineage));
-    row.with_topic_id(uuid.unwrap_or_default())
-        .with_num_partitions(created.partitions as i32)
+    let row = row.with_topic_id(uuid.unwrap_or_default());
+    if let Err(code) = rights.check(DescribeConfigs, Resource::Topic(&row.name)) {
+        return row.with_topic_config_error_code(code.code());
+    }
+    row.with_num_partitions(created.partitions as i32)
         .with_replication_factor(created.copies as i16)
         .with_configs(Some(configs(&created.settings)))
 }

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use hawser_access::Operation::Delete;
+use hawser_access::Rights;
 use hawser_model::{CopyId, Instant, Offset};
 use hawser_protocol::kafka::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
@@ -34,10 +36,11 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteRecordsRequest)
     let asked = request.topics.iter().flat_map(|topic| {
         topic.partitions.iter().map(|it| (topic.name.0.clone(), it.partition_index, it.offset))
     });
+    let rights = broker.rights(id);
     broker.gather(
         asked.collect(),
         |broker, (topic, index, before), part| {
-            Deletion { topic, index, before, deadline, part }.begin(broker);
+            Deletion { topic, index, before, deadline, part }.begin(broker, &rights);
         },
         move |broker, rows| {
             let topics = super::by_topic(rows.into_iter()).map(|(name, rows)| {
@@ -49,8 +52,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteRecordsRequest)
 }
 
 impl Deletion {
-    fn begin(self, broker: &mut Broker) {
-        match self.leader(broker) {
+    fn begin(self, broker: &mut Broker, rights: &Rights) {
+        match self.leader(broker, rights) {
             Ok(copy) => broker.when_confirmed(copy, move |broker, confirmed| {
                 match self.trim(broker, copy, confirmed) {
                     Ok(start) => self.wait(broker, copy, start),
@@ -61,8 +64,9 @@ impl Deletion {
         }
     }
 
-    fn leader(&self, broker: &Broker) -> Result<CopyId, ErrorCode> {
-        let named = broker.find(&TopicRef::Name(self.topic.clone()), self.index)?;
+    fn leader(&self, broker: &Broker, rights: &Rights) -> Result<CopyId, ErrorCode> {
+        let named =
+            broker.find_for(rights, Delete, &TopicRef::Name(self.topic.clone()), self.index)?;
         if named.topic.is_internal() {
             return Err(ErrorCode::InvalidTopicException);
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use hawser_access::Operation::Delete;
 use hawser_protocol::kafka::messages::delete_topics_response::DeletableTopicResult;
 use hawser_protocol::kafka::messages::{DeleteTopicsRequest, DeleteTopicsResponse, TopicName};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
@@ -22,9 +23,12 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) 
             asked.push(topic);
         }
     }
+    let rights = broker.rights(id);
     admin::with_fresh_metadata(broker, move |broker| {
         let resolve = |topic| match mentions[topic] {
-            1 => admin::topic_id(broker, topic),
+            1 => (broker.name_of(topic).into_iter())
+                .try_for_each(|name| rights.demand_of_topic_or_cluster(Delete, name))
+                .and_then(|()| admin::topic_id(broker, topic)),
             _ => Err(Rejection::new(ErrorCode::InvalidRequest, "name each topic only once")),
         };
         let topics = asked.iter().map(resolve).collect();

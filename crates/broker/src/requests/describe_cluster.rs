@@ -1,5 +1,6 @@
 //! DescribeCluster: the cluster's name and its brokers.
 
+use hawser_access::Resource;
 use hawser_model::metadata::BrokerState;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_cluster_response::DescribeClusterBroker;
@@ -12,7 +13,11 @@ use crate::{Broker, RequestId};
 const BROKER_ENDPOINTS: i8 = 1;
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeClusterRequest) {
+    let is_wanted = request.include_cluster_authorized_operations;
     let response = DescribeClusterResponse::default()
+        .with_cluster_authorized_operations(
+            broker.rights(id).operations(is_wanted, Resource::Cluster),
+        )
         .with_cluster_id(text(&broker.config.cluster))
         .with_controller_id(broker_id(broker.config.id));
     if request.endpoint_type != BROKER_ENDPOINTS {

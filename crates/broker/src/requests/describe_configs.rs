@@ -1,5 +1,7 @@
 //! DescribeConfigs, for topics and brokers.
 
+use hawser_access::Operation::DescribeConfigs;
+use hawser_access::{Resource, Rights};
 use hawser_model::{NodeId, SettingValue, TOPIC_SETTINGS, TopicSettings};
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_configs_response::{
@@ -10,7 +12,7 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::admin::Rejection;
 
 use super::admin::{self, Checked};
-use super::broker_settings::{self, THROTTLES};
+use super::broker_settings::{self, HTTP_PORT, THROTTLES};
 use super::text;
 use crate::{Broker, RequestId};
 
@@ -28,18 +30,21 @@ enum Source {
 }
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeConfigsRequest) {
+    let rights = broker.rights(id);
     admin::with_fresh_metadata(broker, move |broker| {
-        let results = request.resources.iter().map(|resource| row(broker, &request, resource));
+        let results =
+            request.resources.iter().map(|resource| row(broker, &rights, &request, resource));
         broker.respond(id, DescribeConfigsResponse::default().with_results(results.collect()));
     });
 }
 
 fn row(
     broker: &Broker,
+    rights: &Rights,
     request: &DescribeConfigsRequest,
     resource: &DescribeConfigsResource,
 ) -> DescribeConfigsResult {
-    let found = settings_of(broker, resource);
+    let found = authorize(rights, resource).and_then(|()| settings_of(broker, resource));
     let (code, message) = admin::on_the_wire(&found);
     let mut settings = found.unwrap_or_default();
     if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {
@@ -59,6 +64,18 @@ fn row(
         .with_error_code(code)
         .with_error_message(message)
         .with_configs(settings)
+}
+
+fn authorize(rights: &Rights, asked: &DescribeConfigsResource) -> Checked<()> {
+    match (asked.resource_type, asked.configuration_keys.as_deref()) {
+        (BROKER, Some([only])) if only.as_str() == HTTP_PORT => Ok(()),
+        (kind, _) => rights.demand(DescribeConfigs, owner(kind, &asked.resource_name)),
+    }
+}
+
+/// Whose ACLs guard these settings.
+pub fn owner(kind: i8, name: &str) -> Resource<'_> {
+    if kind == TOPIC { Resource::Topic(name) } else { Resource::Cluster }
 }
 
 fn settings_of(broker: &Broker, resource: &DescribeConfigsResource) -> Checked<Vec<Setting>> {

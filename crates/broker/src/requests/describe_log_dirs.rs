@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use hawser_access::Operation::Describe;
+use hawser_access::Resource;
 use hawser_model::metadata::{DiskState, Standing};
 use hawser_model::{CopyId, PartitionId};
 use hawser_protocol::kafka::messages::describe_log_dirs_response::{
@@ -20,6 +22,9 @@ use crate::{Broker, RequestId};
 type Asked = Option<BTreeSet<PartitionId>>;
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeLogDirsRequest) {
+    if let Err(code) = broker.rights(id).check(Describe, Resource::Cluster) {
+        return broker.respond(id, DescribeLogDirsResponse::default().with_error_code(code.code()));
+    }
     let asked: Asked = request.topics.map(|topics| {
         let named =
             topics.iter().flat_map(|it| it.partitions.iter().map(move |&index| (it, index)));

@@ -2,6 +2,8 @@
 //!
 //! A follower answers too, with what it knows: `kafka-transactions find-hanging` asks every copy.
 
+use hawser_access::Operation::Read;
+use hawser_access::Rights;
 use hawser_model::{CopyId, Offset, TransactionSerial};
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::describe_producers_response::{
@@ -17,14 +19,22 @@ use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeProducersRequest) {
     let topics = distinct(request.topics, |topic| topic.name.clone());
-    broker.gather(topics, describe_topic, move |broker, topics| {
+    let rights = broker.rights(id);
+    let begin = |broker: &mut Broker, topic, part| describe_topic(broker, &rights, topic, part);
+    broker.gather(topics, begin, move |broker, topics| {
         broker.respond(id, DescribeProducersResponse::default().with_topics(topics));
     });
 }
 
-fn describe_topic(broker: &mut Broker, asked: TopicRequest, part: Part<TopicResponse>) {
+fn describe_topic(
+    broker: &mut Broker,
+    rights: &Rights,
+    asked: TopicRequest,
+    part: Part<TopicResponse>,
+) {
     let topic = TopicRef::Name(asked.name.0.clone());
-    let begin = |broker: &mut Broker, index, part| describe_partition(broker, &topic, index, part);
+    let begin =
+        |broker: &mut Broker, index, part| describe_partition(broker, rights, &topic, index, part);
     broker.gather(distinct(asked.partition_indexes, i32::clone), begin, |broker, partitions| {
         part.fill(
             broker,
@@ -35,6 +45,7 @@ fn describe_topic(broker: &mut Broker, asked: TopicRequest, part: Part<TopicResp
 
 fn describe_partition(
     broker: &mut Broker,
+    rights: &Rights,
     topic: &TopicRef,
     index: i32,
     part: Part<PartitionResponse>,
@@ -45,7 +56,7 @@ fn describe_partition(
             .with_error_code(code_of(&found));
         part.fill(broker, response.with_active_producers(found.unwrap_or_default()));
     };
-    match own_copy(broker, topic, index) {
+    match broker.check_topic(rights, Read, topic).and_then(|()| own_copy(broker, topic, index)) {
         Ok(copy) if broker.as_leading(copy).is_some() => {
             broker.when_confirmed(copy, move |broker, confirmed| {
                 let leading = broker.as_leading(copy).filter(|_| confirmed);

@@ -1,6 +1,8 @@
 //! ElectLeaders: hands partitions to their preferred copies, or, on an operator's explicit word,
 //! to whatever copy is running.
 
+use hawser_access::Operation::Alter;
+use hawser_access::Resource;
 use hawser_model::PartitionId;
 use hawser_model::metadata::Partition;
 use hawser_protocol::kafka::messages::elect_leaders_response::{
@@ -16,11 +18,20 @@ use crate::{Broker, RequestId};
 
 const PREFERRED: i8 = 0;
 const UNCLEAN: i8 = 1;
+/// From this version on, the answer as a whole has an error code.
+const ERROR_CODE_VERSION: i16 = 1;
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: ElectLeadersRequest) {
+pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: ElectLeadersRequest) {
+    let permitted = broker.rights(id).demand(Alter, Resource::Cluster);
+    let mut response = ElectLeadersResponse::default();
+    if let Err(rejection) = &permitted {
+        request.topic_partitions.get_or_insert_default();
+        response.error_code = if version >= ERROR_CODE_VERSION { rejection.code } else { 0 };
+    }
     admin::with_fresh_metadata(broker, move |broker| {
         let asked = partitions(broker, &request);
         let operations = asked.iter().map(|(topic, index)| {
+            permitted.clone()?;
             operation(request.election_type, admin::partition_id(broker, topic, *index)?)
         });
         admin::operate(broker, operations.collect(), request.timeout_ms, move |broker, results| {
@@ -33,7 +44,6 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: ElectLeadersRequest) 
                 let topic = ReplicaElectionResult::default().with_topic(TopicName(name));
                 topic.with_partition_result(rows)
             });
-            let response = ElectLeadersResponse::default();
             broker.respond(id, response.with_replica_election_results(topics.collect()));
         });
     });

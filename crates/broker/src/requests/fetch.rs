@@ -8,6 +8,7 @@ mod session;
 
 use std::time::Duration;
 
+use hawser_access::Rights;
 use hawser_model::LeaderEpoch;
 use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef, fetch};
@@ -40,6 +41,7 @@ pub struct Open {
 
 /// What a client may see.
 struct Reader {
+    rights: Rights,
     committed_only: bool,
     rack: StrBytes,
     /// Wants this broker's copy, whether it leads or not, so as to compare it with the others.
@@ -53,6 +55,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
             return broker.respond(id, fetch::Response { error: Some(code), ..Default::default() });
         }
     };
+    let rights = broker.rights(id);
     let session = broker.fetches.session(key);
     update(session, version, &request);
     let max_bytes = bytes(request.max_bytes).min(MOST_BYTES);
@@ -62,6 +65,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
         min_bytes: bytes(request.min_bytes).min(max_bytes),
         max_bytes,
         reader: Reader {
+            rights,
             committed_only: request.isolation_level == READ_COMMITTED,
             rack: request.rack_id,
             is_inspector: [request.replica_id, request.replica_state.replica_id]

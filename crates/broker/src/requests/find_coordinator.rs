@@ -1,5 +1,7 @@
 //! FindCoordinator: the leader of the partition that a group or a transactional id falls in.
 
+use hawser_access::Operation::Describe;
+use hawser_access::Resource;
 use hawser_coordinator::{Groups, Transactions};
 use hawser_protocol::kafka::messages::find_coordinator_response::Coordinator;
 use hawser_protocol::kafka::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
@@ -34,8 +36,14 @@ fn find<M: Kind>(
     version: i16,
     request: FindCoordinatorRequest,
 ) {
+    let (rights, kind) = (broker.rights(id), request.key_type);
     broker.with_internal_topic::<M>(move |broker| {
-        let response = answer(version, request, |key| locate::<M>(broker, key));
+        let response = answer(version, request, |key| {
+            let resource =
+                if kind == GROUP_KEY { Resource::Group } else { Resource::TransactionalId };
+            let permitted = rights.check(Describe, resource(key));
+            permitted.map_or_else(refusal, |()| locate::<M>(broker, key))
+        });
         broker.respond(id, response);
     });
 }

@@ -1,5 +1,7 @@
 //! ListGroups, DescribeGroups, ConsumerGroupDescribe, DeleteGroups and OffsetDelete.
 
+use hawser_access::Operation::{Delete, Describe, Read};
+use hawser_access::{Resource, Rights};
 use hawser_coordinator::{Context, Groups};
 use hawser_protocol::kafka::messages::delete_groups_response::DeletableGroupResult;
 use hawser_protocol::kafka::messages::offset_delete_response::{
@@ -21,18 +23,18 @@ use crate::{Broker, RequestId};
 /// Before this version, DescribeGroups shows a group that does not exist as dead.
 const NOT_FOUND_VERSION: i16 = 6;
 
-/// Kafka's bits for reading, deleting and describing a group.
-const ALL_OPERATIONS: i32 = 1 << 3 | 1 << 6 | 1 << 8;
-
 pub fn list(broker: &mut Broker, id: RequestId, request: ListGroupsRequest) {
     let passes = |filter: &[StrBytes], value: &str| {
         filter.is_empty() || filter.iter().any(|wanted| wanted.trim().eq_ignore_ascii_case(value))
     };
+    let rights = broker.rights(id);
+    let sees_all = rights.allows(Describe, Resource::Cluster);
     broker.consult_all(
         |groups: &mut Groups, _| {
             let wanted = groups.list().filter(|group| {
                 passes(&request.states_filter, &group.group_state)
                     && passes(&request.types_filter, &group.group_type)
+                    && (sees_all || rights.allows(Describe, Resource::Group(&group.group_id)))
             });
             wanted.collect()
         },
@@ -44,7 +46,7 @@ pub fn list(broker: &mut Broker, id: RequestId, request: ListGroupsRequest) {
 }
 
 pub fn describe(broker: &mut Broker, id: RequestId, version: i16, request: DescribeGroupsRequest) {
-    let operations = operations(request.include_authorized_operations);
+    let operations = operations(broker.rights(id), request.include_authorized_operations);
     let describe = |groups: &mut Groups, _: &mut Context, group: &str| {
         groups.describe_classic(group).ok_or(ErrorCode::GroupIdNotFound)
     };
@@ -52,7 +54,7 @@ pub fn describe(broker: &mut Broker, id: RequestId, version: i16, request: Descr
         let groups = results.into_iter().map(|(group, described)| {
             let missing = classic::DescribedGroup::default();
             let described = match described {
-                Ok(described) => described.with_authorized_operations(operations),
+                Ok(described) => described.with_authorized_operations(operations(&group)),
                 Err(ErrorCode::GroupIdNotFound) if version < NOT_FOUND_VERSION => {
                     missing.with_group_state("Dead".into())
                 }
@@ -73,14 +75,21 @@ pub fn describe_consumers(
     id: RequestId,
     request: ConsumerGroupDescribeRequest,
 ) {
-    let operations = operations(request.include_authorized_operations);
+    let operations = operations(broker.rights(id), request.include_authorized_operations);
+    let rights = broker.rights(id);
     let describe = |groups: &mut Groups, context: &mut Context, group: &str| {
-        groups.describe_consumer(group, context.cluster).ok_or(ErrorCode::GroupIdNotFound)
+        let described = groups.describe_consumer(group, context.cluster);
+        let described = described.ok_or(ErrorCode::GroupIdNotFound)?;
+        let assignments =
+            described.members.iter().flat_map(|it| [&it.assignment, &it.target_assignment]);
+        (assignments.flat_map(|it| &it.topic_partitions))
+            .try_for_each(|it| rights.check(Describe, Resource::Topic(&it.topic_name)))?;
+        Ok(described)
     };
     for_each_group(broker, id, request.group_ids, Access::Read, describe, move |results| {
         let groups = results.into_iter().map(|(group, described)| {
             let described = match described {
-                Ok(described) => described.with_authorized_operations(operations),
+                Ok(described) => described.with_authorized_operations(operations(&group)),
                 Err(code) => consumer::DescribedGroup::default()
                     .with_error_code(code.code())
                     .with_error_message(explain(code, &group)),
@@ -91,8 +100,8 @@ pub fn describe_consumers(
     });
 }
 
-fn operations(wanted: bool) -> i32 {
-    if wanted { ALL_OPERATIONS } else { i32::MIN }
+fn operations(rights: Rights, is_wanted: bool) -> impl Fn(&str) -> i32 {
+    move |group| rights.operations(is_wanted, Resource::Group(group))
 }
 
 fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
@@ -108,6 +117,7 @@ pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteGroupsRequest) 
     });
 }
 
+/// To read a group takes the right to describe it, and to write it the right to delete it.
 fn for_each_group<T: Send + 'static>(
     broker: &mut Broker,
     id: RequestId,
@@ -116,7 +126,12 @@ fn for_each_group<T: Send + 'static>(
     act: impl Fn(&mut Groups, &mut Context, &str) -> Result<T, ErrorCode>,
     answer: impl FnOnce(Vec<(GroupId, Result<T, ErrorCode>)>) -> Response + Send + 'static,
 ) {
+    let rights = broker.rights(id);
+    let operation = if matches!(access, Access::Read) { Describe } else { Delete };
     let begin = |broker: &mut Broker, group: GroupId, part: Part<_>| {
+        if let Err(code) = rights.check(operation, Resource::Group(&group)) {
+            return part.fill(broker, (group, Err(code)));
+        }
         let name = group.clone();
         broker.consult(
             &name,
@@ -131,11 +146,15 @@ fn for_each_group<T: Send + 'static>(
 
 pub fn delete_offsets(broker: &mut Broker, id: RequestId, request: OffsetDeleteRequest) {
     let OffsetDeleteRequest { group_id, topics, .. } = request;
+    let rights = broker.rights(id);
+    if let Err(code) = rights.check(Delete, Resource::Group(&group_id)) {
+        return broker.respond(id, OffsetDeleteResponse::default().with_error_code(code.code()));
+    }
     let mut found = Vec::new();
     for topic in &topics {
         let name = TopicRef::Name(topic.name.0.clone());
         let indexes = topic.partitions.iter().map(|partition| partition.partition_index);
-        found.extend(indexes.map(|index| broker.find(&name, index).map(|named| named.id)));
+        found.extend(indexes.map(|index| Ok(broker.find_for(&rights, Read, &name, index)?.id)));
     }
     let known: Vec<_> = found.iter().flatten().copied().collect();
     let delete = |groups: &mut Groups, context: &mut Context| {

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use hawser_access::Operation::{IdempotentWrite, Write};
+use hawser_access::{Resource, Rights};
 use hawser_coordinator::transactions::Call;
 use hawser_model::{Incarnation, Nonce, ProducerEpoch, ProducerId, ProducerIdentity};
 use hawser_protocol::kafka::ErrorCode;
@@ -41,6 +43,9 @@ impl ProducerIds {
 }
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitProducerIdRequest) {
+    if let Err(code) = authorize(&broker.rights(id), &request) {
+        return respond(broker, id, Err(code));
+    }
     let Some(incarnation) =
         broker.controller.incarnation().filter(|_| broker.producer_ids.has_room())
     else {
@@ -61,6 +66,14 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitPro
         let result = result.map_err(|code| in_older_words(code, version < FENCED_VERSION));
         respond(broker, id, result.map(|granted| granted.producer));
     });
+}
+
+fn authorize(rights: &Rights, request: &InitProducerIdRequest) -> Result<(), ErrorCode> {
+    match &request.transactional_id {
+        Some(id) => rights.check(Write, Resource::TransactionalId(id)),
+        None if rights.may_write_somewhere() => Ok(()),
+        None => rights.check(IdempotentWrite, Resource::Cluster),
+    }
 }
 
 fn respond(broker: &mut Broker, id: RequestId, result: Result<ProducerIdentity, ErrorCode>) {

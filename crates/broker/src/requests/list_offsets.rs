@@ -31,6 +31,7 @@ struct Found {
 type Answer = Result<Option<Found>, ErrorCode>;
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: ListOffsetsRequest) {
+    let rights = broker.rights(id);
     let committed_only = request.isolation_level == READ_COMMITTED;
     let queries = request.topics.iter().flat_map(|topic| {
         topic.partitions.iter().map(|query| (TopicRef::Name(topic.name.0.clone()), query.clone()))
@@ -38,6 +39,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: ListOff
     broker.gather(
         queries.collect(),
         |broker, (topic, query), part| match broker.find_leader(
+            &rights,
             &topic,
             query.partition_index,
             query.current_leader_epoch,

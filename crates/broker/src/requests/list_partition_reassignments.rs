@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use hawser_access::Operation::Describe;
+use hawser_access::Resource;
 use hawser_model::CopyId;
 use hawser_model::metadata::{Partition, Topic};
 use hawser_protocol::kafka::ErrorCode;
@@ -23,6 +25,10 @@ use crate::{Broker, RequestId};
 const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(5);
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
+    if let Err(why) = broker.rights(id).demand(Describe, Resource::Cluster) {
+        let refusal = Response::default().with_error_message(Some(why.message.into()));
+        return broker.respond(id, refusal.with_error_code(why.code));
+    }
     broker.ask(admin::Request::Barrier, WAIT_FOR_CONTROLLER, move |broker, reply| {
         if reply.is_none() {
             let refusal = Response::default().with_error_code(ErrorCode::RequestTimedOut.code());

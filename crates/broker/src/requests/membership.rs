@@ -2,6 +2,8 @@
 
 use std::net::Ipv4Addr;
 
+use hawser_access::Operation::{Describe, Read};
+use hawser_access::Resource;
 use hawser_coordinator::groups::{Client, Rejection};
 use hawser_coordinator::{Groups, Reply};
 use hawser_protocol::kafka::messages::leave_group_response::MemberResponse;
@@ -10,7 +12,7 @@ use hawser_protocol::kafka::messages::{
     HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
     SyncGroupRequest, SyncGroupResponse,
 };
-use hawser_protocol::kafka::{Header, Response};
+use hawser_protocol::kafka::{ErrorCode, Header, Response};
 
 use super::{code_of, text};
 use crate::coordinators::Access;
@@ -21,28 +23,33 @@ const LEAVE_BATCH_VERSION: i16 = 3;
 
 pub fn join(broker: &mut Broker, id: RequestId, header: &Header, request: JoinGroupRequest) {
     let (client, member) = (client(broker, id, header), request.member_id.clone());
+    let refusal = |code| JoinGroupResponse::default().with_member_id(member).with_error_code(code);
+    if let Err(code) = may_belong(broker, id, &request.group_id) {
+        return broker.respond(id, refusal(code.code()));
+    }
     broker.petition(
         &request.group_id,
         |groups: &mut Groups, context, ticket| {
             groups.join(context, ticket, client, header.version, &request);
         },
-        move |broker, reply| {
-            let refusal =
-                |code| JoinGroupResponse::default().with_member_id(member).with_error_code(code);
-            broker.respond(id, response(reply, refusal));
-        },
+        move |broker, reply| broker.respond(id, response(reply, refusal)),
     );
 }
 
 pub fn sync(broker: &mut Broker, id: RequestId, request: SyncGroupRequest) {
+    let refusal = |code| SyncGroupResponse::default().with_error_code(code);
+    if let Err(code) = may_belong(broker, id, &request.group_id) {
+        return broker.respond(id, refusal(code.code()));
+    }
     broker.petition(
         &request.group_id,
         |groups: &mut Groups, context, ticket| groups.sync(context, ticket, &request),
-        move |broker, reply| {
-            let refusal = |code| SyncGroupResponse::default().with_error_code(code);
-            broker.respond(id, response(reply, refusal));
-        },
+        move |broker, reply| broker.respond(id, response(reply, refusal)),
     );
+}
+
+fn may_belong(broker: &Broker, id: RequestId, group: &str) -> Result<(), ErrorCode> {
+    broker.rights(id).check(Read, Resource::Group(group))
 }
 
 fn response<R: Into<Response>>(reply: Reply, refusal: impl FnOnce(i16) -> R) -> Response {
@@ -55,6 +62,9 @@ fn response<R: Into<Response>>(reply: Reply, refusal: impl FnOnce(i16) -> R) -> 
 }
 
 pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) {
+    if let Err(code) = may_belong(broker, id, &request.group_id) {
+        return broker.respond(id, HeartbeatResponse::default().with_error_code(code.code()));
+    }
     broker.consult(
         &request.group_id,
         Access::Read,
@@ -66,6 +76,9 @@ pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) 
 }
 
 pub fn leave(broker: &mut Broker, id: RequestId, version: i16, request: LeaveGroupRequest) {
+    if let Err(code) = may_belong(broker, id, &request.group_id) {
+        return broker.respond(id, LeaveGroupResponse::default().with_error_code(code.code()));
+    }
     let listed = request.members.iter();
     let mut leavers: Vec<_> =
         listed.map(|it| (it.member_id.as_str(), it.group_instance_id.as_deref())).collect();
@@ -105,6 +118,14 @@ pub fn consumer_heartbeat(
     header: &Header,
     request: ConsumerGroupHeartbeatRequest,
 ) {
+    let rights = broker.rights(id);
+    let mut topics = request.subscribed_topic_names.iter().flatten();
+    let permitted = (rights.demand(Read, Resource::Group(&request.group_id)))
+        .and_then(|()| topics.try_for_each(|name| rights.demand(Describe, Resource::Topic(name))));
+    if let Err(why) = permitted {
+        let refusal = ConsumerGroupHeartbeatResponse::default().with_error_code(why.code);
+        return broker.respond(id, refusal.with_error_message(Some(text(why.message))));
+    }
     let client = client(broker, id, header);
     let joins_or_leaves = request.member_epoch <= 0;
     broker.consult(
@@ -132,5 +153,6 @@ fn client(broker: &Broker, id: RequestId, header: &Header) -> Client {
     Client {
         id: header.client_id.as_deref().unwrap_or_default().into(),
         host: connection.map_or(Ipv4Addr::UNSPECIFIED.into(), |connection| connection.client),
+        user: broker.rights(id).holder().map(|(user, _)| user.clone()),
     }
 }

@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_access::Operation::{Create, Describe};
+use hawser_access::{Resource, Rights};
 use hawser_model::NodeId;
 use hawser_model::metadata::{BrokerState, Cluster, DiskState, Member, Partition, Topic};
 use hawser_protocol::kafka::messages::metadata_response::{
@@ -68,10 +70,25 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: Metadat
             });
             topics.collect()
         });
+    let rights = broker.rights(id);
     let may_create = request.allow_auto_topic_creation && broker.config.settings.auto_create_topics;
+    let (question, denied) = sift(broker, &rights, question, may_create);
     let missing = if may_create { missing_topics(broker, &question) } else { Vec::new() };
+    let is_common = denied.is_empty()
+        && !request.include_topic_authorized_operations
+        && !request.include_cluster_authorized_operations;
+    let extras = Extras {
+        rights,
+        denied,
+        topic_operations: request.include_topic_authorized_operations,
+        cluster_operations: request.include_cluster_authorized_operations,
+    };
     if !missing.is_empty() {
-        return create_then_answer(broker, id, question, missing);
+        return create_then_answer(broker, id, question, missing, extras);
+    }
+    if !is_common {
+        let response = extras.add_to(describe(broker, &question, &BTreeMap::new()));
+        return broker.respond(id, response);
     }
 
     let key = (version, question);
@@ -84,17 +101,76 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: Metadat
     broker.respond(id, Response::Encoded(answer));
 }
 
+/// Takes out of the question what the client may not see, or would create and may not.
+fn sift(
+    broker: &Broker,
+    rights: &Rights,
+    question: Question,
+    may_create: bool,
+) -> (Question, Vec<TopicRef>) {
+    let is_visible = |name: &str| rights.allows(Describe, Resource::Topic(name));
+    let is_allowed = |name: &str| {
+        let would_create = may_create && is_missing(broker, name);
+        rights.check(Describe, Resource::Topic(name)).is_ok()
+            && (!would_create || rights.demand_of_topic_or_cluster(Create, name).is_ok())
+    };
+    match question {
+        _ if rights.holder().is_none() => (question, Vec::new()),
+        Some(mut named) => {
+            let denied = named.extract_if(.., |it| !broker.name_of(it).is_none_or(is_allowed));
+            let denied = denied.collect();
+            (Some(named), denied)
+        }
+        None => {
+            let visible = broker.cluster.topics().filter(|topic| is_visible(&topic.name));
+            (Some(visible.map(|topic| TopicRef::Name(text(&topic.name))).collect()), Vec::new())
+        }
+    }
+}
+
+/// The part of an answer that depends on who asks.
+struct Extras {
+    rights: Rights,
+    denied: Vec<TopicRef>,
+    topic_operations: bool,
+    cluster_operations: bool,
+}
+
+impl Extras {
+    fn add_to(self, mut response: MetadataResponse) -> MetadataResponse {
+        let Self { rights, denied, topic_operations, cluster_operations } = self;
+        for topic in &mut response.topics {
+            let name = topic.name.as_ref().map_or("", |name| name.as_str());
+            topic.topic_authorized_operations =
+                rights.operations(topic_operations, Resource::Topic(name));
+        }
+        let denied = denied.iter().map(|it| refusal(it, ErrorCode::TopicAuthorizationFailed));
+        response.topics.extend(denied);
+        response.with_cluster_authorized_operations(
+            rights.operations(cluster_operations, Resource::Cluster),
+        )
+    }
+}
+
+fn is_missing(broker: &Broker, name: &str) -> bool {
+    broker.cluster.topic_named(name).is_none() && !Topic::is_internal_name(name)
+}
+
 fn missing_topics(broker: &Broker, question: &Question) -> Vec<String> {
     let names = question.iter().flatten().filter_map(|topic| match topic {
         TopicRef::Name(name) => Some(name.as_str()),
         TopicRef::Id(_) => None,
     });
-    let is_missing =
-        |name: &&str| broker.cluster.topic_named(name).is_none() && !Topic::is_internal_name(name);
-    names.filter(is_missing).map(str::to_owned).collect()
+    names.filter(|name| is_missing(broker, name)).map(str::to_owned).collect()
 }
 
-fn create_then_answer(broker: &mut Broker, id: RequestId, question: Question, names: Vec<String>) {
+fn create_then_answer(
+    broker: &mut Broker,
+    id: RequestId,
+    question: Question,
+    names: Vec<String>,
+    extras: Extras,
+) {
     let topics = names.iter().map(|name| NewTopic {
         name: name.clone(),
         layout: Layout::Counts { partitions: None, copies: None },
@@ -108,7 +184,7 @@ fn create_then_answer(broker: &mut Broker, id: RequestId, question: Question, na
             Some(Err(rejection)) if rejection.code == invalid.code() => (name, invalid),
             _ => (name, ErrorCode::LeaderNotAvailable),
         });
-        let response = describe(broker, &question, &excuses.collect());
+        let response = extras.add_to(describe(broker, &question, &excuses.collect()));
         broker.respond(id, response);
     });
 }
@@ -122,12 +198,8 @@ fn describe(
     let cluster = &broker.cluster;
     let describe_named = |named: &TopicRef| match (broker.find_topic(named), named) {
         (Ok(topic), _) => describe_topic(cluster, topic),
-        (Err(code), TopicRef::Name(name)) => MetadataResponseTopic::default()
-            .with_name(Some(TopicName(name.clone())))
-            .with_error_code(excuses.get(name.as_str()).unwrap_or(&code).code()),
-        (Err(code), TopicRef::Id(uuid)) => {
-            MetadataResponseTopic::default().with_topic_id(*uuid).with_error_code(code.code())
-        }
+        (Err(code), TopicRef::Name(name)) => refusal(named, *excuses.get(&**name).unwrap_or(&code)),
+        (Err(code), TopicRef::Id(_)) => refusal(named, code),
     };
     let topics = match question {
         Some(named) => named.iter().map(describe_named).collect(),
@@ -146,6 +218,14 @@ fn describe(
         .with_controller_id(broker_id(broker.config.id))
         .with_brokers(brokers.collect())
         .with_topics(topics)
+}
+
+fn refusal(topic: &TopicRef, code: ErrorCode) -> MetadataResponseTopic {
+    let row = MetadataResponseTopic::default().with_error_code(code.code());
+    match topic {
+        TopicRef::Name(name) => row.with_name(Some(TopicName(name.clone()))),
+        TopicRef::Id(uuid) => row.with_topic_id(*uuid),
+    }
 }
 
 fn describe_topic(cluster: &Cluster, topic: &Topic) -> MetadataResponseTopic {

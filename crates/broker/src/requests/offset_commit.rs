@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use hawser_access::Operation::{Read, Write};
+use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::{Commit, Committed, Committer};
 use hawser_model::{LeaderEpoch, PartitionId, ProducerIdentity};
@@ -33,15 +35,25 @@ const ABORTABLE_VERSION: i16 = 4;
 const SECOND_PROTOCOL_VERSION: i16 = 5;
 
 /// A request's offsets, sorted into those to store and a verdict on each.
-#[derive(Default)]
 struct Offsets {
+    rights: Rights,
+    /// Whether the group, and the transaction if there is one, are open to this client.
+    permitted: Result<(), ErrorCode>,
     valid: Vec<(PartitionId, Committed)>,
     verdicts: Vec<Result<(), ErrorCode>>,
 }
 
 impl Offsets {
+    fn new(rights: Rights, group: &str, transactional_id: Option<&str>) -> Self {
+        let permitted = (transactional_id.into_iter())
+            .try_for_each(|id| rights.check(Write, Resource::TransactionalId(id)))
+            .and_then(|()| rights.check(Read, Resource::Group(group)));
+        Self { rights, permitted, valid: Vec::new(), verdicts: Vec::new() }
+    }
+
     fn add(&mut self, broker: &Broker, topic: &TopicRef, index: i32, offset: Committed) {
-        let verdict = broker.find(topic, index).and_then(|named| {
+        let found = self.permitted.and_then(|()| broker.find_for(&self.rights, Read, topic, index));
+        let verdict = found.and_then(|named| {
             if offset.metadata.len() > MAX_METADATA_BYTES {
                 return Err(ErrorCode::OffsetMetadataTooLarge);
             }
@@ -74,7 +86,7 @@ fn codes(
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: OffsetCommitRequest) {
     let topics = std::mem::take(&mut request.topics);
     let retention = request.retention_time_ms.try_into().ok().map(Duration::from_millis);
-    let mut offsets = Offsets::default();
+    let mut offsets = Offsets::new(broker.rights(id), &request.group_id, None);
     for topic in &topics {
         let named = match version {
             TOPIC_ID_VERSION.. => TopicRef::Id(topic.topic_id),
@@ -95,7 +107,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: Off
         by: Committer::Client { version },
         offsets: offsets.valid,
     };
-    store(broker, commit, move |broker, stored| {
+    let answer = move |broker: &mut Broker, stored| {
         let mut next_code = codes(offsets.verdicts, stored);
         let topics = topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|asked| {
@@ -106,7 +118,11 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: Off
             answer.with_name(topic.name).with_topic_id(topic.topic_id)
         });
         broker.respond(id, OffsetCommitResponse::default().with_topics(topics.collect()));
-    });
+    };
+    match offsets.permitted {
+        Ok(()) => store(broker, commit, answer),
+        refused => answer(broker, refused),
+    }
 }
 
 pub fn in_transaction(
@@ -116,7 +132,8 @@ pub fn in_transaction(
     mut request: TxnOffsetCommitRequest,
 ) {
     let topics = std::mem::take(&mut request.topics);
-    let mut offsets = Offsets::default();
+    let mut offsets =
+        Offsets::new(broker.rights(id), &request.group_id, Some(&request.transactional_id));
     for topic in &topics {
         let named = TopicRef::Name(topic.name.0.clone());
         for it in &topic.partitions {
@@ -125,8 +142,8 @@ pub fn in_transaction(
             offsets.add(broker, &named, it.partition_index, offset);
         }
     }
-    let Offsets { valid, verdicts } = offsets;
-    store_in_transaction(broker, version, request, valid, move |broker, stored| {
+    let Offsets { permitted, valid, verdicts, .. } = offsets;
+    let answer = move |broker: &mut Broker, stored| {
         let mut next_code = codes(verdicts, stored);
         let topics = topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|asked| {
@@ -139,7 +156,11 @@ pub fn in_transaction(
             answer.with_name(topic.name)
         });
         broker.respond(id, TxnOffsetCommitResponse::default().with_topics(topics.collect()));
-    });
+    };
+    match permitted {
+        Ok(()) => store_in_transaction(broker, version, request, valid, answer),
+        refused => answer(broker, refused),
+    }
 }
 
 fn store(

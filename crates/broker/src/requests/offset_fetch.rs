@@ -2,6 +2,8 @@
 //!
 //! Each group is answered in the form of the newest versions, which the older ones are made from.
 
+use hawser_access::Operation::Describe;
+use hawser_access::{Resource, Rights};
 use hawser_coordinator::groups::Position;
 use hawser_coordinator::{Groups, by_topic};
 use hawser_model::metadata::Cluster;
@@ -28,10 +30,14 @@ const BATCH_VERSION: i16 = 8;
 const TOPIC_ID_VERSION: i16 = 10;
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetFetchRequest) {
-    let reader = Reader { version, stable_only: request.require_stable };
+    let rights = &broker.rights(id);
+    let reader = Reader { rights, version, stable_only: request.require_stable };
     let groups = if version >= BATCH_VERSION { request.groups } else { vec![as_group(request)] };
     let begin = |broker: &mut Broker, asked: AskedGroup, part: Part<Group>| {
         let refusal = reader.refusal(&asked);
+        if let Err(code) = rights.check(Describe, Resource::Group(&asked.group_id)) {
+            return part.fill(broker, refusal(code));
+        }
         broker.consult(
             &asked.group_id,
             Access::Read,
@@ -53,13 +59,14 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetF
 }
 
 #[derive(Clone, Copy)]
-struct Reader {
+struct Reader<'a> {
+    rights: &'a Rights,
     version: i16,
     /// It would rather ask again than get an offset that a transaction is about to replace.
     stable_only: bool,
 }
 
-impl Reader {
+impl Reader<'_> {
     fn read(
         self,
         groups: &Groups,
@@ -74,7 +81,12 @@ impl Reader {
         )?;
         let read_topic = |asked: &AskedTopic| {
             let topic = self.topic_id(cluster, asked);
+            let name = topic.and_then(|id| cluster.topic(id)).map(|topic| topic.name.as_str());
+            let name = name.or((self.version < TOPIC_ID_VERSION).then_some(&asked.name));
+            let permitted =
+                name.map_or(Ok(()), |it| self.rights.check(Describe, Resource::Topic(it)));
             answer(asked, |index| match (topic, u32::try_from(index)) {
+                _ if let Err(code) = permitted => failed(code),
                 (Some(topic), Ok(index)) => {
                     self.tell(groups.position(group, PartitionId { topic, index }))
                 }
@@ -84,7 +96,10 @@ impl Reader {
         };
         let topics = match &asked.topics {
             Some(topics) => topics.iter().map(read_topic).collect(),
-            None => all_topics(groups, cluster, group).iter().map(read_topic).collect(),
+            None => (all_topics(groups, cluster, group).iter())
+                .filter(|topic| self.rights.allows(Describe, Resource::Topic(&topic.name)))
+                .map(read_topic)
+                .collect(),
         };
         Ok(Group::default().with_group_id(asked.group_id.clone()).with_topics(topics))
     }

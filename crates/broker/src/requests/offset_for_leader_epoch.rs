@@ -1,6 +1,7 @@
 //! OffsetForLeaderEpoch: lets a consumer check, after a change of leader, that what it read is
 //! still in the log. A deposed leader would give too low an end, so this waits for confirmation.
 
+use hawser_access::Rights;
 use hawser_model::LeaderEpoch;
 use hawser_protocol::kafka::messages::offset_for_leader_epoch_request::OffsetForLeaderPartition;
 use hawser_protocol::kafka::messages::offset_for_leader_epoch_response::{
@@ -16,7 +17,9 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: OffsetForLeaderEpochR
     let queries = request.topics.iter().flat_map(|topic| {
         topic.partitions.iter().map(|query| (TopicRef::Name(topic.topic.0.clone()), query.clone()))
     });
-    broker.gather(queries.collect(), answer, move |broker, rows| {
+    let rights = broker.rights(id);
+    let begin = |broker: &mut Broker, query, part| answer(broker, &rights, query, part);
+    broker.gather(queries.collect(), begin, move |broker, rows| {
         let mut rows = rows.into_iter();
         let topics = request.topics.into_iter().map(|topic| {
             let rows = rows.by_ref().take(topic.partitions.len()).collect();
@@ -28,12 +31,14 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: OffsetForLeaderEpochR
 
 fn answer(
     broker: &mut Broker,
+    rights: &Rights,
     (topic, query): (TopicRef, OffsetForLeaderPartition),
     part: Part<EpochEndOffset>,
 ) {
     let unknown = EpochEndOffset::default().with_partition(query.partition);
     let unknown = unknown.with_leader_epoch(-1).with_end_offset(-1);
-    let copy = match broker.find_leader(&topic, query.partition, query.current_leader_epoch) {
+    let copy = match broker.find_leader(rights, &topic, query.partition, query.current_leader_epoch)
+    {
         Ok(leading) => leading.copy,
         Err(code) => return part.fill(broker, unknown.with_error_code(code.code())),
     };

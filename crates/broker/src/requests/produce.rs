@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use hawser_access::Operation::Write;
+use hawser_access::Resource;
 use hawser_model::{CopyId, LeaderEpoch, Offset, ProducerIdentity, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
@@ -32,11 +34,16 @@ const SECOND_PROTOCOL_VERSION: i16 = 12;
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: produce::Request) {
     let produce::Request { acks, timeout, partitions, transactional_id } = request;
     let patience = timeout.max(LEAST_PATIENCE);
+    let rights = broker.rights(id);
     let begin = |broker: &mut Broker, data: PartitionData, part| {
         let PartitionData { topic, index, batch } = data;
         let stamp = batch.as_ref().ok().and_then(|batch| batch.contents.producer);
         let reply = Reply { connection: id.connection, topic, index, stamp, part };
+        let permitted = (transactional_id.iter())
+            .try_for_each(|it| rights.check(Write, Resource::TransactionalId(it)))
+            .and_then(|()| broker.check_topic(&rights, Write, &reply.topic));
         match batch {
+            _ if let Err(code) = permitted => reply.send(broker, Err(code.into())),
             _ if !(-1..=1).contains(&acks) => reply.refuse(broker, ErrorCode::InvalidRequiredAcks),
             Ok(batch) if batch.contents.kind == Kind::Plain => {
                 write(broker, batch, patience, reply)

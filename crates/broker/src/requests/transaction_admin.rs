@@ -1,7 +1,9 @@
 //! ListTransactions and DescribeTransactions.
 
-use hawser_coordinator::Transactions;
+use hawser_access::Operation::Describe;
+use hawser_access::Resource;
 use hawser_coordinator::transactions::Filter;
+use hawser_coordinator::{Context, Transactions};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_transactions_response::TransactionState;
 use hawser_protocol::kafka::messages::{
@@ -21,32 +23,39 @@ pub fn list(broker: &mut Broker, id: RequestId, request: ListTransactionsRequest
         Err(code) => return broker.respond(id, response.with_error_code(code.code())),
     };
     let response = response.with_unknown_state_filters(filter.unknown_states());
+    let rights = broker.rights(id);
     broker.consult_all(
         |transactions: &mut Transactions, context| transactions.list(&filter, context.now.wall),
         move |broker, listed| {
             let response = response.with_error_code(code_of(&listed));
-            broker.respond(id, response.with_transaction_states(listed.unwrap_or_default()));
+            let mut listed = listed.unwrap_or_default();
+            listed.retain(|it| {
+                rights.allows(Describe, Resource::TransactionalId(&it.transactional_id))
+            });
+            broker.respond(id, response.with_transaction_states(listed));
         },
     );
 }
 
 pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeTransactionsRequest) {
+    let rights = broker.rights(id);
     let begin = |broker: &mut Broker, asked: TransactionalId, part: Part<_>| {
         let name = asked.clone();
-        broker.consult(
-            &name,
-            Access::Read,
-            |transactions: &mut Transactions, context| {
-                transactions
-                    .describe(&name, context.cluster)
-                    .ok_or(ErrorCode::TransactionalIdNotFound)
-            },
-            |broker, state| {
-                let refusal =
-                    |code: ErrorCode| TransactionState::default().with_error_code(code.code());
-                part.fill(broker, state.unwrap_or_else(refusal).with_transactional_id(asked));
-            },
-        );
+        let answer = |broker: &mut Broker, state: Result<TransactionState, ErrorCode>| {
+            let refusal =
+                |code: ErrorCode| TransactionState::default().with_error_code(code.code());
+            part.fill(broker, state.unwrap_or_else(refusal).with_transactional_id(asked));
+        };
+        let describe = |transactions: &mut Transactions, context: &mut Context| {
+            let state = transactions.describe(&name, context.cluster);
+            let mut state = state.ok_or(ErrorCode::TransactionalIdNotFound)?;
+            state.topics.retain(|it| rights.allows(Describe, Resource::Topic(&it.topic)));
+            Ok(state)
+        };
+        match rights.check(Describe, Resource::TransactionalId(&name)) {
+            Ok(()) => broker.consult(&name, Access::Read, describe, answer),
+            Err(code) => answer(broker, Err(code)),
+        }
     };
     let ids = distinct(request.transactional_ids, TransactionalId::clone);
     broker.gather(ids, begin, move |broker, states| {

@@ -1,5 +1,7 @@
 //! AddPartitionsToTxn, AddOffsetsToTxn and EndTxn: what a producer tells its coordinator.
 
+use hawser_access::Operation::{Read, Write};
+use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::transactions::{Call, Granted};
 use hawser_model::{PartitionId, ProducerIdentity};
@@ -29,15 +31,18 @@ pub fn add_partitions(
     version: i16,
     request: AddPartitionsToTxnRequest,
 ) {
+    let rights = broker.rights(id);
+    let permitted = may_transact(&rights, &request.v3_and_below_transactional_id);
     let topics = request.v3_and_below_topics;
     let mut found = Vec::new();
     for topic in &topics {
         let name = TopicRef::Name(topic.name.0.clone());
-        found.extend(topic.partitions.iter().map(|index| writable(broker, &name, *index)));
+        let find = |index: &i32| permitted.and_then(|()| writable(broker, &rights, &name, *index));
+        found.extend(topic.partitions.iter().map(find));
     }
     let partitions: Result<Vec<_>, _> = found.iter().copied().collect();
     let producer = producer(*request.v3_and_below_producer_id, request.v3_and_below_producer_epoch);
-    let add = match partitions {
+    let add = match permitted.and(partitions) {
         Ok(partitions) => producer.map(|producer| Call::Add { producer, partitions }),
         Err(_) => Err(ErrorCode::OperationNotAttempted),
     };
@@ -57,8 +62,17 @@ pub fn add_partitions(
     });
 }
 
-fn writable(broker: &Broker, topic: &TopicRef, index: i32) -> Result<PartitionId, ErrorCode> {
-    let named = broker.find(topic, index)?;
+fn may_transact(rights: &Rights, transactional_id: &str) -> Result<(), ErrorCode> {
+    rights.check(Write, Resource::TransactionalId(transactional_id))
+}
+
+fn writable(
+    broker: &Broker,
+    rights: &Rights,
+    topic: &TopicRef,
+    index: i32,
+) -> Result<PartitionId, ErrorCode> {
+    let named = broker.find_for(rights, Write, topic, index)?;
     if named.topic.is_internal() { Err(ErrorCode::InvalidTopicException) } else { Ok(named.id) }
 }
 
@@ -69,6 +83,12 @@ pub fn add_offsets(
     version: i16,
     request: AddOffsetsToTxnRequest,
 ) {
+    let rights = broker.rights(id);
+    let permitted = may_transact(&rights, &request.transactional_id)
+        .and_then(|()| rights.check(Read, Resource::Group(&request.group_id)));
+    if let Err(code) = permitted {
+        return broker.respond(id, AddOffsetsToTxnResponse::default().with_error_code(code.code()));
+    }
     broker.with_internal_topic::<Groups>(move |broker| {
         let add = producer(*request.producer_id, request.producer_epoch).and_then(|producer| {
             let partition = broker.coordinating_partition::<Groups>(&request.group_id);
@@ -85,7 +105,8 @@ pub fn add_offsets(
 pub fn end(broker: &mut Broker, id: RequestId, version: i16, request: EndTxnRequest) {
     let outcome = if request.committed { Outcome::Commit } else { Outcome::Abort };
     let protocol = Protocol::at(version, SECOND_PROTOCOL_VERSION);
-    let producer = producer(*request.producer_id, request.producer_epoch);
+    let producer = may_transact(&broker.rights(id), &request.transactional_id)
+        .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
     call(broker, &request.transactional_id, version, end, move |broker, ended| {
         let response = match ended {

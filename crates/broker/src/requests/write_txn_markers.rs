@@ -3,6 +3,8 @@
 //! Only an unclean election in `__transaction_state` can bring that about. Aborting any other would
 //! tear it, so its producer must have been silent for longer than a transaction may last.
 
+use hawser_access::Operation::{Alter, ClusterAction};
+use hawser_access::Resource;
 use hawser_model::{PartitionId, ProducerIdentity};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::messages::write_txn_markers_request::{
@@ -20,14 +22,24 @@ use crate::gather::Part;
 use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: WriteTxnMarkersRequest) {
-    broker.gather(request.markers, abort, move |broker, markers| {
+    let rights = broker.rights(id);
+    let permitted = (rights.check(Alter, Resource::Cluster))
+        .or_else(|_| rights.check(ClusterAction, Resource::Cluster));
+    let begin = |broker: &mut Broker, marker, part| abort(broker, permitted, marker, part);
+    broker.gather(request.markers, begin, move |broker, markers| {
         broker.respond(id, WriteTxnMarkersResponse::default().with_markers(markers));
     });
 }
 
-fn abort(broker: &mut Broker, asked: WritableTxnMarker, part: Part<WritableTxnMarkerResult>) {
+fn abort(
+    broker: &mut Broker,
+    permitted: Result<(), ErrorCode>,
+    asked: WritableTxnMarker,
+    part: Part<WritableTxnMarkerResult>,
+) {
     let producer = ProducerIdentity::from_wire(*asked.producer_id, asked.producer_epoch);
     let producer = producer.filter(|_| !asked.transaction_result);
+    let producer = permitted.and(producer.ok_or(ErrorCode::InvalidRequest));
     let begin = |broker: &mut Broker, topic, part| abort_in_topic(broker, producer, topic, part);
     broker.gather(asked.topics, begin, move |broker, topics| {
         let result = WritableTxnMarkerResult::default().with_producer_id(asked.producer_id);
@@ -37,7 +49,7 @@ fn abort(broker: &mut Broker, asked: WritableTxnMarker, part: Part<WritableTxnMa
 
 fn abort_in_topic(
     broker: &mut Broker,
-    producer: Option<ProducerIdentity>,
+    producer: Result<ProducerIdentity, ErrorCode>,
     asked: WritableTxnMarkerTopic,
     part: Part<WritableTxnMarkerTopicResult>,
 ) {
@@ -47,10 +59,7 @@ fn abort_in_topic(
             let answer = WritableTxnMarkerPartitionResult::default().with_partition_index(index);
             part.fill(broker, answer.with_error_code(code_of(&result)));
         };
-        match producer
-            .ok_or(ErrorCode::InvalidRequest)
-            .and_then(|it| plan(broker, it, &topic, index))
-        {
+        match producer.and_then(|it| plan(broker, it, &topic, index)) {
             Ok((partition, marker)) => {
                 broker.append_marker(partition, marker, move |broker, done| {
                     answer(broker, if done { Ok(()) } else { Err(ErrorCode::RequestTimedOut) });

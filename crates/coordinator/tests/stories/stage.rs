@@ -127,5 +127,5 @@ pub fn text(text: &str) -> StrBytes {
 }
 
 pub fn client() -> Client {
-    Client { id: "billing".into(), host: Ipv4Addr::LOCALHOST.into() }
+    Client { id: "billing".into(), host: Ipv4Addr::LOCALHOST.into(), user: None }
 }

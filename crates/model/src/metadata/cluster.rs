@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Broker, BrokerState, DiskState, Member, Partition, Position, Record, Throttles, Witness,
+    Access, Broker, BrokerState, DiskState, Member, Partition, Position, Record, Throttles, Witness,
 };
 use crate::{CopyId, Incarnation, Lineage, NodeId, PartitionId, TopicId, TopicSettings};
 
@@ -18,6 +18,7 @@ pub struct Cluster {
     topics: BTreeMap<TopicId, Topic>,
     topic_ids: BTreeMap<String, TopicId>,
     throttles: Throttles,
+    access: Access,
     last_incarnation: Incarnation,
     last_topic: TopicId,
     last_copy: CopyId,
@@ -49,6 +50,7 @@ impl Cluster {
                 self.topic_ids.remove(&topic.name);
                 self.catalog_version += 1;
             }
+            Record::Access(change) => self.access.apply(change),
             Record::Throttle(throttle) => self.throttles.apply(*throttle),
             Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
         }
@@ -88,6 +90,10 @@ impl Cluster {
 
     pub fn brokers(&self) -> impl Iterator<Item = &Broker> {
         self.brokers.values()
+    }
+
+    pub fn access(&self) -> &Access {
+        &self.access
     }
 
     pub fn throttles(&self) -> &Throttles {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Broker, Partition, Throttle};
+use super::{AccessChange, Broker, Partition, Throttle};
 use crate::{Lineage, NodeId, PartitionId, TopicId, TopicSettings};
 
 /// A committed entry's place in the metadata log.
@@ -43,4 +43,5 @@ pub enum Record {
     Throttle(Throttle),
     /// Replaces a partition, or adds its topic's next one.
     Partition(PartitionId, Partition),
+    Access(Box<AccessChange>),
 }

@@ -131,5 +131,14 @@ served! {
     WriteTxnMarkers 1..=2, m::WriteTxnMarkersRequest => m::WriteTxnMarkersResponse;
     ListTransactions 0..=2, m::ListTransactionsRequest => m::ListTransactionsResponse;
     DescribeTransactions 0..=0, m::DescribeTransactionsRequest => m::DescribeTransactionsResponse;
+    SaslHandshake 0..=1, m::SaslHandshakeRequest => m::SaslHandshakeResponse;
+    SaslAuthenticate 0..=2, m::SaslAuthenticateRequest => m::SaslAuthenticateResponse;
+    DescribeAcls 1..=3, m::DescribeAclsRequest => m::DescribeAclsResponse;
+    CreateAcls 1..=3, m::CreateAclsRequest => m::CreateAclsResponse;
+    DeleteAcls 1..=3, m::DeleteAclsRequest => m::DeleteAclsResponse;
+    DescribeUserScramCredentials 0..=0,
+        m::DescribeUserScramCredentialsRequest => m::DescribeUserScramCredentialsResponse;
+    AlterUserScramCredentials 0..=0,
+        m::AlterUserScramCredentialsRequest => m::AlterUserScramCredentialsResponse;
     DescribeProducers 0..=0, m::DescribeProducersRequest => m::DescribeProducersResponse;
 }

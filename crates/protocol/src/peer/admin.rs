@@ -5,7 +5,7 @@ mod status;
 
 use std::collections::BTreeMap;
 
-use hawser_model::metadata::Throttle;
+use hawser_model::metadata::{AccessChange, Throttle};
 use hawser_model::{NodeId, TopicId, TopicSettings};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub enum Request {
         validate_only: bool,
     },
     SetThrottles(Vec<Throttle>),
+    /// Each inner list takes effect whole or not at all.
+    ChangeAccess(Vec<Vec<AccessChange>>),
     /// Carries out each operation in turn, or with `dry_run` only says what it would do.
     Operate {
         operations: Vec<Operation>,
@@ -48,6 +50,8 @@ pub enum Reply {
     Each(Vec<Result<(), Rejection>>),
     Plans(Vec<Result<Plan, Rejection>>),
     Status(Box<Status>),
+    /// From the broker itself: whoever asked lacks the right.
+    Forbidden(Rejection),
 }
 
 /// Why nothing was changed, and what to do about it.

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_access::User;
+use hawser_access::{Rights, User};
 use hawser_broker::{Broker, ConnectionId, DiskEvent, DiskSlot, Effect, Event, Found, RequestId};
 use hawser_controller::{Controller, Store};
 use hawser_model::metadata::Cluster;
@@ -115,7 +115,7 @@ impl Rig {
 
     pub fn ask(&mut self, request: admin::Request) {
         let id = self.dice.seed();
-        self.step_broker(A, Some(Event::Ask { id, request }));
+        self.step_broker(A, Some(Event::Ask { id, rights: Rights::UNLIMITED, request }));
     }
 
     /// Each of the partition's brokers comes back as if it had been written so many batches.

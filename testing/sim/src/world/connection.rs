@@ -10,7 +10,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use hawser_access::User;
+use hawser_access::{Rights, User};
 use hawser_broker::{ConnectionId, Event, RequestId};
 use hawser_model::{Map, NodeId};
 use hawser_protocol::kafka::client::{self, Call};
@@ -288,7 +288,9 @@ impl Sim {
         tracing::info!("ask node {node}: {request:?}");
         let id = self.dice.seed();
         if self.is_ready(node) {
-            let tell = move |sim: &mut Self| sim.tell_broker(node, Event::Ask { id, request });
+            let tell = move |sim: &mut Self| {
+                sim.tell_broker(node, Event::Ask { id, rights: Rights::UNLIMITED, request })
+            };
             self.in_process(node, millis(1), tell);
         }
         id

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use hawser_access::Operation::Read;
 use hawser_model::metadata::Standing;
 use hawser_model::{CopyId, NodeId, Offset, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
@@ -57,7 +58,7 @@ impl Records {
 }
 
 pub fn look(broker: &Broker, wanted: &Wanted, reader: &Reader) -> Look {
-    let named = match broker.find(&wanted.topic, wanted.index) {
+    let named = match broker.find_for(&reader.rights, Read, &wanted.topic, wanted.index) {
         Ok(named) => named,
         Err(code) => return Look::Now(Err(code.into())),
     };

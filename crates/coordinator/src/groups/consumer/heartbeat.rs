@@ -103,6 +103,8 @@ impl<'a> Heartbeat<'a> {
         if let Some(pattern) = &self.request.subscribed_topic_regex {
             subscription.pattern = (!pattern.is_empty()).then(|| name(pattern));
         }
+        let user = self.client.user.clone().filter(|_| subscription.pattern.is_some());
+        subscription.viewer = user.map(|user| (user, self.client.host));
         let assignor = self.assignor.or(profile.assignor);
         let changed = subscription != profile.subscription || assignor != profile.assignor;
         (profile.subscription, profile.assignor) = (subscription, assignor);

@@ -160,7 +160,7 @@ impl Profile {
     }
 
     pub fn describe(&self, id: &str, cluster: &Cluster) -> described::Member {
-        let Subscription { topics, pattern } = &self.subscription;
+        let Subscription { topics, pattern, .. } = &self.subscription;
         described::Member::default()
             .with_member_id(wire(id))
             .with_member_type(CONSUMER_MEMBER_TYPE)

@@ -1,10 +1,13 @@
 //! What members ask to read, and which topics that comes to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 
+use hawser_access::Operation::Describe;
+use hawser_access::{Resource, Rights};
 use hawser_model::TopicId;
-use hawser_model::metadata::Cluster;
+use hawser_model::metadata::{AccessVersion, Cluster};
 use serde::{Deserialize, Serialize};
 
 use crate::{Name, whole_name_pattern};
@@ -13,6 +16,8 @@ use crate::{Name, whole_name_pattern};
 pub struct Subscription {
     pub topics: Arc<BTreeSet<Name>>,
     pub pattern: Option<Name>,
+    /// The pattern matches only the topics that this user may see from this address.
+    pub viewer: Option<(Name, IpAddr)>,
 }
 
 impl Subscription {
@@ -20,23 +25,30 @@ impl Subscription {
         let named = self.topics.iter().filter_map(|name| cluster.topic_named(name));
         let mut topics: BTreeSet<_> = named.map(|topic| topic.id).collect();
         if let Some(Ok(pattern)) = self.pattern.as_deref().map(whole_name_pattern) {
-            let matching = cluster.topics().filter(|topic| pattern.is_match(&topic.name));
+            let rights = self.viewer.as_ref().map_or(Rights::UNLIMITED, |(user, host)| {
+                Rights::granted(user, *host, cluster.access())
+            });
+            let matching = cluster.topics().filter(|topic| {
+                pattern.is_match(&topic.name)
+                    && rights.allows(Describe, Resource::Topic(&topic.name))
+            });
             topics.extend(matching.map(|topic| topic.id));
         }
         topics
     }
 }
 
-/// Resolves each distinct subscription of a group once for each change to the cluster's topics.
+/// Resolves each distinct subscription of a group once for each change to the cluster's topics
+/// or ACLs.
 #[derive(Debug, Default)]
 pub struct Resolver {
-    catalog_version: Option<u64>,
+    version: Option<(u64, AccessVersion)>,
     resolved: BTreeMap<Subscription, BTreeSet<TopicId>>,
 }
 
 impl Resolver {
     pub fn is_current(&self, cluster: &Cluster) -> bool {
-        self.catalog_version == Some(cluster.catalog_version())
+        self.version == Some(version_of(cluster))
     }
 
     /// From here on it knows these subscriptions and no others.
@@ -44,7 +56,7 @@ impl Resolver {
         let mut known = std::mem::take(&mut self.resolved);
         if !self.is_current(cluster) {
             known.clear();
-            self.catalog_version = Some(cluster.catalog_version());
+            self.version = Some(version_of(cluster));
         }
         for subscription in all {
             self.resolved.entry(subscription.clone()).or_insert_with(|| {
@@ -60,4 +72,8 @@ impl Resolver {
     pub fn all_topics(&self) -> BTreeSet<TopicId> {
         self.resolved.values().flatten().copied().collect()
     }
+}
+
+fn version_of(cluster: &Cluster) -> (u64, AccessVersion) {
+    (cluster.catalog_version(), cluster.access().version())
 }

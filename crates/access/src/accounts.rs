@@ -1,0 +1,124 @@
+//! From a name and a password, or from a certificate, to a user.
+//!
+//! # Invariant
+//!
+//! An unknown user is refused in the same words, and after the same steps, as a wrong password.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use hawser_model::metadata::{Access, Credential, ScramHash};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+
+use crate::scram::{self, SaltedPassword, USUAL_ITERATIONS};
+use crate::{Proof, Random, Secret, User};
+
+/// What a node's configuration adds to the accounts in the metadata.
+pub struct Accounts {
+    super_users: BTreeSet<String>,
+    admin: Option<Admin>,
+    salt_key: Secret,
+}
+
+/// The first super user, who needs no metadata to log in.
+struct Admin {
+    user: User,
+    credentials: BTreeMap<ScramHash, Credential>,
+}
+
+/// Why a login failed, for the log. The client is told less.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Refused {
+    Malformed,
+    /// Its name is not kept: it may be a password that was typed in the wrong place.
+    UnknownUser,
+    WrongPassword(Arc<str>),
+}
+
+impl Accounts {
+    pub fn new(super_users: BTreeSet<String>, random: Random) -> Self {
+        Self { super_users, admin: None, salt_key: Secret::new(random) }
+    }
+
+    pub fn with_admin(self, name: &str, password: &Secret) -> Self {
+        let credentials = ScramHash::ALL.map(|hash| {
+            let salt = self.salt_for(name, hash);
+            (hash, SaltedPassword::derive(hash, password, &salt, USUAL_ITERATIONS).credential())
+        });
+        let user = User { name: name.into(), proof: Proof::AdminPassword, is_super: true };
+        Self { admin: Some(Admin { user, credentials: credentials.into() }), ..self }
+    }
+
+    /// The holder of a certificate that TLS has verified, named by its subject as in Kafka.
+    pub fn certified(&self, certificate: &[u8]) -> Option<User> {
+        let subject =
+            Certificate::from_der(certificate).ok()?.tbs_certificate().subject().to_string();
+        (!subject.is_empty()).then(|| self.user(&subject, Proof::Certificate))
+    }
+
+    /// Slow, on purpose. Of two credentials it takes the first, which is the cheaper.
+    pub fn check_password(
+        &self,
+        access: &Access,
+        name: &str,
+        password: &Secret,
+    ) -> Result<User, Refused> {
+        let found = self.find(access, name);
+        let first = found.as_ref().and_then(|(_, credentials)| credentials.keys().next());
+        let hash = first.copied().unwrap_or(ScramHash::Sha256);
+        let (user, credential) = self.credential(access, name, hash);
+        settle(user, scram::is_password(hash, &credential, password))
+    }
+
+    /// For a user who has none, one that no password fits.
+    pub(crate) fn credential(
+        &self,
+        access: &Access,
+        name: &str,
+        hash: ScramHash,
+    ) -> (Option<User>, Credential) {
+        let found = self.find(access, name);
+        let found = found.and_then(|(user, all)| Some((Some(user), all.get(&hash)?.clone())));
+        found.unwrap_or_else(|| {
+            let (salt, iterations) = (self.salt_for(name, hash), USUAL_ITERATIONS);
+            (None, Credential { salt, iterations, stored_key: Vec::new(), server_key: Vec::new() })
+        })
+    }
+
+    fn find<'a>(
+        &'a self,
+        access: &'a Access,
+        name: &str,
+    ) -> Option<(User, &'a BTreeMap<ScramHash, Credential>)> {
+        if let Some(admin) = self.admin.as_ref().filter(|admin| *admin.user.name == *name) {
+            return Some((admin.user.clone(), &admin.credentials));
+        }
+        let account = access.account(name)?;
+        Some((self.user(name, Proof::Password(account.created)), &account.credentials))
+    }
+
+    fn user(&self, name: &str, proof: Proof) -> User {
+        User { name: name.into(), proof, is_super: self.super_users.contains(name) }
+    }
+
+    fn salt_for(&self, name: &str, hash: ScramHash) -> Vec<u8> {
+        scram::sign(hash, self.salt_key.expose(), name)
+    }
+}
+
+pub(crate) fn settle(user: Option<User>, is_proven: bool) -> Result<User, Refused> {
+    let user = user.ok_or(Refused::UnknownUser)?;
+    if is_proven { Ok(user) } else { Err(Refused::WrongPassword(user.name)) }
+}
+
+impl fmt::Display for Refused {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Malformed => write!(f, "its login was malformed"),
+            Self::UnknownUser => write!(f, "it named no user who has a password for its mechanism"),
+            Self::WrongPassword(user) => write!(f, "it gave a wrong password for {user:?}"),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The server's end of a SASL login, whichever the mechanism.
+
+use hawser_model::metadata::{Access, ScramHash};
+
+use crate::accounts::settle;
+use crate::scram::{Challenge, Greeting};
+use crate::{Accounts, Random, Refused, Secret, User};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mechanism {
+    Scram(ScramHash),
+    Plain,
+}
+
+impl Mechanism {
+    pub const ALL: [Self; 3] =
+        [Self::Scram(ScramHash::Sha256), Self::Scram(ScramHash::Sha512), Self::Plain];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Scram(ScramHash::Sha256) => "SCRAM-SHA-256",
+            Self::Scram(ScramHash::Sha512) => "SCRAM-SHA-512",
+            Self::Plain => "PLAIN",
+        }
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|known| known.name().eq_ignore_ascii_case(name))
+    }
+}
+
+/// What follows from a client's message.
+pub enum Step {
+    /// Send this, and give the client's answer to [`Proving::finish`].
+    Challenge(String, Proving),
+    /// Give these to [`Accounts::check_password`], which takes its time.
+    Check { name: String, password: Secret },
+}
+
+/// A SCRAM login that is half done.
+pub struct Proving {
+    user: Option<User>,
+    challenge: Box<Challenge>,
+}
+
+/// Takes a client's first message.
+pub fn begin(
+    mechanism: Mechanism,
+    message: &[u8],
+    accounts: &Accounts,
+    access: &Access,
+    random: &Random,
+) -> Result<Step, Refused> {
+    let message = str::from_utf8(message).map_err(|_| Refused::Malformed)?;
+    let Mechanism::Scram(hash) = mechanism else { return plain(message).ok_or(Refused::Malformed) };
+    let greeting = Greeting::parse(message).ok_or(Refused::Malformed)?;
+    let (user, credential) = accounts.credential(access, &greeting.user, hash);
+    let (message, challenge) = greeting.challenge(hash, credential, random);
+    Ok(Step::Challenge(message, Proving { user, challenge: Box::new(challenge) }))
+}
+
+/// RFC 4616. Nobody may act for another.
+fn plain(message: &str) -> Option<Step> {
+    let (on_behalf_of, rest) = message.split_once('\0')?;
+    let (name, password) = rest.split_once('\0')?;
+    let step = Step::Check { name: name.to_owned(), password: Secret::new(password) };
+    (on_behalf_of.is_empty() || on_behalf_of == name).then_some(step)
+}
+
+impl Proving {
+    /// The user, and the last message to send it.
+    pub fn finish(self, message: &[u8]) -> Result<(User, String), Refused> {
+        let proof = str::from_utf8(message).ok().and_then(|it| self.challenge.verify(it));
+        Ok((settle(self.user, proof.is_some())?, proof.unwrap_or_default()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::metadata::AccessChange;
+
+    use super::*;
+    use crate::Proof;
+    use crate::scram::{Client, SaltedPassword, USUAL_ITERATIONS};
+
+    const HASH: ScramHash = ScramHash::Sha512;
+
+    struct Node(Accounts, Access);
+
+    impl Node {
+        fn with_truck() -> Self {
+            let accounts = Accounts::new(Default::default(), [7; 32]);
+            let mut node =
+                Self(accounts.with_admin("admin", &Secret::new("root")), Access::default());
+            node.set_password(Some("diesel"));
+            node
+        }
+
+        fn set_password(&mut self, password: Option<&str>) {
+            let derive =
+                |it| SaltedPassword::derive(HASH, &Secret::new(it), b"salt", USUAL_ITERATIONS);
+            let credential = password.map(|password| derive(password).credential());
+            self.1.apply(&AccessChange::Credential {
+                user: "truck".into(),
+                hash: HASH,
+                credential,
+            });
+        }
+
+        fn challenge(&self, greeting: &str, random: u8) -> (String, Proving) {
+            match begin(
+                Mechanism::Scram(HASH),
+                greeting.as_bytes(),
+                &self.0,
+                &self.1,
+                &[random; 32],
+            ) {
+                Ok(Step::Challenge(challenge, proving)) => (challenge, proving),
+                _ => panic!("anyone who greets well is challenged"),
+            }
+        }
+
+        fn scram(&self, name: &str, password: &str) -> Result<User, Refused> {
+            let client = Client::new(HASH, name, &[1; 32]);
+            let (challenge, proving) = self.challenge(&client.greeting(), 2);
+            let (proof, expected) = client.prove(&challenge, &Secret::new(password)).unwrap();
+            let (user, answer) = proving.finish(proof.as_bytes())?;
+            assert_eq!(answer, expected);
+            Ok(user)
+        }
+
+        fn plain(&self, message: &str) -> Result<User, Refused> {
+            match begin(Mechanism::Plain, message.as_bytes(), &self.0, &self.1, &[0; 32])? {
+                Step::Check { name, password } => self.0.check_password(&self.1, &name, &password),
+                Step::Challenge(..) => panic!("PLAIN has one message"),
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_users_own_password_lets_it_in() {
+        let node = Node::with_truck();
+        let by_plain = |name: &str, password: &str| node.plain(&format!("\0{name}\0{password}"));
+        let by_scram = |name: &str, password: &str| node.scram(name, password);
+        for log_in in [&by_plain as &dyn Fn(&str, &str) -> _, &by_scram] {
+            assert!(!log_in("truck", "diesel").unwrap().is_super);
+            assert_eq!(log_in("admin", "root").unwrap().proof, Proof::AdminPassword);
+            assert_eq!(log_in("truck", "root"), Err(Refused::WrongPassword("truck".into())));
+            assert_eq!(log_in("admin", ""), Err(Refused::WrongPassword("admin".into())));
+            assert_eq!(log_in("van", ""), Err(Refused::UnknownUser));
+        }
+    }
+
+    #[test]
+    fn nobody_acts_for_another() {
+        let node = Node::with_truck();
+        assert!(node.plain("truck\0truck\0diesel").is_ok());
+        assert_eq!(node.plain("admin\0truck\0diesel"), Err(Refused::Malformed));
+        assert!(Greeting::parse("n,a=truck,n=truck,r=x").is_some());
+        assert!(Greeting::parse("n,a=admin,n=truck,r=x").is_none());
+    }
+
+    #[test]
+    fn an_overheard_proof_cannot_be_replayed() {
+        let (node, client) = (Node::with_truck(), Client::new(HASH, "truck", &[1; 32]));
+        let (challenge, _) = node.challenge(&client.greeting(), 2);
+        let (proof, _) = client.prove(&challenge, &Secret::new("diesel")).unwrap();
+        assert!(node.challenge(&client.greeting(), 2).1.finish(proof.as_bytes()).is_ok());
+        assert!(node.challenge(&client.greeting(), 3).1.finish(proof.as_bytes()).is_err());
+    }
+
+    #[test]
+    fn a_login_outlasts_its_password_but_not_its_account() {
+        let mut node = Node::with_truck();
+        let truck = node.scram("truck", "diesel").unwrap();
+        node.set_password(Some("electric"));
+        assert!(!truck.has_been_deleted(&node.1));
+        assert!(node.scram("truck", "diesel").is_err());
+
+        node.set_password(None);
+        node.set_password(Some("diesel"));
+        assert!(truck.has_been_deleted(&node.1));
+    }
+}

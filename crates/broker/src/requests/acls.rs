@@ -1,0 +1,140 @@
+//! DescribeAcls, CreateAcls and DeleteAcls.
+
+mod filter;
+
+use hawser_access::Operation::{self, Alter, Describe};
+use hawser_access::Resource;
+use hawser_model::metadata::{AccessChange, Acl};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::create_acls_request::AclCreation;
+use hawser_protocol::kafka::messages::create_acls_response::AclCreationResult;
+use hawser_protocol::kafka::messages::delete_acls_response::{
+    DeleteAclsFilterResult, DeleteAclsMatchingAcl,
+};
+use hawser_protocol::kafka::messages::describe_acls_response::{
+    AclDescription, DescribeAclsResource,
+};
+use hawser_protocol::kafka::messages::{
+    CreateAclsRequest, CreateAclsResponse, DeleteAclsRequest, DeleteAclsResponse,
+    DescribeAclsRequest, DescribeAclsResponse,
+};
+use hawser_protocol::peer::admin::{Rejection, Request};
+
+use self::filter::Fields;
+use super::admin::{self, Checked};
+use super::text;
+use crate::{Broker, RequestId};
+
+/// Two requests have the same fields, in different types.
+macro_rules! filter {
+    ($asked:expr) => {
+        Fields {
+            kind: $asked.resource_type_filter,
+            matching: $asked.pattern_type_filter,
+            name: $asked.resource_name_filter.as_deref(),
+            principal: $asked.principal_filter.as_deref(),
+            host: $asked.host_filter.as_deref(),
+            operation: $asked.operation,
+            permission: $asked.permission_type,
+        }
+    };
+}
+
+fn authorize(broker: &Broker, id: RequestId, operation: Operation) -> Checked<()> {
+    if !broker.config.security.authenticates {
+        let advice = "ACLs need authentication; set security.sasl or tls.client_ca";
+        return Err(Rejection::new(ErrorCode::SecurityDisabled, advice));
+    }
+    broker.rights(id).demand(operation, Resource::Cluster)
+}
+
+fn matching(broker: &Broker, filter: &Fields) -> Vec<Acl> {
+    let mut found: Vec<_> = broker.access().acls().filter(|acl| filter.matches(acl)).collect();
+    found.sort_unstable();
+    found
+}
+
+pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeAclsRequest) {
+    admin::if_up_to_date(broker, authorize(broker, id, Describe), move |broker, outcome| {
+        let found = outcome.map(|()| matching(broker, &filter!(request)));
+        let (code, message) = admin::on_the_wire(&found);
+        let found = found.unwrap_or_default();
+        let resources = found.chunk_by(|a, b| a.pattern == b.pattern).map(describe_resource);
+        let response = DescribeAclsResponse::default().with_resources(resources.collect());
+        broker.respond(id, response.with_error_code(code).with_error_message(message));
+    });
+}
+
+fn describe_resource(acls: &[Acl]) -> DescribeAclsResource {
+    let rules = acls.iter().map(|acl| {
+        let (principal, host) = filter::holder(acl);
+        AclDescription::default()
+            .with_principal(text(principal))
+            .with_host(text(host))
+            .with_operation(acl.rule.operation as i8)
+            .with_permission_type(acl.rule.permission as i8)
+    });
+    let pattern = &acls[0].pattern;
+    DescribeAclsResource::default()
+        .with_resource_type(pattern.kind as i8)
+        .with_resource_name(text(&pattern.name))
+        .with_pattern_type(pattern.matching as i8)
+        .with_acls(rules.collect())
+}
+
+pub fn create(broker: &mut Broker, id: RequestId, request: CreateAclsRequest) {
+    let permitted = authorize(broker, id, Alter);
+    let changes = request.creations.iter().map(|asked| {
+        permitted.clone()?;
+        Ok(vec![AccessChange::AddAcl(fields_of(asked).acl()?)])
+    });
+    admin::forward(broker, changes.collect(), 0, Request::ChangeAccess, move |broker, results| {
+        let rows = results.iter().map(admin::on_the_wire::<()>).map(|(code, message)| {
+            AclCreationResult::default().with_error_code(code).with_error_message(message)
+        });
+        broker.respond(id, CreateAclsResponse::default().with_results(rows.collect()));
+    });
+}
+
+fn fields_of(asked: &AclCreation) -> Fields<'_> {
+    Fields {
+        kind: asked.resource_type,
+        matching: asked.resource_pattern_type,
+        name: Some(&asked.resource_name),
+        principal: Some(&asked.principal),
+        host: Some(&asked.host),
+        operation: asked.operation,
+        permission: asked.permission_type,
+    }
+}
+
+pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteAclsRequest) {
+    admin::if_up_to_date(broker, authorize(broker, id, Alter), move |broker, outcome| {
+        let find = |asked: &_| outcome.clone().map(|()| matching(broker, asked));
+        let found: Vec<_> = request.filters.iter().map(|asked| find(&filter!(asked))).collect();
+        let removals = |acls: Vec<Acl>| acls.into_iter().map(AccessChange::RemoveAcl).collect();
+        let changes = found.iter().map(|acls| acls.clone().map(removals)).collect();
+        admin::forward(broker, changes, 0, Request::ChangeAccess, move |broker, results| {
+            let rows = found.into_iter().zip(results).map(|(acls, done)| deleted(acls, done));
+            broker.respond(id, DeleteAclsResponse::default().with_filter_results(rows.collect()));
+        });
+    });
+}
+
+fn deleted(acls: Checked<Vec<Acl>>, done: Checked<()>) -> DeleteAclsFilterResult {
+    let (code, message) = admin::on_the_wire(&done);
+    let rows = done.and(acls).into_iter().flatten().map(|acl| {
+        let (principal, host) = filter::holder(&acl);
+        DeleteAclsMatchingAcl::default()
+            .with_error_message(None)
+            .with_resource_type(acl.pattern.kind as i8)
+            .with_resource_name(text(acl.pattern.name))
+            .with_pattern_type(acl.pattern.matching as i8)
+            .with_principal(text(principal))
+            .with_host(text(host))
+            .with_operation(acl.rule.operation as i8)
+            .with_permission_type(acl.rule.permission as i8)
+    });
+    let result = DeleteAclsFilterResult::default().with_matching_acls(rows.collect());
+    result.with_error_code(code).with_error_message(message)
+}

@@ -1,0 +1,129 @@
+//! An ACL's fields as they come on the wire: either one ACL, or a filter over all of them.
+
+use std::net::IpAddr;
+
+use hawser_model::metadata::{Acl, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::Rejection;
+
+use crate::requests::admin::Checked;
+
+const USER_PREFIX: &str = "User:";
+const ANY: i8 = 1;
+/// In place of a kind of pattern: every pattern that applies to the named resource.
+const MATCH: i8 = 2;
+
+/// In a filter, `None` and [`ANY`] match everything.
+pub struct Fields<'a> {
+    pub kind: i8,
+    pub matching: i8,
+    pub name: Option<&'a str>,
+    pub principal: Option<&'a str>,
+    pub host: Option<&'a str>,
+    pub operation: i8,
+    pub permission: i8,
+}
+
+impl Fields<'_> {
+    /// One that could never apply is refused, since a denial might be relied on.
+    pub fn acl(&self) -> Checked<Acl> {
+        let invalid = |advice| Rejection::new(ErrorCode::InvalidRequest, advice);
+        let kind = ResourceKind::from_wire(self.kind)
+            .ok_or(invalid("name a topic, a group, a transactional id or the cluster"))?;
+        let matching = Matching::from_wire(self.matching)
+            .ok_or(invalid("a pattern is either literal or prefixed"))?;
+        let name = self.name.filter(|name| !name.is_empty()).ok_or(invalid("name the resource"))?;
+        if kind == ResourceKind::Cluster && name != Acl::CLUSTER {
+            return Err(invalid("the cluster's name in an ACL is kafka-cluster"));
+        }
+        let user = self.principal.and_then(|principal| principal.strip_prefix(USER_PREFIX));
+        let user = user.filter(|user| !user.is_empty());
+        let rule = Rule {
+            permission: Permission::from_wire(self.permission).ok_or(invalid("allow or deny"))?,
+            operation: Operation::from_wire(self.operation)
+                .ok_or(invalid("no request needs that operation"))?,
+            host: self.host.and_then(host).ok_or(invalid("a host is an IP address, or *"))?,
+        };
+        Ok(Acl {
+            pattern: Pattern { kind, matching, name: name.to_owned() },
+            user: user.ok_or(invalid("write a principal as User:NAME"))?.to_owned(),
+            rule,
+        })
+    }
+
+    pub fn matches(&self, Acl { pattern, user, rule }: &Acl) -> bool {
+        let is = |asked: i8, own: i8| asked == ANY || asked == own;
+        is(self.kind, pattern.kind as i8)
+            && self.matches_name(pattern)
+            && self.principal.is_none_or(|it| it.strip_prefix(USER_PREFIX) == Some(user))
+            && self.host.is_none_or(|it| host(it) == Some(rule.host))
+            && is(self.operation, rule.operation as i8)
+            && is(self.permission, rule.permission as i8)
+    }
+
+    fn matches_name(&self, Pattern { matching, name, .. }: &Pattern) -> bool {
+        match (self.matching, matching) {
+            (MATCH, Matching::Prefixed) => self.name.is_none_or(|asked| asked.starts_with(name)),
+            (MATCH, Matching::Literal) if name == Acl::WILDCARD => true,
+            (asked, &own) if [ANY, MATCH, own as i8].contains(&asked) => {
+                self.name.is_none_or(|asked| asked == name)
+            }
+            _ => false,
+        }
+    }
+}
+
+fn host(text: &str) -> Option<Option<IpAddr>> {
+    if text == Acl::WILDCARD {
+        return Some(None);
+    }
+    text.parse().ok().map(|address: IpAddr| Some(address.to_canonical()))
+}
+
+/// An ACL's principal and host, as they go on the wire.
+pub fn holder(acl: &Acl) -> (String, String) {
+    let host = acl.rule.host.map_or(Acl::WILDCARD.to_owned(), |host| host.to_string());
+    (format!("{USER_PREFIX}{}", acl.user), host)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LITERAL: i8 = Matching::Literal as i8;
+    const PREFIXED: i8 = Matching::Prefixed as i8;
+
+    fn fields(matching: i8, name: &str) -> Fields<'_> {
+        Fields {
+            kind: ResourceKind::Topic as i8,
+            matching,
+            name: Some(name),
+            principal: Some("User:truck"),
+            host: Some("*"),
+            operation: Operation::Write as i8,
+            permission: Permission::Deny as i8,
+        }
+    }
+
+    #[test]
+    fn a_filter_goes_by_the_patterns_text_unless_it_asks_what_applies() {
+        let patterns = [(LITERAL, "scans"), (PREFIXED, "scans"), (PREFIXED, "sc"), (LITERAL, "*")];
+        let acls = patterns.map(|(matching, name)| fields(matching, name).acl().unwrap());
+        let found = |filter: Fields| acls.each_ref().map(|acl| filter.matches(acl));
+        assert_eq!(found(fields(LITERAL, "scans")), [true, false, false, false]);
+        assert_eq!(found(fields(ANY, "scans")), [true, true, false, false]);
+        assert_eq!(found(fields(MATCH, "scans")), [true; 4]);
+        assert_eq!(found(fields(MATCH, "scan")), [false, false, true, true]);
+        assert_eq!(
+            found(Fields { principal: Some("User:*"), ..fields(MATCH, "scans") }),
+            [false; 4]
+        );
+    }
+
+    #[test]
+    fn a_denial_that_could_never_apply_is_refused() {
+        assert!(Fields { host: Some("depot.example"), ..fields(LITERAL, "scans") }.acl().is_err());
+        assert!(Fields { principal: Some("truck"), ..fields(LITERAL, "scans") }.acl().is_err());
+        assert!(fields(MATCH, "scans").acl().is_err());
+    }
+}

@@ -1,0 +1,109 @@
+//! DescribeUserScramCredentials and AlterUserScramCredentials: the users who have passwords.
+//!
+//! A client hashes a new password itself. Only keys derived from that hash go further than here.
+
+use std::collections::BTreeMap;
+
+use hawser_access::Operation::{Alter, Describe};
+use hawser_access::Resource;
+use hawser_access::scram::SaltedPassword;
+use hawser_model::metadata::{Access, AccessChange, Acl, Credential, ScramHash};
+use hawser_protocol::kafka::messages::alter_user_scram_credentials_request::ScramCredentialUpsertion;
+use hawser_protocol::kafka::messages::alter_user_scram_credentials_response::AlterUserScramCredentialsResult as Altered;
+use hawser_protocol::kafka::messages::describe_user_scram_credentials_response::{
+    CredentialInfo, DescribeUserScramCredentialsResult as Described,
+};
+use hawser_protocol::kafka::messages::{
+    AlterUserScramCredentialsRequest, AlterUserScramCredentialsResponse,
+    DescribeUserScramCredentialsRequest, DescribeUserScramCredentialsResponse,
+};
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
+use hawser_protocol::peer::admin::{Rejection, Request};
+
+use super::admin::{self, Checked};
+use super::{distinct, text};
+use crate::{Broker, RequestId};
+
+pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeUserScramCredentialsRequest) {
+    let permitted = broker.rights(id).demand(Describe, Resource::Cluster);
+    admin::if_up_to_date(broker, permitted, move |broker, outcome| {
+        let (code, message) = admin::on_the_wire(&outcome);
+        let mut names: Vec<_> = request.users.into_iter().flatten().map(|it| it.name).collect();
+        if names.is_empty() {
+            names.extend(broker.access().accounts().map(|(name, _)| text(name)));
+        }
+        names.retain(|_| outcome.is_ok());
+        let rows = distinct(names, StrBytes::clone).into_iter().map(|it| row(broker.access(), it));
+        let response = DescribeUserScramCredentialsResponse::default().with_results(rows.collect());
+        broker.respond(id, response.with_error_code(code).with_error_message(message));
+    });
+}
+
+fn row(access: &Access, name: StrBytes) -> Described {
+    let found = access.account(&name);
+    let found = found.ok_or_else(|| Rejection::new(ErrorCode::ResourceNotFound, "no such user"));
+    let (code, message) = admin::on_the_wire(&found);
+    let credentials = found.iter().flat_map(|account| &account.credentials).map(|(hash, it)| {
+        let iterations = it.iterations.get().cast_signed();
+        CredentialInfo::default().with_mechanism(*hash as i8).with_iterations(iterations)
+    });
+    let row = Described::default().with_user(name).with_credential_infos(credentials.collect());
+    row.with_error_code(code).with_error_message(message)
+}
+
+/// By Kafka's number for the mechanism, each with its new credential or with none.
+type Wishes = Vec<(i8, Option<ScramCredentialUpsertion>)>;
+
+pub fn alter(broker: &mut Broker, id: RequestId, request: AlterUserScramCredentialsRequest) {
+    let mut users = BTreeMap::<StrBytes, Wishes>::new();
+    for asked in request.deletions {
+        users.entry(asked.name).or_default().push((asked.mechanism, None));
+    }
+    for asked in request.upsertions {
+        users.entry(asked.name.clone()).or_default().push((asked.mechanism, Some(asked)));
+    }
+    let permitted = broker.rights(id).demand(Alter, Resource::Cluster);
+    let lists =
+        users.iter().map(|(user, it)| permitted.clone().and_then(|()| changes(broker, user, it)));
+    let (lists, names): (Vec<_>, Vec<_>) = (lists.collect(), users.into_keys().collect());
+    admin::forward(broker, lists, 0, Request::ChangeAccess, move |broker, results| {
+        let rows = names.into_iter().zip(results).map(|(user, result)| {
+            let (code, message) = admin::on_the_wire::<()>(&result);
+            Altered::default().with_user(user).with_error_code(code).with_error_message(message)
+        });
+        broker
+            .respond(id, AlterUserScramCredentialsResponse::default().with_results(rows.collect()));
+    });
+}
+
+fn changes(broker: &Broker, user: &str, wishes: &Wishes) -> Checked<Vec<AccessChange>> {
+    if user.is_empty() || user == Acl::WILDCARD {
+        return Err(unacceptable("that cannot be a user's name"));
+    }
+    if broker.config.security.admin.as_deref() == Some(user) {
+        return Err(unacceptable("this user's password is in security.admin_password_file"));
+    }
+    let mut changes = BTreeMap::new();
+    for (mechanism, upsertion) in wishes {
+        let unknown = || Rejection::new(ErrorCode::UnsupportedSaslMechanism, "unknown mechanism");
+        let hash = ScramHash::from_wire(*mechanism).ok_or_else(unknown)?;
+        let credential = upsertion.as_ref().map(|asked| credential(hash, asked)).transpose()?;
+        let change = AccessChange::Credential { user: user.to_owned(), hash, credential };
+        if changes.insert(hash, change).is_some() {
+            let advice = "change each of a user's mechanisms only once in a request";
+            return Err(Rejection::new(ErrorCode::DuplicateResource, advice));
+        }
+    }
+    Ok(changes.into_values().collect())
+}
+
+fn credential(hash: ScramHash, asked: &ScramCredentialUpsertion) -> Checked<Credential> {
+    let iterations = asked.iterations.try_into().unwrap_or(0);
+    let salted = SaltedPassword::received(hash, &asked.salted_password, &asked.salt, iterations);
+    let advice = "give a salt, a hash of the right length, and from 4096 to 16384 iterations";
+    Ok(salted.ok_or_else(|| unacceptable(advice))?.credential())
+}
+
+fn unacceptable(advice: &str) -> Rejection {
+    Rejection::new(ErrorCode::UnacceptableCredential, advice)
+}

@@ -1,0 +1,22 @@
+//! Changes to users and ACLs. The broker that asks has checked their form, and the right to them.
+
+use hawser_model::metadata::{AccessChange, Record};
+use hawser_protocol::kafka::ErrorCode;
+
+use super::{Decider, Outcome, reject};
+
+impl Decider {
+    pub(super) fn change_access(&mut self, changes: Vec<AccessChange>) -> Outcome {
+        let access = self.draft.cluster().access();
+        for change in &changes {
+            if let AccessChange::Credential { user, hash, credential: None } = change
+                && !access.account(user).is_some_and(|it| it.credentials.contains_key(hash))
+            {
+                let why = format!("{user:?} has no password for that mechanism");
+                return reject(ErrorCode::ResourceNotFound, why);
+            }
+        }
+        changes.into_iter().for_each(|change| self.draft.record(Record::Access(Box::new(change))));
+        Ok(())
+    }
+}

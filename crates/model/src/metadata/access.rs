@@ -1,0 +1,135 @@
+//! The cluster's users and their ACLs.
+//!
+//! # Invariant
+//!
+//! A copy costs nothing, and a change costs in proportion to one user, however many there are. So
+//! the threads that check passwords can each be handed the latest.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use rpds::RedBlackTreeMapSync;
+use serde::{Deserialize, Serialize};
+
+use super::{Acl, Grants};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    version: AccessVersion,
+    accounts: RedBlackTreeMapSync<String, Account>,
+    grants: RedBlackTreeMapSync<String, Arc<Grants>>,
+}
+
+crate::number!(
+    /// Rises with every change to a user or an ACL.
+    AccessVersion(u64),
+    "{}"
+);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessChange {
+    AddAcl(Acl),
+    RemoveAcl(Acl),
+    /// `None` removes it, and the account with its last.
+    Credential {
+        user: String,
+        hash: ScramHash,
+        credential: Option<Credential>,
+    },
+}
+
+/// A user who has a password.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// Tells it from a deleted account of the same name.
+    pub created: AccessVersion,
+    pub credentials: BTreeMap<ScramHash, Credential>,
+}
+
+/// With Kafka's numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ScramHash {
+    Sha256 = 1,
+    Sha512 = 2,
+}
+
+/// Enough to check a password, and not enough to log in with (RFC 5802).
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credential {
+    pub salt: Vec<u8>,
+    pub iterations: NonZeroU32,
+    pub stored_key: Vec<u8>,
+    pub server_key: Vec<u8>,
+}
+
+impl Access {
+    pub fn apply(&mut self, change: &AccessChange) {
+        self.version = AccessVersion(self.version.0 + 1);
+        match change {
+            AccessChange::AddAcl(acl) => self.edit_grants(&acl.user, |grants| grants.add(acl)),
+            AccessChange::RemoveAcl(acl) => {
+                self.edit_grants(&acl.user, |grants| grants.remove(acl));
+            }
+            AccessChange::Credential { user, hash, credential } => {
+                self.put_credential(user, *hash, credential.clone());
+            }
+        }
+    }
+
+    fn edit_grants(&mut self, user: &str, edit: impl FnOnce(&mut Grants)) {
+        let mut grants = self.grants.get(user).cloned().unwrap_or_default();
+        self.grants.remove_mut(user);
+        edit(Arc::make_mut(&mut grants));
+        if !grants.is_empty() {
+            self.grants.insert_mut(user.to_owned(), grants);
+        }
+    }
+
+    fn put_credential(&mut self, user: &str, hash: ScramHash, credential: Option<Credential>) {
+        let new = || Account { created: self.version, credentials: BTreeMap::new() };
+        let mut account = self.accounts.get(user).cloned().unwrap_or_else(new);
+        self.accounts.remove_mut(user);
+        account.credentials.remove(&hash);
+        account.credentials.extend(credential.map(|credential| (hash, credential)));
+        if !account.credentials.is_empty() {
+            self.accounts.insert_mut(user.to_owned(), account);
+        }
+    }
+
+    pub fn version(&self) -> AccessVersion {
+        self.version
+    }
+
+    pub fn account(&self, user: &str) -> Option<&Account> {
+        self.accounts.get(user)
+    }
+
+    pub fn accounts(&self) -> impl Iterator<Item = (&String, &Account)> {
+        self.accounts.iter()
+    }
+
+    pub fn grants(&self, user: &str) -> Option<&Arc<Grants>> {
+        self.grants.get(user)
+    }
+
+    pub fn acls(&self) -> impl Iterator<Item = Acl> {
+        self.grants.iter().flat_map(|(user, grants)| grants.acls(user))
+    }
+}
+
+impl ScramHash {
+    pub const ALL: [Self; 2] = [Self::Sha256, Self::Sha512];
+
+    pub fn from_wire(code: i8) -> Option<Self> {
+        Self::ALL.into_iter().find(|known| *known as i8 == code)
+    }
+}
+
+/// With the keys, whoever reads a log could guess at the password at leisure.
+impl fmt::Debug for Credential {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Credential").field("iterations", &self.iterations).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,115 @@
+//! Access control lists, in Kafka's terms and with its numbers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+/// Allows or denies one user one operation on the resources that match a pattern.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Acl {
+    pub pattern: Pattern,
+    /// Without `User:`. May be [`Acl::WILDCARD`].
+    pub user: String,
+    pub rule: Rule,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pattern {
+    pub kind: ResourceKind,
+    pub matching: Matching,
+    /// A literal one may be [`Acl::WILDCARD`].
+    pub name: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rule {
+    pub permission: Permission,
+    pub operation: Operation,
+    /// `None` holds wherever the user connects from.
+    pub host: Option<IpAddr>,
+}
+
+impl Acl {
+    /// Stands for every user, or for every resource of a kind.
+    pub const WILDCARD: &str = "*";
+    /// The name of the one resource of kind [`ResourceKind::Cluster`].
+    pub const CLUSTER: &str = "kafka-cluster";
+}
+
+macro_rules! numbered {
+    ($($name:ident { $($variant:ident = $code:literal),* })*) => {$(
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        pub enum $name {
+            $($variant = $code),*
+        }
+
+        impl $name {
+            pub fn from_wire(code: i8) -> Option<Self> {
+                [$(Self::$variant),*].into_iter().find(|known| *known as i8 == code)
+            }
+        }
+    )*};
+}
+
+numbered! {
+    ResourceKind { Topic = 2, Group = 3, Cluster = 4, TransactionalId = 5 }
+    Matching { Literal = 3, Prefixed = 4 }
+    Permission { Deny = 2, Allow = 3 }
+    Operation {
+        All = 2, Read = 3, Write = 4, Create = 5, Delete = 6, Alter = 7, Describe = 8,
+        ClusterAction = 9, DescribeConfigs = 10, AlterConfigs = 11, IdempotentWrite = 12
+    }
+}
+
+/// One user's ACLs, arranged for looking up a resource.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grants(BTreeMap<(ResourceKind, Matching), RulesByName>);
+
+type RulesByName = BTreeMap<String, BTreeSet<Rule>>;
+
+impl Grants {
+    pub(super) fn add(&mut self, Acl { pattern, rule, .. }: &Acl) {
+        let names = self.0.entry((pattern.kind, pattern.matching)).or_default();
+        names.entry(pattern.name.clone()).or_default().insert(*rule);
+    }
+
+    pub(super) fn remove(&mut self, Acl { pattern, rule, .. }: &Acl) {
+        let Some(names) = self.0.get_mut(&(pattern.kind, pattern.matching)) else { return };
+        if names.get_mut(&pattern.name).is_some_and(|rules| rules.remove(rule) && rules.is_empty())
+        {
+            names.remove(&pattern.name);
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.values().all(BTreeMap::is_empty)
+    }
+
+    /// The rules of every pattern that matches this resource.
+    pub fn rules_for(&self, kind: ResourceKind, name: &str) -> impl Iterator<Item = &Rule> {
+        let literal = self.0.get(&(kind, Matching::Literal)).into_iter();
+        let literal = literal.flat_map(|names| [names.get(name), names.get(Acl::WILDCARD)]);
+        let prefixed = self.0.get(&(kind, Matching::Prefixed)).into_iter().flatten();
+        let prefixed = prefixed.filter(|(prefix, _)| name.starts_with(*prefix));
+        literal.flatten().chain(prefixed.map(|(_, rules)| rules)).flatten()
+    }
+
+    /// The names and prefixes that have rules.
+    pub fn names(&self, kind: ResourceKind) -> impl Iterator<Item = (Matching, &str)> {
+        let of_kind = self.0.iter().filter(move |((own, _), _)| *own == kind);
+        of_kind
+            .flat_map(|(&(_, matching), names)| names.keys().map(move |name| (matching, &**name)))
+    }
+
+    pub(super) fn acls(&self, user: &str) -> impl Iterator<Item = Acl> {
+        self.0.iter().flat_map(move |(&(kind, matching), names)| {
+            let rules =
+                names.iter().flat_map(|(name, rules)| rules.iter().map(move |it| (name, it)));
+            rules.map(move |(name, &rule)| {
+                let pattern = Pattern { kind, matching, name: name.clone() };
+                Acl { pattern, user: user.to_owned(), rule }
+            })
+        })
+    }
+}
