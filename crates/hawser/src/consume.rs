@@ -14,18 +14,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
-use hawser_protocol::kafka::messages::{FetchRequest, TopicName};
 
 use self::aborted::Aborted;
 use self::format::Format;
 use crate::group::Group;
 use crate::remote::{self, Brokers, Isolation, Offsets, Position, Target};
 
-const FETCH_VERSION: i16 = 12;
-const PARTITION_FETCH_BYTES: i32 = 1 << 20;
-const FETCH_BYTES: i32 = 8 << 20;
 /// One thread asks every leader in turn, so it waits here and not at any of them.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -120,9 +115,8 @@ impl<'a> Reader<'a> {
     fn read(&mut self, brokers: &mut Brokers, text: &mut Vec<u8>) -> Result<()> {
         let topic = &self.asked.topic;
         for (leader, indexes) in brokers.by_leader(topic, self.unfinished())? {
-            let answer = brokers.call(leader, &self.request(&indexes), FETCH_VERSION)?;
-            remote::check(answer.error_code)?;
-            for fetched in answer.responses.into_iter().flat_map(|it| it.partitions) {
+            let wanted = indexes.into_iter().map(|index| (index, self.next[&index]));
+            for fetched in brokers.fetch(leader, topic, wanted, self.isolation)? {
                 let index = fetched.partition_index;
                 if fetched.error_code == ErrorCode::OffsetOutOfRange.code() {
                     self.skip_what_is_gone(brokers, index)?;
@@ -132,20 +126,6 @@ impl<'a> Reader<'a> {
             }
         }
         Ok(())
-    }
-
-    fn request(&self, indexes: &[i32]) -> FetchRequest {
-        let wanted = indexes.iter().map(|&index| {
-            let partition = FetchPartition::default().with_partition(index);
-            partition
-                .with_fetch_offset(self.next[&index])
-                .with_partition_max_bytes(PARTITION_FETCH_BYTES)
-        });
-        let topic = FetchTopic::default().with_topic(TopicName(self.asked.topic.clone().into()));
-        FetchRequest::default()
-            .with_isolation_level(self.isolation as i8)
-            .with_max_bytes(FETCH_BYTES)
-            .with_topics(vec![topic.with_partitions(wanted.collect())])
     }
 
     fn skip_what_is_gone(&mut self, brokers: &mut Brokers, index: i32) -> Result<()> {

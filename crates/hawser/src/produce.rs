@@ -2,8 +2,7 @@
 //!
 //! # Invariant
 //!
-//! It is an idempotent producer that finishes one round of batches before it begins the next, so
-//! through any failover each line lands once and in order. A key goes to the partition that Java's
+//! Through any failover each line lands once and in order. A key goes to the partition that Java's
 //! producer would choose.
 
 use std::collections::BTreeMap;
@@ -12,17 +11,12 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
-use hawser_model::{ProducerIdentity, Sequence, Timestamp};
-use hawser_protocol::batch::{Builder, Compression, Stamp, Submitted};
-use hawser_protocol::kafka::messages::InitProducerIdRequest;
-use hawser_protocol::kafka::{ErrorCode, client};
-use serde::Serialize;
+use hawser_model::Timestamp;
+use hawser_protocol::batch::{Builder, Compression};
 
-use crate::remote::{self, Brokers, Target};
+use crate::remote::{Brokers, Producer, Target};
 use crate::show;
 
-const INIT_PRODUCER_ID_VERSION: i16 = 4;
-const PRODUCE_VERSION: i16 = 9;
 /// A round takes the lines that are waiting, as long as they fit in this.
 const ROUND_BYTES: usize = 256 << 10;
 const WAITING_LINES: usize = 4096;
@@ -62,33 +56,27 @@ enum Codec {
     Zstd,
 }
 
-/// A batch that is safely written.
-#[derive(Serialize)]
-struct Receipt {
-    partition: i32,
-    /// Of its first record. Unknown only if it was a retry that came very late.
-    offset: Option<i64>,
-    records: u32,
-}
-
-struct Producer<'a> {
+/// Deals lines out to partitions.
+struct Dealer<'a> {
     asked: &'a Arguments,
-    brokers: Brokers<'a>,
-    identity: ProducerIdentity,
     /// Those that it may write to.
     partitions: Vec<i32>,
-    sequences: BTreeMap<i32, Sequence>,
     rounds: usize,
 }
 
 pub fn run(asked: &Arguments) -> Result<()> {
-    let (mut producer, is_typed) = (Producer::new(asked)?, io::stdin().is_terminal());
+    let mut brokers = Brokers::of(&asked.target)?;
+    let partitions = brokers.choose(&asked.topic, asked.partition.as_slice())?;
+    let (mut producer, is_typed) =
+        (Producer::new(brokers, &asked.topic)?, io::stdin().is_terminal());
+    // Producers that each write one line should not all choose the same partition.
+    let mut dealer = Dealer { asked, partitions, rounds: producer.identity.id.get() as usize };
     if is_typed {
         eprintln!("Each line becomes a record in {}. Ctrl-D ends.", asked.topic);
     }
     let (mut lines, mut written) = (Lines::of_standard_input(), 0);
     while let Some(round) = lines.next_round(asked.overhead_bytes())? {
-        let receipts = producer.write(&round).with_context(|| {
+        let receipts = producer.write(dealer.batches(&round)?).with_context(|| {
             format!("the first {written} lines were written, and some of the next may have been")
         })?;
         written += round.len();
@@ -122,69 +110,22 @@ impl Arguments {
     }
 }
 
-impl<'a> Producer<'a> {
-    fn new(asked: &'a Arguments) -> Result<Self> {
-        let mut brokers = Brokers::of(&asked.target)?;
-        let partitions = brokers.choose(&asked.topic, asked.partition.as_slice())?;
-        let request = InitProducerIdRequest::default().with_transactional_id(None);
-        let identity = brokers.persist(|brokers| {
-            let granted = brokers.call_any(&request, INIT_PRODUCER_ID_VERSION)?;
-            remote::check(granted.error_code)?;
-            ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch)
-                .context("the broker gave no producer id")
-        })?;
-        // Producers that each write one line should not all choose the same partition.
-        let rounds = identity.id.get() as usize;
-        Ok(Self { asked, brokers, identity, partitions, sequences: BTreeMap::new(), rounds })
-    }
-
-    fn write(&mut self, lines: &[Vec<u8>]) -> Result<Vec<Receipt>> {
-        let (topic, mut unsent) = (&self.asked.topic, self.batches(lines)?);
-        let mut receipts = Vec::new();
-        self.brokers.persist(|brokers| {
-            for (leader, indexes) in brokers.by_leader(topic, unsent.keys().copied())? {
-                let batches = indexes.iter().map(|index| (*index, &unsent[index]));
-                let request = client::produce_request(topic, batches);
-                let answer = brokers.call(leader, &request, PRODUCE_VERSION)?;
-                for row in answer.responses.iter().flat_map(|it| &it.partition_responses) {
-                    if row.error_code != ErrorCode::DuplicateSequenceNumber.code() {
-                        remote::explain(row.error_code, &row.error_message)?;
-                    }
-                    let records =
-                        unsent.remove(&row.index).context("a stray answer")?.contents.span;
-                    let offset = Some(row.base_offset).filter(|offset| *offset >= 0);
-                    receipts.push(Receipt { partition: row.index, offset, records });
-                }
-            }
-            anyhow::ensure!(unsent.is_empty(), "the broker left a partition out of its answer");
-            Ok(())
-        })?;
-        Ok(receipts)
-    }
-
-    fn batches(&mut self, lines: &[Vec<u8>]) -> Result<BTreeMap<i32, Submitted>> {
+impl Dealer<'_> {
+    fn batches(&mut self, lines: &[Vec<u8>]) -> Result<BTreeMap<i32, Builder>> {
         let now = Timestamp::new(UNIX_EPOCH.elapsed()?.as_millis().try_into()?);
         let headers = self.asked.headers.iter();
         let headers: Vec<_> = headers.map(|it| (it.0.as_bytes(), Some(it.1.as_bytes()))).collect();
         let mut builders = BTreeMap::<i32, Builder>::new();
+        let fresh =
+            || Builder::new().compression(Compression::ALL[self.asked.compression as usize]);
         self.rounds += 1;
         for line in lines {
             let (key, value) = self.asked.key_and_value(line);
             let choice = key.map_or(self.rounds, hash_as_java_does) % self.partitions.len();
-            let builder = builders.entry(self.partitions[choice]).or_default();
+            let builder = builders.entry(self.partitions[choice]).or_insert_with(fresh);
             builder.push_with_headers(now, key, value, &headers);
         }
-        let ProducerIdentity { id, epoch } = self.identity;
-        let compression = Compression::ALL[self.asked.compression as usize];
-        let batches = builders.into_iter().map(|(index, builder)| {
-            let next = self.sequences.entry(index).or_default();
-            let sequence = Some(std::mem::replace(next, next.plus(builder.count())));
-            (
-                index,
-                builder.producer(Stamp { id, epoch, sequence }).compression(compression).finish(),
-            )
-        });
-        Ok(batches.collect())
+        Ok(builders)
     }
 }
 

@@ -2,7 +2,9 @@
 
 mod brokers;
 mod connection;
+mod fetch;
 mod partitions;
+mod producer;
 
 use std::collections::BTreeMap;
 
@@ -19,6 +21,7 @@ use crate::http;
 pub use brokers::Brokers;
 pub use connection::{Connection, Resource};
 pub use partitions::{Isolation, Offsets, Position};
+pub use producer::Producer;
 
 const METADATA_VERSION: i16 = 12;
 

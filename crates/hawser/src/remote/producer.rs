@@ -1,0 +1,85 @@
+//! An idempotent producer for one topic.
+//!
+//! # Invariant
+//!
+//! It finishes one round of batches before it begins the next, and repeats a batch unchanged. So
+//! through any failover each record lands once and in order.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use hawser_model::{ProducerIdentity, Sequence};
+use hawser_protocol::batch::{Builder, Stamp, Submitted};
+use hawser_protocol::kafka::messages::InitProducerIdRequest;
+use hawser_protocol::kafka::{ErrorCode, client};
+use serde::Serialize;
+
+use super::{Brokers, check, explain};
+
+const INIT_PRODUCER_ID_VERSION: i16 = 4;
+const PRODUCE_VERSION: i16 = 9;
+
+pub struct Producer<'a> {
+    brokers: Brokers<'a>,
+    topic: &'a str,
+    pub identity: ProducerIdentity,
+    sequences: BTreeMap<i32, Sequence>,
+}
+
+/// A batch that is safely written.
+#[derive(Serialize)]
+pub struct Receipt {
+    pub partition: i32,
+    /// Of its first record. Unknown only if it was a retry that came very late.
+    pub offset: Option<i64>,
+    pub records: u32,
+}
+
+impl<'a> Producer<'a> {
+    pub fn new(mut brokers: Brokers<'a>, topic: &'a str) -> Result<Self> {
+        let request = InitProducerIdRequest::default().with_transactional_id(None);
+        let identity = brokers.persist(|brokers| {
+            let granted = brokers.call_any(&request, INIT_PRODUCER_ID_VERSION)?;
+            check(granted.error_code)?;
+            ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch)
+                .context("the broker gave no producer id")
+        })?;
+        Ok(Self { brokers, topic, identity, sequences: BTreeMap::new() })
+    }
+
+    /// Writes one batch to each of some partitions.
+    pub fn write(
+        &mut self,
+        round: impl IntoIterator<Item = (i32, Builder)>,
+    ) -> Result<Vec<Receipt>> {
+        let mut unsent: BTreeMap<_, _> =
+            round.into_iter().map(|(index, batch)| (index, self.stamp(index, batch))).collect();
+        let (topic, mut receipts) = (self.topic, Vec::new());
+        self.brokers.persist(|brokers| {
+            for (leader, indexes) in brokers.by_leader(topic, unsent.keys().copied())? {
+                let batches = indexes.iter().map(|index| (*index, &unsent[index]));
+                let request = client::produce_request(topic, batches);
+                let answer = brokers.call(leader, &request, PRODUCE_VERSION)?;
+                for row in answer.responses.iter().flat_map(|it| &it.partition_responses) {
+                    if row.error_code != ErrorCode::DuplicateSequenceNumber.code() {
+                        explain(row.error_code, &row.error_message)?;
+                    }
+                    let records =
+                        unsent.remove(&row.index).context("a stray answer")?.contents.span;
+                    let offset = Some(row.base_offset).filter(|offset| *offset >= 0);
+                    receipts.push(Receipt { partition: row.index, offset, records });
+                }
+            }
+            ensure!(unsent.is_empty(), "the broker left a partition out of its answer");
+            Ok(())
+        })?;
+        Ok(receipts)
+    }
+
+    fn stamp(&mut self, index: i32, batch: Builder) -> Submitted {
+        let ProducerIdentity { id, epoch } = self.identity;
+        let next = self.sequences.entry(index).or_default();
+        let sequence = Some(std::mem::replace(next, next.plus(batch.count())));
+        batch.producer(Stamp { id, epoch, sequence }).finish()
+    }
+}
