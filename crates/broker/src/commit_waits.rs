@@ -75,7 +75,12 @@ impl CommitWaits {
             (self.first_deadline, self.unwritable_since) = (None, None);
         }
         self.first_deadline = self.first_deadline.into_iter().chain([wait.deadline]).min();
-        self.waits.insert(self.waits.partition_point(|other| other.last <= wait.last), wait);
+        match self.waits.back() {
+            Some(latest) if wait.last < latest.last => {
+                self.waits.insert(self.waits.partition_point(|it| it.last <= wait.last), wait);
+            }
+            _ => self.waits.push_back(wait),
+        }
     }
 
     fn take_finished(&mut self, replica: &Replica, now: Instant) -> Vec<(Wait, Outcome)> {

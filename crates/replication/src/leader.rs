@@ -76,6 +76,7 @@ impl Peer {
 impl Leader {
     pub fn new(copy: CopyId, partition: &Partition, log: &mut Log) -> Self {
         log.accept_lost_ledger();
+        log.fold_uncommitted();
         log.adopt(partition.epoch);
         let mut leader = Self {
             copy,
@@ -165,6 +166,7 @@ impl Leader {
     pub fn append(&self, log: &mut Log, batch: Submitted, now: Timestamp) -> Offset {
         let base = log.end();
         log.append(batch.place(base, self.epoch(), now));
+        log.fold_uncommitted();
         base
     }
 

@@ -50,6 +50,8 @@ pub struct Log {
     ledger: Ledger,
     /// The saved ledger was damaged, so `ledger` is incomplete and must be neither used nor saved.
     ledger_is_lost: bool,
+    /// Of the whole log, committed or not.
+    epochs: Epochs,
     uncommitted: Uncommitted,
     /// The weight of all that was committed since this log was opened.
     committed_weight: u64,
@@ -89,7 +91,8 @@ impl Log {
             tail,
             gaps,
             compaction: Compaction::new(found.marks),
-            uncommitted: Uncommitted::over(&ledger),
+            epochs: Epochs::default(),
+            uncommitted: Uncommitted::default(),
             ledger,
             ledger_is_lost,
             // Whatever was replayed counts as a full share, or restarts could pile replays up.
@@ -103,10 +106,25 @@ impl Log {
     }
 
     fn refold_uncommitted(&mut self) {
-        self.uncommitted = Uncommitted::over(&self.ledger);
+        (self.epochs, self.uncommitted) = (self.ledger.epochs.clone(), Uncommitted::default());
         for batch in self.tail.within(self.committed..self.tail.end()) {
+            self.epochs.apply(&batch.header);
+        }
+        self.fold_uncommitted();
+    }
+
+    /// Brings what is known of producers up to the log's end.
+    pub(crate) fn fold_uncommitted(&mut self) {
+        let from = self.uncommitted.folded.max(self.committed);
+        for batch in self.tail.within(from..self.tail.end()) {
             self.uncommitted.apply(&self.ledger, &batch.header);
         }
+    }
+
+    fn folded(&self) -> &Uncommitted {
+        let folded = self.uncommitted.folded.max(self.committed);
+        assert_eq!(folded, self.end(), "only a leader is asked about producers");
+        &self.uncommitted
     }
 }
 
@@ -146,7 +164,7 @@ impl Log {
     }
 
     pub fn epochs(&self) -> &Epochs {
-        &self.uncommitted.epochs
+        &self.epochs
     }
 
     pub fn gaps(&self) -> &[Range<Offset>] {
@@ -178,7 +196,7 @@ impl Log {
     }
 }
 
-/// What it knows of producers and transactions.
+/// What a leader knows of producers and transactions.
 impl Log {
     /// Whether a batch may be appended, going by the whole log, committed or not.
     pub fn judge(&self, batch: &Contents) -> Verdict {
@@ -196,12 +214,12 @@ impl Log {
 
     /// Going by the whole log, committed or not.
     pub fn producer(&self, id: ProducerId) -> Option<&Producer> {
-        self.uncommitted.producer(&self.ledger, id)
+        self.folded().producer(&self.ledger, id)
     }
 
     /// Going by the whole log, committed or not.
     pub fn in_transaction(&self, id: ProducerId) -> bool {
-        self.uncommitted.in_transaction(&self.ledger, id)
+        self.folded().in_transaction(&self.ledger, id)
     }
 
     /// Whether the marker of this transaction is still to come, going by the whole log.
@@ -217,7 +235,7 @@ impl Log {
 /// Edits.
 impl Log {
     pub(crate) fn append(&mut self, batch: Batch) {
-        self.uncommitted.apply(&self.ledger, &batch.header);
+        self.epochs.apply(&batch.header);
         self.tail.push(batch.clone());
         match self.changes.last_mut() {
             Some(Change::Append { batches, .. }) => batches.push(batch),
@@ -321,7 +339,7 @@ impl Log {
         self.start = start;
         self.gaps.remove(Offset::ZERO..start);
         self.ledger.trim(start);
-        self.uncommitted.epochs.0.retain(|run| self.ledger.epochs.0.first() <= Some(run));
+        self.epochs.0.retain(|run| self.ledger.epochs.0.first() <= Some(run));
         if self.last_save.0 < start {
             self.save();
         }

@@ -10,8 +10,6 @@ use std::ops::Range;
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 
-const NEWEST: usize = 8;
-
 #[derive(Debug)]
 pub struct Tail {
     batches: VecDeque<Batch>,
@@ -43,14 +41,19 @@ impl Tail {
         self.batches.range(first..).take_while(move |batch| batch.header.base < range.end)
     }
 
-    /// Nearly every search is for one of the newest batches, which are still in the processor's
-    /// cache. So those are tried before a binary search that would miss it at each step.
+    /// Nearly every search is for one of the newest batches, and each older one that it looks at
+    /// is a miss in the processor's cache. So it goes back from the end in doubling strides.
     fn place_of(&self, offset: Offset) -> usize {
-        let is_earlier = |batch: &Batch| batch.header.end() <= offset;
-        match self.batches.iter().rev().take(NEWEST).position(is_earlier) {
-            Some(later) => self.batches.len() - later,
-            None => self.batches.partition_point(is_earlier),
+        let (mut earlier, mut later, mut stride) = (0, self.batches.len(), 1);
+        while earlier < later {
+            let probe = later.saturating_sub(stride).max(earlier.midpoint(later));
+            if self.batches[probe].header.end() <= offset {
+                earlier = probe + 1;
+            } else {
+                (later, stride) = (probe, stride.saturating_mul(2));
+            }
         }
+        later
     }
 
     pub fn truncate(&mut self, end: Offset) {

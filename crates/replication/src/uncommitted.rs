@@ -2,19 +2,19 @@
 //!
 //! # Invariant
 //!
-//! Laid over the ledger, this equals a fold over the whole log. A new leader therefore recognises
-//! the retry of any batch that it holds, with nothing to rebuild. A truncation throws it away and
-//! folds the few batches that remain.
+//! Laid over the ledger, this equals a fold over the log up to `folded`. Only a leader keeps that
+//! at the log's end, since only a leader judges batches. A follower folds the few batches that it
+//! has skipped when it is elected, and so recognises the retry of any batch that it holds. A
+//! truncation throws it all away.
 
 use hawser_model::{Map, Offset, ProducerId};
 use hawser_protocol::batch::{BatchHeader, Kind};
 
-use crate::ledger::{Epochs, Ledger, Producer};
+use crate::ledger::{Ledger, Producer};
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Uncommitted {
-    /// Those of the ledger too.
-    pub epochs: Epochs,
+    pub folded: Offset,
     writers: Map<ProducerId, Writer>,
 }
 
@@ -27,12 +27,8 @@ struct Writer {
 }
 
 impl Uncommitted {
-    pub fn over(ledger: &Ledger) -> Self {
-        Self { epochs: ledger.epochs.clone(), writers: Map::default() }
-    }
-
     pub fn apply(&mut self, ledger: &Ledger, batch: &BatchHeader) {
-        self.epochs.apply(batch);
+        self.folded = batch.end();
         let Some(stamp) = batch.contents.producer else { return };
         let writer = self.writers.entry(stamp.id).or_insert_with(|| Writer {
             producer: ledger.producers.get(stamp.id).copied().unwrap_or(Producer::new(stamp)),

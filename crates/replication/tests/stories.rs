@@ -244,6 +244,7 @@ fn a_follower_drops_an_epoch_that_its_leader_never_saw() {
     trio.sync(&[A, B, C]);
     assert_eq!(trio.committed(), at(2));
     assert_eq!(trio.log(B).epochs(), trio.log(A).epochs());
+    trio.elect(B);
     assert_eq!(trio.log(B).producer(ProducerId::new(8)), None);
 }
 
