@@ -2,6 +2,7 @@
 
 mod roving;
 
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -26,6 +27,9 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(200);
 /// Finds connections whose other end vanished without a word.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
+
+/// The most that [`read_little`] reads at once.
+pub const LITTLE_BYTES: usize = 32 << 10;
 
 /// A port that is ours, but refuses connections until it is opened.
 pub struct Port {
@@ -99,6 +103,24 @@ pub async fn read_more(
             shrink(buffer);
         }
         read
+    });
+    if read.await? == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+}
+
+/// Like [`read_more`], for sockets that are many and mostly have little to say. The buffer grows
+/// by no more than it must, so it need not be made before each look and given back after.
+pub async fn read_little(
+    socket: &mut (impl AsyncRead + Unpin),
+    buffer: &mut BytesMut,
+) -> io::Result<()> {
+    thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(LITTLE_BYTES)));
+    let read = poll_fn(|context| {
+        SCRATCH.with_borrow_mut(|scratch| {
+            scratch.clear();
+            let read = pin!(socket.read_buf(scratch)).poll(context);
+            buffer.extend_from_slice(scratch);
+            read
+        })
     });
     if read.await? == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
 }

@@ -21,7 +21,7 @@ use crate::socket;
 
 const LENGTH_BYTES: usize = 4;
 /// Frames up to this size arrive without being charged: the kernel buffers more than this anyway.
-const CHUNK_BYTES: usize = 32 << 10;
+const CHUNK_BYTES: usize = socket::LITTLE_BYTES;
 const GROWTH_FACTOR: usize = 4;
 /// While others wait for memory, a large frame must keep up this pace, or nearly.
 const SLOWEST_BYTE: Duration = Duration::from_micros(1);
@@ -70,17 +70,25 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
                     return Err(End::TooLarge(size));
                 }
                 Some(size) if LENGTH_BYTES + size <= self.unread.len() => {
-                    let bytes = Bytes::copy_from_slice(&self.unread[LENGTH_BYTES..][..size]);
-                    self.unread.advance(LENGTH_BYTES + size);
-                    return Ok(Frame { bytes, _advance: Advance::default() });
+                    return Ok(Frame { bytes: self.cut(size), _advance: Advance::default() });
                 }
                 // Boxed, like every rare wait, so that idle connections stay small.
                 Some(size) if self.unread.len() >= CHUNK_BYTES => {
                     return Box::pin(self.finish_large(size)).await;
                 }
-                _ => socket::read_more(&mut self.socket, &mut self.unread, CHUNK_BYTES).await?,
+                _ => socket::read_little(&mut self.socket, &mut self.unread).await?,
             }
         }
+    }
+
+    fn cut(&mut self, size: usize) -> Bytes {
+        self.unread.advance(LENGTH_BYTES);
+        let frame = Bytes::copy_from_slice(&self.unread[..size]);
+        self.unread.advance(size);
+        if self.unread.is_empty() {
+            self.unread = BytesMut::new();
+        }
+        frame
     }
 
     /// Waits for the memory to keep a frame until it is answered. Meanwhile nothing is read.
@@ -99,7 +107,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     /// Reads a little ahead, and returns only if the client has gone, and then after `linger`.
     pub async fn closed_for(&mut self, linger: Duration) -> io::Error {
         while self.unread.len() < CHUNK_BYTES {
-            let read = socket::read_more(&mut self.socket, &mut self.unread, CHUNK_BYTES).await;
+            let read = socket::read_little(&mut self.socket, &mut self.unread).await;
             if let Err(error) = read {
                 Box::pin(tokio::time::sleep(linger)).await;
                 return error;

@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
 use hawser_protocol::peer::{BadFrame, Channel, Hello, Message};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
@@ -24,6 +25,8 @@ const TLS_ADVICE: &str = "its TLS handshake failed; set tls.peer_ca alike on eve
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const HELLO_CHUNK_BYTES: usize = 1 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
+/// The most that is set aside on the word of a frame's length, which no checksum has covered yet.
+const TRUSTED_BYTES: usize = 16 << 20;
 
 struct Link {
     hello: Hello,
@@ -86,25 +89,48 @@ impl Peers {
     async fn receive(&self, Link { hello, mut stream, mut unread }: Link) -> Result<Infallible> {
         self.locate(hello.node, &hello.address);
         loop {
-            let before = unread.len();
-            while let Some(mut message) = Message::split(&mut unread)? {
-                match hello.channel {
-                    // Whoever speaks now knows its address better than old metadata does.
-                    Channel::Control => self.locate(hello.node, &hello.address),
-                    Channel::Live => unshare(&mut message),
-                    Channel::Bulk => {}
-                }
-                self.roles.deliver(hello.node, message);
+            let mut frame = next_frame(&mut stream, &mut unread).await?;
+            let memory_bytes = frame.len().max(CHUNK_BYTES);
+            self.metrics.peer_received_bytes.inc_by(frame.len() as u64);
+            let mut message = Message::split(&mut frame)?.expect("the frame is whole");
+            match hello.channel {
+                // Whoever speaks now knows its address better than old metadata does.
+                Channel::Control => self.locate(hello.node, &hello.address),
+                Channel::Live => unshare(&mut message, memory_bytes),
+                Channel::Bulk => {}
             }
-            self.metrics.peer_received_bytes.inc_by((before - unread.len()) as u64);
-            socket::read_more(&mut stream, &mut unread, CHUNK_BYTES).await?;
+            self.roles.deliver(hello.node, message);
         }
     }
 }
 
-/// Live batches are kept for very different times, so none may keep the read buffer alive.
-fn unshare(message: &mut Message) {
-    message.for_each_batch(|batch| batch.body = Bytes::copy_from_slice(&batch.body));
+/// A large frame is read straight into memory of its own.
+async fn next_frame(stream: &mut impl Stream, unread: &mut BytesMut) -> Result<BytesMut> {
+    let size = loop {
+        match Message::frame_size(unread)? {
+            Some(size) if size <= unread.len() => return Ok(unread.split_to(size)),
+            Some(size) if size > CHUNK_BYTES => break size,
+            _ => socket::read_more(stream, unread, CHUNK_BYTES).await?,
+        }
+    };
+    let mut frame = BytesMut::with_capacity(size.min(TRUSTED_BYTES));
+    frame.extend_from_slice(&std::mem::take(unread));
+    while frame.len() < size {
+        let mut rest = (&mut *stream).take((size - frame.len()) as u64);
+        if rest.read_buf(&mut frame).await? == 0 {
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        }
+    }
+    Ok(frame)
+}
+
+/// Live batches are kept for very different times, so none may keep much more than itself alive.
+fn unshare(message: &mut Message, memory_bytes: usize) {
+    message.for_each_batch(|batch| {
+        if batch.body.len() * 2 < memory_bytes {
+            batch.body = Bytes::copy_from_slice(&batch.body);
+        }
+    });
 }
 
 fn is_plain_disconnection(error: &anyhow::Error) -> bool {

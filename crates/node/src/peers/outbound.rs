@@ -11,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Buf;
 use hawser_model::NodeId;
 use hawser_model::metadata::Address;
 use hawser_protocol::peer::{Channel, Message};
@@ -136,12 +137,12 @@ impl Link {
         let (mut input, mut output) = tokio::io::split(stream);
         let mut unsent = Unsent::starting_with(&self.peers.hello(self.to, self.channel));
         loop {
-            let backlog = unsent.bytes();
+            let backlog = unsent.remaining();
             if backlog > MAX_UNSENT_BYTES {
                 return Err(io::Error::other("the peer is not reading"));
             }
             self.batch.drain(..).for_each(|message| unsent.push(message, &self.peers.broadcasts));
-            self.peers.metrics.peer_sent_bytes.inc_by((unsent.bytes() - backlog) as u64);
+            self.peers.metrics.peer_sent_bytes.inc_by((unsent.remaining() - backlog) as u64);
             tokio::select! {
                 biased;
                 Err(error) = unsent.write(&mut output) => return Err(error),

@@ -1,25 +1,26 @@
 //! What a link has encoded and not yet written.
 //!
-//! A controller tells every broker the same metadata, which may be megabytes. That is encoded
-//! once, and the bytes are shared by all the links.
+//! Large batches are written from where they lie. A controller tells every broker the same
+//! metadata, which may be megabytes. That is encoded once, and shared by all the links.
 
 use std::any::Any;
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, IoSlice};
 use std::sync::{Arc, Weak};
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use hawser_model::Map;
 use hawser_protocol::peer::control::FromController;
 use hawser_protocol::peer::{Hello, Message};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-/// A smaller frame is copied, so that it leaves in one write with its neighbours.
+/// Anything smaller is quicker to copy than to give to the kernel as a piece of its own.
 const SHARED_BYTES: usize = 16 << 10;
 
 pub struct Unsent {
     pieces: VecDeque<Bytes>,
+    pieces_bytes: usize,
     /// Comes after the pieces.
     open: BytesMut,
 }
@@ -41,39 +42,56 @@ impl Unsent {
     pub fn starting_with(hello: &Hello) -> Self {
         let mut open = BytesMut::new();
         hello.encode(&mut open);
-        Self { pieces: VecDeque::new(), open }
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.pieces.iter().map(Bytes::len).sum::<usize>() + self.open.len()
+        Self { pieces: VecDeque::new(), pieces_bytes: 0, open }
     }
 
     pub fn push(&mut self, message: Message, broadcasts: &Broadcasts) {
-        match broadcasts.frame_of(&message) {
-            Some(frame) if frame.len() < SHARED_BYTES => self.open.extend_from_slice(&frame),
-            Some(frame) => {
-                self.close_piece();
-                self.pieces.push_back(frame);
+        let rest = match broadcasts.frame_of(&message) {
+            Some(frame) => vec![frame],
+            None => message.encode_head(&mut self.open),
+        };
+        self.open.reserve(rest.iter().map(Bytes::len).filter(|&size| size < SHARED_BYTES).sum());
+        for bytes in rest {
+            if bytes.len() < SHARED_BYTES {
+                self.open.extend_from_slice(&bytes);
+            } else {
+                let copied = self.open.split().freeze();
+                self.pieces_bytes += copied.len() + bytes.len();
+                self.pieces.extend([copied, bytes].into_iter().filter(|it| !it.is_empty()));
             }
-            None => message.encode(&mut self.open),
         }
     }
 
     /// If it is cancelled, just what was not written is left. If not, no buffer is.
     pub async fn write(&mut self, output: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        loop {
-            if self.pieces.is_empty() {
-                self.close_piece();
-            }
-            let Some(piece) = self.pieces.front_mut() else { return output.flush().await };
-            output.write_all_buf(piece).await?;
-            self.pieces.pop_front();
-        }
+        output.write_all_buf(self).await?;
+        self.open = BytesMut::new();
+        output.flush().await
+    }
+}
+
+impl Buf for Unsent {
+    fn remaining(&self) -> usize {
+        self.pieces_bytes + self.open.len()
     }
 
-    fn close_piece(&mut self) {
-        if !self.open.is_empty() {
-            self.pieces.push_back(std::mem::take(&mut self.open).freeze());
+    fn chunk(&self) -> &[u8] {
+        self.pieces.front().map_or(&self.open, |piece| piece)
+    }
+
+    fn chunks_vectored<'a>(&'a self, slices: &mut [IoSlice<'a>]) -> usize {
+        let chunks = self.pieces.iter().map(|piece| &piece[..]).chain([&self.open[..]]);
+        slices.iter_mut().zip(chunks).map(|(slice, chunk)| *slice = IoSlice::new(chunk)).count()
+    }
+
+    fn advance(&mut self, mut count: usize) {
+        self.pieces_bytes = self.pieces_bytes.saturating_sub(count);
+        while let Some(written) = self.pieces.pop_front_if(|piece| piece.len() <= count) {
+            count -= written.len();
+        }
+        match self.pieces.front_mut() {
+            Some(piece) => piece.advance(count),
+            None => self.open.advance(count),
         }
     }
 }
@@ -118,9 +136,47 @@ impl Frames {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::Cluster;
+    use hawser_model::metadata::{Address, Cluster};
+    use hawser_model::{CopyId, Incarnation, LeaderEpoch, NodeId, Offset, Timestamp};
+    use hawser_protocol::batch::Builder;
+    use hawser_protocol::peer::Channel;
+    use hawser_protocol::peer::pull::{Attempt, Envelope, Feed, Item, Session, Step};
+    use tokio::io::AsyncReadExt;
 
     use super::*;
+
+    fn message_with_batches_of(sizes: &[usize]) -> Message {
+        let batch = |&size: &usize| {
+            let (time, value) = (Timestamp::new(1), vec![size as u8; size]);
+            let batch = Builder::new().record(time, None, Some(&value)).finish();
+            batch.place(Offset::ZERO, LeaderEpoch::default(), time)
+        };
+        let batches = sizes.iter().map(batch).collect();
+        let step = Step::Append { batches, committed: Offset::ZERO, start: Offset::ZERO };
+        let items = vec![Item { copy: CopyId::new(1), attempt: Attempt::default(), step }];
+        let session = Session { follower: Incarnation::new(1), serial: 1 };
+        let envelope = Envelope { session, number: 1, received: 0, urgent: false };
+        Message::Feed(Feed::Items { envelope, items })
+    }
+
+    #[tokio::test]
+    async fn copied_and_shared_batches_leave_in_order_however_little_each_write_takes() {
+        let (node, address) = (NodeId::new(1), Address { host: "here".into(), port: 1 });
+        let hello =
+            Hello { cluster: "depot".into(), node, to: node, address, channel: Channel::Bulk };
+        let (mut unsent, mut expected) = (Unsent::starting_with(&hello), BytesMut::new());
+        hello.encode(&mut expected);
+        for sizes in [&[10, 40_001, 20, 30][..], &[], &[20_002, 30_003], &[50]] {
+            unsent.push(message_with_batches_of(sizes), &Broadcasts::default());
+            message_with_batches_of(sizes).encode(&mut expected);
+        }
+        assert_eq!(unsent.remaining(), expected.len());
+
+        let ((mut output, mut input), mut written) =
+            (tokio::io::duplex(777), vec![0; expected.len()]);
+        tokio::try_join!(unsent.write(&mut output), input.read_exact(&mut written)).unwrap();
+        assert!(written == expected && !unsent.has_remaining());
+    }
 
     #[test]
     fn a_snapshot_is_encoded_once_and_again_when_it_changes() {

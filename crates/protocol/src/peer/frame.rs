@@ -62,7 +62,7 @@ impl Hello {
     pub fn encode(&self, out: &mut BytesMut) {
         out.put_slice(&MAGIC);
         out.put_u16(VERSION);
-        write_frame(self, &[], out);
+        write_head(self, &[], out);
     }
 
     /// Takes it from the front of `buffer`, if all of it has come.
@@ -82,10 +82,21 @@ impl Hello {
 }
 
 impl Message {
-    pub fn encode(mut self, out: &mut BytesMut) {
+    pub fn encode(self, out: &mut BytesMut) {
+        self.encode_head(out).iter().for_each(|body| out.put_slice(body));
+    }
+
+    /// Appends the start of its frame, and returns the bodies that are the rest.
+    pub fn encode_head(mut self, out: &mut BytesMut) -> Vec<Bytes> {
         let mut bodies = Vec::new();
         self.for_each_batch(|batch| bodies.push(std::mem::take(&mut batch.body)));
-        write_frame(&self, &bodies, out);
+        write_head(&self, &bodies, out);
+        bodies
+    }
+
+    /// The size of the frame that begins `buffer`, once enough has come to tell.
+    pub fn frame_size(buffer: &[u8]) -> Result<Option<usize>, BadFrame> {
+        frame_size(buffer, MAX_MESSAGE_BYTES)
     }
 
     /// Takes the next one from `buffer`, if all of it has come. Its batches share that memory.
@@ -125,7 +136,7 @@ impl Message {
     }
 }
 
-fn write_frame(value: &impl Serialize, bodies: &[Bytes], out: &mut BytesMut) {
+fn write_head(value: &impl Serialize, bodies: &[Bytes], out: &mut BytesMut) {
     let start = out.len();
     out.put_bytes(0, HEADER_BYTES);
     postcard::to_io(value, out.writer()).expect("our own types can be serialized");
@@ -139,19 +150,20 @@ fn write_frame(value: &impl Serialize, bodies: &[Bytes], out: &mut BytesMut) {
     cursor.put_u32(head.len() as u32);
     cursor.put_u32(bodies_bytes as u32);
     crc.copy_from_slice(&checksum(lengths, head));
-
-    out.reserve(bodies_bytes);
-    bodies.iter().for_each(|body| out.put_slice(body));
 }
 
 /// The size of the frame that begins `buffer`, if all of it is there.
 fn whole_frame(buffer: &[u8], limit: usize) -> Result<Option<usize>, BadFrame> {
+    Ok(frame_size(buffer, limit)?.filter(|&size| size <= buffer.len()))
+}
+
+fn frame_size(buffer: &[u8], limit: usize) -> Result<Option<usize>, BadFrame> {
     let Some(mut lengths) = buffer.get(..LENGTHS_BYTES) else { return Ok(None) };
     let payload = lengths.get_u32() as usize + lengths.get_u32() as usize;
     if payload > limit {
         return Err(BadFrame::Length);
     }
-    Ok(Some(HEADER_BYTES + payload).filter(|&size| size <= buffer.len()))
+    Ok(Some(HEADER_BYTES + payload))
 }
 
 /// Checks a whole frame, and returns its head and its bodies.
