@@ -87,7 +87,9 @@ impl Broker {
         match request {
             Request::Barrier | Request::Status => rights.demand(Describe, Resource::Cluster),
             Request::Operate { .. } => rights.demand(Alter, Resource::Cluster),
-            Request::SetThrottles(_) => rights.demand(AlterConfigs, Resource::Cluster),
+            Request::SetThrottles(_) | Request::SetQuotas(_) => {
+                rights.demand(AlterConfigs, Resource::Cluster)
+            }
             Request::CreateTopics { topics, .. } => {
                 topics.iter().try_for_each(|it| rights.demand_of_topic_or_cluster(Create, &it.name))
             }

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use hawser_access::{Rights, User};
-use hawser_model::metadata::Address;
+use hawser_model::metadata::{Address, Quotas};
 use hawser_model::{NodeId, Nonce};
 use hawser_protocol::kafka::{Request, Response};
 use hawser_protocol::peer::{Message, admin};
@@ -101,6 +101,8 @@ pub enum Effect {
         slot: DiskSlot,
         command: Command,
     },
+    /// What the shell is to hold clients to from now on.
+    Limit(Quotas),
     /// The broker is registered and its disks are attached. Comes once.
     Ready,
     /// The broker has stopped, cleanly or for this reason.

@@ -17,6 +17,7 @@ use crate::{Broker, Effect};
 struct Affected {
     copies: Vec<(PartitionId, CopyId)>,
     brokers: Vec<NodeId>,
+    quotas: bool,
 }
 
 impl Affected {
@@ -46,6 +47,7 @@ impl Broker {
         let mut affected = Affected::default();
         affected.add(self.config.id, self.cluster.partitions().chain(snapshot.partitions()));
         affected.brokers.extend(snapshot.brokers().map(|broker| broker.id));
+        affected.quotas = snapshot.quotas() != self.cluster.quotas();
         self.cluster = Arc::unwrap_or_clone(snapshot);
         self.act_on(affected);
     }
@@ -69,6 +71,7 @@ impl Broker {
     fn note_affected(&self, record: &Record, affected: &mut Affected) {
         match record {
             Record::Genesis(_) | Record::Access(_) | Record::Throttle(_) => {}
+            Record::Quota(_) => affected.quotas = true,
             Record::Broker(broker) => affected.brokers.push(broker.id),
             Record::RemoveBroker(id) => affected.brokers.push(*id),
             Record::Topic { id, .. } | Record::RemoveTopic(id) => {
@@ -84,6 +87,9 @@ impl Broker {
 
     fn act_on(&mut self, mut affected: Affected) {
         self.metadata_cache.clear();
+        if affected.quotas {
+            self.effects.push(Effect::Limit(self.cluster.quotas().clone()));
+        }
         for &node in &affected.brokers {
             if let Some(broker) = self.cluster.broker(node) {
                 self.effects.push(Effect::Locate { node, address: broker.peer.clone() });

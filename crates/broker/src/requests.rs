@@ -8,6 +8,7 @@ mod alter_configs;
 mod alter_partition_reassignments;
 mod alter_replica_log_dirs;
 mod broker_settings;
+mod client_quotas;
 mod create_partitions;
 mod create_topics;
 mod delete_records;
@@ -130,6 +131,10 @@ impl Broker {
             RequestBody::AlterUserScramCredentials(request) => {
                 scram_credentials::alter(self, id, request)
             }
+            RequestBody::DescribeClientQuotas(request) => {
+                client_quotas::describe(self, id, request)
+            }
+            RequestBody::AlterClientQuotas(request) => client_quotas::alter(self, id, request),
             RequestBody::DescribeProducers(request) => {
                 describe_producers::handle(self, id, request)
             }

@@ -175,6 +175,12 @@ impl Decider {
                 Reply::Each(lists.into_iter().map(|it| self.change_access(it)).collect())
             }
             Request::Status => Reply::Status(Box::new(self.status())),
+            Request::SetQuotas(lists) => {
+                let results = vec![Ok(()); lists.len()];
+                let quotas = lists.into_iter().flatten().map(Box::new);
+                quotas.for_each(|quota| self.draft.record(Record::Quota(quota)));
+                Reply::Each(results)
+            }
             Request::SetThrottles(throttles) => {
                 throttles.into_iter().for_each(|it| self.draft.record(Record::Throttle(it)));
                 Reply::Each(vec![Ok(())])

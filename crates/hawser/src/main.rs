@@ -9,6 +9,7 @@ mod http;
 mod node;
 mod operate;
 mod produce;
+mod quota;
 mod remote;
 mod show;
 mod status;
@@ -45,6 +46,8 @@ enum Command {
     Consume(consume::Arguments),
     /// Show consumer groups and their lag, or move their offsets
     Group(group::Arguments),
+    /// Limit how fast a user or a client may write, read or ask
+    Quota(quota::Arguments),
     #[command(flatten)]
     Operate(operate::Command),
     /// Compare the committed contents of every copy
@@ -78,6 +81,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Produce(arguments) => produce::run(&arguments)?,
         Command::Consume(arguments) => consume::run(&arguments)?,
         Command::Group(arguments) => group::run(&arguments)?,
+        Command::Quota(arguments) => quota::run(arguments)?,
         Command::Operate(command) => operate::run(command)?,
         Command::Verify(arguments) => return verify::run(&arguments),
         Command::Disk(command) => disk::run(command)?,

@@ -10,6 +10,7 @@ mod acl;
 mod broker;
 mod cluster;
 mod partition;
+mod quotas;
 mod record;
 mod throttles;
 
@@ -18,5 +19,6 @@ pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKin
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
 pub use partition::{Member, Move, MoveReason, Partition, Standing};
+pub use quotas::{Entity, Measure, Quota, Quotas, Rates, Whom};
 pub use record::{Change, Position, Record, Witness};
 pub use throttles::{Flow, Throttle, Throttles};

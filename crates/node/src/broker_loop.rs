@@ -79,6 +79,7 @@ impl BrokerLoop {
             Effect::Send { to, message } => self.peers.send(to, message),
             Effect::Locate { node, address } => self.peers.locate(node, &address),
             Effect::Disk { slot, command } => self.disks.submit(slot, command),
+            Effect::Limit(quotas) => self.answers.limit(quotas),
             Effect::Ready => self.ready.notify_one(),
             Effect::Exit(Ok(())) => self.lifecycle.advance(Role::Broker, Phase::Stopped),
             Effect::Exit(Err(reason)) => self.lifecycle.fail(reason),

@@ -5,6 +5,7 @@
 //! A connection's requests reach the broker in order, overlap there, and are answered in order.
 //! Whatever one client sends, or fails to send or to read, the others are served.
 
+mod accounts;
 mod admission;
 mod answers;
 mod budget;
@@ -12,7 +13,10 @@ mod connection;
 mod decode;
 mod frames;
 mod login;
+mod newcomers;
 mod pipeline;
+mod quotas;
+mod unread;
 
 use std::sync::Arc;
 
@@ -26,7 +30,10 @@ pub use self::answers::Outbox;
 use self::budget::Budget;
 use self::connection::Connection;
 use self::decode::Decoder;
+use self::newcomers::Newcomers;
 use self::pipeline::Pipeline;
+use self::quotas::Limiter;
+use self::unread::Unread;
 use crate::config::ClientLimits;
 use crate::crew::Crew;
 use crate::log_throttle::LogThrottle;
@@ -40,6 +47,9 @@ pub struct Clients {
     limits: ClientLimits,
     crew: Arc<Crew>,
     budget: Budget,
+    limiter: Limiter,
+    newcomers: Newcomers,
+    unread: Unread,
     decoder: Decoder,
     tls: Option<Arc<Tls>>,
     events: Mailbox<Event>,
@@ -60,9 +70,12 @@ impl Clients {
         let (budget, decoder) = (Budget::new(&limits), Decoder::new()?);
         let (pipelines, complaints) = Default::default();
         Ok(Arc::new(Self {
+            newcomers: Newcomers::new(limits.new_producers_per_second),
+            unread: Unread::new(limits.answer_memory_bytes as usize),
             limits,
             crew,
             budget,
+            limiter: Limiter::default(),
             decoder,
             tls,
             events,

@@ -82,8 +82,12 @@ pub struct ClientLimits {
     pub max_requests_in_flight: u32,
     /// For unanswered writes; as much again for other requests, and for those still arriving.
     pub request_memory_bytes: u32,
+    /// For large answers that have not been read yet.
+    pub answer_memory_bytes: u32,
     pub max_connections: u32,
     pub max_connections_per_address: Option<u32>,
+    /// From one address.
+    pub new_producers_per_second: Option<u32>,
     pub idle_timeout: Duration,
 }
 
@@ -152,8 +156,10 @@ impl Default for ClientLimits {
             max_request_bytes: 32 << 20,
             max_requests_in_flight: 32,
             request_memory_bytes: 32 << 20,
+            answer_memory_bytes: 256 << 20,
             max_connections: 100_000,
             max_connections_per_address: None,
+            new_producers_per_second: Some(1000),
             idle_timeout: Duration::from_secs(600),
         }
     }

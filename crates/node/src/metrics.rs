@@ -51,7 +51,7 @@ metrics! {
     client_connections: Gauge,
     /// Client connections closed at once, for being over a limit.
     client_connections_refused: Counter,
-    /// Client connections closed for a malformed, oversized or stalled request.
+    /// Client connections closed for a bad or stalled request, an unread answer, or a new producer.
     client_connections_evicted: Counter,
     /// TLS handshakes that a client got wrong, or that showed no good certificate.
     client_handshakes_failed: Counter,
@@ -61,6 +61,8 @@ metrics! {
     client_requests_costly: Counter,
     /// Requests that had to wait for memory.
     client_requests_delayed: Counter,
+    /// Requests that were left unread for a while, because their client was over a quota.
+    client_requests_throttled: Counter,
     /// Bytes of requests.
     client_received_bytes: Counter,
     /// Bytes of responses.

@@ -13,7 +13,7 @@ mod versions;
 mod wire;
 
 pub use api::{Header, Request, RequestBody, Response, SERVED};
-pub use frame::{Malformed, Unencodable, request_size, split_request};
+pub use frame::{Malformed, Unencodable, request_heading, request_size, split_request};
 pub use kafka_protocol::error::ResponseError as ErrorCode;
 pub use kafka_protocol::messages;
 pub use kafka_protocol::protocol::StrBytes;

@@ -64,7 +64,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: produce
             0 if partitions.iter().all(|partition| partition.result.is_ok()) => Response::Silence,
             // The only way to tell a client that listens for no answer to look again.
             0 => Response::HangUp,
-            _ => produce::Response { partitions }.into(),
+            _ => produce::Response { partitions, ..Default::default() }.into(),
         };
         broker.respond(id, response);
     });

@@ -188,8 +188,11 @@ impl Draft {
                 }
             }
             Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
-            Record::Genesis(_) | Record::Access(_) | Record::Topic { .. } | Record::Throttle(_) => {
-            }
+            Record::Genesis(_)
+            | Record::Access(_)
+            | Record::Topic { .. }
+            | Record::Throttle(_)
+            | Record::Quota(_) => {}
         }
         self.cluster.apply(record);
     }

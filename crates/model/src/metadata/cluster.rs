@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Access, Broker, BrokerState, DiskState, Member, Partition, Position, Record, Throttles, Witness,
+    Access, Broker, BrokerState, DiskState, Member, Partition, Position, Quotas, Record, Throttles,
+    Witness,
 };
 use crate::{CopyId, Incarnation, Lineage, NodeId, PartitionId, TopicId, TopicSettings};
 
@@ -19,6 +20,7 @@ pub struct Cluster {
     topic_ids: BTreeMap<String, TopicId>,
     throttles: Throttles,
     access: Access,
+    quotas: Quotas,
     last_incarnation: Incarnation,
     last_topic: TopicId,
     last_copy: CopyId,
@@ -51,6 +53,7 @@ impl Cluster {
                 self.catalog_version += 1;
             }
             Record::Access(change) => self.access.apply(change),
+            Record::Quota(quota) => self.quotas.apply(quota),
             Record::Throttle(throttle) => self.throttles.apply(*throttle),
             Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
         }
@@ -94,6 +97,10 @@ impl Cluster {
 
     pub fn access(&self) -> &Access {
         &self.access
+    }
+
+    pub fn quotas(&self) -> &Quotas {
+        &self.quotas
     }
 
     pub fn throttles(&self) -> &Throttles {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AccessChange, Broker, Partition, Throttle};
+use super::{AccessChange, Broker, Partition, Quota, Throttle};
 use crate::{Lineage, NodeId, PartitionId, TopicId, TopicSettings};
 
 /// A committed entry's place in the metadata log.
@@ -41,6 +41,7 @@ pub enum Record {
     },
     RemoveTopic(TopicId),
     Throttle(Throttle),
+    Quota(Box<Quota>),
     /// Replaces a partition, or adds its topic's next one.
     Partition(PartitionId, Partition),
     Access(Box<AccessChange>),

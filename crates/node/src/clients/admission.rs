@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! Clients never take the open files that disks and other nodes need.
+//! Clients never take the open files that disks and other nodes need, and no one address takes
+//! the last connections.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -13,6 +14,10 @@ use parking_lot::Mutex;
 use crate::config::ClientLimits;
 use crate::log_throttle::LogThrottle;
 use crate::metrics::Metrics;
+
+/// One connection in this many is kept for addresses that have few.
+const RESERVE_ONE_IN: u64 = 100;
+const FEW: u32 = 16;
 
 pub struct Admission {
     max_total: u64,
@@ -63,11 +68,12 @@ impl Admission {
     }
 
     fn limit_reached(&self, taken: &Taken, client: IpAddr) -> Option<&'static str> {
-        if taken.total >= self.max_total {
+        let own = taken.by_address.get(&client).copied().unwrap_or(0);
+        let reserve = if own < FEW { 0 } else { self.max_total / RESERVE_ONE_IN };
+        if taken.total >= self.max_total - reserve {
             return Some("clients.max_connections, or the limit on open files");
         }
-        let is_full = taken.by_address.get(&client) >= Some(&self.max_per_address);
-        is_full.then_some("clients.max_connections_per_address")
+        (own >= self.max_per_address).then_some("clients.max_connections_per_address")
     }
 }
 
@@ -80,5 +86,18 @@ impl Drop for Seat {
             _ => drop(taken.by_address.remove(&self.client)),
         }
         self.admission.metrics.client_connections.dec();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn by_default_one_address_has_room_for_a_whole_fleet_but_cannot_lock_others_out() {
+        let admission = Admission::new(&ClientLimits::default(), u64::MAX, Arc::default());
+        let seats = Vec::from_iter(std::iter::from_fn(|| admission.admit([127, 0, 0, 1].into())));
+        assert_eq!(seats.len(), 99_000);
+        assert!(admission.admit([127, 0, 0, 2].into()).is_some());
     }
 }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use hawser_broker::RequestId;
+use hawser_model::metadata::Quotas;
 use hawser_protocol::kafka::Response;
 
 use super::Clients;
@@ -35,6 +36,11 @@ impl Outbox {
         }
     }
 
+    /// Takes effect before any of this step's answers leaves.
+    pub fn limit(&self, quotas: Quotas) {
+        self.clients.limiter.set(quotas);
+    }
+
     pub fn send(&mut self) {
         for (index, answers) in self.crossing.iter_mut().enumerate() {
             if !answers.is_empty() {
@@ -49,8 +55,9 @@ impl Outbox {
 impl Clients {
     fn hand_out(&self, answers: impl IntoIterator<Item = (RequestId, Response)>) {
         let pipelines = self.pipelines.read();
-        for (id, response) in answers {
-            pipelines[&id.connection].answer(id.serial, response);
+        for (id, mut response) in answers {
+            let held = self.unread.hold(&mut response);
+            pipelines[&id.connection].answer(id.serial, response, held);
         }
     }
 }

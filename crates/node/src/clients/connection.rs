@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::Clients;
 use super::frames::{End, Frames};
 use super::pipeline::Pipeline;
+use super::quotas::Meter;
 use crate::socket::Socket;
 use crate::tls::Tls;
 
@@ -68,6 +69,7 @@ impl Connection<'_> {
         input: impl AsyncRead + Unpin,
         output: impl AsyncWrite + Unpin,
     ) {
+        let meter = self.clients.limiter.meter(user.name.clone());
         self.clients.events.send(Event::Connected {
             connection: self.id,
             client: self.client,
@@ -76,17 +78,19 @@ impl Connection<'_> {
         // In this order, an answer that is ready is written before the reader gives up on it.
         tokio::select! {
             biased;
-            _ = self.write(output) => {}
-            () = self.read_to_end(input) => {}
+            _ = self.write(output, &meter) => {}
+            () = self.read_to_end(input, &meter) => {}
             () = self.idle() => {}
+            () = self.clients.unread.hoarded_by(self.pipeline) => {
+                self.evict("it was too slow to read an answer, in memory that others needed");
+            }
         }
     }
 
-    async fn read_to_end(&self, input: impl AsyncRead + Unpin) {
-        let Err(end) = self.read(Frames::new(input, self.clients)).await;
+    async fn read_to_end(&self, input: impl AsyncRead + Unpin, meter: &Meter<'_>) {
+        let Err(end) = self.read(Frames::new(input, self.clients), meter).await;
         if !matches!(end, End::Closed(_)) {
-            self.clients.metrics.client_connections_evicted.inc();
-            self.complain(end);
+            self.evict(end);
         }
         let _ = Box::pin(timeout(LINGER, self.pipeline.emptied())).await;
     }
@@ -94,9 +98,15 @@ impl Connection<'_> {
     async fn read(
         &self,
         mut frames: Frames<'_, impl AsyncRead + Unpin>,
+        meter: &Meter<'_>,
     ) -> Result<Infallible, End> {
-        let Clients { limits, decoder, metrics, .. } = self.clients;
+        let Clients { limits, decoder, metrics, newcomers, unread, .. } = self.clients;
+        let mut usual_producer = None;
         loop {
+            frames.begun().await?;
+            if meter.is_on() {
+                Box::pin(self.keep_to_quota(&mut frames, meter)).await?;
+            }
             let frame = frames.next().await?;
             metrics.client_requests.inc();
             metrics.client_received_bytes.inc_by(frame.bytes.len() as u64);
@@ -107,7 +117,15 @@ impl Connection<'_> {
                 error = frames.closed_for(LINGER) => return Err(error.into()),
             }
             let (bytes, charge) = frames.charge(frame).await;
-            let request = decoder.decode(bytes, metrics).await?;
+            let frame_bytes = bytes.len();
+            let mut request = decoder.decode(bytes, metrics).await?;
+            if !newcomers.admit(self.client, &request, &mut usual_producer) {
+                return Err(End::TooManyProducers);
+            }
+            unread.restrain(&mut request);
+            if meter.is_on() {
+                meter.charge_request(&mut request, frame_bytes);
+            }
             let serial = self.pipeline.ask(&request.header, charge);
             let id = RequestId { connection: self.id, serial };
             self.clients.events.send(Event::Request { id, request });
@@ -115,9 +133,31 @@ impl Connection<'_> {
         }
     }
 
-    async fn write(&self, mut output: impl AsyncWrite + Unpin) -> io::Result<()> {
+    /// Returns when the next request may be read.
+    async fn keep_to_quota(
+        &self,
+        frames: &mut Frames<'_, impl AsyncRead + Unpin>,
+        meter: &Meter<'_>,
+    ) -> Result<(), End> {
         loop {
-            let (bytes, hangs_up) = self.gather(self.pipeline.next_answer().await);
+            let (key, client_id) = frames.heading().await?;
+            let Some(delay) = meter.delay(key, client_id) else { return Ok(()) };
+            self.clients.metrics.client_requests_throttled.inc();
+            tokio::select! {
+                biased;
+                () = delay => {}
+                error = frames.closed_for(LINGER) => return Err(error.into()),
+            }
+        }
+    }
+
+    async fn write(
+        &self,
+        mut output: impl AsyncWrite + Unpin,
+        meter: &Meter<'_>,
+    ) -> io::Result<()> {
+        loop {
+            let (bytes, hangs_up) = self.gather(self.pipeline.next_answer().await, meter);
             self.clients.metrics.client_sent_bytes.inc_by(bytes.len() as u64);
             output.write_all(&bytes).await?;
             output.flush().await?;
@@ -128,10 +168,13 @@ impl Connection<'_> {
     }
 
     /// Encodes this answer and those that are ready after it. True if the last one hangs up.
-    fn gather(&self, first: (Header, Response)) -> (BytesMut, bool) {
+    fn gather(&self, first: (Header, Response), meter: &Meter) -> (BytesMut, bool) {
         let mut bytes = BytesMut::with_capacity(USUAL_ANSWER_BYTES);
         let mut next = Some(first);
-        while let Some((header, response)) = next {
+        while let Some((header, mut response)) = next {
+            if meter.is_on() {
+                meter.charge_answer(&mut response);
+            }
             if let Err(error) = response.encode(&header, &mut bytes) {
                 tracing::error!(request = ?header.key, %error, "cannot answer, which is a bug");
                 return (bytes, true);
@@ -142,6 +185,11 @@ impl Connection<'_> {
             next = (bytes.len() < WRITE_BYTES).then(|| self.pipeline.next_answer_now()).flatten();
         }
         (bytes, false)
+    }
+
+    fn evict(&self, reason: impl Display) {
+        self.clients.metrics.client_connections_evicted.inc();
+        self.complain(reason);
     }
 
     fn complain(&self, reason: impl Display) {

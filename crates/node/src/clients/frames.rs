@@ -38,6 +38,8 @@ pub enum End {
     TooLarge(usize),
     #[error("its request was arriving too slowly, in memory that others needed")]
     TooSlow,
+    #[error("its address is over clients.new_producers_per_second; do its clients reuse theirs?")]
+    TooManyProducers,
 }
 
 pub struct Frames<'a, R> {
@@ -61,6 +63,22 @@ impl Frame {
 impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     pub fn new(socket: R, clients: &'a Clients) -> Self {
         Self { socket, unread: BytesMut::new(), clients }
+    }
+
+    /// Returns once some of the next frame has come.
+    pub async fn begun(&mut self) -> io::Result<()> {
+        if self.unread.is_empty() {
+            socket::read_more(&mut self.socket, &mut self.unread, CHUNK_BYTES).await?;
+        }
+        Ok(())
+    }
+
+    /// The next frame's key and client id, without waiting for the rest of it.
+    pub async fn heading(&mut self) -> Result<(Option<ApiKey>, &[u8]), End> {
+        while kafka::request_heading(&self.unread)?.is_none() {
+            socket::read_more(&mut self.socket, &mut self.unread, CHUNK_BYTES).await?;
+        }
+        Ok(kafka::request_heading(&self.unread)?.expect("it has come"))
     }
 
     pub async fn next(&mut self) -> Result<Frame, End> {

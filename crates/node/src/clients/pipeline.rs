@@ -14,6 +14,7 @@ use hawser_protocol::kafka::{Header, Response};
 use parking_lot::Mutex;
 
 use super::budget::Charge;
+use super::unread::Held;
 
 #[derive(Default)]
 pub struct Pipeline(Mutex<State>);
@@ -23,6 +24,8 @@ struct State {
     /// The serial of the first slot.
     first: u64,
     slots: VecDeque<Slot>,
+    /// The large answers, by serial, until they have been written.
+    large: Vec<(u64, Held)>,
     /// The connection's task, which both reads and writes. It changes when it changes threads.
     task: Option<Waker>,
     wants_room: bool,
@@ -59,19 +62,34 @@ impl Pipeline {
         state.first + state.slots.len() as u64 - 1
     }
 
-    pub fn answer(&self, serial: u64, response: Response) {
+    pub fn answer(&self, serial: u64, response: Response, held: Option<Held>) {
         let mut state = self.0.lock();
         let index = (serial - state.first) as usize;
         let stage = &mut state.slots[index].stage;
         assert!(matches!(stage, Stage::Asked { .. }), "a request is answered once");
         *stage = Stage::Answered(response);
-        if index == 0 {
+        state.large.extend(held.map(|held| (serial, held)));
+        if index == 0 || !state.large.is_empty() {
             state.wake();
         }
     }
 
+    /// To be called only once those that were taken before have been written.
     pub async fn next_answer(&self) -> (Header, Response) {
-        self.when(State::pop).await
+        self.when(|state| {
+            state.large.retain(|(serial, _)| *serial >= state.first);
+            state.pop()
+        })
+        .await
+    }
+
+    /// Its serial and its size, once there is one.
+    pub async fn first_large_answer(&self) -> (u64, usize) {
+        self.when(|state| state.large.first().map(|(serial, held)| (*serial, held.bytes))).await
+    }
+
+    pub fn holds(&self, large_answer: u64) -> bool {
+        self.0.lock().large.iter().any(|(serial, _)| *serial == large_answer)
     }
 
     pub fn next_answer_now(&self) -> Option<(Header, Response)> {

@@ -1,5 +1,7 @@
 //! Real sockets on one side, and the test in the broker's place on the other.
 
+mod limits;
+
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;

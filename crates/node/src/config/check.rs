@@ -80,6 +80,7 @@ fn limits(config: &Config) -> Checked {
         ("clients.max_requests_in_flight", clients.max_requests_in_flight),
         ("clients.max_connections", clients.max_connections),
         ("clients.max_connections_per_address", clients.max_connections_per_address.unwrap_or(1)),
+        ("clients.new_producers_per_second", clients.new_producers_per_second.unwrap_or(1)),
         ("broker.backfill_chunk_bytes", config.broker.backfill_chunk_bytes),
     ];
     positive.into_iter().try_for_each(|(key, count)| require(count > 0, key, "give at least 1"))?;
@@ -87,6 +88,8 @@ fn limits(config: &Config) -> Checked {
     require(fits, "clients.max_request_bytes", "give at least \"1 KiB\"")?;
     let fits = clients.request_memory_bytes >= MIN_REQUEST_MEMORY_BYTES;
     require(fits, "clients.request_memory_bytes", "give at least \"1 MiB\"")?;
+    let fits = clients.answer_memory_bytes >= MIN_REQUEST_MEMORY_BYTES;
+    require(fits, "clients.answer_memory_bytes", "give at least \"1 MiB\"")?;
     let fits = config.broker.backfill_chunk_bytes <= MAX_BACKFILL_CHUNK_BYTES;
     require(fits, "broker.backfill_chunk_bytes", "give at most \"64 MiB\"")?;
     let fits = config.process.network_threads <= MAX_NETWORK_THREADS;

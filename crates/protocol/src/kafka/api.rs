@@ -141,4 +141,6 @@ served! {
     AlterUserScramCredentials 0..=0,
         m::AlterUserScramCredentialsRequest => m::AlterUserScramCredentialsResponse;
     DescribeProducers 0..=0, m::DescribeProducersRequest => m::DescribeProducersResponse;
+    DescribeClientQuotas 0..=1, m::DescribeClientQuotasRequest => m::DescribeClientQuotasResponse;
+    AlterClientQuotas 0..=1, m::AlterClientQuotasRequest => m::AlterClientQuotasResponse;
 }

@@ -1,5 +1,7 @@
 //! The answer to a Fetch, with its batches still shared with the log.
 
+use std::time::Duration;
+
 use bytes::BytesMut;
 use hawser_model::{NodeId, Offset, ProducerId};
 
@@ -16,6 +18,8 @@ pub struct Response {
     pub session_id: i32,
     /// In any order: encoding groups them by topic.
     pub partitions: Vec<PartitionResult>,
+    /// How long the client is to wait, for being over a quota.
+    pub throttle: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -69,11 +73,31 @@ const LEADER_TAG: u8 = 1;
 /// About what a partition's answer takes beside its batches.
 const PARTITION_BYTES: usize = 64;
 
+impl Response {
+    pub fn record_bytes(&self) -> usize {
+        self.partitions.iter().map(PartitionResult::size).sum()
+    }
+
+    /// Drops the batches that do not fit, other than the very first. Returns the size of the rest.
+    pub fn cut_to(&mut self, max_bytes: usize) -> usize {
+        let mut total = 0;
+        for fetched in self.partitions.iter_mut().flat_map(|partition| &mut partition.result) {
+            let fitting = fetched.batches.iter().take_while(|batch| {
+                let fits = total == 0 || total + batch.size() <= max_bytes;
+                total += if fits { batch.size() } else { 0 };
+                fits
+            });
+            fetched.batches.truncate(fitting.count());
+        }
+        total
+    }
+}
+
 impl Encode for Response {
     fn write_body(&self, version: i16, out: &mut BytesMut) -> Result<(), Unencodable> {
         out.reserve(self.partitions.iter().map(|result| PARTITION_BYTES + result.size()).sum());
         let mut writer = Writer { out, flexible: version >= since::FLEXIBLE };
-        writer.i32(0); // Throttle time.
+        writer.milliseconds(self.throttle);
         if version >= since::SESSION {
             writer.i16(self.error.map_or(0, |error| error.code()));
             writer.i32(self.session_id);

@@ -56,6 +56,23 @@ pub fn request_size(mut buffer: &[u8]) -> Result<Option<usize>, Malformed> {
     }
 }
 
+/// A request's key, if it is known, and its client id.
+pub type Heading<'a> = (Option<ApiKey>, &'a [u8]);
+
+/// Of the frame that begins `buffer`, once enough has come to tell.
+pub fn request_heading(buffer: &[u8]) -> Result<Option<Heading<'_>>, Malformed> {
+    let Some(size) = request_size(buffer)? else { return Ok(None) };
+    let Some(&[key_high, key_low, .., length_high, length_low]) =
+        buffer[LENGTH_BYTES..].first_chunk::<MIN_REQUEST_BYTES>()
+    else {
+        return Ok(None);
+    };
+    let start = LENGTH_BYTES + MIN_REQUEST_BYTES;
+    let length = usize::try_from(i16::from_be_bytes([length_high, length_low])).unwrap_or(0);
+    let key = i16::from_be_bytes([key_high, key_low]).try_into().ok();
+    Ok(buffer.get(start..size.min(start + length)).map(|client_id| (key, client_id)))
+}
+
 /// Takes the next frame, without its length, if all of it has come.
 pub fn split_request(buffer: &mut BytesMut) -> Result<Option<Bytes>, Malformed> {
     Ok(request_size(buffer)?.and_then(|size| split(buffer, size)))

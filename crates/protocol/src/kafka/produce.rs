@@ -28,9 +28,11 @@ pub struct PartitionData {
 }
 
 /// In the order of the request.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Response {
     pub partitions: Vec<PartitionResult>,
+    /// How long the client is to wait, for being over a quota.
+    pub throttle: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -137,7 +139,7 @@ impl Encode for Response {
             partitions.iter().for_each(|partition| partition.write(version, &mut writer));
             writer.no_tags();
         }
-        writer.i32(0); // Throttle time.
+        writer.milliseconds(self.throttle);
         writer.endpoints_tag(self.partitions.iter().filter_map(|result| result.hint(version)));
         Ok(())
     }

@@ -3,6 +3,8 @@
 //! From a certain version on, each message is *flexible*: its lengths are varints, offset by one
 //! so that 0 can mean null, and each of its structures ends in a list of tagged fields.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use uuid::Uuid;
 
@@ -81,6 +83,11 @@ impl Writer<'_> {
 
     pub fn i32(&mut self, value: i32) {
         self.out.put_i32(value);
+    }
+
+    /// Rounded up, so that a client that waits this long has waited enough.
+    pub fn milliseconds(&mut self, time: Duration) {
+        self.i32(time.as_micros().div_ceil(1000).try_into().unwrap_or(i32::MAX));
     }
 
     pub fn i64(&mut self, value: i64) {

@@ -5,7 +5,7 @@ mod status;
 
 use std::collections::BTreeMap;
 
-use hawser_model::metadata::{AccessChange, Throttle};
+use hawser_model::metadata::{AccessChange, Quota, Throttle};
 use hawser_model::{NodeId, TopicId, TopicSettings};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub enum Request {
     SetThrottles(Vec<Throttle>),
     /// Each inner list takes effect whole or not at all.
     ChangeAccess(Vec<Vec<AccessChange>>),
+    /// One list for each entity.
+    SetQuotas(Vec<Vec<Quota>>),
     /// Carries out each operation in turn, or with `dry_run` only says what it would do.
     Operate {
         operations: Vec<Operation>,

@@ -1,6 +1,7 @@
 //! Kafka's own command-line tools, and kcat's lookups.
 
 use std::io::Write;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use hawser_clients::*;
@@ -236,6 +237,33 @@ fn transactions() -> Result<()> {
     producer.write("commit\n")?;
     assert!(producer.finish().is_err(), "the producer was not fenced");
     assert_eq!(shell.run("kcat -C -t scans -e")?, "");
+    shell.0.finish()
+}
+
+#[test]
+fn quotas() -> Result<()> {
+    let shell = Shell::new(1)?;
+    let configs = |options: &str| format!("ConfigCommand {options}");
+    let slow = "--entity-type clients --entity-name slow";
+    let rates = "producer_byte_rate=50000,consumer_byte_rate=50000";
+    shell.run(&configs(&format!("--alter {slow} --add-config {rates}")))?;
+    shell.expect(&configs("--describe --entity-type clients"), "'slow' are")?;
+    let refusal = shell.run(&configs(&format!("--alter {slow} --add-config request_percentage=5")));
+    assert!(refusal.is_err(), "a quota that would be ignored was accepted");
+
+    // Three seconds' worth each way, of which one is free.
+    let produce = "ProducerPerformance --topic scans --record-size 500 --throughput -1";
+    let options = "--num-records 300 --print-metrics --command-property client.id=slow";
+    let metrics = shell.run(&format!("{produce} {options}"))?;
+    assert!(metrics.contains("300 records sent"), "{metrics}");
+    assert!(!metrics.contains("produce-throttle-time-max:{client-id=slow} : 0.000"), "{metrics}");
+    assert!(metrics.contains("produce-throttle-time-max:{client-id=slow} : "), "{metrics}");
+    let began = Instant::now();
+    let offsets = shell.run("kcat -C -t scans -e -f %o\\n -X client.id=slow")?;
+    assert!(offsets.split(' ').count() == 300 && began.elapsed() > Duration::from_secs(1));
+
+    shell.run(&configs(&format!("--alter {slow} --delete-config producer_byte_rate")))?;
+    shell.expect(&configs(&format!("--describe {slow}")), "are consumer_byte_rate=50000.0")?;
     shell.0.finish()
 }
 

@@ -76,6 +76,7 @@ impl Sim {
                 self.process(node).located.insert(peer);
             }
             Effect::Disk { slot, command } => self.submit(node, slot, command),
+            Effect::Limit(_) => unreachable!("no simulated client sets a quota"),
             Effect::Ready => {
                 info!("ready");
                 let was_ready = std::mem::replace(&mut self.broker(node).ready, true);

@@ -89,7 +89,7 @@ pub fn answer(broker: &mut Broker, key: SessionKey, in_doubt: bool) {
             Reply { wanted, committed_only, part }.draw_from(broker, source);
         },
         move |broker, partitions| {
-            broker.respond(open.id, Response { error: None, session_id, partitions });
+            broker.respond(open.id, Response { session_id, partitions, ..Response::default() });
         },
     );
 }

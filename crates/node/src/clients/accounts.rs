@@ -1,0 +1,76 @@
+//! Allowances that refill at a steady rate, one for each of any number of keys.
+//!
+//! # Invariant
+//!
+//! An account is one instant: when it will be full again. A full one is as good as new, and is
+//! forgotten, so only busy keys take memory.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+const LEAST_SIZE_TO_SWEEP: usize = 1024;
+/// Keeps the arithmetic in range, whatever is spent at whatever rate.
+const LONGEST_DEBT: Duration = Duration::from_secs(24 * 3600);
+
+pub struct Accounts<K> {
+    /// How long an account takes to fill, from empty.
+    depth: Duration,
+    full_at: HashMap<K, Instant>,
+    size_to_sweep: usize,
+}
+
+impl<K: Hash + Eq> Accounts<K> {
+    pub fn new(depth: Duration) -> Self {
+        Self { depth, full_at: HashMap::new(), size_to_sweep: LEAST_SIZE_TO_SWEEP }
+    }
+
+    /// How long it will take to earn what has been overspent.
+    pub fn debt(&self, key: &K, now: Instant) -> Duration {
+        self.full_at.get(key).map_or(Duration::ZERO, |full_at| *full_at - (now + self.depth))
+    }
+
+    /// Always succeeds, and returns the debt.
+    pub fn spend(&mut self, key: K, amount: u64, per_second: NonZeroU64, now: Instant) -> Duration {
+        if self.full_at.len() >= self.size_to_sweep {
+            self.full_at.retain(|_, full_at| *full_at > now);
+            self.size_to_sweep = (2 * self.full_at.len()).max(LEAST_SIZE_TO_SWEEP);
+        }
+        let cost = Duration::from_secs_f64(amount as f64 / per_second.get() as f64);
+        let full_at = self.full_at.entry(key).or_insert(now);
+        *full_at = (now.max(*full_at) + cost).min(now + LONGEST_DEBT);
+        *full_at - (now + self.depth)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const RATE: NonZeroU64 = NonZeroU64::new(100).unwrap();
+
+    #[test]
+    fn a_burst_is_free_and_the_rest_is_owed_however_long_the_silence_before() {
+        let (mut accounts, start) = (Accounts::new(SECOND), Instant::now());
+        assert_eq!(accounts.spend("van", 100, RATE, start), Duration::ZERO);
+        assert_eq!(accounts.spend("van", 300, RATE, start), 3 * SECOND);
+        assert_eq!(accounts.debt(&"van", start + SECOND), 2 * SECOND);
+        assert_eq!(accounts.debt(&"truck", start), Duration::ZERO);
+        assert_eq!(accounts.spend("van", 200, RATE, start + 1000 * SECOND), SECOND);
+    }
+
+    #[test]
+    fn a_stream_of_new_names_is_forgotten_but_a_debt_is_not() {
+        let (mut accounts, start) = (Accounts::new(SECOND), Instant::now());
+        accounts.spend(0, 1_000_000, RATE, start);
+        for name in 1..100_000 {
+            accounts.spend(name, 1, RATE, start + SECOND / 1000 * name);
+        }
+        assert!(accounts.full_at.len() <= LEAST_SIZE_TO_SWEEP);
+        assert!(accounts.debt(&0, start + 100 * SECOND) > 9000 * SECOND);
+    }
+}

@@ -1,0 +1,97 @@
+//! How fast one address may bring in producers, each of which must be remembered for a day.
+//!
+//! # Invariant
+//!
+//! A producer counts when it first writes, since a client can make up an id without asking for one.
+//! One that was seen lately never counts again, so a fleet may reconnect as often as it likes, and
+//! goes on writing while a neighbour at its address is refused.
+
+use std::collections::HashSet;
+use std::hash::{BuildHasher, Hash, RandomState};
+use std::net::IpAddr;
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use hawser_model::ProducerId;
+use hawser_protocol::kafka::{Request, RequestBody};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::accounts::Accounts;
+
+/// An address that has been quiet may bring this much time's worth at once.
+const BURST: Duration = Duration::from_secs(300);
+/// At least this many producers are known by sight, and at most twice as many.
+const GENERATION: usize = 200_000;
+
+pub struct Newcomers {
+    per_second: Option<NonZeroU64>,
+    hasher: RandomState,
+    state: Mutex<State>,
+}
+
+struct State {
+    accounts: Accounts<IpAddr>,
+    seen: HashSet<u64>,
+    seen_before: HashSet<u64>,
+}
+
+impl Newcomers {
+    pub fn new(per_second: Option<u32>) -> Self {
+        let (hasher, seen, seen_before) = Default::default();
+        let state = Mutex::new(State { accounts: Accounts::new(BURST), seen, seen_before });
+        Self { per_second: per_second.and_then(|it| NonZeroU64::new(it.into())), hasher, state }
+    }
+
+    /// `usual` is the producer that this connection last wrote for, which is let in at no cost.
+    pub fn admit(&self, client: IpAddr, request: &Request, usual: &mut Option<ProducerId>) -> bool {
+        match &request.body {
+            RequestBody::Produce(produce) => {
+                let batches = produce.partitions.iter().flat_map(|partition| &partition.batch);
+                let mut ids = batches.filter_map(|batch| Some(batch.contents.producer?.id));
+                ids.all(|id| {
+                    usual.replace(id) == Some(id) || self.greet(client, id, Instant::now())
+                })
+            }
+            RequestBody::InitProducerId(init) => (init.transactional_id.as_ref())
+                .is_none_or(|id| self.greet(client, id, Instant::now())),
+            _ => true,
+        }
+    }
+
+    fn greet(&self, client: IpAddr, name: impl Hash, now: Instant) -> bool {
+        let Some(per_second) = self.per_second else { return true };
+        let (name, mut state) = (self.hasher.hash_one(name), self.state.lock());
+        if !state.seen.contains(&name) && !state.seen_before.contains(&name) {
+            if !state.accounts.debt(&client, now).is_zero() {
+                return false;
+            }
+            state.accounts.spend(client, 1, per_second, now);
+        }
+        if state.seen.insert(name) && state.seen.len() == GENERATION {
+            state.seen_before = std::mem::take(&mut state.seen);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::ClientLimits;
+
+    #[test]
+    fn by_default_a_whole_fleet_may_come_at_once_and_come_back_beside_a_flood() {
+        const FLEET: u64 = 60_000;
+        let newcomers = Newcomers::new(ClientLimits::default().new_producers_per_second);
+        let (depot, elsewhere) = (IpAddr::from([127, 0, 0, 1]), IpAddr::from([127, 0, 0, 2]));
+        let now = Instant::now();
+        assert!((0..FLEET).all(|id| newcomers.greet(depot, id, now)));
+
+        let refused = (FLEET..1_000_000).find(|id| !newcomers.greet(depot, id, now)).unwrap();
+        assert!((0..FLEET).all(|id| newcomers.greet(depot, id, now)));
+        assert!(newcomers.greet(elsewhere, u64::MAX, now));
+        assert!(!newcomers.greet(depot, refused, now));
+        assert!(newcomers.greet(depot, refused, now + Duration::from_millis(10)));
+    }
+}

@@ -1,0 +1,167 @@
+//! Clients that ignore what they are told.
+
+use std::num::NonZeroU64;
+
+use hawser_model::metadata::{Entity, Measure, Quota, Quotas, Whom};
+use hawser_model::{LeaderEpoch, Offset, ProducerId};
+use hawser_protocol::batch::Stamp;
+use hawser_protocol::kafka::fetch::{self, Fetched, PartitionResult};
+use hawser_protocol::kafka::messages::ProduceRequest;
+use hawser_protocol::kafka::{TopicRef, produce};
+
+use super::*;
+
+impl Rig {
+    /// For each client id. At 0 there is no quota.
+    fn limit(&self, measure: Measure, per_second: u64) {
+        let (mut quotas, entity) = (Quotas::default(), Entity::default());
+        let entity = Entity { client_id: Some(Whom::Default), ..entity };
+        quotas.apply(&Quota { entity, measure, per_second: NonZeroU64::new(per_second) });
+        self.clients.limiter.set(quotas);
+    }
+}
+
+fn fetch() -> Vec<u8> {
+    frame(&FetchRequest::default(), 4, 0)
+}
+
+/// In batches of 32 KiB.
+fn records(bytes: usize) -> Response {
+    let (time, value) = (Timestamp::new(1), vec![7; 32 << 10]);
+    let batch = Builder::new().record(time, None, Some(&value)).finish();
+    let batches = vec![batch.place(Offset::ZERO, LeaderEpoch::new(1), time); bytes / value.len()];
+    let result = Ok(Fetched { batches, ..Fetched::default() });
+    let partitions =
+        vec![PartitionResult { topic: TopicRef::Name("scans".into()), index: 0, result }];
+    fetch::Response { partitions, ..Default::default() }.into()
+}
+
+/// The same request, with another first letter to its client id.
+fn renamed(frame: &[u8], letter: u8) -> Vec<u8> {
+    const CLIENT_ID_AT: usize = 14;
+    [&frame[..CLIENT_ID_AT], &[letter], &frame[CLIENT_ID_AT + 1..]].concat()
+}
+
+async fn read_answer<C: client::Call>(client: &mut TcpStream, version: i16) -> C::Response {
+    let mut answer = vec![0; client.read_u32().await.unwrap() as usize];
+    client.read_exact(&mut answer).await.unwrap();
+    client::decode_response::<C>(answer.into(), version).unwrap().1
+}
+
+#[tokio::test]
+async fn a_producer_over_its_quota_is_told_to_wait_and_not_heard_until_the_quota_is_lifted() {
+    let mut rig = Rig::cramped().await;
+    rig.limit(Measure::ProducedBytes, 1);
+    let small = produce(Compression::None, &[1000]);
+    let mut greedy = rig.client_sending(&small.repeat(2)).await;
+    let (id, _) = rig.request().await;
+    rig.respond(id, produce::Response::default().into());
+    let told_ms = read_answer::<ProduceRequest>(&mut greedy, 9).await.throttle_time_ms;
+    assert!((900_000..1_200_000).contains(&told_ms), "{told_ms}");
+    rig.expect_no_request().await;
+
+    let _other = rig.client_sending(&renamed(&small, b'H')).await;
+    assert_ne!(rig.request().await.0.connection, id.connection);
+    rig.limit(Measure::ProducedBytes, 0);
+    assert_eq!(rig.request().await.0.connection, id.connection);
+}
+
+#[tokio::test]
+async fn muted_producers_hold_no_memory_that_others_need() {
+    let mut rig = Rig::cramped().await;
+    rig.limit(Measure::ProducedBytes, 1);
+    let (small, big) = (produce(Compression::None, &[1000]), produce(Compression::None, &[MIB]));
+    for name in b'A'..b'Z' {
+        rig.send_meanwhile([renamed(&small, name), renamed(&big, name)].concat());
+        let (id, _) = rig.request().await;
+        rig.answer(id);
+    }
+    rig.send_meanwhile(big);
+    assert_eq!(rig.request().await.1.header.client_id.unwrap().as_str(), "hawser");
+    assert_eq!(rig.metrics.client_connections_evicted.get(), 0);
+}
+
+#[tokio::test]
+async fn reconnecting_does_not_escape_a_debt() {
+    let mut rig = Rig::new(|_| {}).await;
+    rig.limit(Measure::ProducedBytes, 1);
+    let small = produce(Compression::None, &[1000]);
+    drop(rig.client_sending(&small).await);
+    rig.request().await;
+    let _again = rig.client_sending(&small).await;
+    while rig.metrics.client_requests_throttled.get() == 0 {
+        rig.expect_no_request().await;
+    }
+}
+
+#[tokio::test]
+async fn a_reader_is_given_a_seconds_worth_and_may_still_ask_other_things_while_it_waits() {
+    let mut rig = Rig::new(|_| {}).await;
+    rig.limit(Measure::FetchedBytes, 10);
+    let mut reader = rig.client_sending(&fetch()).await;
+    let (id, request) = rig.request().await;
+    assert!(matches!(request.body, RequestBody::Fetch(fetch) if fetch.max_bytes == 10));
+    rig.respond(id, records(32 << 10));
+    assert!(read_answer::<FetchRequest>(&mut reader, 4).await.throttle_time_ms > 3_000_000);
+
+    reader.write_all(&[pings(1), fetch()].concat()).await.unwrap();
+    assert!(matches!(rig.request().await.1.body, RequestBody::ApiVersions(_)));
+    rig.expect_no_request().await;
+}
+
+#[tokio::test]
+async fn a_flood_of_requests_is_served_no_faster_than_its_quota() {
+    let mut rig = Rig::new(|_| {}).await;
+    rig.limit(Measure::Requests, 100);
+    let began = std::time::Instant::now();
+    let _flood = rig.client_sending(&pings(151)).await;
+    for _ in 0..151 {
+        let (id, _) = rig.request().await;
+        rig.answer(id);
+    }
+    assert!(began.elapsed() >= Duration::from_millis(499));
+}
+
+#[tokio::test]
+async fn readers_that_do_not_read_are_given_ever_less_and_then_dropped() {
+    let mut rig = Rig::new(|limits| limits.answer_memory_bytes = 16 * MIB as u32).await;
+    let mut hoarders = Vec::new();
+    for _ in 0..40 {
+        // The answer is stuck behind another, where not even the kernel can take it.
+        let hoarder = rig.client_sending(&[pings(1), fetch()].concat()).await;
+        rig.request().await;
+        hoarders.push((hoarder, rig.request().await.0));
+    }
+    hoarders.iter().for_each(|(_, id)| rig.respond(*id, records(16 * MIB)));
+
+    let mut reader = rig.client_sending(&fetch()).await;
+    let (id, _) = rig.request().await;
+    rig.respond(id, records(16 * MIB));
+    let answer = read_answer::<FetchRequest>(&mut reader, 4).await;
+    let given = answer.responses[0].partitions[0].records.as_ref().unwrap().len();
+    assert!((32 << 10..MIB).contains(&given), "{given}");
+    rig.next(|event| matches!(event, Event::Disconnected(_)).then_some(())).await;
+    assert!(rig.metrics.client_connections_evicted.get() > 0);
+}
+
+#[tokio::test]
+async fn a_client_that_makes_up_producers_is_cut_off_while_known_ones_go_on() {
+    let mut rig = Rig::new(|limits| limits.new_producers_per_second = Some(1)).await;
+    let by_producers = |ids: std::ops::Range<u64>| {
+        let batch = |id| {
+            let stamp = Stamp {
+                id: ProducerId::new(id),
+                epoch: Default::default(),
+                sequence: Some(Default::default()),
+            };
+            Builder::new().producer(stamp).record(Timestamp::new(1), None, None).finish()
+        };
+        frame(&client::produce_request("scans", (0..).zip(&Vec::from_iter(ids.map(batch)))), 9, 0)
+    };
+    let mut forger = rig.client_sending(&by_producers(0..1000)).await;
+    assert_eq!(next_answer(&mut forger).await, None);
+    let _known = rig.client_sending(&by_producers(0..1)).await;
+    assert!(
+        matches!(rig.request().await.1.body, RequestBody::Produce(it) if it.partitions.len() == 1)
+    );
+}

@@ -1,0 +1,90 @@
+//! The memory of large answers that clients have yet to read.
+//!
+//! # Invariant
+//!
+//! A Fetch gets at most a small share of what is free, so the more that some clients leave unread,
+//! the less each further one can take, and nobody ever waits. It always gets one batch. While over
+//! half is taken, a client that is slow to read a large answer loses its connection.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use hawser_protocol::kafka::{Request, RequestBody, Response};
+use tokio::time::sleep;
+
+use super::pipeline::Pipeline;
+
+/// Smaller answers are not counted, or cut: the kernel buffers more than this anyway.
+const LARGE_BYTES: usize = 64 << 10;
+const SHARES: usize = 16;
+/// The time to read an answer: this, and so much more for each byte.
+const SLACK: Duration = Duration::from_secs(2);
+const SLOWEST_BYTE: Duration = Duration::from_nanos(250);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Unread {
+    limit_bytes: usize,
+    held_bytes: Arc<AtomicUsize>,
+}
+
+/// One answer's memory, returned when this is dropped.
+pub struct Held {
+    pub bytes: usize,
+    total: Arc<AtomicUsize>,
+}
+
+impl Unread {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, held_bytes: Arc::default() }
+    }
+
+    /// Spares the broker reading more than the answer could keep.
+    pub fn restrain(&self, request: &mut Request) {
+        if let RequestBody::Fetch(fetch) = &mut request.body {
+            fetch.max_bytes = fetch.max_bytes.min(self.share().try_into().unwrap_or(i32::MAX));
+        }
+    }
+
+    /// Cuts an answer down to its share, which may have shrunk since it was asked for.
+    pub fn hold(&self, response: &mut Response) -> Option<Held> {
+        let bytes = match response {
+            Response::Fetch(fetch) => fetch.cut_to(self.share()),
+            Response::Encoded(body) => body.len(),
+            _ => 0,
+        };
+        (bytes > LARGE_BYTES).then(|| {
+            self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
+            Held { bytes, total: Arc::clone(&self.held_bytes) }
+        })
+    }
+
+    /// Returns once this connection has been too slow with memory that others need.
+    pub async fn hoarded_by(&self, pipeline: &Pipeline) {
+        loop {
+            let (serial, bytes) = pipeline.first_large_answer().await;
+            let mut time_left = SLACK + SLOWEST_BYTE * bytes as u32;
+            while pipeline.holds(serial) {
+                if time_left.is_zero() && self.free_bytes() < self.limit_bytes / 2 {
+                    return;
+                }
+                Box::pin(sleep(CHECK_INTERVAL)).await;
+                time_left = time_left.saturating_sub(CHECK_INTERVAL);
+            }
+        }
+    }
+
+    fn share(&self) -> usize {
+        (self.free_bytes() / SHARES).max(LARGE_BYTES)
+    }
+
+    fn free_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.held_bytes.load(Ordering::Relaxed))
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
