@@ -14,3 +14,8 @@ With four threads starting `true` in a loop, a test that binds what it has reser
 100. The probe now binds with `SO_REUSEADDR` and never listens, which stands in nobody's way: 0 of 300.
 The lock on a block of ports is inherited in the same way, but that only makes the next caller take
 another block. The failed test also expected its own listener to be gone once dropped; it now keeps it.
+
+## "stopped" was not the last line
+
+A test took a node's last line of log for proof of a clean stop. In 2 runs of about 20 on a busy machine, another
+thread logged a peer's end just after it.

@@ -27,7 +27,8 @@ fn it_is_laid_out_as_promised_and_starts_again_with_its_data() -> Result<()> {
     cluster.down()?;
     for node in cluster.nodes() {
         assert!(!cluster.is_running(node.id));
-        assert!(node.log_tail(1).ends_with("stopped"), "{} did not stop cleanly", node.id);
+        // Another thread may still log something afterwards.
+        assert!(node.log_text().contains(" stopped\n"), "{} did not stop cleanly", node.id);
     }
     cluster.up()?;
     client::expect(cluster.bootstrap(), &["parcel-17"])?;
