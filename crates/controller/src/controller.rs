@@ -110,6 +110,11 @@ impl Controller {
         self.quorum.is_leader()
     }
 
+    /// Whether it has all that it may have had before this start, so that another can be spared.
+    pub fn has_caught_up(&self) -> bool {
+        self.quorum.has_caught_up()
+    }
+
     /// The metadata, as far as this controller knows it to be committed.
     pub fn cluster(&self) -> &Cluster {
         &self.quorum.ledger().cluster

@@ -126,6 +126,10 @@ impl Quorum {
         Position { term: log.last_term(), index: log.last_index() }
     }
 
+    pub fn has_caught_up(&self) -> bool {
+        self.may_lead() && self.leader().is_some()
+    }
+
     pub fn missing(&self, now: Instant) -> Vec<NodeId> {
         let is_missing = |link: &Link| link.last_heard.is_none_or(|at| now - at > MISSING_AFTER);
         self.links.iter().filter(|(_, link)| is_missing(link)).map(|(&id, _)| id).collect()

@@ -82,9 +82,8 @@ impl ControllerLoop {
         let (id, seed) = (self.owner.node, rand::random());
         let mut controller =
             Controller::new(id, &self.voters, settings, stored, seed, clock::now());
-        self.lifecycle.advance(Role::Controller, Phase::Running);
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
-        let mut stop_by = None;
+        let (mut stop_by, mut is_ready) = (None, false);
         loop {
             let now = clock::now();
             if events.iter().any(|event| matches!(event, Event::Stop)) {
@@ -92,6 +91,9 @@ impl ControllerLoop {
             }
             let next = controller.step(now, events.drain(..), &mut effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect, writes));
+            if controller.has_caught_up() && !std::mem::replace(&mut is_ready, true) {
+                self.lifecycle.advance(Role::Controller, Phase::Running);
+            }
             self.metrics.active_controller.set(controller.is_active().into());
             self.inspector.admit(&controller);
             if stop_by.is_some_and(|time| now.instant >= time || !controller.is_active()) {

@@ -255,7 +255,7 @@ impl<'a> Node<'a> {
             broker.send(hawser_broker::Event::Stop);
             self.await_stop(Role::Broker).await;
         }
-        // A controller that is still opening its store has nothing to hand over.
+        // A controller that is still starting has nothing to hand over.
         let is_running = self.lifecycle.state().controller == Some(Phase::Running);
         if let Some(controller) = self.roles.controller.as_ref().filter(|_| is_running) {
             controller.send(hawser_controller::Event::Stop);

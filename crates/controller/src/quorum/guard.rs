@@ -6,6 +6,8 @@
 //! other voters to meet every majority that it was ever part of or, when some are missing, from
 //! those that are left and from the brokers as witnesses. It then never votes in a term that it
 //! may have voted in, nor for any log, its own included, that falls short of what it learnt.
+//!
+//! Witnesses can miss a decision, so they will not do for a disk that is known to have been emptied.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -122,6 +124,10 @@ impl Guard {
         let proven_term = own.committed.map_or(0, |proof| proof.position.term);
         let mut term = all().map(|report| report.term).max()?.max(proven_term);
         if !meets_every_majority {
+            let has_forgotten_all = own.last == Position::default() && floor > own.last;
+            if has_forgotten_all {
+                return None;
+            }
             let furthest = all().filter(|report| report.last == floor);
             let witnesses: BTreeSet<_> = furthest.flat_map(|r| r.witnesses.clone()).collect();
             if !self.has_enough_witnesses(now, waited, &Vec::from_iter(witnesses)) {

@@ -21,6 +21,7 @@ use super::manifest::{Manifest, Node};
 use super::{DEFAULT_DIR, down, processes};
 use crate::http::Client;
 
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(5);
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -88,7 +89,18 @@ impl Launch {
             self.children.insert(0, child);
         }
         self.manifest.write(dir)?;
-        self.wait_until_ready()
+        self.wait_until_ready()?;
+        self.wait_for_standbys();
+        Ok(())
+    }
+
+    /// Brokers can serve before the last controller has caught up. One that never does is no
+    /// reason to fail.
+    fn wait_for_standbys(&self) {
+        let start = Instant::now();
+        while !self.manifest.controllers().all(is_ready) && start.elapsed() < STANDBY_TIMEOUT {
+            std::thread::sleep(PROBE_INTERVAL);
+        }
     }
 
     fn wait_until_ready(&mut self) -> Result<()> {

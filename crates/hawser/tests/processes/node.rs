@@ -77,3 +77,18 @@ fn sigterm_ends_a_node_whose_disks_hang_and_whose_controller_is_gone() -> Result
     cluster.terminate(1)?;
     cluster.finish()
 }
+
+#[test]
+fn an_emptied_controller_is_not_ready_until_it_has_caught_up() -> Result<()> {
+    let mut cluster = Cluster::builder().brokers(1).start()?;
+    [1001, 1002, 1003].into_iter().try_for_each(|id| cluster.kill(id))?;
+    cluster.wipe(1001)?;
+    cluster.spawn(1001)?;
+    wait_until("it to wait", || cluster.node(1001).log_text().contains("start a controller"))?;
+    assert!(!cluster.node(1001).is_ready());
+
+    cluster.spawn(1002)?;
+    cluster.spawn(1003)?;
+    cluster.wait_until_ready(1001)?;
+    cluster.finish()
+}

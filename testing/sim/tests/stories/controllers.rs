@@ -56,3 +56,29 @@ fn a_controller_with_an_older_or_empty_disk_does_not_help_to_forget() {
         sim.run_until_led_by_another_than(scans, A);
     }
 }
+
+#[test]
+fn an_emptied_controller_waits_for_the_missing_one_though_most_brokers_saw_nothing() {
+    let mut sim = Sim::with_brokers(5);
+    let [emptied, absent, knowing] = CONTROLLERS;
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = sim.sender(scans);
+
+    // On one side of a split, C is let go and a write is acknowledged without it.
+    let side = move |node| [A, B, emptied, knowing].contains(&node);
+    let split = sim.lose(move |packet| side(packet.from) != side(packet.to));
+    sim.run_until(|sim| sim.standing(scans, C) == Some(Behind));
+    sim.write(&truck.pack("kept"));
+
+    // That side goes down, and one of its controllers comes back on the other with a new disk.
+    [A, B, emptied, knowing].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.wipe(Bay::Store(emptied));
+    sim.clear(split);
+    sim.start(emptied);
+    sim.run_for(seconds(60));
+    assert!(sim.is_running(absent) && sim.end_offset_at(C, scans).is_err());
+
+    start_all(&mut sim);
+    assert_eq!(sim.consume(scans), ["kept"]);
+    sim.audit();
+}
