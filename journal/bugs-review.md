@@ -28,7 +28,7 @@ Test: `deleting_records_frees_the_full_disks_of_followers_too`.
 Three real brokers, written to until their 96 MB file systems were full, then showed a second half. The last writes
 were left uncommitted, so a new leader could not learn its high watermark without room, and would not delete up to it
 without knowing it. It now deletes what it knows to be committed, and has the client ask again.
-Test: `a_leader_that_cannot_learn_its_high_watermark_for_want_of_room_still_deletes_records`.
+Test: `a_leader_that_cannot_learn_its_high_watermark_still_deletes_records_to_make_room`.
 
 ## Kafka's unclean election could discard a whole partition
 
@@ -47,3 +47,34 @@ It looked for a kind of file that brokers do not write. Test: `a_brokers_disk_is
 - When timeouts were stretched for overload, a hang of all of a broker's disks came to take six timeouts to notice, not
   four, and its test was changed to match. Only slow syncs that really complete now stretch them that far.
 - The pacer's new tests never brought it down to its floor, so "a backfill never stops" was untested. One does again.
+
+## Four suspicions, each of which turned out true
+
+These were listed as doubts or as limits. Each got a story in the simulator first, and each story failed.
+
+**Acknowledged records could not be read on full disks.** A new leader knows its high watermark only once it has
+committed what it inherited. That took enough copies in sync, and a full disk is never in sync. After a power cut on
+full disks the last acknowledged records were hidden, and the end offset refused, until someone made room. What a
+leader inherited now commits once every holder has it, if they are on enough brokers; new records still need the
+in-sync minimum. A follower without room takes just those records, into its pre-written journal. The model check
+passes with the new rule. If the journals are used up too, the end offset still waits for room.
+Test: `what_was_acknowledged_can_be_read_after_a_power_cut_on_full_disks`.
+
+**A power cut on jammed disks needed an unclean election.** When even the journal has no room, a deletion frees its
+segments before the saved state that replaces them can be written. A crash then costs that copy its ledger, and
+`DeleteRecords` reaches all three at once. We had thought the window a tick or two. With more writes stuck than the
+deletion made room for, every power cut from 0.4 s on (we tried to 1.2 s) left no leader. Not freeing such segments would leave
+the disks full for good, and punching holes in them needs more of the file system; both were only reasoned about.
+A leader now trims its own disk only after another holder has.
+Test: `a_power_cut_while_jammed_disks_are_making_room_needs_no_operator`.
+
+**A holder was let go on the word of a dead follower.** An idle follower says nothing, so one that had been cut off
+for up to a second still counted as following. The leader now calls the roll when a copy falls under suspicion,
+and lets it go only once the others have answered. That costs a round trip.
+Test: `a_suspect_copy_is_not_let_go_on_the_word_of_one_that_has_died_silently`.
+
+**An emptied controller helped to fork the metadata.** One side of a split decided, and went down. One of its
+controllers came back empty on the other side, where most of the brokers were, none of which had seen anything. Witnesses
+are needed because any disk *may* be old. An empty one is *known* to be, so it now waits for both other voters. That
+makes it matter when a controller has caught up, and `/ready` had said so as soon as its store was open.
+Test: `an_emptied_controller_waits_for_the_missing_one_though_most_brokers_saw_nothing`.

@@ -260,6 +260,7 @@ impl Broker {
             self.pulls.report(follower.leader, copy, progress);
         }
 
+        held.replica.note_start();
         let log = &mut held.replica.log;
         if log.is_save_due() && self.copies.saved_bytes < SAVED_BYTES_PER_TICK {
             self.copies.saved_bytes += log.save();

@@ -12,6 +12,7 @@ signed_on_the_wire!(Offset, i64);
 
 impl Offset {
     pub const ZERO: Self = Self(0);
+    pub const MAX: Self = Self::new(u64::MAX);
 }
 
 impl Add<u64> for Offset {

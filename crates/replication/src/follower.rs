@@ -4,7 +4,7 @@
 //!
 //! Once accepted, the log is a prefix of the leader's, gaps aside. Until then it vouches for no
 //! record and believes nothing of what is committed, for its own end may be records that the leader
-//! never had. A copy on a full disk is never accepted: it follows only the log's start.
+//! never had.
 
 use hawser_model::{LeaderEpoch, NodeId, Nonce, Offset, PartitionId};
 use hawser_protocol::peer::pull::{Follow, Progress, Step};
@@ -26,7 +26,6 @@ enum State {
     Accepted {
         epoch_start: Offset,
     },
-    MakingRoom,
     /// It cannot take what this leader has. It keeps its bytes and waits for an operator.
     InConflict,
 }
@@ -79,10 +78,7 @@ impl Follower {
                 log.trim(start);
             }
             (Step::Compact(aims), State::Accepted { .. }) => log.compaction.aims = aims,
-            (Step::Trim { start }, State::Asking | State::MakingRoom) => {
-                log.trim(start);
-                self.state = State::MakingRoom;
-            }
+            (Step::RollCall, State::Accepted { .. }) => self.reported = None,
             _ => self.state = State::InConflict,
         }
         if let State::Accepted { epoch_start } = self.state
@@ -94,18 +90,12 @@ impl Follower {
 
     /// What the leader has not been told yet.
     pub fn news(&mut self, log: &Log) -> Option<Progress> {
+        let State::Accepted { epoch_start } = self.state else { return None };
         let on_disk = log.on_disk();
-        let (durable, adopted) = match self.state {
-            State::Accepted { epoch_start } => {
-                (on_disk.end, on_disk.adopted == Some(self.epoch) && on_disk.end >= epoch_start)
-            }
-            State::MakingRoom => (Offset::ZERO, false),
-            State::Asking | State::InConflict => return None,
-        };
         let progress = Progress {
-            durable,
+            durable: on_disk.end,
             start: on_disk.start,
-            adopted,
+            adopted: on_disk.adopted == Some(self.epoch) && on_disk.end >= epoch_start,
             complete: log.is_complete(),
             clean: log.marks().clean,
         };

@@ -100,6 +100,13 @@ impl Leader {
             }
         }
         self.peers.retain(|peer| partition.member(peer.member.copy).is_some());
+        let is_newly_suspect = |member: &Member| {
+            member.standing.is_suspect() && self.confirmed.member(member.copy) != Some(member)
+        };
+        if partition.members.iter().any(is_newly_suspect) {
+            let subscriptions = self.peers.iter_mut().filter_map(|it| it.subscription.as_mut());
+            subscriptions.for_each(Subscription::call_the_roll);
+        }
         for &member in partition.members.iter().filter(|member| member.copy != self.copy) {
             match self.peers.iter_mut().find(|peer| peer.member.copy == member.copy) {
                 Some(peer) => peer.member = member,
@@ -153,6 +160,13 @@ impl Leader {
         starts.fold(log.on_disk().start, Offset::min)
     }
 
+    /// How far some other holder has safely trimmed, or can be taken not to be trimming.
+    pub(crate) fn start_held_elsewhere(&self) -> Offset {
+        let holders = self.peers.iter().filter(|peer| peer.member.standing.is_holder());
+        let starts = holders.map(|peer| peer.progress().map_or(Offset::MAX, |it| it.start));
+        starts.max().unwrap_or(Offset::MAX)
+    }
+
     /// The latest epoch that is not after `epoch`, and where it ends.
     pub fn end_of_epoch(&self, log: &Log, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
         if epoch >= self.epoch() {
@@ -185,7 +199,7 @@ impl Leader {
     fn commit_limit(&self, log: &Log) -> Option<Offset> {
         let electable = self.peers.iter().filter(|peer| peer.is_electable()).map(Peer::durable);
         let durable = electable.chain([self.own_durable(log)]);
-        commit::limit(self.has_enough_in_sync(), durable)
+        commit::limit(commit::ceiling(&self.confirmed, self.epoch_start), durable)
     }
 
     /// Sets the goal that all copies compact to. `suggested` is taken once the last is reached.

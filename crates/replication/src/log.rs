@@ -42,6 +42,8 @@ pub struct Log {
     copy: CopyId,
     limits: Limits,
     start: Offset,
+    /// The start that the disk has been given, which may lag.
+    noted_start: Offset,
     committed: Offset,
     adopted: Option<LeaderEpoch>,
     tail: Tail,
@@ -85,6 +87,7 @@ impl Log {
             copy,
             limits,
             start,
+            noted_start: start,
             committed,
             adopted,
             durability: Durability::new(Extent { start, end: tail.end(), adopted }),
@@ -319,7 +322,7 @@ impl Log {
     pub(crate) fn jump(&mut self, at: Offset, start: Offset, state: Bytes) -> bool {
         let Some(ledger) = Ledger::restore(std::slice::from_ref(&state)) else { return false };
         self.truncate(at);
-        self.start = self.start.max(start);
+        (self.start, self.noted_start) = (self.start.max(start), self.noted_start.max(start));
         self.gaps.add(self.end()..at);
         self.gaps.remove(Offset::ZERO..self.start);
         self.tail = Tail::empty_at(at);
@@ -343,8 +346,6 @@ impl Log {
         if self.last_save.0 < start {
             self.save();
         }
-        self.note_commit();
-        self.changes.push(Change::Trim { copy: self.copy, start });
     }
 
     /// Frees the memory of the committed batches before `offset`.
@@ -366,13 +367,23 @@ impl Log {
         }
     }
 
+    /// Lets the disk free what has been trimmed, as far as `limit`.
+    pub(crate) fn note_start(&mut self, limit: Offset) {
+        let start = self.start.min(limit);
+        if start > self.noted_start {
+            self.noted_start = start;
+            self.note_commit();
+            self.changes.push(Change::Trim { copy: self.copy, start });
+        }
+    }
+
     /// Moves the queued changes into the write that will have `ticket`. False if there were none.
     pub fn take_changes(&mut self, ticket: Ticket, write: &mut Vec<Change>) -> bool {
         if self.changes.is_empty() {
             return false;
         }
         write.append(&mut self.changes);
-        let extent = Extent { start: self.start, end: self.end(), adopted: self.adopted };
+        let extent = Extent { start: self.noted_start, end: self.end(), adopted: self.adopted };
         self.durability.writing(ticket, extent);
         true
     }

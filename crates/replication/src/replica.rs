@@ -5,7 +5,7 @@
 //! A role lasts for one epoch, and nothing learnt in it is carried into the next. Only the log is.
 
 use hawser_model::metadata::Partition;
-use hawser_model::{CopyId, LeaderEpoch, NodeId, PartitionId};
+use hawser_model::{CopyId, LeaderEpoch, NodeId, Offset, PartitionId};
 
 use crate::{Follower, Leader, Log};
 
@@ -44,6 +44,12 @@ impl Replica {
             (Some(leader), _) => Role::Follower(Follower::new(epoch, leader.node, has_room)),
             (None, _) => Role::Idle,
         };
+    }
+
+    /// Passes a trim on to the disk. A disk with no room at all frees records before it has noted
+    /// the ledger that replaces them, and would lose that to a crash. So the leader goes last.
+    pub fn note_start(&mut self) {
+        self.log.note_start(self.leader().map_or(Offset::MAX, Leader::start_held_elsewhere));
     }
 
     pub fn leader(&self) -> Option<&Leader> {

@@ -13,7 +13,7 @@ pub struct Reign {
     epoch: u8,
     /// It has seen the partition's latest version, so that its proposals are not void.
     pub is_current: bool,
-    has_enough_in_sync: bool,
+    ceiling: Option<Offset>,
     /// The copies that commit waits for.
     pub awaited: [bool; BROKERS],
     /// Runs ahead of its disk.
@@ -78,7 +78,7 @@ impl State {
             }
             (_, None) => unreachable!("only a leader is offered {action:?}"),
         }
-        self.commit(check);
+        self.commit();
     }
 
     /// Clears what can no longer make a difference, so that states which differ only there meet.
@@ -87,7 +87,7 @@ impl State {
         for reign in self.reigns().filter(|reign| reign.epoch < latest) {
             reign.is_outdated = [false; BROKERS];
             reign.committed = 0;
-            if !reign.has_enough_in_sync {
+            if reign.ceiling.is_none() {
                 reign.awaited = [false; BROKERS];
             }
             let unheeded = reign.durable.iter_mut().zip(reign.awaited).filter(|it| !it.1);
@@ -101,12 +101,11 @@ impl State {
     }
 
     /// Every leader acknowledges all that it may, as soon as it may.
-    fn commit(&mut self, check: &Check) {
+    fn commit(&mut self) {
         for reign in self.copies.iter_mut().filter_map(|copy| copy.reign.as_mut()) {
             let awaited = reign.durable.iter().zip(reign.awaited).filter(|(_, awaited)| *awaited);
             let ends = awaited.map(|(end, _)| end.map(|end| Offset::new(end.into())));
-            let is_enough = reign.has_enough_in_sync || check.has(Weakness::CommitBelowTheMinimum);
-            let limit = commit::limit(is_enough, ends).map_or(0, |limit| limit.get() as u8);
+            let limit = commit::limit(reign.ceiling, ends).map_or(0, |limit| limit.get() as u8);
             reign.committed = reign.committed.max(limit);
             let committed = reign.log.up_to(reign.committed);
             if committed.starts_with(self.acknowledged) {
@@ -131,7 +130,10 @@ impl State {
         let reign = copy.reign.get_or_insert(fresh);
         reign.durable[usize::from(broker)] = Some(log.end);
         reign.is_current = true;
-        reign.has_enough_in_sync = metadata.partition().has_enough_in_sync();
+        reign.ceiling = match check.has(Weakness::CommitBelowTheMinimum) {
+            true => Some(Offset::MAX),
+            false => commit::ceiling(&metadata.partition(), Offset::new(reign.epoch_start.into())),
+        };
         let is_awaited = |standing: Standing| match standing {
             Standing::Eligible | Standing::Doubtful => {
                 !check.has(Weakness::CommitWithoutSuspects)

@@ -140,6 +140,6 @@ fn size_of_item(item: &Item) -> usize {
     match &item.step {
         Step::Append { batches, .. } => batches.iter().map(Batch::size).sum(),
         Step::Jump { state, .. } => state.len(),
-        Step::Accept { .. } | Step::Conflict | Step::Compact(_) | Step::Trim { .. } => 0,
+        Step::Accept { .. } | Step::Conflict | Step::Compact(_) | Step::RollCall => 0,
     }
 }

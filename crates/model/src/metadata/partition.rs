@@ -21,7 +21,7 @@ pub struct Partition {
     /// In order of preference as leader. During a move, the old and the new together; two of
     /// them may then be on one broker.
     pub members: Vec<Member>,
-    /// Nothing is accepted or committed while fewer brokers than this are in sync.
+    /// Nothing new is accepted or committed while fewer brokers than this are in sync.
     pub min_in_sync: u8,
     pub moving: Option<Box<Move>>,
 }
@@ -70,6 +70,11 @@ impl Standing {
     pub fn is_holder(self) -> bool {
         self != Self::Behind
     }
+
+    /// A holder that is not in sync.
+    pub fn is_suspect(self) -> bool {
+        matches!(self, Self::Eligible | Self::Doubtful)
+    }
 }
 
 impl Partition {
@@ -85,12 +90,20 @@ impl Partition {
         self.members.iter().filter(|member| member.standing == Standing::InSync)
     }
 
-    /// Two in-sync copies on one broker count once.
     pub fn has_enough_in_sync(&self) -> bool {
+        self.are_enough(self.in_sync())
+    }
+
+    pub fn has_enough_holders(&self) -> bool {
+        self.are_enough(self.members.iter().filter(|member| member.standing.is_holder()))
+    }
+
+    /// Two copies on one broker count once.
+    fn are_enough<'a>(&self, copies: impl Iterator<Item = &'a Member> + Clone) -> bool {
         let is_first_on_its_broker = |&(place, member): &(usize, &Member)| {
-            self.in_sync().take(place).all(|earlier| earlier.node != member.node)
+            copies.clone().take(place).all(|earlier| earlier.node != member.node)
         };
-        self.in_sync().enumerate().filter(is_first_on_its_broker).count()
+        copies.clone().enumerate().filter(is_first_on_its_broker).count()
             >= usize::from(self.min_in_sync)
     }
 }

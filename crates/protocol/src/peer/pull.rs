@@ -67,7 +67,7 @@ pub struct Follow {
     pub epochs: Vec<(LeaderEpoch, Offset)>,
     /// The follower's saved state is damaged: it can only start again from a snapshot.
     pub needs_snapshot: bool,
-    /// If its disk has none, it is told only where the log starts, so that it can make some.
+    /// If its disk has none, it is sent no new records.
     pub has_room: bool,
 }
 
@@ -136,10 +136,8 @@ pub enum Step {
         start: Offset,
     },
     Compact(CompactionAims),
-    /// Answers a [`Follow`] that has no room, and is all that such a follower is ever sent.
-    Trim {
-        start: Offset,
-    },
+    /// Asks for a [`Progress`], even if nothing has changed.
+    RollCall,
 }
 
 /// What a leader says about compaction. Both are zero on a topic that has never been compacted.

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use hawser_model::metadata::{Cluster, Standing};
+use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::control::{Joiner, Proposal};
 
@@ -93,15 +93,13 @@ impl Leader {
             || self.may_release()
     }
 
-    /// A holder that the controller suspects is let go once the rest are seen to follow. Until
+    /// A holder that the controller suspects is let go once the rest have been heard since. Until
     /// then they may be just as dead, and it may be the only one that comes back.
     fn may_release(&self) -> bool {
-        let is_suspect = |peer: &Peer| {
-            matches!(peer.member.standing, Standing::Eligible | Standing::Doubtful) && !peer.joining
-        };
-        self.peers.iter().any(is_suspect)
+        let is_present = |peer: &Peer| peer.subscription.as_ref().is_some_and(|it| it.is_present());
+        self.peers.iter().any(|peer| peer.member.standing.is_suspect() && !peer.joining)
             && self.has_enough_in_sync()
-            && self.peers.iter().filter(|peer| peer.is_in_sync()).all(Peer::is_following)
+            && self.peers.iter().filter(|peer| peer.is_in_sync()).all(is_present)
     }
 
     fn bar_the_late(&mut self, timeout: Duration, now: Instant) {
@@ -124,6 +122,7 @@ impl Peer {
         let Joiner { incarnation, opening, .. } = subscription.identity;
         !self.is_in_sync()
             && self.barred_until.is_none()
+            && subscription.has_room
             && subscription.progress.is_some_and(|progress| progress.adopted && progress.complete)
             && cluster.is_healthy(&self.member)
             && cluster.broker(self.member.node).is_some_and(|broker| {

@@ -5,6 +5,9 @@
 //! The steps, taken in order, keep the follower's log a prefix of the leader's. They come from
 //! memory alone: a follower that needs something older jumps ahead and backfills, so it can never
 //! chase a log that grows faster than it copies, and never makes the leader's disk seek.
+//!
+//! A follower without room gets no records but those that the leader inherited and cannot commit
+//! without it. It still hears where the log starts, so that it can make room.
 
 use std::collections::VecDeque;
 
@@ -24,7 +27,10 @@ const LEARNER_WINDOW_BYTES: usize = 8 << 20;
 pub struct Subscription {
     pub identity: Joiner,
     pub progress: Option<Progress>,
+    pub has_room: bool,
     stage: Stage,
+    roll_call: RollCall,
+    epoch_start: Offset,
     next: Offset,
     /// The commit point and log start that the follower has been told.
     told: (Offset, Offset),
@@ -36,12 +42,19 @@ pub struct Subscription {
 
 #[derive(Clone, Copy, Debug)]
 enum Stage {
-    Accepting { epoch_start: Offset, needs_snapshot: bool },
+    Accepting { needs_snapshot: bool },
     NeedsSnapshot,
     Streaming,
-    MakingRoom { is_answered: bool },
     Refusing,
     Refused,
+}
+
+/// An idle follower says nothing, so one that has died silently looks the same until it is asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RollCall {
+    Due,
+    Called,
+    Answered,
 }
 
 /// What a follower has coming.
@@ -58,13 +71,17 @@ impl Subscription {
         let keep = common_end(log, follow);
         let stage = match keep {
             None => Stage::Refusing,
-            Some(_) if !follow.has_room => Stage::MakingRoom { is_answered: false },
-            Some(_) => Stage::Accepting { epoch_start, needs_snapshot: follow.needs_snapshot },
+            Some(_) => {
+                Stage::Accepting { needs_snapshot: follow.needs_snapshot && follow.has_room }
+            }
         };
         Self {
             identity,
             progress: None,
+            has_room: follow.has_room,
             stage,
+            roll_call: RollCall::Answered,
+            epoch_start,
             next: keep.unwrap_or_default(),
             told: (follow.committed, Offset::ZERO),
             told_aims: CompactionAims::default(),
@@ -77,7 +94,17 @@ impl Subscription {
         !matches!(self.stage, Stage::Refusing | Stage::Refused)
     }
 
+    pub fn call_the_roll(&mut self) {
+        self.roll_call = RollCall::Due;
+    }
+
+    /// Whether it has been heard from since the roll was last called.
+    pub fn is_present(&self) -> bool {
+        self.roll_call == RollCall::Answered
+    }
+
     pub fn record(&mut self, progress: Progress) {
+        self.roll_call = RollCall::Answered;
         assert!(progress.durable <= self.next, "a follower has only what it was sent");
         self.progress = Some(progress);
         while let Some((_, size)) = self.unsynced.pop_front_if(|(end, _)| *end <= progress.durable)
@@ -88,42 +115,51 @@ impl Subscription {
 
     pub fn news(&self, log: &Log, electable: bool) -> Option<News> {
         match self.stage {
-            Stage::Accepting { .. }
-            | Stage::MakingRoom { is_answered: false }
-            | Stage::Refusing => Some(News::Records),
+            Stage::Accepting { .. } | Stage::Refusing => Some(News::Records),
             Stage::NeedsSnapshot => (log.committed() >= self.next).then_some(News::Records),
-            Stage::MakingRoom { .. } => (self.told.1 < log.start()).then_some(News::Bounds),
             Stage::Refused => None,
-            Stage::Streaming if self.next < log.end() => {
+            Stage::Streaming if self.roll_call == RollCall::Due => Some(News::Records),
+            Stage::Streaming if self.next < self.goal(log, electable) => {
                 (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(News::Records)
             }
             Stage::Streaming => {
-                let has_moved = self.told.0 < log.committed() || self.told.1 < log.start();
+                let has_moved =
+                    self.told.0 < log.committed().min(self.next) || self.told.1 < log.start();
                 (has_moved || self.told_aims != log.compaction.aims).then_some(News::Bounds)
             }
         }
     }
 
+    /// How much of the log the follower is to be sent.
+    fn goal(&self, log: &Log, electable: bool) -> Offset {
+        match self.has_room {
+            true => log.end(),
+            false if electable && self.next >= log.committed() => self.next.max(self.epoch_start),
+            false => self.next,
+        }
+    }
+
     pub fn step(&mut self, log: &Log, electable: bool, max_bytes: usize) -> Option<(Step, usize)> {
         self.news(log, electable)?;
-        let (step, size) = match (self.stage, log.in_memory(self.next..log.end())) {
-            (Stage::Accepting { epoch_start, needs_snapshot }, _) => {
+        let unsent = self.next..self.goal(log, electable);
+        let (step, size) = match (self.stage, log.in_memory(unsent.clone())) {
+            (Stage::Accepting { needs_snapshot }, _) => {
                 self.stage = if needs_snapshot { Stage::NeedsSnapshot } else { Stage::Streaming };
-                (Step::Accept { keep: self.next, epoch_start }, 0)
+                (Step::Accept { keep: self.next, epoch_start: self.epoch_start }, 0)
             }
             (Stage::Refusing | Stage::Refused, _) => {
                 self.stage = Stage::Refused;
                 (Step::Conflict, 0)
             }
-            (Stage::MakingRoom { .. }, _) => {
-                self.stage = Stage::MakingRoom { is_answered: true };
-                self.told.1 = log.start();
-                (Step::Trim { start: log.start() }, 0)
+            (Stage::Streaming, _) if self.roll_call == RollCall::Due => {
+                self.roll_call = RollCall::Called;
+                (Step::RollCall, 0)
             }
             (Stage::Streaming, _) if self.told_aims != log.compaction.aims => {
                 self.told_aims = log.compaction.aims;
                 (Step::Compact(self.told_aims), 0)
             }
+            (Stage::Streaming, _) if unsent.is_empty() => self.append(log, Vec::new()),
             (Stage::Streaming, Some(unsent)) => self.append(log, up_to_bytes(unsent, max_bytes)),
             (Stage::Streaming, None) | (Stage::NeedsSnapshot, _) => self.jump(log),
         };

@@ -223,3 +223,24 @@ fn kafkas_unclean_election_discards_nothing_while_every_copy_is_down() {
     start_all(&mut sim);
     assert_eq!(sim.consume(scans), ["kept"]);
 }
+
+#[test]
+fn a_suspect_copy_is_not_let_go_on_the_word_of_one_that_has_died_silently() {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.write(&truck.pack("kept"));
+    sim.run_for(seconds(2));
+    cut_off(&mut sim, B);
+    sim.kill(C, Crash);
+    sim.run_for(millis(300));
+
+    for node in [A, B] {
+        let disk = sim.disk_holding(scans, node);
+        sim.kill(node, PowerLoss);
+        sim.wipe(disk);
+    }
+    sim.clear_all();
+    start_all(&mut sim);
+
+    assert_eq!(sim.consume(scans), ["kept"]);
+    sim.audit();
+}

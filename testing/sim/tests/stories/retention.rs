@@ -2,16 +2,21 @@
 
 use hawser_model::Offset;
 use hawser_protocol::batch::Builder;
+use hawser_sim::checks::Tampering;
 use hawser_sim::clients::requests::delete_records;
 
 use crate::stage::*;
 
-fn fill_every_disk(sim: &mut Sim, partition: PartitionId) {
+fn take_all_room(sim: &mut Sim, partition: PartitionId) {
     for node in [A, B, C] {
         let disk = sim.disk_holding(partition, node);
         let files = sim.drive(disk).files.clone();
         files.set_capacity(Some(files.used_bytes()));
     }
+}
+
+fn fill_every_disk(sim: &mut Sim, partition: PartitionId) {
+    take_all_room(sim, partition);
     sim.run_for(seconds(2));
 }
 
@@ -54,7 +59,7 @@ fn deleting_records_frees_the_full_disks_of_followers_too() {
 }
 
 #[test]
-fn a_leader_that_cannot_learn_its_high_watermark_for_want_of_room_still_deletes_records() {
+fn a_leader_that_cannot_learn_its_high_watermark_still_deletes_records_to_make_room() {
     let (mut sim, scans, mut truck) = three_copies();
     write_history(&mut sim, &mut truck, 300);
     sim.run_for(seconds(5));
@@ -64,13 +69,71 @@ fn a_leader_that_cannot_learn_its_high_watermark_for_want_of_room_still_deletes_
     start_all(&mut sim);
     sim.run_for(seconds(10));
     fill_every_disk(&mut sim, scans);
-    sim.clear_all();
-    sim.run_for(seconds(2));
     assert_eq!(sim.end_offset_at(A, scans), Err(ErrorCode::OffsetNotAvailable));
 
     let request = delete_records(&sim.target(scans), Offset::new(301));
     sim.request(A, &request, 2).unwrap();
+    sim.clear_all();
 
     assert_eq!(sim.write(&scan), 300);
     sim.audit();
+}
+
+#[test]
+fn a_new_leader_learns_its_high_watermark_though_every_disk_is_full() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let mut history = write_history(&mut sim, &mut truck, 10);
+    history.push("stranded".into());
+    strand(&mut sim, A, &truck.pack("stranded"));
+    sim.kill(A, Blackout);
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+    fill_every_disk(&mut sim, scans);
+    sim.clear_all();
+
+    assert_eq!(sim.consume(scans), history);
+}
+
+#[test]
+fn what_was_acknowledged_can_be_read_after_a_power_cut_on_full_disks() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let mut history = write_history(&mut sim, &mut truck, 10);
+    sim.run_for(seconds(5));
+    history.push("the last".into());
+    sim.write(&truck.pack("the last"));
+    sim.kill(A, Blackout);
+    take_all_room(&mut sim, scans);
+    start_all(&mut sim);
+
+    assert_eq!(sim.consume(scans), history);
+}
+
+#[test]
+fn a_power_cut_while_jammed_disks_are_making_room_needs_no_operator() {
+    for moment in (0..2000).step_by(200).map(millis) {
+        let (mut sim, scans, mut truck) = three_copies();
+        let history = write_history(&mut sim, &mut truck, 300);
+        sim.run_for(seconds(5));
+
+        // These writes use up the journals, so the deletion cannot be noted there.
+        take_all_room(&mut sim, scans);
+        for number in 0..300 {
+            sim.send(A, &Parcel::plain(scans, &format!("{number:x<1500}")));
+        }
+        sim.run_for(seconds(3));
+        let request = delete_records(&sim.target(scans), Offset::new(290));
+        sim.begin(sim.leader(scans).unwrap(), &request, 2);
+        sim.run_for(moment);
+
+        // A disk may have freed what its ledger needs. It must then say so.
+        for node in [A, B, C] {
+            let disk = sim.member_on(scans, node).unwrap().disk;
+            sim.checks.tampered(disk, Tampering::Rot);
+        }
+        sim.kill(A, Blackout);
+        start_all(&mut sim);
+
+        let found = sim.consume(scans);
+        assert!(history[290..].iter().all(|value| found.contains(value)));
+    }
 }
