@@ -8,6 +8,9 @@ mod up;
 
 use anyhow::Result;
 
+pub use self::layout::{Wishes, lay_out};
+pub use self::up::Launch;
+
 const DEFAULT_DIR: &str = "hawser-data";
 
 #[derive(clap::Subcommand)]

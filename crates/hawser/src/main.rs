@@ -2,6 +2,7 @@
 
 mod cluster;
 mod consume;
+mod demo;
 mod disk;
 mod fault;
 mod group;
@@ -31,6 +32,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "hawser", version)]
 enum Command {
+    /// Watch a cluster lose a disk and a broker under load, and keep every message
+    Demo(demo::Arguments),
     /// Run one node in the foreground
     Node(node::Arguments),
     /// Start or stop a cluster on this machine
@@ -69,11 +72,12 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
-    if !matches!(command, Command::Node(_)) {
+    if !matches!(command, Command::Node(_) | Command::Demo(_)) {
         // Piped into `head`, it ends quietly, as other commands do.
         signal_hook::flag::register_conditional_default(SIGPIPE, Arc::new(true.into()))?;
     }
     match command {
+        Command::Demo(arguments) => demo::run(&arguments)?,
         Command::Node(arguments) => node::run(&arguments)?,
         Command::Cluster(command) => cluster::run(command)?,
         Command::Status(arguments) => return status::run(&arguments),

@@ -26,7 +26,7 @@ pub use producer::Producer;
 const METADATA_VERSION: i16 = 12;
 
 /// The options that every command which talks to a cluster takes.
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct Target {
     /// The Kafka addresses of one or more brokers
     #[arg(long, short, global = true, value_delimiter = ',', value_name = "HOST:PORT")]
@@ -38,6 +38,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// `bootstrap` is separated by commas.
+    pub fn at(bootstrap: &str) -> Self {
+        Self { bootstrap: bootstrap.split(',').map(str::to_owned).collect(), ..Self::default() }
+    }
+
     fn connect(&self, address: &str) -> Result<Connection> {
         Connection::open(address)
     }

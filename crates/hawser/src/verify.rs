@@ -54,6 +54,19 @@ struct Report {
 }
 
 pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
+    let report = compare_topics(target, topics)?;
+    target.print(&report, Report::describe);
+    Ok(ExitCode::from(if report.problems.is_empty() { 0 } else { 2 }))
+}
+
+/// Says what was compared, or fails if any copies differ.
+pub fn insist(target: &Target, topic: &str) -> Result<String> {
+    let report = compare_topics(target, &[topic.to_owned()])?;
+    anyhow::ensure!(report.problems.is_empty(), "copies differ:\n{}", report.describe());
+    Ok(report.describe())
+}
+
+fn compare_topics(target: &Target, topics: &[String]) -> Result<Report> {
     let all = target.metadata(topics)?;
     let bar = ProgressBar::new(all.topics.iter().map(|it| it.partitions.len() as u64).sum());
     let mut report = Report::default();
@@ -74,8 +87,7 @@ pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
         }
     }
     bar.finish_and_clear();
-    target.print(&report, Report::describe);
-    Ok(ExitCode::from(if report.problems.is_empty() { 0 } else { 2 }))
+    Ok(report)
 }
 
 enum Finding {

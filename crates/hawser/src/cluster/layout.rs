@@ -22,26 +22,26 @@ const OWN_KEYS: [&str; 7] =
     ["id", "roles", "disks", "controllers", "listen.kafka", "listen.peer", "listen.http"];
 
 /// What is left out is as it was, or else the default.
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct Wishes {
     /// [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
-    brokers: Option<u32>,
+    pub brokers: Option<u32>,
     /// Disks on each broker [default: 2]
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=256))]
-    disks: Option<u32>,
+    pub disks: Option<u32>,
     /// [default: 3]
     #[arg(long, value_name = "C", value_parser = clap::value_parser!(u32).range(1..=9))]
-    controllers: Option<u32>,
+    pub controllers: Option<u32>,
     /// Deal the brokers out to this many racks [default: none]
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
-    racks: Option<u32>,
+    pub racks: Option<u32>,
     /// The first broker's Kafka port; each node takes up to three from here on [default: 9092]
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u32).range(1..=65535))]
-    base_port: Option<u32>,
+    pub base_port: Option<u32>,
     /// Give every node this setting; see docs/configuration.md
     #[arg(long, value_name = "KEY=VALUE")]
-    set: Vec<Override>,
+    pub set: Vec<Override>,
 }
 
 #[derive(Clone, Copy)]

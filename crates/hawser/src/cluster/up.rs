@@ -63,15 +63,15 @@ pub fn run(Arguments { detach, dir, wishes }: &Arguments) -> Result<()> {
     launch.watch()
 }
 
-struct Launch {
-    manifest: Manifest,
+pub struct Launch {
+    pub manifest: Manifest,
     /// In the order of the manifest.
     children: Vec<Child>,
     interrupted: Arc<AtomicBool>,
 }
 
 impl Launch {
-    fn new(manifest: Manifest) -> Result<Self> {
+    pub fn new(manifest: Manifest) -> Result<Self> {
         let interrupted = Arc::new(AtomicBool::new(false));
         for signal in [SIGINT, SIGTERM, SIGHUP] {
             signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
@@ -79,7 +79,7 @@ impl Launch {
         Ok(Self { manifest, children: Vec::new(), interrupted })
     }
 
-    fn start(&mut self, dir: &Path) -> Result<()> {
+    pub fn start(&mut self, dir: &Path) -> Result<()> {
         // Written first too, so that `down` finds the nodes even if we are killed halfway.
         self.manifest.write(dir)?;
         // From the end, so that the controllers are there when the brokers look for them.
@@ -115,7 +115,7 @@ impl Launch {
                 }
             }
             let Some(slow) = waiting.first() else { return Ok(()) };
-            ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+            self.check_for_interruption()?;
             if start.elapsed() > START_TIMEOUT {
                 bail!(
                     "broker {} is not ready after {START_TIMEOUT:?}. {}",
@@ -131,7 +131,30 @@ impl Launch {
         }
     }
 
-    fn abandon(&mut self) {
+    pub fn check_for_interruption(&self) -> Result<()> {
+        ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+        Ok(())
+    }
+
+    /// With SIGKILL.
+    pub fn kill(&mut self, id: u32) -> Result<()> {
+        let index = self.index_of(id)?;
+        self.children[index].kill()?;
+        Ok(self.children[index].wait().map(drop)?)
+    }
+
+    pub fn start_again(&mut self, id: u32) -> Result<()> {
+        let index = self.index_of(id)?;
+        self.children[index] = spawn(&self.manifest.nodes[index])?;
+        self.manifest.nodes[index].pid = self.children[index].id();
+        Ok(())
+    }
+
+    fn index_of(&self, id: u32) -> Result<usize> {
+        self.manifest.nodes.iter().position(|node| node.id == id).context("there is no such node")
+    }
+
+    pub fn abandon(&mut self) {
         for child in &mut self.children {
             // Both fail only if it has gone already.
             let _ = child.kill().and_then(|()| child.wait());
@@ -184,6 +207,6 @@ fn announce(manifest: &Manifest, dir: &Path) {
     let first: Vec<_> = manifest.bootstrap.split(',').take(3).collect();
     println!("Hawser is up, with {brokers} brokers and {controllers} controllers.");
     println!("  Kafka clients  {}", first.join(","));
-    println!("  Metrics        http://{}/metrics", manifest.nodes[0].http);
+    println!("  Console        http://{}/", manifest.nodes[0].http);
     println!("  Data and logs  {}", dir.display());
 }

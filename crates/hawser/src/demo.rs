@@ -1,0 +1,85 @@
+//! `hawser demo`: a real cluster and a small fleet, through three kinds of trouble.
+//!
+//! # Invariant
+//!
+//! It claims only what it has checked, by reading back as any client would. However it ends, short
+//! of being killed, it leaves no process and no file behind.
+
+mod fleet;
+mod reader;
+mod scan;
+mod stage;
+mod troubles;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
+use indicatif::HumanCount;
+
+use self::fleet::{Fleet, SCANS_PER_SECOND, TRUCKS};
+use self::reader::{Billing, Reader};
+use self::scan::{PARTITIONS, TOPIC};
+use self::stage::{BROKERS, DISKS, Stage};
+use crate::remote::Target;
+use crate::verify;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How long to linger over each scene
+    #[arg(long, default_value = "8s", value_parser = humantime::parse_duration)]
+    pause: Duration,
+    /// The first of the 27 ports that it uses [default: the first that are free, from 9292 on]
+    #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+}
+
+pub fn run(&Arguments { pause, base_port }: &Arguments) -> Result<()> {
+    println!(
+        "Starting {BROKERS} brokers with {DISKS} disks each, and 3 controllers, as 9 processes."
+    );
+    let mut stage = Stage::set_up(base_port, pause)?;
+    create_topic(&stage.target)?;
+    let (fleet, billing) = (Fleet::start(&stage.target), Billing::start(&stage.target));
+    stage.invite();
+
+    stage.scene(&format!("{TRUCKS} trucks send {} scans a second", HumanCount(SCANS_PER_SECOND)));
+    stage.say("Each is acknowledged only when every copy that is in sync has it on disk.");
+    stage.say("The group `billing` reads them as they come.");
+    stage.wait_for("every truck to write", |_| fleet.is_under_way())?;
+    stage.linger()?;
+    stage.report_on(&fleet);
+
+    for trouble in [troubles::lose_a_disk, troubles::lose_a_broker, troubles::move_a_busy_copy] {
+        trouble(&mut stage)?;
+        stage.linger()?;
+        stage.report_on(&fleet);
+    }
+    prove(&stage, fleet, billing)
+}
+
+fn create_topic(target: &Target) -> Result<()> {
+    let layout = Layout::Counts { partitions: Some(PARTITIONS), copies: None };
+    let topics = vec![NewTopic { name: TOPIC.to_owned(), layout, settings: [].into() }];
+    let reply = target.ask(&Request::CreateTopics { topics, validate_only: false })?;
+    let is_created = matches!(&reply, Reply::Created(all) if all.iter().all(Result::is_ok));
+    ensure!(is_created, "cannot create the topic: {reply:?}");
+    Ok(())
+}
+
+fn prove(stage: &Stage, fleet: Fleet, billing: Billing) -> Result<()> {
+    stage.scene("The count");
+    let sent = fleet.stop()?;
+    let total = HumanCount(sent.iter().sum());
+    stage.say(&format!("The trucks were told that {total} scans are safe."));
+
+    billing.finish()?.check_against(&sent)?;
+    stage.say(&format!(
+        "`billing` read {total} as they came: none missing, repeated or out of order."
+    ));
+    Reader::read_all(&stage.target)?.check_against(&sent)?;
+    stage.say(&format!("A new reader found the same {total}, from the start, byte for byte."));
+    stage.say(&verify::insist(&stage.target, TOPIC)?);
+    println!("\nEvery scan arrived exactly once.");
+    Ok(())
+}

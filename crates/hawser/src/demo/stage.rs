@@ -1,0 +1,128 @@
+//! The demo's cluster, and its narration.
+//!
+//! # Invariant
+//!
+//! Every wait gives way to Ctrl-C, and dropping the stage ends every node and deletes its data.
+
+use std::io::IsTerminal;
+use std::net::{Ipv4Addr, TcpListener};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use hawser_protocol::peer::admin::Status;
+use indicatif::HumanCount;
+use tempfile::TempDir;
+
+use super::fleet::Fleet;
+use crate::cluster::{Launch, Wishes, lay_out};
+use crate::remote::Target;
+
+pub const BROKERS: u32 = 6;
+pub const DISKS: u32 = 3;
+const RACKS: u32 = 3;
+const PORTS: u16 = 27;
+const FIRST_PORT_TRIED: u16 = 9292;
+const SETTINGS: [&str; 3] =
+    ["cluster=demo", "testing.fault_injection=true", "controller.leadership_return_delay=3s"];
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Running out of this means stuck, and not slow.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// How long a person is given to open the console, unless they say that they are ready.
+const INVITATION: Duration = Duration::from_secs(30);
+
+pub struct Stage {
+    pub launch: Launch,
+    pub target: Arc<Target>,
+    pub pause: Duration,
+    _folder: TempDir,
+}
+
+impl Stage {
+    pub fn set_up(base_port: Option<u16>, pause: Duration) -> Result<Self> {
+        let folder =
+            TempDir::with_prefix("hawser-demo-").context("cannot make a temporary folder")?;
+        let wishes = Wishes {
+            brokers: Some(BROKERS),
+            disks: Some(DISKS),
+            racks: Some(RACKS),
+            base_port: Some(base_port.or_else(free_ports).context("no ports are free")?.into()),
+            set: SETTINGS.iter().map(|it| it.parse().expect("it is well formed")).collect(),
+            ..Wishes::default()
+        };
+        let launch = Launch::new(lay_out(folder.path(), &wishes, None)?)?;
+        let (target, dir) = (Target::at(&launch.manifest.bootstrap), folder.path().to_owned());
+        let mut stage = Self { launch, target: Arc::new(target), pause, _folder: folder };
+        stage.launch.start(&dir)?;
+        Ok(stage)
+    }
+
+    /// The console is a controller's, which no scene harms.
+    pub fn invite(&self) {
+        let manifest = &self.launch.manifest;
+        let host = manifest.controllers().next().expect("a cluster has controllers");
+        println!("\n    Watch it at    http://{}/", host.http);
+        println!("    Kafka clients  {}", manifest.bootstrap.split(',').next().unwrap_or_default());
+        if !std::io::stdin().is_terminal() {
+            return;
+        }
+        println!("\nOpen the console, and press Enter. Otherwise it begins in {INVITATION:?}.");
+        let (pressed, enter) = mpsc::channel();
+        std::thread::spawn(move || pressed.send(std::io::stdin().lines().next()));
+        let began = Instant::now();
+        while began.elapsed() < INVITATION && self.launch.check_for_interruption().is_ok() {
+            if enter.recv_timeout(POLL_INTERVAL).is_ok() {
+                return;
+            }
+        }
+    }
+
+    pub fn scene(&self, title: &str) {
+        println!("\n{title}");
+    }
+
+    pub fn say(&self, line: &str) {
+        println!("    {line}");
+    }
+
+    pub fn report_on(&self, fleet: &Fleet) {
+        let (scans, wait) = fleet.take_figures();
+        let (scans, wait) = (HumanCount(scans), wait.as_millis());
+        self.say(&format!("{scans} scans were acknowledged; the longest wait was {wait} ms."));
+    }
+
+    pub fn linger(&self) -> Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < self.pause {
+            self.launch.check_for_interruption()?;
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Returns the status in which it first held. `what` completes "gave up waiting for ...".
+    pub fn wait_for(&self, what: &str, mut holds: impl FnMut(&Status) -> bool) -> Result<Status> {
+        let began = Instant::now();
+        loop {
+            self.launch.check_for_interruption()?;
+            if let Some(status) = self.target.status().ok().filter(&mut holds) {
+                return Ok(status);
+            }
+            anyhow::ensure!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+}
+
+impl Drop for Stage {
+    fn drop(&mut self) {
+        self.launch.abandon();
+    }
+}
+
+fn free_ports() -> Option<u16> {
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    (FIRST_PORT_TRIED..u16::MAX - PORTS)
+        .step_by(100)
+        .find(|&base| (base..base + PORTS).all(is_free))
+}
