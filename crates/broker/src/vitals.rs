@@ -67,10 +67,13 @@ impl Waits {
         self.total += wait;
     }
 
-    /// Those that have been observed since `earlier` was copied from this.
+    /// Those that have been observed since `earlier` was copied from this. A disk that fails
+    /// starts its count again, which shows as none.
     pub fn since(&self, earlier: &Self) -> Self {
-        let counts = std::array::from_fn(|bucket| self.counts[bucket] - earlier.counts[bucket]);
-        Self { counts, total: self.total - earlier.total }
+        let counts = std::array::from_fn(|bucket| {
+            self.counts[bucket].saturating_sub(earlier.counts[bucket])
+        });
+        Self { counts, total: self.total.saturating_sub(earlier.total) }
     }
 
     pub fn mean(&self) -> Duration {
@@ -116,5 +119,17 @@ impl Broker {
             }
         }
         vitals
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_count_that_has_started_again_shows_no_waits() {
+        let mut before = Waits::default();
+        before.observe(Duration::from_millis(3));
+        assert_eq!(Waits::default().since(&before).mean(), Duration::ZERO);
     }
 }
