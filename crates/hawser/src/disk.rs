@@ -6,6 +6,7 @@ use anyhow::Result;
 use hawser_node::api::{self, DiskToOpen};
 
 use crate::http::Client;
+use crate::login::Login;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -16,11 +17,14 @@ pub enum Command {
         http: String,
         /// The disk's folder on the broker's machine
         path: PathBuf,
+        #[command(flatten)]
+        login: Login,
     },
 }
 
-pub fn run(Command::Open { http, path }: Command) -> Result<()> {
-    Client::new(&http).post::<()>(api::DISKS, &DiskToOpen { path: path.clone() })?;
+pub fn run(Command::Open { http, path, login }: Command) -> Result<()> {
+    Client::logging_in(&http, &login)?
+        .post::<()>(api::DISKS, &DiskToOpen { path: path.clone() })?;
     println!("Opened {}.", path.display());
     println!("If it is not in the broker's `disks` setting, add it before the next start.");
     Ok(())

@@ -5,6 +5,7 @@ use hawser_node::api::{self, Injection};
 use hawser_storage::fs::Fault;
 
 use crate::http::Client;
+use crate::login::Login;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,6 +17,8 @@ pub struct Arguments {
     disk: Option<usize>,
     #[command(subcommand)]
     kind: Kind,
+    #[command(flatten)]
+    login: Login,
 }
 
 /// Each lasts until the next, except where it says otherwise.
@@ -54,8 +57,8 @@ enum Kind {
     PowerCut,
 }
 
-pub fn run(Arguments { http, disk, kind }: Arguments) -> Result<()> {
-    let node = Client::new(&http);
+pub fn run(Arguments { http, disk, kind, login }: Arguments) -> Result<()> {
+    let node = Client::logging_in(&http, &login)?;
     let fault = match kind {
         Kind::Heal => Fault::Heal,
         Kind::Eio => Fault::Eio,

@@ -7,6 +7,7 @@ mod disk;
 mod fault;
 mod group;
 mod http;
+mod login;
 mod node;
 mod operate;
 mod produce;

@@ -5,6 +5,7 @@ mod connection;
 mod fetch;
 mod partitions;
 mod producer;
+mod sasl;
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
 
 use crate::http;
+use crate::login::Login;
 pub use brokers::Brokers;
 pub use connection::{Connection, Resource};
 pub use partitions::{Isolation, Offsets, Position};
@@ -35,6 +37,8 @@ pub struct Target {
     /// Print JSON, one value to a line
     #[arg(long, global = true)]
     pub json: bool,
+    #[command(flatten)]
+    login: Login,
 }
 
 impl Target {
@@ -44,7 +48,7 @@ impl Target {
     }
 
     fn connect(&self, address: &str) -> Result<Connection> {
-        Connection::open(address)
+        Connection::open(address, &self.login)
     }
 
     /// Tries each address in turn, so that a command outlives the broker that it began with.
@@ -67,7 +71,11 @@ impl Target {
         let request = metadata_request((!topics.is_empty()).then(|| named.collect()));
         let metadata = self.with_any_broker(|broker| broker.call(&request, METADATA_VERSION))?;
         if let Some(missing) = metadata.topics.iter().find(|topic| topic.error_code != 0) {
-            bail!("there is no topic '{}'; `hawser topic list` shows them", name_of(missing));
+            let name = name_of(missing);
+            if missing.error_code == ErrorCode::TopicAuthorizationFailed.code() {
+                bail!("this user has no right to the topic '{name}'");
+            }
+            bail!("there is no topic '{name}'; `hawser topic list` shows them");
         }
         Ok(metadata)
     }
@@ -93,7 +101,8 @@ impl Target {
 
     /// Puts a request to the active controller, once.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
-        http::Client::new(&self.with_any_broker(http_address)?).post(api::ADMIN, request)
+        http::Client::logging_in(&self.with_any_broker(http_address)?, &self.login)?
+            .post(api::ADMIN, request)
     }
 
     pub fn status(&self) -> Result<Status> {
@@ -145,5 +154,5 @@ fn metadata_request(topics: Option<Vec<MetadataRequestTopic>>) -> MetadataReques
 fn http_address(broker: &mut Connection) -> Result<String> {
     let id = broker.call(&metadata_request(Some(Vec::new())), METADATA_VERSION)?.controller_id;
     let port = broker.setting(Resource::Broker, &id.to_string(), "hawser.http.port")?;
-    Ok(join(&broker.host()?.to_string(), &port.context("that broker is not Hawser")?))
+    Ok(join(broker.host(), &port.context("that broker is not Hawser")?))
 }

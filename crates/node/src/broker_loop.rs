@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use hawser_access::Rights;
 use hawser_broker::{Broker, Effect, Event};
 use hawser_model::Map;
 use hawser_protocol::peer::admin;
@@ -14,6 +15,7 @@ use crate::clients::Outbox;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
 use crate::disks::Disks;
+use crate::gate::Gate;
 use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
@@ -29,6 +31,7 @@ pub struct BrokerLoop {
     pub inspector: Inspector<Broker>,
     pub disks: Arc<Disks>,
     pub peers: Arc<Peers>,
+    pub gate: Option<Arc<Gate>>,
     /// Told when clients may be let in.
     pub ready: Arc<Notify>,
     pub lifecycle: Lifecycle,
@@ -57,6 +60,7 @@ impl BrokerLoop {
             self.metrics.broker_step_microseconds.inc_by(took.as_micros() as u64);
 
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
+            self.gate.iter().for_each(|gate| gate.learn(broker.access()));
             effects.drain(..).for_each(|effect| self.carry_out(effect));
             self.answers.send();
             self.inspector.admit(&broker);
@@ -93,11 +97,11 @@ impl Questions {
     }
 
     /// `None` if no controller answered in time.
-    pub async fn ask(&self, request: admin::Request) -> Option<admin::Reply> {
+    pub async fn ask(&self, rights: Rights, request: admin::Request) -> Option<admin::Reply> {
         let (id, (sender, reply)) =
             (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         self.waiting.lock().insert(id, sender);
-        self.events.send(Event::Ask { id, rights: hawser_access::Rights::UNLIMITED, request });
+        self.events.send(Event::Ask { id, rights, request });
         reply.await.ok()
     }
 

@@ -36,6 +36,7 @@ use self::quotas::Limiter;
 use self::unread::Unread;
 use crate::config::ClientLimits;
 use crate::crew::Crew;
+use crate::gate::Gate;
 use crate::log_throttle::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -52,6 +53,7 @@ pub struct Clients {
     unread: Unread,
     decoder: Decoder,
     tls: Option<Arc<Tls>>,
+    gate: Option<Arc<Gate>>,
     events: Mailbox<Event>,
     /// A closed connection stays until the broker has answered all its requests.
     pipelines: RwLock<Map<ConnectionId, Arc<Pipeline>>>,
@@ -65,6 +67,7 @@ impl Clients {
         crew: Arc<Crew>,
         events: Mailbox<Event>,
         tls: Option<Arc<Tls>>,
+        gate: Option<Arc<Gate>>,
         metrics: Arc<Metrics>,
     ) -> anyhow::Result<Arc<Self>> {
         let (budget, decoder) = (Budget::new(&limits), Decoder::new()?);
@@ -78,6 +81,7 @@ impl Clients {
             limiter: Limiter::default(),
             decoder,
             tls,
+            gate,
             events,
             pipelines,
             metrics,

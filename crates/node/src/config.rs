@@ -6,6 +6,7 @@
 
 mod check;
 mod keys;
+mod security;
 mod source;
 mod value;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 use hawser_model::NodeId;
 use hawser_model::metadata::Address;
 
+pub use security::Security;
 pub use source::{Override, Source};
 
 #[derive(Clone, Debug, Default)]
@@ -29,6 +31,7 @@ pub struct Config {
     pub listen: Listen,
     pub advertise: Advertise,
     pub tls: TlsFiles,
+    pub security: Security,
     pub clients: ClientLimits,
     pub process: ProcessSettings,
     pub testing: Testing,
@@ -69,7 +72,7 @@ pub struct Advertise {
 pub struct TlsFiles {
     pub certificate: Option<PathBuf>,
     pub key: Option<PathBuf>,
-    /// With this, clients must show a certificate that it has signed.
+    /// With this, a client is known by a certificate that it has signed.
     pub client_ca: Option<PathBuf>,
     /// With this, links use TLS, and both ends must show a certificate that it has signed.
     pub peer_ca: Option<PathBuf>,

@@ -17,6 +17,7 @@ use crate::api::Phase;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
 use crate::disks::folders::Folders;
+use crate::gate::Gate;
 use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
@@ -35,6 +36,7 @@ pub struct ControllerLoop {
     pub events: Mailbox<Event>,
     pub inspector: Inspector<Controller>,
     pub peers: Arc<Peers>,
+    pub gate: Option<Arc<Gate>>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
 }
@@ -90,6 +92,7 @@ impl ControllerLoop {
                 stop_by = Some(now.instant + HAND_OVER_TIMEOUT);
             }
             let next = controller.step(now, events.drain(..), &mut effects);
+            self.gate.iter().for_each(|gate| gate.learn(controller.cluster().access()));
             effects.drain(..).for_each(|effect| self.carry_out(effect, writes));
             if controller.has_caught_up() && !std::mem::replace(&mut is_ready, true) {
                 self.lifecycle.advance(Role::Controller, Phase::Running);

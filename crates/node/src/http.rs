@@ -1,5 +1,9 @@
 //! The HTTP interface. It answers from the moment that the process starts.
 
+mod browsers;
+mod guard;
+mod listener;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,12 +11,14 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
+use hawser_access::Rights;
 use hawser_protocol::peer::admin;
 use hawser_storage::Owner;
 use hawser_storage::fs::Fault;
-use tokio::net::TcpListener;
 
+pub use self::guard::Guard;
+pub use self::listener::serve;
 use crate::api::{self, DiskToOpen, Health, Injection};
 use crate::broker_loop::Questions;
 use crate::disks::Disks;
@@ -42,18 +48,16 @@ type Refusal = (StatusCode, String);
 
 impl Http {
     /// Every POST must be of JSON, which a web page cannot send here without our consent.
-    pub async fn serve(self, console: Router, listener: TcpListener) {
-        let routes = Router::new()
+    pub fn routes(self) -> Router {
+        Router::new()
             .route(api::METRICS, get(metrics))
             .route(api::HEALTH, get(health))
             .route(api::READY, get(ready))
             .route(api::ADMIN, post(ask))
             .route(api::DISKS, post(open_disk))
             .route(api::FAULT, post(inject))
-            .route(api::POWER_CUT, post(cut_power));
-        axum::serve(listener, routes.with_state(Arc::new(self)).merge(console))
-            .await
-            .expect("it never ends");
+            .route(api::POWER_CUT, post(cut_power))
+            .with_state(Arc::new(self))
     }
 
     fn broker(&self) -> Result<&(Arc<Questions>, Arc<Disks>), Refusal> {
@@ -95,11 +99,15 @@ async fn ready(node: Node) -> (StatusCode, Json<Health>) {
 
 async fn ask(
     State(node): Node,
+    Extension(rights): Extension<Rights>,
     Json(request): Json<admin::Request>,
 ) -> Result<Json<admin::Reply>, Refusal> {
     let silence = "no controller answered in time; the request may or may not have taken effect";
-    let reply = node.broker()?.0.ask(request).await;
-    reply.map(Json).ok_or_else(|| (StatusCode::SERVICE_UNAVAILABLE, silence.to_owned()))
+    match node.broker()?.0.ask(rights, request).await {
+        Some(admin::Reply::Forbidden(why)) => Err(guard::forbid(why.message)),
+        Some(reply) => Ok(Json(reply)),
+        None => Err((StatusCode::SERVICE_UNAVAILABLE, silence.to_owned())),
+    }
 }
 
 async fn open_disk(State(node): Node, Json(disk): Json<DiskToOpen>) -> Result<Json<()>, Refusal> {

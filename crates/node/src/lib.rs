@@ -10,6 +10,7 @@
 //! | `bulk` | the backfill links |
 //! | `survey`, `log` | questions between nodes for the console and metrics; the text log |
 //! | `decode` | requests that are too costly to check among other clients' |
+//! | `helper` | the hashing of passwords, and other rare work that blocks |
 //! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |
 //! | `journal-N`, `upkeep-N`, `reads-N` | the lanes of disk N |
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
@@ -23,6 +24,7 @@ mod console;
 mod controller_loop;
 mod crew;
 mod disks;
+mod gate;
 mod http;
 mod inspector;
 mod lifecycle;
@@ -40,3 +42,4 @@ mod threads;
 mod tls;
 
 pub use node::run;
+pub use tls::crypto_provider;

@@ -55,6 +55,10 @@ metrics! {
     client_connections_evicted: Counter,
     /// TLS handshakes that a client got wrong, or that showed no good certificate.
     client_handshakes_failed: Counter,
+    /// Logins that failed, on the Kafka port or over HTTP.
+    logins_refused: Counter,
+    /// Links from other nodes that were refused.
+    peer_links_refused: Counter,
     /// Requests read from clients.
     client_requests: Counter,
     /// Requests that were decoded on a thread apart.

@@ -24,7 +24,8 @@ use crate::controller_loop::ControllerLoop;
 use crate::crew::Crew;
 use crate::disks::Disks;
 use crate::disks::folders::{self, Folders};
-use crate::http::Http;
+use crate::gate::{self, Gate};
+use crate::http::{self, Guard, Http};
 use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
@@ -67,6 +68,7 @@ struct Node<'a> {
     folders: Arc<Folders>,
     peers: Arc<Peers>,
     tls: Option<Arc<Tls>>,
+    gate: Option<Arc<Gate>>,
     lifecycle: Lifecycle,
     metrics: Arc<Metrics>,
 }
@@ -85,7 +87,7 @@ impl<'a> Node<'a> {
         let kafka_port = kafka_port.transpose()?;
         let threads = is_broker.then(|| BrokerThreads::start(&config.process)).transpose()?;
 
-        let node = Self::new(config, threads.as_ref(), Tls::start(&config.tls)?)?;
+        let node = Self::new(config, threads.as_ref(), Tls::start(config)?)?;
         node.folders.vet(&node.owner)?;
         tokio::spawn(Arc::clone(&node.peers).accept(peer_port.open()?));
         node.start_controller()?;
@@ -102,7 +104,8 @@ impl<'a> Node<'a> {
             broker: broker.transpose()?,
             surveyor,
         };
-        tokio::spawn(http.serve(console, http_listener));
+        let routes = Guard::new(config, node.gate.clone()).around(http.routes().merge(console));
+        tokio::spawn(http::serve(http_listener, routes, node.tls.clone()));
         Ok(node)
     }
 
@@ -134,7 +137,15 @@ impl<'a> Node<'a> {
             config,
             owner: Owner { cluster: config.cluster.clone(), node: config.id },
             folders: Folders::new(config),
-            peers: Peers::new(config, roles.clone(), links, tls.clone(), Arc::clone(&metrics)),
+            peers: Peers::new(
+                config,
+                roles.clone(),
+                links,
+                tls.clone(),
+                gate::node_secret(config)?,
+                Arc::clone(&metrics),
+            ),
+            gate: Gate::start(config, Arc::clone(&metrics))?,
             lifecycle: Lifecycle::new(config),
             roles,
             machines,
@@ -158,6 +169,7 @@ impl<'a> Node<'a> {
             events,
             inspector: self.machines.controller.clone().context("the node is not a controller")?,
             peers: Arc::clone(&self.peers),
+            gate: self.gate.clone(),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
         };
@@ -174,8 +186,14 @@ impl<'a> Node<'a> {
         let events = self.roles.broker.clone().context("the node is not a broker")?;
         let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
         let crew = &threads.broker;
-        let clients =
-            Clients::new(limits, Arc::clone(crew), events.clone(), self.tls.clone(), metrics)?;
+        let clients = Clients::new(
+            limits,
+            Arc::clone(crew),
+            events.clone(),
+            self.tls.clone(),
+            self.gate.clone(),
+            metrics,
+        )?;
         let broker = BrokerLoop {
             pace: Pace::new(self.config.process.round_interval),
             answers: Outbox::new(Arc::clone(&clients)),
@@ -183,6 +201,7 @@ impl<'a> Node<'a> {
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
             disks: self.open_disks(&events)?,
             peers: Arc::clone(&self.peers),
+            gate: self.gate.clone(),
             ready: self.admit_when_ready(clients, port, open_files),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
@@ -291,7 +310,7 @@ fn broker_config(config: &Config) -> hawser_broker::Config {
         peer: config.advertised_peer().clone(),
         http_port: config.listen.http.port,
         controllers: config.voters(),
-        security: Default::default(),
+        security: config.broker_security(),
         settings: config.broker.clone(),
     }
 }

@@ -8,11 +8,13 @@
 
 mod inbound;
 mod outbound;
+mod proof;
 mod unsent;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use hawser_access::NodeSecret;
 use hawser_model::metadata::Address;
 use hawser_model::{Map, NodeId};
 use hawser_protocol::peer::{Channel, Hello, Message, survey};
@@ -56,6 +58,7 @@ pub struct Peers {
     roles: Roles,
     threads: Threads,
     tls: Option<Arc<Tls>>,
+    secret: Option<NodeSecret>,
     metrics: Arc<Metrics>,
     broadcasts: Broadcasts,
     refusals: LogThrottle,
@@ -79,6 +82,7 @@ impl Peers {
         roles: Roles,
         threads: Threads,
         tls: Option<Arc<Tls>>,
+        secret: Option<NodeSecret>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         let known = config.controllers.iter().map(|voter| (voter.id, Peer::at(&voter.address)));
@@ -90,6 +94,7 @@ impl Peers {
             roles,
             threads,
             tls: tls.filter(|tls| tls.covers_peers()),
+            secret,
             metrics,
             broadcasts: Broadcasts::default(),
             refusals: LogThrottle::default(),

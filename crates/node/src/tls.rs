@@ -12,16 +12,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
+use tokio::io::BufReader;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
+use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use crate::config::TlsFiles;
+use crate::config::{Config, TlsFiles};
 use crate::socket::Socket;
 use crate::threads;
 
@@ -36,7 +38,16 @@ pub struct Tls {
 
 struct Credentials {
     clients: TlsAcceptor,
+    /// Insists on no certificate, since some paths are open to all.
+    visitors: TlsAcceptor,
     peers: Option<(TlsAcceptor, TlsConnector)>,
+}
+
+/// What the other ways of authenticating leave to certificates.
+#[derive(Clone, Copy)]
+struct Alternatives {
+    passwords: bool,
+    node_secret: bool,
 }
 
 /// What the files hold.
@@ -50,15 +61,20 @@ struct Pems {
 
 impl Tls {
     /// `None` if the configuration does not ask for TLS.
-    pub fn start(files: &TlsFiles) -> Result<Option<Arc<Self>>> {
+    pub fn start(Config { tls: files, security, .. }: &Config) -> Result<Option<Arc<Self>>> {
         if files.certificate.is_none() {
             return Ok(None);
         }
+        let alternatives = Alternatives {
+            passwords: !security.sasl.is_empty(),
+            node_secret: security.node_secret_file.is_some(),
+        };
         let pems = Pems::read(files)?;
-        let current = RwLock::new(pems.credentials()?);
+        let current = RwLock::new(pems.credentials(alternatives)?);
         let tls = Arc::new(Self { current, handshakes: threads::spawn_event_loop("handshakes")? });
         let (reloaded, files) = (Arc::clone(&tls), files.clone());
-        threads::spawn_small("certificates".to_owned(), move || reloaded.reload(&files, pems))?;
+        let reload = move || reloaded.reload(&files, pems, alternatives);
+        threads::spawn_small("certificates".to_owned(), reload)?;
         Ok(Some(tls))
     }
 
@@ -68,6 +84,14 @@ impl Tls {
 
     pub async fn accept_client(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {
         let acceptor = self.current.read().clients.clone();
+        self.handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream))).await??
+    }
+
+    pub async fn accept_visitor(
+        &self,
+        stream: BufReader<Socket>,
+    ) -> io::Result<server::TlsStream<BufReader<Socket>>> {
+        let acceptor = self.current.read().visitors.clone();
         self.handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream))).await??
     }
 
@@ -89,7 +113,7 @@ impl Tls {
         self.current.read().peers.clone().expect("links ask only if they are covered")
     }
 
-    fn reload(&self, files: &TlsFiles, loaded: Pems) {
+    fn reload(&self, files: &TlsFiles, loaded: Pems, alternatives: Alternatives) {
         let mut seen = Some(loaded);
         loop {
             std::thread::sleep(RELOAD_INTERVAL);
@@ -98,7 +122,7 @@ impl Tls {
                 continue;
             }
             seen = None;
-            match pems.and_then(|pems| seen.insert(pems).credentials()) {
+            match pems.and_then(|pems| seen.insert(pems).credentials(alternatives)) {
                 Ok(credentials) => {
                     *self.current.write() = credentials;
                     tracing::info!("reloaded the TLS files");
@@ -125,26 +149,40 @@ impl Pems {
         })
     }
 
-    fn credentials(&self) -> Result<Credentials> {
-        let client_ca = self.client_ca.as_deref().map(|pem| roots("tls.client_ca", pem));
-        let clients = self.acceptor(client_ca.transpose()?)?;
-        let peers = self.peer_ca.as_deref().map(|pem| {
-            let roots = roots("tls.peer_ca", pem)?;
-            anyhow::Ok((self.acceptor(Some(Arc::clone(&roots)))?, self.connector(roots)?))
+    fn credentials(&self, alternatives: Alternatives) -> Result<Credentials> {
+        let client_ca =
+            self.client_ca.as_deref().map(|pem| roots("tls.client_ca", pem)).transpose()?;
+        let peer_ca = self.peer_ca.as_deref().map(|pem| roots("tls.peer_ca", pem)).transpose()?;
+        if let Some((clients, peers)) = client_ca.as_ref().zip(peer_ca.as_ref()) {
+            ensure!(
+                alternatives.node_secret
+                    || !clients.roots.iter().any(|it| peers.roots.contains(it)),
+                "setting `tls.peer_ca`: clients could join as nodes, since it shares an authority with \
+                 tls.client_ca; give nodes their own, or set security.node_secret_file too"
+            );
+        }
+        let clients = self.acceptor(client_ca.clone(), !alternatives.passwords)?;
+        let peers = peer_ca.map(|roots| {
+            anyhow::Ok((self.acceptor(Some(Arc::clone(&roots)), true)?, self.connector(roots)?))
         });
-        Ok(Credentials { clients, peers: peers.transpose()? })
+        Ok(Credentials {
+            clients,
+            visitors: self.acceptor(client_ca, false)?,
+            peers: peers.transpose()?,
+        })
     }
 
-    /// With `roots`, the other end must show a certificate that one of them has signed.
-    fn acceptor(&self, roots: Option<Arc<RootCertStore>>) -> Result<TlsAcceptor> {
-        let verifier = match roots {
-            Some(roots) => {
-                WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?
-            }
+    /// With `roots`, the other end is asked for a certificate, which one of them must have signed.
+    fn acceptor(&self, roots: Option<Arc<RootCertStore>>, insists: bool) -> Result<TlsAcceptor> {
+        let verifier = match roots
+            .map(|it| WebPkiClientVerifier::builder_with_provider(it, crypto_provider()))
+        {
+            Some(verifier) if insists => verifier.build()?,
+            Some(verifier) => verifier.allow_unauthenticated().build()?,
             None => WebPkiClientVerifier::no_client_auth(),
         };
         let (chain, key) = self.identity()?;
-        let config = ServerConfig::builder_with_provider(provider())
+        let config = ServerConfig::builder_with_provider(crypto_provider())
             .with_safe_default_protocol_versions()?;
         let config = config.with_client_cert_verifier(verifier).with_single_cert(chain, key);
         Ok(Arc::new(config.context("setting `tls.key`: give the key of tls.certificate")?).into())
@@ -152,7 +190,7 @@ impl Pems {
 
     fn connector(&self, roots: Arc<RootCertStore>) -> Result<TlsConnector> {
         let (chain, key) = self.identity()?;
-        let config = ClientConfig::builder_with_provider(provider())
+        let config = ClientConfig::builder_with_provider(crypto_provider())
             .with_safe_default_protocol_versions()?;
         Ok(Arc::new(config.with_root_certificates(roots).with_client_auth_cert(chain, key)?).into())
     }
@@ -166,8 +204,20 @@ impl Pems {
     }
 }
 
+/// The one that the other end has shown, and the handshake has verified.
+pub fn certificate_of<S>(stream: &server::TlsStream<S>) -> Option<Vec<u8>> {
+    Some(stream.get_ref().1.peer_certificates()?.first()?.to_vec())
+}
+
+pub fn names_host(certificate: &[u8], host: &str) -> bool {
+    let certificate = CertificateDer::from(certificate);
+    let parsed =
+        ParsedCertificate::try_from(&certificate).ok().zip(ServerName::try_from(host).ok());
+    parsed.is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
+}
+
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but is far lighter to build")]
-fn provider() -> Arc<CryptoProvider> {
+pub fn crypto_provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }
 

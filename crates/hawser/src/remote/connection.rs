@@ -1,7 +1,7 @@
 //! A blocking connection to one broker, for one request at a time.
 
 use std::io::{Read, Write};
-use std::net::{IpAddr, TcpStream, ToSocketAddrs};
+use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +9,9 @@ use bytes::BytesMut;
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::messages::DescribeConfigsRequest;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
+use rustls::StreamOwned;
+
+use crate::login::Login;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,11 +26,17 @@ pub enum Resource {
 
 pub struct Connection {
     address: String,
-    socket: TcpStream,
+    socket: Box<dyn Stream>,
+    has_answered: bool,
 }
 
+/// With or without TLS.
+trait Stream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Stream for T {}
+
 impl Connection {
-    pub fn open(address: &str) -> Result<Self> {
+    pub fn open(address: &str, login: &Login) -> Result<Self> {
         let connect = || -> Result<TcpStream> {
             let found = address.to_socket_addrs()?.next().context("the name has no address")?;
             let socket = TcpStream::connect_timeout(&found, CONNECT_TIMEOUT)?;
@@ -36,16 +45,28 @@ impl Connection {
             Ok(socket)
         };
         let advice = || format!("no broker answers at {address}; name another with --bootstrap");
-        Ok(Self { address: address.to_owned(), socket: connect().with_context(advice)? })
+        let socket = connect().with_context(advice)?;
+        let socket: Box<dyn Stream> = match login.tls.read()? {
+            Some(tls) => Box::new(StreamOwned::new(tls.for_kafka(host_of(address))?, socket)),
+            None => Box::new(socket),
+        };
+        let mut connection = Self { address: address.to_owned(), socket, has_answered: false };
+        if let Some((user, password)) = login.credentials()? {
+            let outcome = connection.log_in(login.mechanism(), user, &password);
+            outcome.with_context(|| format!("cannot log in at {address}"))?;
+        }
+        Ok(connection)
     }
 
-    pub fn host(&self) -> Result<IpAddr> {
-        Ok(self.socket.peer_addr()?.ip())
+    pub fn host(&self) -> &str {
+        host_of(&self.address)
     }
 
     pub fn call<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
         let answer = self.exchange(request, version);
-        answer.with_context(|| format!("the broker at {} did not answer", self.address))
+        self.has_answered |= answer.is_ok();
+        let hint = if self.has_answered { "" } else { " (does it need --user, or --tls-ca?)" };
+        answer.with_context(|| format!("the broker at {} did not answer{hint}", self.address))
     }
 
     pub fn setting(&mut self, kind: Resource, name: &str, key: &str) -> Result<Option<String>> {
@@ -63,6 +84,7 @@ impl Connection {
         let mut buffer = BytesMut::new();
         client::encode_request(request, version, 0, &mut buffer)?;
         self.socket.write_all(&buffer.split())?;
+        self.socket.flush()?;
         let mut piece = vec![0; READ_BYTES];
         loop {
             if let Some(frame) = client::split_response(&mut buffer) {
@@ -73,4 +95,8 @@ impl Connection {
             buffer.extend_from_slice(&piece[..length]);
         }
     }
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }

@@ -80,6 +80,11 @@ fn java_offsets(cluster: &Cluster, trusted: &Authority, identity: &str) -> Resul
 fn only_holders_of_our_certificates_are_served_as_clients_or_as_nodes() -> Result<()> {
     let (ours, foreign) = (Authority::new()?, Authority::new()?);
     let shape = with_identity(Cluster::builder(), &ours.issue("node")?);
+    let secret = ours.dir.path().join("secret");
+    fs::write(&secret, "sixteen or more bytes")?;
+    let shape = shape
+        .set("security.node_secret_file", secret.display())
+        .set("security.super_users", "CN=rcgen self signed cert");
     let mut cluster =
         shape.set("tls.client_ca", ours.root()).set("tls.peer_ca", ours.root()).start()?;
     let (friend, stranger) = (ours.issue("client")?, foreign.issue("stranger")?);

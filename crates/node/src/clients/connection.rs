@@ -18,7 +18,7 @@ use super::frames::{End, Frames};
 use super::pipeline::Pipeline;
 use super::quotas::Meter;
 use crate::socket::Socket;
-use crate::tls::Tls;
+use crate::tls::{self, Tls};
 
 /// Answers that are ready together are written together, up to this much.
 const WRITE_BYTES: usize = 64 << 10;
@@ -42,7 +42,7 @@ impl Connection<'_> {
         match &self.clients.tls {
             Some(tls) => Box::pin(self.serve_securely(tls, stream)).await,
             None => {
-                let Some(user) = self.log_in(&mut &stream).await else { return };
+                let Some(user) = self.log_in(&mut &stream, None).await else { return };
                 self.converse(user, &stream, &stream).await;
             }
         }
@@ -51,7 +51,8 @@ impl Connection<'_> {
     async fn serve_securely(&self, tls: &Tls, stream: Socket) {
         match tls.accept_client(stream).await {
             Ok(mut stream) => {
-                let Some(user) = self.log_in(&mut stream).await else { return };
+                let certificate = tls::certificate_of(&stream);
+                let Some(user) = self.log_in(&mut stream, certificate).await else { return };
                 let (input, output) = tokio::io::split(stream);
                 self.converse(user, input, output).await;
             }
@@ -192,7 +193,7 @@ impl Connection<'_> {
         self.complain(reason);
     }
 
-    fn complain(&self, reason: impl Display) {
+    pub fn complain(&self, reason: impl Display) {
         if self.clients.complaints.allows() {
             tracing::info!(client = %self.client, "closing a connection: {reason}");
         }

@@ -1,16 +1,188 @@
 //! Finds out who a client is, before any request of its reaches the broker.
+//!
+//! # Invariant
+//!
+//! Until it has logged in, a client can ask only which requests there are, and can make the node
+//! keep only a few kilobytes, for a few seconds. Nothing is read beyond the end of its login.
 
-use hawser_access::User;
-use tokio::io::{AsyncRead, AsyncWrite};
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use hawser_access::sasl::{Mechanism, Step};
+use hawser_access::{Refused, User};
+use hawser_protocol::kafka::messages::{ApiKey, SaslAuthenticateResponse, SaslHandshakeResponse};
+use hawser_protocol::kafka::{ErrorCode, Header, Request, RequestBody, Response, api_versions};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
 
 use super::connection::Connection;
+use crate::gate::Gate;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_FRAME_BYTES: u32 = 8 << 10;
+const EXPECTED: [ApiKey; 3] =
+    [ApiKey::ApiVersions, ApiKey::SaslHandshake, ApiKey::SaslAuthenticate];
+const REFUSAL: &str = "Authentication failed: wrong user name or password";
 
 impl Connection<'_> {
-    /// `None` if the connection must close. Reads nothing beyond the last request of the login.
+    /// `None` if the connection must close.
     pub async fn log_in(
         &self,
-        _stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        certificate: Option<Vec<u8>>,
     ) -> Option<User> {
-        Some(User::anonymous())
+        let Some(gate) = &self.clients.gate else { return Some(User::anonymous()) };
+        let outcome = match certificate {
+            Some(certificate) => gate.certified(&certificate).ok_or(Failure::Nameless),
+            None => {
+                let login = Login { stream, gate, client: self.client, is_bare: false };
+                Box::pin(timeout(TIMEOUT, login.run())).await.unwrap_or(Err(Failure::TooSlow))
+            }
+        };
+        match &outcome {
+            Ok(_) | Err(Failure::Closed(_) | Failure::Refused) => {}
+            Err(failure) => {
+                self.clients.metrics.logins_refused.inc();
+                self.complain(failure);
+            }
+        }
+        outcome.ok()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Closed(#[from] io::Error),
+    #[error("its login was refused")]
+    Refused,
+    #[error("it did not begin with a SASL login; check its security.protocol")]
+    OutOfTurn,
+    #[error("it asked for a mechanism that is not in security.sasl")]
+    Mechanism,
+    #[error("it did not log in within {TIMEOUT:?}")]
+    TooSlow,
+    #[error("its certificate has no subject to name it by")]
+    Nameless,
+}
+
+struct Login<'a, S> {
+    stream: &'a mut S,
+    gate: &'a Arc<Gate>,
+    client: IpAddr,
+    /// After a SaslHandshake of version 0, messages have a length and no header.
+    is_bare: bool,
+}
+
+/// One of the mechanism's own messages, and the request that it came in.
+struct Message {
+    bytes: Bytes,
+    header: Option<Header>,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
+    async fn run(mut self) -> Result<User, Failure> {
+        let mechanism = self.agree_on_mechanism().await?;
+        let mut message = self.receive().await?;
+        let outcome = match self.gate.begin_login(mechanism, &message.bytes) {
+            Ok(Step::Challenge(challenge, proving)) => {
+                self.reply(&message, challenge).await?;
+                message = self.receive().await?;
+                proving.finish(&message.bytes)
+            }
+            Ok(Step::Check { name, password }) => {
+                self.gate.check_password(name, password).await.map(|user| (user, String::new()))
+            }
+            Err(why) => Err(why),
+        };
+        match outcome {
+            Ok((user, last_words)) => self.reply(&message, last_words).await.map(|()| user),
+            Err(why) => self.refuse(&message, &why).await.and(Err(Failure::Refused)),
+        }
+    }
+
+    async fn agree_on_mechanism(&mut self) -> Result<Mechanism, Failure> {
+        loop {
+            let Request { header, body } = self.read_request().await?;
+            let asked = match body {
+                RequestBody::SaslHandshake(asked) => asked,
+                RequestBody::ApiVersions(_) => {
+                    self.respond(&header, api_versions(header.version)).await?;
+                    continue;
+                }
+                _ => return Err(Failure::OutOfTurn),
+            };
+            let offered = &self.gate.mechanisms;
+            let chosen = Mechanism::named(&asked.mechanism).filter(|it| offered.contains(it));
+            let code = chosen.map_or(ErrorCode::UnsupportedSaslMechanism.code(), |_| 0);
+            let names = offered.iter().map(|mechanism| mechanism.name().into()).collect();
+            let response = SaslHandshakeResponse::default().with_mechanisms(names);
+            self.respond(&header, response.with_error_code(code)).await?;
+            self.is_bare = header.version == 0;
+            return chosen.ok_or(Failure::Mechanism);
+        }
+    }
+
+    async fn receive(&mut self) -> Result<Message, Failure> {
+        if self.is_bare {
+            return Ok(Message { bytes: self.read_frame().await?, header: None });
+        }
+        match self.read_request().await? {
+            Request { header, body: RequestBody::SaslAuthenticate(request) } => {
+                Ok(Message { bytes: request.auth_bytes, header: Some(header) })
+            }
+            _ => Err(Failure::OutOfTurn),
+        }
+    }
+
+    async fn reply(&mut self, to: &Message, words: String) -> Result<(), Failure> {
+        let Some(header) = &to.header else {
+            return self
+                .write(&[&(words.len() as u32).to_be_bytes(), words.as_bytes()].concat())
+                .await;
+        };
+        let response = SaslAuthenticateResponse::default().with_error_message(None);
+        self.respond(header, response.with_auth_bytes(words.into())).await
+    }
+
+    async fn refuse(&mut self, to: &Message, why: &Refused) -> Result<(), Failure> {
+        self.gate.note_refusal(self.client, why).await;
+        let Some(header) = &to.header else { return Ok(()) };
+        let response = SaslAuthenticateResponse::default()
+            .with_error_code(ErrorCode::SaslAuthenticationFailed.code())
+            .with_error_message(Some(REFUSAL.into()));
+        self.respond(header, response).await
+    }
+
+    async fn read_request(&mut self) -> Result<Request, Failure> {
+        let frame = self.read_frame().await?;
+        if !EXPECTED.iter().any(|&key| frame.starts_with(&(key as i16).to_be_bytes())) {
+            return Err(Failure::OutOfTurn);
+        }
+        Request::decode(frame).map_err(|_| Failure::OutOfTurn)
+    }
+
+    async fn read_frame(&mut self) -> Result<Bytes, Failure> {
+        let length = self.stream.read_u32().await?;
+        if length > MAX_FRAME_BYTES {
+            return Err(Failure::OutOfTurn);
+        }
+        let mut frame = vec![0; length as usize];
+        self.stream.read_exact(&mut frame).await?;
+        Ok(frame.into())
+    }
+
+    async fn respond(&mut self, to: &Header, response: impl Into<Response>) -> Result<(), Failure> {
+        let mut bytes = BytesMut::new();
+        response.into().encode(to, &mut bytes).map_err(io::Error::other)?;
+        self.write(&bytes).await
+    }
+
+    async fn write(&mut self, bytes: &[u8]) -> Result<(), Failure> {
+        self.stream.write_all(bytes).await?;
+        Ok(self.stream.flush().await?)
     }
 }

@@ -39,7 +39,7 @@ impl Rig {
         let (events, metrics) = (Mailbox::new(), Arc::new(Metrics::default()));
         let crew = Crew::new(Handle::current(), 2, Duration::ZERO);
         let clients =
-            Clients::new(limits, crew, events.clone(), None, Arc::clone(&metrics)).unwrap();
+            Clients::new(limits, crew, events.clone(), None, None, Arc::clone(&metrics)).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(Arc::clone(&clients).accept(listener, u64::MAX));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Address;
 
-use super::{BadSetting, Config, Role, TlsFiles};
+use super::{BadSetting, Config, Role, TlsFiles, security};
 
 const MAX_CLUSTER_NAME_BYTES: usize = 100;
 const MIN_REQUEST_BYTES: u32 = 1 << 10;
@@ -15,18 +15,19 @@ const MAX_BACKFILL_CHUNK_BYTES: u32 = 64 << 20;
 const MAX_NETWORK_THREADS: u32 = 64;
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(20);
 
-type Checked = Result<(), BadSetting>;
+pub type Checked = Result<(), BadSetting>;
 
 pub fn whole(config: &Config) -> Checked {
     identity(config)?;
     addresses(config)?;
     tls(&config.tls)?;
+    security::check(config)?;
     limits(config)?;
     times(config)?;
     config.controller.check().map_err(|mend| BadSetting::new("controller", mend))
 }
 
-fn require(holds: bool, key: &str, mend: &str) -> Checked {
+pub fn require(holds: bool, key: &str, mend: &str) -> Checked {
     if holds { Ok(()) } else { Err(BadSetting::new(key, mend)) }
 }
 

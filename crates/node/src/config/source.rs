@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use anyhow::Context;
 
-use super::{BadSetting, Config, TlsFiles, check, keys};
+use super::{BadSetting, Config, Security, TlsFiles, check, keys};
 
 const REQUIRED: [(&str, &str); 5] = [
     ("cluster", "cluster = \"billing\", the same on every node"),
@@ -60,8 +60,9 @@ impl Source {
             return Err(BadSetting::new(key, format!("it is missing; add, say, {example}")));
         }
         let TlsFiles { certificate, key, client_ca, peer_ca } = &mut config.tls;
-        let files = [certificate, key, client_ca, peer_ca].into_iter().flatten();
-        for path in config.disks.iter_mut().chain(files) {
+        let Security { admin_password_file, node_secret_file, .. } = &mut config.security;
+        let files = [certificate, key, client_ca, peer_ca, admin_password_file, node_secret_file];
+        for path in config.disks.iter_mut().chain(files.into_iter().flatten()) {
             *path = folder.join(&path).components().collect();
         }
         check::whole(&config).map(|()| config)

@@ -64,6 +64,22 @@ fn a_bad_setting_names_its_key_and_the_mend() {
 }
 
 #[test]
+fn a_port_beyond_loopback_asks_who_is_calling_unless_told_not_to() {
+    let (sasl, admin) = ("security.sasl=PLAIN", "security.admin_password_file=a");
+    let secret = "security.node_secret_file=s";
+    for key in ["listen.kafka", "listen.peer", "listen.http"] {
+        let exposed = &*format!("{key}=depot.example:9000");
+        check_refusal(&[exposed], key, "security.allow_unauthenticated");
+        with(&[exposed, "security.allow_unauthenticated=true"]).unwrap();
+        with(&[exposed, sasl, admin, secret]).unwrap();
+        assert_eq!(with(&[exposed, secret]).is_ok(), key == "listen.peer");
+    }
+    check_refusal(&[sasl, admin], "security.node_secret_file", "anyone could join");
+    check_refusal(&[sasl, secret], "security.admin_password_file", "the first right");
+    check_refusal(&[admin], "security.admin_password_file", "set security.sasl");
+}
+
+#[test]
 fn a_missing_setting_comes_with_an_example() {
     let refusal = Source::default().understand(Path::new("/")).unwrap_err();
     assert!(refusal.to_string().contains("cluster = \"billing\""), "{refusal}");

@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use hawser_access::sasl::Mechanism;
 use hawser_model::NodeId;
 use hawser_model::metadata::Address;
 
@@ -110,6 +111,7 @@ words! {
     tracing::Level: "error, warn, info, debug or trace", |word| word.parse().ok();
     NodeId: "a whole number from 0 to 2147483647", |word| NodeId::from_wire(word.parse().ok()?);
     Role: "\"broker\" or \"controller\"", role;
+    Mechanism: "\"SCRAM-SHA-256\", \"SCRAM-SHA-512\" or \"PLAIN\"", Mechanism::named;
     Address: "a host and a port, such as \"10.0.0.7:9092\" or \"[::1]:9092\"", address;
     Voter: "a controller's id and peer address, such as \"1001@10.0.0.7:9093\"", voter;
 }

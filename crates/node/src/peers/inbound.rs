@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! A message is delivered only if its sender meant it for this node of this cluster, whatever
-//! addresses have been mixed up.
+//! addresses have been mixed up, and has given every proof that the configuration asks for.
 
 use std::convert::Infallible;
 use std::io;
@@ -18,8 +18,9 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
-use super::{Peers, Stream};
+use super::{Peers, Stream, proof};
 use crate::socket::{self, Socket};
+use crate::tls;
 
 const TLS_ADVICE: &str = "its TLS handshake failed; set tls.peer_ca alike on every node";
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,6 +55,7 @@ impl Peers {
                 });
             }
             Ok(Err(error)) if !is_plain_disconnection(&error) => {
+                self.metrics.peer_links_refused.inc();
                 if self.refusals.allows() {
                     tracing::warn!(%from, "refusing a link: {error:#}");
                 }
@@ -63,13 +65,33 @@ impl Peers {
     }
 
     async fn open(&self, socket: Socket) -> Result<Link> {
-        let mut stream: Box<dyn Stream> = match &self.tls {
-            Some(tls) => Box::new(tls.accept_peer(socket).await.context(TLS_ADVICE)?),
-            None => Box::new(socket),
+        let (certificate, mut stream): (_, Box<dyn Stream>) = match &self.tls {
+            Some(tls) => {
+                let stream = tls.accept_peer(socket).await.context(TLS_ADVICE)?;
+                (tls::certificate_of(&stream), Box::new(stream))
+            }
+            None => (None, Box::new(socket)),
         };
+        if let Some(secret) = &self.secret {
+            proof::answer(&mut stream, secret, self.id).await?;
+        }
         let mut unread = BytesMut::new();
         let hello = self.read_hello(&mut stream, &mut unread).await?;
+        certificate.map_or(Ok(()), |certificate| self.check_name(&hello, &certificate))?;
         Ok(Link { hello, stream, unread })
+    }
+
+    /// So a certificate that is good for a broker's host cannot vote in a controller's name.
+    fn check_name(&self, Hello { node, address, .. }: &Hello, certificate: &[u8]) -> Result<()> {
+        let host = match self.voters.contains(node) {
+            true => self.known.lock()[node].address.borrow().host.clone(),
+            false => address.host.clone(),
+        };
+        ensure!(
+            tls::names_host(certificate, &host),
+            "node {node}'s certificate does not name {host}"
+        );
+        Ok(())
     }
 
     async fn read_hello(&self, stream: &mut impl Stream, unread: &mut BytesMut) -> Result<Hello> {

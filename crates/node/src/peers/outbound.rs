@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::unsent::Unsent;
-use super::{Peers, Stream};
+use super::{Peers, Stream, proof};
 use crate::mailbox::Mailbox;
 use crate::socket::Socket;
 
@@ -105,10 +105,14 @@ impl Link {
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
         let stream = Socket::new(stream);
-        match &self.peers.tls {
-            Some(tls) => Ok(Box::new(tls.connect_to_peer(&host, stream).await?)),
-            None => Ok(Box::new(stream)),
+        let mut stream: Box<dyn Stream> = match &self.peers.tls {
+            Some(tls) => Box::new(tls.connect_to_peer(&host, stream).await?),
+            None => Box::new(stream),
+        };
+        if let Some(secret) = &self.peers.secret {
+            timeout(SILENCE_TIMEOUT, proof::call(&mut stream, secret, self.to)).await??;
         }
+        Ok(stream)
     }
 
     fn note_unreachable(&mut self, error: &io::Error) {

@@ -26,6 +26,11 @@ struct Node {
 
 impl Node {
     async fn start(cluster: &str, id: NodeId) -> Self {
+        Self::knowing(None, cluster, id).await
+    }
+
+    async fn knowing(secret: Option<&str>, cluster: &str, id: NodeId) -> Self {
+        let secret = secret.map(|text| NodeSecret::new(&hawser_access::Secret::new(text)).unwrap());
         let (listener, address) = listen().await;
         let mut config = Config { cluster: cluster.to_owned(), id, ..Config::default() };
         config.listen.peer = address;
@@ -41,7 +46,7 @@ impl Node {
             live: Crew::of_one(here.clone()),
             bulk: here,
         };
-        let peers = Peers::new(&config, roles, threads, None, Arc::default());
+        let peers = Peers::new(&config, roles, threads, None, secret, Arc::default());
         tokio::spawn(Arc::clone(&peers).accept(listener));
         Self { peers, events, unseen: VecDeque::new() }
     }
@@ -154,6 +159,26 @@ async fn nothing_reaches_the_wrong_node_or_the_wrong_cluster() {
         a.say(B, "secret");
         stranger.expect_nothing().await;
     }
+}
+
+#[tokio::test]
+async fn a_node_without_the_secret_neither_speaks_nor_hears() {
+    const OURS: Option<&str> = Some("sixteen or more bytes");
+    for theirs in [None, Some("sixteen other bytes")] {
+        let mut a = Node::knowing(OURS, "depot", A).await;
+        let mut stranger = Node::knowing(theirs, "depot", B).await;
+        a.peers.locate(B, &stranger.peers.address);
+        stranger.peers.locate(A, &a.peers.address);
+        while [&a, &stranger].iter().any(|node| node.peers.metrics.peer_links_refused.get() == 0) {
+            a.say(B, "secret");
+            stranger.say(A, "a vote");
+            tokio::join!(a.expect_nothing(), stranger.expect_nothing());
+        }
+    }
+    let (a, mut b) = (Node::knowing(OURS, "depot", A).await, Node::knowing(OURS, "depot", B).await);
+    a.peers.locate(B, &b.peers.address);
+    a.say(B, "secret");
+    assert_eq!(b.hear().await, (A, "secret".into()));
 }
 
 #[tokio::test]

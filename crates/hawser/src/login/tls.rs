@@ -1,0 +1,90 @@
+//! The command line's end of TLS.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use hawser_node::crypto_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use ureq::tls::{Certificate, ClientCert, PrivateKey, TlsConfig};
+
+use super::HEADING;
+
+#[derive(Default, clap::Args)]
+pub struct TlsFiles {
+    /// Use TLS, and trust the authorities in this PEM file
+    #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_CA", value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+    /// Show the certificate in this PEM file
+    #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_CERTIFICATE", value_name = "FILE")]
+    tls_certificate: Option<PathBuf>,
+    /// Its key [default: in the certificate's file]
+    #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_KEY", value_name = "FILE")]
+    tls_key: Option<PathBuf>,
+}
+
+type Certificates = Vec<CertificateDer<'static>>;
+
+/// What the files hold.
+pub struct Tls {
+    authorities: Certificates,
+    /// With its key, still as PEM.
+    identity: Option<(Certificates, Vec<u8>)>,
+}
+
+const BAD_KEY: &str = "give --tls-key a PEM file with the certificate's unencrypted key";
+
+impl TlsFiles {
+    /// `None` if TLS was not asked for.
+    pub fn read(&self) -> Result<Option<Tls>> {
+        let Some(authorities) = &self.tls_ca else {
+            anyhow::ensure!(self.tls_certificate.is_none(), "--tls-certificate needs --tls-ca too");
+            return Ok(None);
+        };
+        let identity = self.tls_certificate.as_ref().map(|path| {
+            let key = std::fs::read(self.tls_key.as_ref().unwrap_or(path)).context(BAD_KEY)?;
+            anyhow::Ok((certificates(path)?, key))
+        });
+        Ok(Some(Tls { authorities: certificates(authorities)?, identity: identity.transpose()? }))
+    }
+}
+
+impl Tls {
+    /// The broker's certificate must name `host`.
+    pub fn for_kafka(self, host: &str) -> Result<ClientConnection> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(self.authorities);
+        let config = ClientConfig::builder_with_provider(crypto_provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots);
+        let config = match self.identity {
+            Some((chain, key)) => {
+                let key = PrivateKeyDer::from_pem_slice(&key).ok().context(BAD_KEY)?;
+                config.with_client_auth_cert(chain, key).context(BAD_KEY)?
+            }
+            None => config.with_no_client_auth(),
+        };
+        Ok(ClientConnection::new(Arc::new(config), host.to_owned().try_into()?)?)
+    }
+
+    pub fn for_http(self) -> Result<TlsConfig> {
+        let convert = |all: &Certificates| -> Vec<_> {
+            all.iter().map(|it| Certificate::from_der(it).to_owned()).collect()
+        };
+        let identity = self.identity.map(|(chain, key)| {
+            let key = PrivateKey::from_pem(&key).ok().context(BAD_KEY)?;
+            anyhow::Ok(ClientCert::new_with_certs(&convert(&chain), key))
+        });
+        let config = TlsConfig::builder().unversioned_rustls_crypto_provider(crypto_provider());
+        let config = config.root_certs(convert(&self.authorities).into());
+        Ok(config.client_cert(identity.transpose()?).build())
+    }
+}
+
+fn certificates(path: &Path) -> Result<Certificates> {
+    let found = CertificateDer::pem_file_iter(path).and_then(Iterator::collect).ok();
+    let found = found.filter(|all: &Certificates| !all.is_empty());
+    found.with_context(|| format!("{} is not a PEM file of certificates", path.display()))
+}

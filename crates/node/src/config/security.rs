@@ -1,0 +1,100 @@
+//! Who is let in.
+//!
+//! # Invariant
+//!
+//! A node is open to strangers only on loopback, or where its configuration says that this is meant.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use hawser_access::sasl::Mechanism;
+use hawser_model::metadata::Address;
+
+use super::check::{Checked, require};
+use super::{Config, Role};
+
+#[derive(Clone, Debug)]
+pub struct Security {
+    /// With any, clients must log in.
+    pub sasl: BTreeSet<Mechanism>,
+    pub admin_user: String,
+    /// With this, `admin_user` is a super user with the password in this file.
+    pub admin_password_file: Option<PathBuf>,
+    pub super_users: BTreeSet<String>,
+    /// With this, both ends of a link must prove that they know what is in this file.
+    pub node_secret_file: Option<PathBuf>,
+    pub allow_unauthenticated: bool,
+    /// More names that the HTTP interface answers to.
+    pub http_hosts: BTreeSet<String>,
+}
+
+impl Default for Security {
+    fn default() -> Self {
+        Self {
+            sasl: BTreeSet::new(),
+            admin_user: "admin".to_owned(),
+            admin_password_file: None,
+            super_users: BTreeSet::new(),
+            node_secret_file: None,
+            allow_unauthenticated: false,
+            http_hosts: BTreeSet::new(),
+        }
+    }
+}
+
+impl Config {
+    pub fn authenticates_clients(&self) -> bool {
+        !self.security.sasl.is_empty() || self.tls.client_ca.is_some()
+    }
+
+    fn authenticates_nodes(&self) -> bool {
+        self.security.node_secret_file.is_some() || self.tls.peer_ca.is_some()
+    }
+
+    pub(crate) fn broker_security(&self) -> hawser_broker::Security {
+        let Security { sasl, admin_user, admin_password_file, .. } = &self.security;
+        hawser_broker::Security {
+            authenticates: self.authenticates_clients(),
+            admin: admin_password_file.as_ref().map(|_| admin_user.clone()),
+            tls: self.tls.certificate.is_some(),
+            sasl: !sasl.is_empty(),
+        }
+    }
+}
+
+pub fn check(config: &Config) -> Checked {
+    let Security { sasl, admin_password_file, super_users, .. } = &config.security;
+    let (is_on, has_admin) = (config.authenticates_clients(), admin_password_file.is_some());
+    let mend = "no password is asked for; set security.sasl too";
+    require(!has_admin || !sasl.is_empty(), "security.admin_password_file", mend)?;
+    let mend = "nobody is asked who they are; set security.sasl or tls.client_ca too";
+    require(is_on || super_users.is_empty(), "security.super_users", mend)?;
+    let mend = "nobody could grant the first right; set this, or security.super_users";
+    require(!is_on || has_admin || !super_users.is_empty(), "security.admin_password_file", mend)?;
+    let mend = "clients must log in, but anyone could join as a node; set this, or tls.peer_ca";
+    require(!is_on || config.authenticates_nodes(), "security.node_secret_file", mend)?;
+    exposure(config)
+}
+
+fn exposure(config: &Config) -> Checked {
+    let clients = (config.authenticates_clients(), "security.sasl or tls.client_ca");
+    let nodes = (config.authenticates_nodes(), "security.node_secret_file or tls.peer_ca");
+    let ports = [
+        config.has_role(Role::Broker).then_some(("listen.kafka", &config.listen.kafka, clients)),
+        Some(("listen.peer", &config.listen.peer, nodes)),
+        Some(("listen.http", &config.listen.http, clients)),
+    ];
+    ports.into_iter().flatten().try_for_each(|(key, address, (is_guarded, settings))| {
+        let mend = format!(
+            "whoever can reach {address} could read or destroy all data; set {settings} (see \
+             docs/security.md), or say that this is meant with security.allow_unauthenticated = true"
+        );
+        let is_meant = config.security.allow_unauthenticated;
+        require(is_guarded || is_meant || is_loopback(address), key, &mend)
+    })
+}
+
+fn is_loopback(Address { host, .. }: &Address) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.to_canonical().is_loopback())
+}

@@ -1,0 +1,63 @@
+//! The opening of a link between nodes that share a secret.
+//!
+//! ```text
+//! caller   magic (4), its nonce (32)
+//! called   its nonce (32)
+//! caller   its proof (32)
+//! called   its proof (32)
+//! ```
+//!
+//! The caller proves first, so a stranger who connects gets nothing to guess the secret from.
+
+use std::io;
+
+use hawser_access::{Meeting, NodeSecret, Side};
+use hawser_model::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::Stream;
+
+const MAGIC: [u8; 4] = *b"HWSK";
+const ADVICE: &str = "set security.node_secret_file to the same secret on every node";
+
+pub async fn call(stream: &mut impl Stream, secret: &NodeSecret, called: NodeId) -> io::Result<()> {
+    let exchange = async {
+        let callers_nonce: [u8; 32] = rand::random();
+        send(stream, &[&MAGIC[..], &callers_nonce].concat()).await?;
+        let meeting = Meeting { called, callers_nonce, called_nonce: receive(stream).await? };
+        send(stream, &secret.prove(Side::Caller, &meeting)).await?;
+        io::Result::Ok(secret.is_proof(Side::Called, &meeting, &receive(stream).await?))
+    };
+    match exchange.await {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(refusal("its proof is wrong")),
+        Err(_) => Err(refusal("it would not exchange proofs")),
+    }
+}
+
+pub async fn answer(stream: &mut impl Stream, secret: &NodeSecret, own: NodeId) -> io::Result<()> {
+    if receive(stream).await? != MAGIC {
+        return Err(refusal("it offers no proof"));
+    }
+    let callers_nonce = receive(stream).await?;
+    let meeting = Meeting { called: own, callers_nonce, called_nonce: rand::random() };
+    send(stream, &meeting.called_nonce).await?;
+    if !secret.is_proof(Side::Caller, &meeting, &receive(stream).await?) {
+        return Err(refusal("its proof is wrong, or meant for another node"));
+    }
+    send(stream, &secret.prove(Side::Called, &meeting)).await
+}
+
+fn refusal(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("{what}; {ADVICE}"))
+}
+
+async fn send(stream: &mut impl Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+async fn receive<const N: usize>(stream: &mut impl Stream) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    stream.read_exact(&mut bytes).await.map(|_| bytes)
+}
