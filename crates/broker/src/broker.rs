@@ -22,6 +22,7 @@ use crate::controller_link::ControllerLink;
 use crate::coordinators::Coordinators;
 use crate::copies::Copies;
 use crate::disks::Disks;
+use crate::jury::Jury;
 use crate::lifecycle::Phase;
 use crate::requests::{Fetches, MetadataCache, ProducerIds};
 use crate::stream::{Feeds, Pulls};
@@ -42,6 +43,7 @@ pub struct Broker {
     pub(crate) tally: Tally,
 
     pub(crate) disks: Disks,
+    pub(crate) jury: Jury,
     pub(crate) copies: Copies,
     pub(crate) tails: TailBudget,
     pub(crate) feeds: Feeds,
@@ -70,6 +72,7 @@ impl Broker {
             controller: ControllerLink::default(),
             tally: Tally::default(),
             disks: Disks::default(),
+            jury: Jury::default(),
             copies: Copies::default(),
             tails: TailBudget::default(),
             feeds: Feeds::default(),
@@ -133,6 +136,7 @@ impl Broker {
             Message::ToBroker(message) => self.hear_from_controller(from, message),
             Message::Pull(pull) => self.take_pull(from, pull),
             Message::Feed(feed) => self.take_feed(from, feed),
+            Message::Strain(strain) => self.take_strain(from, strain),
             Message::RangeRequest(request) => self.take_range_request(from, request),
             Message::RangeReply(reply) => self.take_range_reply(reply),
             Message::Transaction(message) => self.take_transaction_message(from, message),
@@ -145,6 +149,7 @@ impl Broker {
     fn tick(&mut self) {
         self.tick_copies();
         self.tick_disks();
+        self.tell_of_strain();
         self.tick_streams();
         self.tick_backfills();
         self.tick_asks();

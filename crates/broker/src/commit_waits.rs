@@ -5,6 +5,9 @@
 //! A wait succeeds only when the high watermark has passed its batch, and the batch there is
 //! still of the same epoch. That holds whoever leads by then, so a leader that has handed over can
 //! still acknowledge its last writes. Any other end is "in doubt", never "not written".
+//!
+//! What waits is bounded by the memory that the shell allows requests. A request that times out
+//! gives that back while its batch stays, so its copy then takes no more until the batch is gone.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -53,6 +56,8 @@ pub struct CommitWaits {
     /// No wait's deadline is earlier.
     first_deadline: Option<Instant>,
     unwritable_since: Option<Instant>,
+    /// The last offset of the latest batch that outlasted its wait.
+    overdue: Option<(Offset, Option<LeaderEpoch>)>,
 }
 
 impl Wait {
@@ -64,6 +69,12 @@ impl Wait {
 impl CommitWaits {
     pub fn is_empty(&self) -> bool {
         self.waits.is_empty()
+    }
+
+    pub fn has_overdue_batch(&self, log: &Log) -> bool {
+        self.overdue.is_some_and(|(last, epoch)| {
+            (log.committed()..log.end()).contains(&last) && log.epochs().at(last) == epoch
+        })
     }
 
     pub fn abandon(self, broker: &mut Broker) {
@@ -102,6 +113,8 @@ impl CommitWaits {
         if doubt.is_some() || self.first_deadline.is_some_and(|first| first <= now) {
             let is_lost = |wait: &Wait| give_up || wait.deadline <= now || !wait.is_in(log);
             let (lost, kept): (VecDeque<_>, _) = self.waits.drain(..).partition(is_lost);
+            let timed_out = lost.iter().rfind(|wait| wait.deadline <= now);
+            self.overdue = timed_out.map(|wait| (wait.last, wait.epoch)).or(self.overdue);
             let outcome = Err(doubt.unwrap_or(InDoubt::Unknown));
             finished.extend(lost.into_iter().map(|wait| (wait, outcome)));
             self.first_deadline = kept.iter().map(|wait| wait.deadline).min();
@@ -112,6 +125,19 @@ impl CommitWaits {
 }
 
 impl Broker {
+    /// Whether a leader's copy has the room and the time for another batch.
+    pub(crate) fn takes_records(&self, copy: CopyId) -> Result<(), ErrorCode> {
+        let held = self.copies.get(copy).expect("it was just seen to lead");
+        if self.disks.is_full(held.slot) {
+            Err(ErrorCode::KafkaStorageError)
+        } else if held.waits.has_overdue_batch(&held.replica.log) {
+            // Clients retry this one after a pause, and take it for "not written".
+            Err(ErrorCode::NotEnoughReplicas)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Waits for the batch that ends with offset `last`, which `copy` must hold.
     pub(crate) fn when_committed(
         &mut self,

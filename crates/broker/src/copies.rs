@@ -237,7 +237,8 @@ impl Broker {
             self.disks.command(held.slot, order);
         }
         if let Some((leader, log)) = held.replica.as_leader() {
-            let timeout = self.disks.stretch(self.config.settings.follower_timeout);
+            let timeout = self.config.settings.follower_timeout;
+            leader.excuse_followers(|node| self.jury.excused_at(node));
             leader.advance_commit(log);
             if let Some(proposal) = leader.review(partition, log, &self.cluster, timeout, now) {
                 self.controller.propose(proposal.clone());

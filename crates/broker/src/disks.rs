@@ -12,7 +12,6 @@ mod reads;
 mod writes;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use hawser_model::metadata::{self, Cluster, DiskState, Witness};
 use hawser_model::{CopyId, DiskId, Nonce};
@@ -32,8 +31,6 @@ pub struct Disks {
     /// To be submitted after this step's writes.
     commands: Vec<(DiskSlot, Command)>,
     reads: Reads,
-    /// The longest recent wait of a middling disk.
-    strain: Duration,
 }
 
 struct Disk {
@@ -70,6 +67,11 @@ impl Disk {
 
     fn is_working(&self) -> bool {
         matches!(self.stage, Stage::Working)
+    }
+
+    /// Waiting for room is not slowness.
+    fn is_judged(&self) -> bool {
+        self.is_working() && !self.is_full
     }
 
     fn report(&self) -> Option<DiskReport> {
@@ -244,6 +246,10 @@ impl Broker {
             Completion::Durable { ticket, position } => {
                 disk.position = position;
                 self.take_durable(slot, ticket);
+            }
+            Completion::CatchingUp => {
+                let (now, timeout) = (self.clock.now(), self.config.settings.disk_timeout);
+                disk.health.finished(0, disk.writes.backlog(now), timeout, now);
             }
             Completion::Read { id, result } => self.finish_read(slot, id, result),
             Completion::FoundTime { id, result } => self.finish_search(slot, id, result),

@@ -19,6 +19,7 @@ mod copies;
 mod disks;
 mod event;
 mod gather;
+mod jury;
 mod lag;
 mod lifecycle;
 mod lookup;

@@ -6,7 +6,7 @@ use hawser_model::{CopyId, LeaderEpoch, PartitionId, TopicId};
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
 use hawser_replication::{Leader, Log};
 
-use crate::{Broker, DiskSlot};
+use crate::Broker;
 
 /// A partition that a client has named.
 #[derive(Clone, Copy)]
@@ -19,7 +19,6 @@ pub struct Named<'a> {
 /// A copy that leads, as far as this broker knows.
 pub struct Leading<'a> {
     pub copy: CopyId,
-    pub slot: DiskSlot,
     pub leader: &'a Leader,
     pub log: &'a Log,
 }
@@ -78,7 +77,7 @@ impl Broker {
     pub(crate) fn as_leading(&self, copy: CopyId) -> Option<Leading<'_>> {
         let held = self.copies.get(copy)?;
         let leader = held.replica.leader().filter(|leader| !leader.is_deposed())?;
-        Some(Leading { copy, slot: held.slot, leader, log: &held.replica.log })
+        Some(Leading { copy, leader, log: &held.replica.log })
     }
 
     /// The leader of a partition, for a client that may see it and agrees on its epoch.

@@ -27,6 +27,7 @@ pub enum Message {
     Quorum(Bytes),
     Pull(pull::Pull),
     Feed(pull::Feed),
+    Strain(pull::Strain),
     RangeRequest(backfill::RangeRequest),
     RangeReply(backfill::RangeReply),
     Transaction(transaction::Message),
@@ -48,7 +49,7 @@ impl Message {
             Self::ToController(_) | Self::ToBroker(_) | Self::Quorum(_) | Self::Survey(_) => {
                 Channel::Control
             }
-            Self::Pull(_) | Self::Feed(_) | Self::Transaction(_) => Channel::Live,
+            Self::Pull(_) | Self::Feed(_) | Self::Strain(_) | Self::Transaction(_) => Channel::Live,
             Self::RangeRequest(_) | Self::RangeReply(_) => Channel::Bulk,
         }
     }

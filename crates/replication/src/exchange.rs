@@ -22,8 +22,9 @@ pub struct Exchange {
     acknowledged: u64,
     /// The last message of ours that needs acknowledging.
     last_news: u64,
-    /// When we began to wait for that, or last heard or probed.
+    /// When we began to wait for that, or last heard.
     waiting_since: Instant,
+    probed_at: Instant,
     owes_acknowledgement: bool,
     must_send: bool,
     must_probe: bool,
@@ -38,6 +39,7 @@ impl Exchange {
             acknowledged: 0,
             last_news: 0,
             waiting_since: Instant::default(),
+            probed_at: Instant::default(),
             owes_acknowledgement: false,
             must_send: false,
             must_probe: false,
@@ -51,6 +53,11 @@ impl Exchange {
     /// The last of our messages that the other end is known to have taken in.
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged
+    }
+
+    /// How long the other end has had news to acknowledge, and acknowledged nothing.
+    pub fn unanswered_for(&self, now: Instant) -> Duration {
+        if self.acknowledged < self.last_news { now - self.waiting_since } else { Duration::ZERO }
     }
 
     /// Whether a message is due even if there is nothing to put in it.
@@ -70,7 +77,10 @@ impl Exchange {
 
     pub fn seal(&mut self, has_news: bool, now: Instant) -> Envelope {
         let urgent = std::mem::take(&mut self.must_probe);
-        if urgent || self.acknowledged >= self.last_news {
+        if urgent {
+            self.probed_at = now;
+        }
+        if self.acknowledged >= self.last_news {
             self.waiting_since = now;
         }
         self.sent += 1;
@@ -99,7 +109,7 @@ impl Exchange {
     /// A peer that is known to be down is not probed until it is back.
     pub fn tick(&mut self, peer_is_up: bool, now: Instant) {
         self.must_send |= self.owes_acknowledgement;
-        let overdue = self.acknowledged < self.last_news && now - self.waiting_since > PROBE_AFTER;
+        let overdue = self.unanswered_for(now).min(now - self.probed_at) > PROBE_AFTER;
         if overdue && peer_is_up {
             self.probe();
         }

@@ -29,8 +29,6 @@ pub struct Leader {
     /// The log's end at election. Earlier leaders may have committed anything up to here.
     epoch_start: Offset,
     peers: Vec<Peer>,
-    /// How far our own disk trails the followers'.
-    own_lag: Lag,
     proposal: Option<Proposal>,
     /// A follower has told us of a later epoch.
     deposed: bool,
@@ -83,7 +81,6 @@ impl Leader {
             confirmed: partition.clone(),
             epoch_start: log.end(),
             peers: Vec::new(),
-            own_lag: Lag::default(),
             proposal: None,
             deposed: false,
             stuck: false,

@@ -57,6 +57,12 @@ const JOBS: [Job; 7] = [
     Job::Scrub,
 ];
 
+impl Job {
+    fn frees_the_journal(self) -> bool {
+        matches!(self, Self::Remove | Self::GrowJournal | Self::Flush | Self::Checkpoint)
+    }
+}
+
 pub struct Upkeep {
     pub next_tick: Instant,
     next_job: usize,
@@ -108,6 +114,9 @@ impl Upkeep {
             self.next_job = (self.next_job + 1) % JOBS.len();
             match self.run(job, shared, now, out) {
                 Ok(false) => continue,
+                Ok(true) if job.frees_the_journal() && shared.inbox.lock().journal.is_blocked => {
+                    out.push(Completion::CatchingUp);
+                }
                 Ok(true) => {}
                 Err(error) if is_full(&error) => self.room.note_starved(out),
                 Err(error) => return Err(error),

@@ -8,6 +8,7 @@ mod group;
 mod load;
 mod measurement;
 mod moves;
+mod neighbours;
 mod page_cache;
 mod plot;
 mod restart;
@@ -55,6 +56,10 @@ enum Benchmark {
     Restart(restart::Restart),
     /// How fast a busy copy moves, and how much the other partitions feel it.
     Move(moves::Move),
+    /// What happens when far more is offered than the cluster can take.
+    Overload(neighbours::Overload),
+    /// How much writers feel readers that replay cold history.
+    Replay(neighbours::Replay),
     /// Draws the curves of several speed runs together.
     Plot(plot::Plot),
     /// How soon a large consumer group settles.
@@ -80,6 +85,8 @@ fn main() -> Result<()> {
         Benchmark::ScalePart(part) => part.run(),
         Benchmark::Crowd(crowd) => crowd.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
+        Benchmark::Overload(overload) => overload.run(&out),
+        Benchmark::Replay(replay) => replay.run(&out),
         Benchmark::Plot(plot) => plot.run(&out),
         Benchmark::Group(group) => group.run(&out),
     }

@@ -2,19 +2,27 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, fadvise};
 
-/// Evicts a file, or all under a folder. Files may vanish meanwhile.
-pub fn evict(path: &Path) -> io::Result<()> {
+/// Evicts all under a folder, and returns the files that it found. They may vanish meanwhile.
+pub fn evict(path: &Path) -> io::Result<Vec<PathBuf>> {
     if path.is_dir() {
-        return fs::read_dir(path)?.try_for_each(|entry| evict(&entry?.path()));
+        let found = fs::read_dir(path)?.map(|entry| evict(&entry?.path()));
+        return Ok(found.collect::<io::Result<Vec<_>>>()?.concat());
     }
     let file = match File::open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         other => other?,
     };
     file.sync_data()?;
-    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+    fadvise(file, 0, None, Advice::DontNeed)?;
+    Ok(vec![path.to_owned()])
+}
+
+/// Evicts what has been read of them since, and waits for no write.
+pub fn evict_again(files: &[PathBuf]) -> io::Result<()> {
+    let mut remaining = files.iter().filter_map(|path| File::open(path).ok());
+    Ok(remaining.try_for_each(|file| fadvise(file, 0, None, Advice::DontNeed))?)
 }

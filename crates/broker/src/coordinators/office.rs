@@ -96,7 +96,7 @@ impl Broker {
         self.as_leading(copy).is_some_and(|leading| {
             !leading.leader.is_cut_off()
                 && leading.leader.has_enough_in_sync()
-                && self.disks.takes_records(leading.slot, self.clock.now())
+                && self.takes_records(copy).is_ok()
         })
     }
 

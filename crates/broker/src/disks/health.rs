@@ -2,46 +2,32 @@
 //!
 //! # Invariant
 //!
-//! A disk is judged beside the broker's other disks. When they have all been slow lately, the load
-//! is to blame, and moving leaders would only add to it: then every timeout is stretched. Being
-//! stalled only sheds leaderships, and ends after a calm spell, so a wrong guess never costs a disk.
+//! A disk is judged by what it finishes, never by how much is waiting for it. Time spent on a write
+//! runs up a debt, each sync pays some of it off, and a disk that owes a whole timeout is stalled.
+//! That time is the [jury's](crate::jury), so slowness that other brokers share is not held against
+//! it. Being stalled ends after a calm spell, so a wrong guess never costs a disk.
 
 use std::time::Duration;
 
 use hawser_model::Instant;
+use hawser_protocol::peer::pull::Strain;
 
 use super::Disks;
 use crate::Broker;
 
-/// A timeout is stretched to this many times the longest recent wait, and to as many times itself.
-const STRETCH: u32 = 6;
-/// A silence that all disks share stretches it less, since they may all have hung.
-const STRETCH_FOR_SILENCE: u32 = 4;
-/// A disk crawls at this many times its siblings' longest wait, and a quarter of the timeout.
-const CRAWL_FACTOR: u32 = 4;
-/// The longest wait is remembered with this half-life.
-const HALF_LIFE: Duration = Duration::from_secs(3);
-/// A disk that has not synced for this long says nothing about how fast it is.
-const RECENT: Duration = Duration::from_secs(2);
+/// Each sync pays off this share of the timeout, and the time that a slow disk takes for its bytes.
+const SYNCS_PER_TIMEOUT: u32 = 4;
+const SLOW_BYTES_PER_S: f64 = 8e6;
 const CALM_SPELL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Health {
-    usual_wait: Duration,
-    /// As of the last sync.
-    longest_wait: Duration,
-    last_sync: Instant,
+    debt: Duration,
+    last_finish: Instant,
+    /// How long a sync has taken lately, without the wait for those before it.
+    usual_round: Duration,
     /// When it last looked bad, if it is stalled.
     stalled: Option<Instant>,
-}
-
-/// How a disk is doing at one moment.
-#[derive(Clone, Copy)]
-struct Reading {
-    /// How long it has had writes to sync, and synced none.
-    silence: Duration,
-    longest_wait: Duration,
-    usual_wait: Option<Duration>,
 }
 
 impl Health {
@@ -49,22 +35,31 @@ impl Health {
         self.stalled.is_some()
     }
 
-    pub fn synced_after(&mut self, wait: Duration, now: Instant) {
-        self.usual_wait = (self.usual_wait * 7 + wait) / 8;
-        self.longest_wait = self.longest_wait_at(now).max(wait);
-        self.last_sync = now;
+    /// It has synced `bytes`, or done a piece of the upkeep that its writes are waiting for.
+    pub fn finished(&mut self, bytes: usize, backlog: Duration, timeout: Duration, now: Instant) {
+        self.usual_round = (self.usual_round * 3 + self.silence(backlog, now)) / 4;
+        self.last_finish = now;
+        let for_bytes = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S);
+        self.debt = self.debt.saturating_sub(timeout / SYNCS_PER_TIMEOUT + for_bytes);
     }
 
-    fn longest_wait_at(&self, now: Instant) -> Duration {
-        self.longest_wait.mul_f64(0.5f64.powf((now - self.last_sync).div_duration_f64(HALF_LIFE)))
+    /// How long it has had writes to sync, and finished nothing.
+    fn silence(&self, backlog: Duration, now: Instant) -> Duration {
+        backlog.min(now - self.last_finish)
     }
 
-    fn reading(&self, backlog: Duration, now: Instant) -> Reading {
-        Reading {
-            silence: backlog.min(now - self.last_sync),
-            longest_wait: self.longest_wait_at(now),
-            usual_wait: (now - self.last_sync < RECENT).then_some(self.usual_wait),
-        }
+    /// How long a sync takes just now, as far as can be told.
+    fn round(&self, backlog: Duration, now: Instant) -> Duration {
+        self.silence(backlog, now).max(self.usual_round.min(backlog))
+    }
+
+    /// True if it owes a whole timeout.
+    fn spend(&mut self, time: Duration, backlog: Duration, timeout: Duration) -> bool {
+        self.debt = match backlog {
+            Duration::ZERO => self.debt.saturating_sub(time),
+            _ => timeout.min(self.debt + time.min(backlog)),
+        };
+        self.debt == timeout
     }
 
     /// True if its state has changed.
@@ -76,57 +71,33 @@ impl Health {
     }
 }
 
-impl Reading {
-    fn looks_bad(self, siblings: impl Iterator<Item = Self> + Clone, timeout: Duration) -> bool {
-        let strain = median(siblings.clone().map(|it| it.longest_wait.max(it.silence)));
-        let overload = median(siblings.clone().map(|it| it.longest_wait));
-        let most = stretch(timeout, overload).max(timeout * STRETCH_FOR_SILENCE);
-        let is_comparable = siblings.clone().any(|it| it.usual_wait.is_some());
-        let crawls = self.usual_wait > Some((strain * CRAWL_FACTOR).max(timeout / 4));
-        self.silence > stretch(timeout, strain).min(most) || crawls && is_comparable
-    }
-}
-
-/// The lower one, if there are two.
-fn median(waits: impl Iterator<Item = Duration>) -> Duration {
-    let mut waits: Vec<_> = waits.collect();
-    waits.sort_unstable();
-    waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default()
-}
-
-fn stretch(timeout: Duration, strain: Duration) -> Duration {
-    (strain * STRETCH).clamp(timeout, timeout * STRETCH)
-}
-
 impl Disks {
-    /// What a timeout comes to while this broker's own disks are as busy as they are.
-    pub fn stretch(&self, timeout: Duration) -> Duration {
-        stretch(timeout, self.strain)
+    /// Of the disks that are still trusted to keep up.
+    pub fn strain(&self, now: Instant) -> Strain {
+        let mut worst = Strain::default();
+        for disk in self.disks.values().filter(|it| it.is_judged() && !it.health.is_stalled()) {
+            let backlog = disk.writes.backlog(now);
+            worst.backlog = worst.backlog.max(backlog);
+            worst.round = worst.round.max(disk.health.round(backlog, now));
+        }
+        worst
     }
 }
 
 impl Broker {
     pub(crate) fn tick_disks(&mut self) {
         let (now, timeout) = (self.clock.now(), self.config.settings.disk_timeout);
-        let working = self.disks.disks.iter().filter(|(_, it)| it.is_working() && !it.is_full);
-        let readings: Vec<_> = working
-            .map(|(&slot, disk)| (slot, disk.health.reading(disk.writes.backlog(now), now)))
-            .collect();
-        self.disks.strain = median(readings.iter().map(|(_, reading)| reading.longest_wait));
-        for &(slot, reading) in &readings {
-            let siblings = readings.iter().filter(|other| other.0 != slot).map(|other| other.1);
+        let time = self.advance_jury_clock();
+        let judged = self.disks.disks.iter().filter(|(_, disk)| disk.is_judged());
+        for slot in judged.map(|(&slot, _)| slot).collect::<Vec<_>>() {
             let reads_hang = self.are_reads_hung(slot);
             let disk = self.disks.disk_mut(slot);
-            if disk.health.update(reads_hang || reading.looks_bad(siblings, timeout), now) {
+            let backlog = disk.writes.backlog(now);
+            let writes_hang = disk.health.spend(time, backlog, timeout);
+            if disk.health.update(writes_hang || reads_hang, now) {
                 let news = if disk.health.is_stalled() { "has stalled" } else { "is well again" };
-                let Reading { silence, usual_wait, .. } = reading;
-                tracing::warn!(
-                    path = disk.path,
-                    ?silence,
-                    ?usual_wait,
-                    reads_hang,
-                    "a disk {news}"
-                );
+                let silence = disk.health.silence(backlog, now);
+                tracing::warn!(path = disk.path, ?silence, ?backlog, reads_hang, "a disk {news}");
                 self.controller.has_news();
             }
             if reads_hang {
@@ -139,41 +110,36 @@ impl Broker {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::clock::TICK;
 
     const TIMEOUT: Duration = Duration::from_secs(1);
+    const LONG_QUEUE: Duration = Duration::from_secs(60);
 
-    fn disk(silence_ms: u64, wait_ms: u64) -> Reading {
-        let wait = Duration::from_millis(wait_ms);
-        let silence = Duration::from_millis(silence_ms);
-        Reading { silence, longest_wait: wait, usual_wait: Some(wait) }
-    }
-
-    fn is_bad(own: Reading, sibling: Reading) -> bool {
-        own.looks_bad([sibling].into_iter(), TIMEOUT)
-    }
-
-    #[test]
-    fn a_write_that_hangs_beside_healthy_disks_stalls_its_disk() {
-        assert!(!is_bad(disk(900, 1), disk(0, 1)));
-        assert!(is_bad(disk(1100, 1), disk(0, 1)));
+    /// When a disk that is never idle, and syncs `bytes` in each round, is found stalled.
+    fn stalls_after(round_ms: u64, bytes: usize) -> Option<Duration> {
+        let mut health = Health::default();
+        (1..1000).map(|ticks| TICK * ticks).find(|&time| {
+            let now = Instant::default() + time;
+            if now - health.last_finish > Duration::from_millis(round_ms) {
+                health.finished(bytes, LONG_QUEUE, TIMEOUT, now);
+            }
+            health.spend(TICK, LONG_QUEUE, TIMEOUT)
+        })
     }
 
     #[test]
-    fn a_hiccup_that_all_disks_share_is_waited_out_but_not_for_ever() {
-        assert!(!is_bad(disk(2000, 1), disk(1900, 1)));
-        assert!(is_bad(disk(4100, 1), disk(4000, 1)));
+    fn a_disk_that_finishes_nothing_is_stalled_after_the_timeout() {
+        assert_eq!(stalls_after(u64::MAX, 0), Some(TIMEOUT));
     }
 
     #[test]
-    fn a_long_write_is_no_hang_while_all_disks_are_overloaded() {
-        assert!(!is_bad(disk(2000, 500), disk(0, 400)));
-        assert!(!is_bad(disk(5000, 1200), disk(0, 1000)));
-        assert!(is_bad(disk(6100, 1200), disk(0, 1500)));
+    fn a_disk_that_works_through_a_long_queue_is_not() {
+        assert_eq!(stalls_after(150, 1000), None);
+        assert_eq!(stalls_after(600, 4 << 20), None);
     }
 
     #[test]
-    fn a_slow_disk_is_stalled_only_if_its_siblings_are_fast() {
-        assert!(is_bad(disk(0, 400), disk(0, 2)));
-        assert!(!is_bad(disk(0, 400), disk(0, 300)));
+    fn a_disk_that_takes_long_over_little_is_stalled_in_the_end() {
+        assert!(stalls_after(600, 1000).is_some_and(|time| time < 3 * TIMEOUT));
     }
 }

@@ -22,7 +22,7 @@ type SearchResult = Result<Option<TimeMatch>, ReadError>;
 pub struct Reads {
     last_id: u64,
     waiting: BTreeMap<(DiskSlot, ReadId), Reader>,
-    /// For each disk that owes answers: how many, and when it last gave one.
+    /// For each disk that owes answers: how many, and when, by the jury's clock, it last gave one.
     owed: BTreeMap<DiskSlot, (usize, Instant)>,
 }
 
@@ -96,7 +96,7 @@ impl Broker {
     ) {
         let held = self.copies.get(copy).filter(|held| range.start >= held.replica.log.start());
         let Some(held) = held else { return reader.fail(self, ReadError::Gone) };
-        let (slot, now) = (held.slot, self.clock.now());
+        let (slot, now) = (held.slot, self.jury.time());
         let range = range.start..range.end.min(held.replica.log.stored_end());
         if range.is_empty() || self.are_reads_hung(slot) {
             return reader.fail(self, ReadError::Missing);
@@ -110,21 +110,20 @@ impl Broker {
     }
 
     pub(super) fn finish_read(&mut self, slot: DiskSlot, id: ReadId, result: ReadResult) {
-        if let Some(Reader::Range(then)) = self.disks.reads.answered(slot, id, self.clock.now()) {
+        if let Some(Reader::Range(then)) = self.disks.reads.answered(slot, id, self.jury.time()) {
             then(self, result);
         }
     }
 
     pub(super) fn finish_search(&mut self, slot: DiskSlot, id: ReadId, result: SearchResult) {
-        if let Some(Reader::Time(then)) = self.disks.reads.answered(slot, id, self.clock.now()) {
+        if let Some(Reader::Time(then)) = self.disks.reads.answered(slot, id, self.jury.time()) {
             then(self, result);
         }
     }
 
     /// Reads come in bursts and queue behind one another, so they get twice a write's time.
     pub(super) fn are_reads_hung(&self, slot: DiskSlot) -> bool {
-        self.disks.reads.silence(slot, self.clock.now())
-            > 2 * self.disks.stretch(self.config.settings.disk_timeout)
+        self.disks.reads.silence(slot, self.jury.time()) > 2 * self.config.settings.disk_timeout
     }
 
     pub(super) fn abandon_reads(&mut self, slot: DiskSlot) {

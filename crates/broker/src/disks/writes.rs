@@ -9,14 +9,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hawser_model::{CopyId, Instant};
+use hawser_protocol::batch::Batch;
 use hawser_replication::Log;
 use hawser_storage::{Change, Command, Ticket};
 
 use super::Disks;
 use crate::{Broker, DiskSlot, DiskVitals, Effect, Waits};
-
-/// A disk that is this far behind is given no new records, so that they do not pile up in memory.
-const LONGEST_BACKLOG: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Writes {
@@ -30,6 +28,7 @@ pub struct Writes {
 struct Write {
     ticket: Ticket,
     since: Instant,
+    record_bytes: usize,
     copies: Vec<CopyId>,
 }
 
@@ -50,10 +49,6 @@ impl Writes {
 }
 
 impl Disks {
-    pub fn takes_records(&self, slot: DiskSlot, now: Instant) -> bool {
-        !self.is_full(slot) && self.disks[&slot].writes.backlog(now) < LONGEST_BACKLOG
-    }
-
     pub fn vitals(&self, now: Instant) -> Vec<DiskVitals> {
         let vitals = self.disks.values().map(|disk| DiskVitals {
             path: disk.path.clone(),
@@ -90,7 +85,8 @@ impl Broker {
             let ticket = writes.next_ticket();
             writes.last_ticket = ticket;
             let copies = std::mem::take(&mut writes.staged_copies);
-            writes.unsynced.push_back(Write { ticket, since: self.clock.now(), copies });
+            let record_bytes = writes.staged.iter().map(record_bytes).sum();
+            writes.unsynced.push_back(Write { ticket, since: self.clock.now(), record_bytes, copies });
             let witness = self.cluster.witness().expect("only a registered broker writes");
             let changes = std::mem::take(&mut writes.staged);
             let command = Command::Write { ticket, witness, changes };
@@ -103,15 +99,24 @@ impl Broker {
     pub(super) fn take_durable(&mut self, slot: DiskSlot, ticket: Ticket) {
         let disk = self.disks.disk_mut(slot);
         let waited = disk.writes.backlog(self.clock.now());
-        disk.health.synced_after(waited, self.clock.now());
+        let mut bytes = 0;
         disk.writes.sync_waits.observe(waited);
         self.backfills.pacer.observe(waited);
         while let Some(write) = disk.writes.unsynced.pop_front_if(|write| write.ticket <= ticket) {
+            bytes += write.record_bytes;
             for copy in write.copies {
                 if let Some(held) = self.copies.edit(copy) {
                     held.replica.log.synced(ticket);
                 }
             }
         }
+        disk.health.finished(bytes, waited, self.config.settings.disk_timeout, self.clock.now());
+    }
+}
+
+fn record_bytes(change: &Change) -> usize {
+    match change {
+        Change::Append { batches, .. } => batches.iter().map(Batch::size).sum(),
+        _ => 0,
     }
 }

@@ -193,9 +193,7 @@ fn decide(broker: &mut Broker, batch: &Submitted, reply: &Reply) -> Result<Decis
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         _ if !leading.leader.has_enough_in_sync() => return Err(ErrorCode::NotEnoughReplicas),
-        _ if !broker.disks.takes_records(leading.slot, now) => {
-            return Err(ErrorCode::KafkaStorageError);
-        }
+        _ if let Err(code) = broker.takes_records(copy) => return Err(code),
         Verdict::OutOfOrder if may_have_overtaken(broker, &leading, batch) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }

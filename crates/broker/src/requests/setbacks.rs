@@ -13,8 +13,8 @@ use hawser_model::{Instant, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::ErrorCode;
 
-/// Far longer than a pipelined batch trails its predecessor.
-const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// Under overload a pipelined batch may be held back for as long as its client will wait.
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// By partition index and producer. The topic may be one that this broker has not heard of yet,
 /// and mistaking one for another costs only a retry.

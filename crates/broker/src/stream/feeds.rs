@@ -6,6 +6,7 @@
 //! served first, and the others may use only half of the credit, so a move cannot starve them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{CopyId, Instant, Map, NodeId};
@@ -60,6 +61,14 @@ impl Feeds {
         if let Some(stream) = self.streams.get_mut(&peer.member.node) {
             stream.offer(peer, news);
         }
+    }
+
+    pub fn followers(&self) -> impl Iterator<Item = NodeId> {
+        self.streams.keys().copied()
+    }
+
+    pub fn unanswered_for(&self, node: NodeId, now: Instant) -> Duration {
+        self.streams.get(&node).map_or(Duration::MAX, |it| it.exchange.unanswered_for(now))
     }
 
     pub fn probe(&mut self, node: NodeId) -> Option<Probe> {

@@ -34,6 +34,10 @@ struct Stream {
 }
 
 impl Pulls {
+    pub fn leaders(&self) -> impl Iterator<Item = NodeId> {
+        self.streams.keys().copied()
+    }
+
     pub fn unfollow(&mut self, leader: NodeId, copy: CopyId, epoch: LeaderEpoch) {
         let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
         stream.following.remove(&copy);

@@ -5,6 +5,8 @@
 //! messages; on a gap the follower opens a new session and starts over. A stream with nothing
 //! unacknowledged is silent.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use hawser_model::{CopyId, Incarnation, LeaderEpoch, Nonce, Offset, PartitionId};
 use serde::{Deserialize, Serialize};
@@ -138,6 +140,16 @@ pub enum Step {
     Compact(CompactionAims),
     /// Asks for a [`Progress`], even if nothing has changed.
     RollCall,
+}
+
+/// What a broker keeps telling its leaders and followers, outside any session, while it has a
+/// backlog on a disk that it still trusts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Strain {
+    /// How long its oldest unsynced write has waited.
+    pub backlog: Duration,
+    /// How long one sync takes on its slowest disk.
+    pub round: Duration,
 }
 
 /// What a leader says about compaction. Both are zero on a topic that has never been compacted.

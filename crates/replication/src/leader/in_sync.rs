@@ -9,10 +9,10 @@
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, PartitionId};
+use hawser_model::{Instant, NodeId, PartitionId};
 use hawser_protocol::peer::control::{Joiner, Proposal};
 
-use super::{Leader, Peer};
+use super::{Leader, Peer, Subscription};
 use crate::Log;
 
 /// Commit begins to wait for a joiner that trails by less than this share of the timeout.
@@ -22,6 +22,13 @@ const NEAR_SHARE: u32 = 4;
 const BARRED_TIMEOUTS: u32 = 4;
 
 impl Leader {
+    /// A follower that is being fed is not late for the time before its broker's last excuse.
+    pub fn excuse_followers(&mut self, excused_at: impl Fn(NodeId) -> Instant) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_fed()) {
+            peer.lag.excuse(excused_at(peer.member.node));
+        }
+    }
+
     /// Weighs the followers. Returns a proposal when it makes a new one.
     pub fn review(
         &mut self,
@@ -43,7 +50,7 @@ impl Leader {
                 && peer.lag.current(now) < near
                 && (peer.is_level(log) || peer.lag.last().is_some_and(|last| last < near));
         }
-        let (keep, join) = if self.is_the_slow_one(timeout, now) {
+        let (keep, join) = if self.is_the_one_at_fault(timeout, now) {
             let followers = self.peers.iter().filter(|peer| peer.is_in_sync());
             (followers.map(|peer| peer.member.copy).collect(), Vec::new())
         } else if self.wants_a_change(log, timeout, now) {
@@ -70,20 +77,17 @@ impl Leader {
         for peer in &mut self.peers {
             peer.lag.observe(peer.durable(), if peer.is_electable() { pace } else { own }, now);
         }
-        let in_sync = self.peers.iter().filter(|peer| peer.is_in_sync());
-        self.own_lag.observe(own, in_sync.map(Peer::durable).max().flatten(), now);
         let mut awaited = self.peers.iter().filter(|peer| peer.is_electable());
         self.stuck = self.proposal.is_some() && awaited.any(|p| p.lag.is_late(2 * timeout, now));
     }
 
-    /// Our own disk trails, or several followers have all gone quiet at once. A leader that put
-    /// them out would be left alone, and is more likely to be the one at fault.
-    fn is_the_slow_one(&self, timeout: Duration, now: Instant) -> bool {
+    /// Several followers have all gone quiet at once. A leader that put them out would be left
+    /// alone, and is more likely to be the one at fault.
+    fn is_the_one_at_fault(&self, timeout: Duration, now: Instant) -> bool {
         let followers = || self.peers.iter().filter(|peer| peer.is_in_sync());
-        let all_quiet = followers().any(|peer| peer.lag.is_late(timeout, now))
-            && followers().all(|peer| peer.lag.current(now) > timeout / 2);
-        (self.own_lag.is_late(timeout, now) || all_quiet && followers().count() > 1)
-            && followers().count() > 0
+        followers().any(|peer| peer.lag.is_late(timeout, now))
+            && followers().all(|peer| peer.lag.current(now) > timeout / 2)
+            && followers().count() > 1
     }
 
     fn wants_a_change(&self, log: &Log, timeout: Duration, now: Instant) -> bool {
@@ -112,6 +116,10 @@ impl Leader {
 }
 
 impl Peer {
+    fn is_fed(&self) -> bool {
+        self.subscription.as_ref().is_some_and(Subscription::is_streaming)
+    }
+
     fn stays(&self, timeout: Duration, now: Instant) -> bool {
         self.is_in_sync() && !self.lag.is_late(timeout, now)
     }

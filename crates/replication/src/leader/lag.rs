@@ -1,9 +1,10 @@
-//! How long one copy's disk trails another's.
+//! How long a follower's disk trails its leader's.
 //!
 //! # Invariant
 //!
-//! The clock starts only when the other copy has the records on disk. So a copy is never blamed
-//! for a delay that they share, and an idle one is never late.
+//! The clock starts only when the leader has the records on disk, and starts again whenever the
+//! follower is excused. So it is never blamed for a delay that they share, nor for a queue that it
+//! is working through, and an idle one is never late.
 
 use std::time::Duration;
 
@@ -14,28 +15,34 @@ const TOLERANCE: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Lag {
-    /// What the other copy had, and since when.
+    /// What the leader had, and since when.
     owed: Option<(Offset, Instant)>,
-    /// How long the last debt took to settle.
+    excused_at: Instant,
+    /// How long the last debt took to settle, excused or not.
     last: Option<Duration>,
     usual: Duration,
 }
 
 impl Lag {
-    pub fn observe(&mut self, own: Option<Offset>, other: Option<Offset>, now: Instant) {
+    pub fn excuse(&mut self, at: Instant) {
+        self.excused_at = at;
+    }
+
+    pub fn observe(&mut self, own: Option<Offset>, leaders: Option<Offset>, now: Instant) {
+        let unexcused = self.current(now);
         if let Some((_, since)) = self.owed.take_if(|(owed, _)| own >= Some(*owed)) {
             self.last = Some(now - since);
-            self.usual = (self.usual * 7 + (now - since)) / 8;
+            self.usual = (self.usual * 7 + unexcused) / 8;
         }
-        if own >= other {
+        if own >= leaders {
             self.owed = None;
         } else if self.owed.is_none() {
-            self.owed = other.map(|offset| (offset, now));
+            self.owed = leaders.map(|offset| (offset, now));
         }
     }
 
     pub fn current(&self, now: Instant) -> Duration {
-        self.owed.map_or(Duration::ZERO, |(_, since)| now - since)
+        self.owed.map_or(Duration::ZERO, |(_, since)| now - since.max(self.excused_at))
     }
 
     pub fn last(&self) -> Option<Duration> {

@@ -103,6 +103,10 @@ impl Subscription {
         self.roll_call == RollCall::Answered
     }
 
+    pub fn is_streaming(&self) -> bool {
+        matches!(self.stage, Stage::Streaming)
+    }
+
     pub fn record(&mut self, progress: Progress) {
         self.roll_call = RollCall::Answered;
         assert!(progress.durable <= self.next, "a follower has only what it was sent");

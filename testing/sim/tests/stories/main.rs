@@ -7,6 +7,7 @@ mod disks;
 mod groups;
 mod in_sync;
 mod moves;
+mod overload;
 mod producers;
 mod retention;
 mod stage;

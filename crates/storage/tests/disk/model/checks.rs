@@ -110,7 +110,7 @@ impl World {
             Completion::SaveNeeded { .. } => assert!(self.trouble == Trouble::Rot),
             Completion::Full(_) => assert!(self.trouble == Trouble::Full),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
-            Completion::Expired { .. } | Completion::Usage { .. } => {}
+            Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
             Completion::Compactable { .. } | Completion::Compacted { .. } => panic!("unasked for"),
         }
     }

@@ -1,0 +1,98 @@
+//! Tells overload from failure, by what the brokers that share partitions say of their disks.
+//!
+//! # Invariant
+//!
+//! Giving up on a copy helps only if the others are doing better, and under overload it adds work.
+//! So a disk is judged by a clock that slows as the disks of other brokers do. And it is judged only by
+//! its own broker, which sees each sync: a leader excuses a follower for as long as that broker says
+//! that it is working through a backlog. A broker that keeps up says nothing.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::{Instant, NodeId};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::pull::Strain;
+
+use crate::Broker;
+use crate::clock::Every;
+use crate::stream::is_up;
+
+/// A disk is always given as long as this many of its peers' syncs take,
+const ROUNDS_PER_TIMEOUT: f64 = 8.0;
+/// up to this many timeouts.
+const MOST_TIMEOUTS: f64 = 16.0;
+
+/// A shorter backlog is not worth telling of.
+const LEAST_BACKLOG: Duration = Duration::from_millis(100);
+const TELL_EVERY: Duration = Duration::from_millis(100);
+const BELIEVED_FOR: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Jury {
+    /// The clock that disks are judged by.
+    time: Instant,
+    advanced_at: Instant,
+    /// How long each strained peer's syncs take, and when it said so.
+    rounds: BTreeMap<NodeId, (Duration, Instant)>,
+    excused_at: BTreeMap<NodeId, Instant>,
+    telling: Every,
+}
+
+impl Jury {
+    pub fn time(&self) -> Instant {
+        self.time
+    }
+
+    /// When a broker last gave a good reason for its copies to be late.
+    pub fn excused_at(&self, node: NodeId) -> Instant {
+        self.excused_at.get(&node).copied().unwrap_or_default()
+    }
+
+    fn advance(&mut self, peers: &BTreeSet<NodeId>, timeout: Duration, now: Instant) -> Duration {
+        self.rounds.retain(|_, (_, at)| now - *at < BELIEVED_FOR);
+        let round_of = |peer| self.rounds.get(peer).map_or(Duration::ZERO, |it| it.0);
+        let mut rounds: Vec<_> = peers.iter().map(round_of).collect();
+        rounds.sort_unstable_by_key(|&round| Reverse(round));
+        // One slow peer may be a second fault. Two, and a third of them, share a cause.
+        let witness = rounds.get((rounds.len() / 3).max(1)).or(rounds.last());
+        let slowness = witness.map_or(0.0, |it| it.div_duration_f64(timeout) * ROUNDS_PER_TIMEOUT);
+        let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
+        let counted = elapsed.div_f64(slowness.clamp(1.0, MOST_TIMEOUTS));
+        self.time = self.time + counted;
+        counted
+    }
+}
+
+impl Broker {
+    /// Returns by how much.
+    pub(crate) fn advance_jury_clock(&mut self) -> Duration {
+        let peers = if self.jury.rounds.is_empty() { BTreeSet::new() } else { self.peers() };
+        self.jury.advance(&peers, self.config.settings.disk_timeout, self.clock.now())
+    }
+
+    pub(crate) fn tell_of_strain(&mut self) {
+        let now = self.clock.now();
+        let strain = self.disks.strain(now);
+        if strain.backlog >= LEAST_BACKLOG && self.jury.telling.is_due(TELL_EVERY, now) {
+            self.peers().into_iter().for_each(|peer| self.send(peer, Message::Strain(strain)));
+            // A move between two disks here has a follower here.
+            self.jury.excused_at.insert(self.config.id, now);
+        }
+    }
+
+    pub(crate) fn take_strain(&mut self, from: NodeId, strain: Strain) {
+        let now = self.clock.now();
+        self.jury.rounds.insert(from, (strain.round, now));
+        // A backlog does not explain why it has not even received what it was sent.
+        if self.feeds.unanswered_for(from, now) < self.config.settings.follower_timeout / 4 {
+            self.jury.excused_at.insert(from, now);
+        }
+    }
+
+    fn peers(&self) -> BTreeSet<NodeId> {
+        let linked = self.feeds.followers().chain(self.pulls.leaders());
+        linked.filter(|&node| node != self.config.id && is_up(&self.cluster, node)).collect()
+    }
+}
