@@ -248,8 +248,9 @@ impl Broker {
                 self.take_durable(slot, ticket);
             }
             Completion::CatchingUp => {
-                let (now, timeout) = (self.clock.now(), self.config.settings.disk_timeout);
-                disk.health.finished(0, disk.writes.backlog(now), timeout, now);
+                let allowance = self.jury.allowance(self.config.settings.disk_timeout);
+                let now = self.clock.now();
+                disk.health.finished(0, disk.writes.backlog(now), allowance, now);
             }
             Completion::Read { id, result } => self.finish_read(slot, id, result),
             Completion::FoundTime { id, result } => self.finish_search(slot, id, result),

@@ -19,10 +19,12 @@ use crate::Broker;
 use crate::clock::Every;
 use crate::stream::is_up;
 
-/// A disk is always given as long as this many of its peers' syncs take,
-const ROUNDS_PER_TIMEOUT: f64 = 8.0;
-/// up to this many timeouts.
-const MOST_TIMEOUTS: f64 = 16.0;
+/// A disk is always given as long as this many of its peers' syncs take.
+const ROUNDS_PER_TIMEOUT: f64 = 6.0;
+/// Among fast peers, a disk that finishes things less often than this is crawling.
+const FINISHES_PER_TIMEOUT: f64 = 4.0;
+/// Overload comes in waves, so the peers' slowness is remembered, with this half-life.
+const HALF_LIFE: Duration = Duration::from_secs(1);
 
 /// A shorter backlog is not worth telling of.
 const LEAST_BACKLOG: Duration = Duration::from_millis(100);
@@ -34,6 +36,8 @@ pub struct Jury {
     /// The clock that disks are judged by.
     time: Instant,
     advanced_at: Instant,
+    /// By how many times it runs slow.
+    slowness: f64,
     /// How long each strained peer's syncs take, and when it said so.
     rounds: BTreeMap<NodeId, (Duration, Instant)>,
     excused_at: BTreeMap<NodeId, Instant>,
@@ -43,6 +47,12 @@ pub struct Jury {
 impl Jury {
     pub fn time(&self) -> Instant {
         self.time
+    }
+
+    /// How much of its time a disk is forgiven for each thing that it finishes. A crowded device
+    /// serves its disks unevenly, so the slower they all are, the less a crawl counts.
+    pub fn allowance(&self, timeout: Duration) -> Duration {
+        timeout.mul_f64(self.slowness.max(1.0) / FINISHES_PER_TIMEOUT)
     }
 
     /// When a broker last gave a good reason for its copies to be late.
@@ -59,7 +69,9 @@ impl Jury {
         let witness = rounds.get((rounds.len() / 3).max(1)).or(rounds.last());
         let slowness = witness.map_or(0.0, |it| it.div_duration_f64(timeout) * ROUNDS_PER_TIMEOUT);
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
-        let counted = elapsed.div_f64(slowness.clamp(1.0, MOST_TIMEOUTS));
+        let remembered = self.slowness * 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
+        self.slowness = slowness.max(remembered).max(1.0);
+        let counted = elapsed.div_f64(self.slowness);
         self.time = self.time + counted;
         counted
     }

@@ -209,7 +209,7 @@ pub enum Completion {
         total_bytes: u64,
         free_bytes: u64,
     },
-    /// Writes are waiting for upkeep, which has just done a piece of what they wait for.
+    /// Writes are waiting for upkeep, which has just done a piece of its work.
     CatchingUp,
     /// The disk has run out of room (true), or has enough again (false). Writes may wait meanwhile.
     Full(bool),

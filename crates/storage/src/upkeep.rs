@@ -57,12 +57,6 @@ const JOBS: [Job; 7] = [
     Job::Scrub,
 ];
 
-impl Job {
-    fn frees_the_journal(self) -> bool {
-        matches!(self, Self::Remove | Self::GrowJournal | Self::Flush | Self::Checkpoint)
-    }
-}
-
 pub struct Upkeep {
     pub next_tick: Instant,
     next_job: usize,
@@ -104,18 +98,19 @@ impl Upkeep {
     ) -> io::Result<bool> {
         let copies = take(&mut shared.inbox.lock().new_policies);
         copies.into_iter().for_each(|copy| self.retainer.note_new_policy(copy));
-        if now.instant >= self.next_tick {
+        // A job follows even so, or on a very slow disk there would be nothing but ticks.
+        let is_tick = now.instant >= self.next_tick;
+        if is_tick {
             self.next_tick = now.instant + shared.options.tick;
             self.tick(shared, now, out)?;
-            return Ok(true);
         }
         for _ in JOBS {
             let job = JOBS[self.next_job];
             self.next_job = (self.next_job + 1) % JOBS.len();
             match self.run(job, shared, now, out) {
                 Ok(false) => continue,
-                Ok(true) if job.frees_the_journal() && shared.inbox.lock().journal.is_blocked => {
-                    out.push(Completion::CatchingUp);
+                Ok(true) if shared.inbox.lock().journal.is_blocked => {
+                    out.push(Completion::CatchingUp)
                 }
                 Ok(true) => {}
                 Err(error) if is_full(&error) => self.room.note_starved(out),
@@ -123,7 +118,7 @@ impl Upkeep {
             }
             return Ok(true);
         }
-        Ok(false)
+        Ok(is_tick)
     }
 
     fn run(

@@ -111,7 +111,8 @@ impl Overload {
         let (load, dir) = (Load::fleet(6), self.rig.scratch()?);
         let rig = Rig::start(system, &load, &self.rig, dir.path())?;
         // Readers of the flood may fall far behind, and must still find every event.
-        let mut flood = traffic::generator(&rig, &load, 2 * SHORT_RETENTION, STOCK_REQUEST_TIMEOUT)?;
+        let mut flood =
+            traffic::generator(&rig, &load, 2 * SHORT_RETENTION, STOCK_REQUEST_TIMEOUT)?;
         let modest = Load { partitions: 48, producers: 48, zipf_exponent: 0.0, ..load.clone() };
         let mut bystander =
             traffic::generator(&rig, &modest, LONG_RETENTION, STOCK_REQUEST_TIMEOUT)?;
@@ -120,7 +121,8 @@ impl Overload {
         let plan = traffic::plan(Pace::PerSecond(self.rate), self.seconds);
         let onset = CALM_SECONDS as usize;
         let end = onset + (plan.lead_in.as_secs() + self.seconds) as usize;
-        let watch = traffic::plan(Pace::PerSecond(Self::BYSTANDER_RATE), end as u64 + self.aftermath);
+        let watch =
+            traffic::plan(Pace::PerSecond(Self::BYSTANDER_RATE), end as u64 + self.aftermath);
         let mut flooded = None;
         let (bystander, tally) = traffic::measure(&rig, &mut bystander, watch, |_| {
             thread::sleep(Duration::from_secs(CALM_SECONDS));
@@ -136,7 +138,10 @@ impl Overload {
             bystander_p99_ms_before: Second::sum(&tally.seconds[..onset]).ack_ms(0.99),
             bystander_p50_ms_during: during.ack_ms(0.5),
             bystander_p99_ms_during: during.ack_ms(0.99),
-            seconds_to_recover: tally.seconds[end..].iter().rposition(is_late).map_or(0, |it| it + 1),
+            seconds_to_recover: tally.seconds[end..]
+                .iter()
+                .rposition(is_late)
+                .map_or(0, |it| it + 1),
         })
     }
 }
@@ -194,7 +199,8 @@ impl Replay {
         let duration = Duration::from_secs(self.seconds);
         thread::scope(|scope| {
             let shares = archives.iter().map(Generator::shared);
-            let readers = Vec::from_iter(shares.map(|it| scope.spawn(move || replay(it, duration))));
+            let readers =
+                Vec::from_iter(shares.map(|it| scope.spawn(move || replay(it, duration))));
             while !readers.iter().all(|reader| reader.is_finished()) {
                 thread::sleep(Self::EVICT_EVERY);
                 page_cache::evict_again(history)?;

@@ -15,8 +15,7 @@ use hawser_protocol::peer::pull::Strain;
 use super::Disks;
 use crate::Broker;
 
-/// Each sync pays off this share of the timeout, and the time that a slow disk takes for its bytes.
-const SYNCS_PER_TIMEOUT: u32 = 4;
+/// A sync also pays off the time that a disk this slow takes for its bytes.
 const SLOW_BYTES_PER_S: f64 = 8e6;
 const CALM_SPELL: Duration = Duration::from_secs(3);
 
@@ -36,11 +35,11 @@ impl Health {
     }
 
     /// It has synced `bytes`, or done a piece of the upkeep that its writes are waiting for.
-    pub fn finished(&mut self, bytes: usize, backlog: Duration, timeout: Duration, now: Instant) {
+    pub fn finished(&mut self, bytes: usize, backlog: Duration, allowance: Duration, now: Instant) {
         self.usual_round = (self.usual_round * 3 + self.silence(backlog, now)) / 4;
         self.last_finish = now;
         let for_bytes = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S);
-        self.debt = self.debt.saturating_sub(timeout / SYNCS_PER_TIMEOUT + for_bytes);
+        self.debt = self.debt.saturating_sub(allowance + for_bytes);
     }
 
     /// How long it has had writes to sync, and finished nothing.
@@ -121,7 +120,7 @@ mod tests {
         (1..1000).map(|ticks| TICK * ticks).find(|&time| {
             let now = Instant::default() + time;
             if now - health.last_finish > Duration::from_millis(round_ms) {
-                health.finished(bytes, LONG_QUEUE, TIMEOUT, now);
+                health.finished(bytes, LONG_QUEUE, TIMEOUT / 4, now);
             }
             health.spend(TICK, LONG_QUEUE, TIMEOUT)
         })

@@ -86,7 +86,12 @@ impl Broker {
             writes.last_ticket = ticket;
             let copies = std::mem::take(&mut writes.staged_copies);
             let record_bytes = writes.staged.iter().map(record_bytes).sum();
-            writes.unsynced.push_back(Write { ticket, since: self.clock.now(), record_bytes, copies });
+            writes.unsynced.push_back(Write {
+                ticket,
+                since: self.clock.now(),
+                record_bytes,
+                copies,
+            });
             let witness = self.cluster.witness().expect("only a registered broker writes");
             let changes = std::mem::take(&mut writes.staged);
             let command = Command::Write { ticket, witness, changes };
@@ -110,7 +115,8 @@ impl Broker {
                 }
             }
         }
-        disk.health.finished(bytes, waited, self.config.settings.disk_timeout, self.clock.now());
+        let allowance = self.jury.allowance(self.config.settings.disk_timeout);
+        disk.health.finished(bytes, waited, allowance, self.clock.now());
     }
 }
 
