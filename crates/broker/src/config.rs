@@ -53,7 +53,7 @@ pub struct Settings {
     pub heartbeat_interval: Duration,
     /// The least time by which a follower must trail its leader's own disk to be dropped.
     pub follower_timeout: Duration,
-    /// The least time that a write must take for its disk to count as stalled.
+    /// The least time for which a disk must finish nothing to count as stalled.
     pub disk_timeout: Duration,
     /// How much committed data is kept in memory for followers and consumers.
     pub tail_bytes: usize,
