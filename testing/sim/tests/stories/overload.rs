@@ -44,7 +44,7 @@ impl Busy {
         self.partitions.iter().map(|&id| self.sim.partition(id).version).collect()
     }
 
-    fn is_unmoved_by(mut self, trouble: impl FnOnce(&mut Self)) {
+    fn rides_out(mut self, trouble: impl FnOnce(&mut Self)) {
         let before = self.versions();
         trouble(&mut self);
         self.pace_every_disk(Pace::Normal);
@@ -56,7 +56,7 @@ impl Busy {
 
 #[test]
 fn a_device_that_all_disks_share_stalls_again_and_again() {
-    Busy::new().is_unmoved_by(|busy| {
+    Busy::new().rides_out(|busy| {
         for stall in [1, 5, 2, 4, 3] {
             busy.pace_every_disk(Pace::Hung);
             busy.write_for(seconds(stall));
@@ -69,7 +69,7 @@ fn a_device_that_all_disks_share_stalls_again_and_again() {
 #[test]
 fn every_disk_crawls() {
     for round in [millis(300), millis(700), seconds(2)] {
-        Busy::new().is_unmoved_by(|busy| {
+        Busy::new().rides_out(|busy| {
             busy.pace_every_disk(Pace::Slow(round));
             busy.write_for(seconds(20));
         });
@@ -78,7 +78,7 @@ fn every_disk_crawls() {
 
 #[test]
 fn all_copies_of_one_partition_stall_while_other_disks_keep_up() {
-    Busy::new().is_unmoved_by(|busy| {
+    Busy::new().rides_out(|busy| {
         for node in [A, B, C] {
             let disk = busy.sim.disk_holding(busy.partitions[0], node);
             busy.sim.drive(disk).pace = Pace::Hung;
