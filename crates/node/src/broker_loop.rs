@@ -62,7 +62,7 @@ impl BrokerLoop {
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
             self.gate.iter().for_each(|gate| gate.learn(broker.access()));
             effects.drain(..).for_each(|effect| self.carry_out(effect));
-            self.answers.send();
+            self.answers.end_step(took);
             self.inspector.admit(&broker);
             if has_exited {
                 return;

@@ -12,6 +12,7 @@ mod budget;
 mod connection;
 mod decode;
 mod frames;
+mod lane;
 mod login;
 mod newcomers;
 mod pipeline;
@@ -30,6 +31,7 @@ pub use self::answers::Outbox;
 use self::budget::Budget;
 use self::connection::Connection;
 use self::decode::Decoder;
+use self::lane::Lane;
 use self::newcomers::Newcomers;
 use self::pipeline::Pipeline;
 use self::quotas::Limiter;
@@ -48,6 +50,7 @@ pub struct Clients {
     limits: ClientLimits,
     crew: Arc<Crew>,
     budget: Budget,
+    lane: Lane,
     limiter: Limiter,
     newcomers: Newcomers,
     unread: Unread,
@@ -78,6 +81,7 @@ impl Clients {
             limits,
             crew,
             budget,
+            lane: Lane::default(),
             limiter: Limiter::default(),
             decoder,
             tls,

@@ -13,7 +13,7 @@ use hawser_protocol::peer::admin::Rejection;
 
 use super::admin::{self, Checked};
 use super::broker_settings::{self, HTTP_PORT, THROTTLES};
-use super::text;
+use super::{distinct, text};
 use crate::{Broker, RequestId};
 
 pub const TOPIC: i8 = 2;
@@ -29,7 +29,9 @@ enum Source {
     Default = 5,
 }
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeConfigsRequest) {
+pub fn handle(broker: &mut Broker, id: RequestId, mut request: DescribeConfigsRequest) {
+    request.resources =
+        distinct(request.resources, |it| (it.resource_type, it.resource_name.clone()));
     let rights = broker.rights(id);
     admin::with_fresh_metadata(broker, move |broker| {
         let results =

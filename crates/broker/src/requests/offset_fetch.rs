@@ -2,6 +2,8 @@
 //!
 //! Each group is answered in the form of the newest versions, which the older ones are made from.
 
+use std::collections::BTreeSet;
+
 use hawser_access::Operation::Describe;
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::groups::Position;
@@ -33,7 +35,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetF
     let rights = &broker.rights(id);
     let reader = Reader { rights, version, stable_only: request.require_stable };
     let groups = if version >= BATCH_VERSION { request.groups } else { vec![as_group(request)] };
-    let begin = |broker: &mut Broker, asked: AskedGroup, part: Part<Group>| {
+    let begin = |broker: &mut Broker, mut asked: AskedGroup, part: Part<Group>| {
+        asked.topics = asked.topics.map(without_repeats);
         let refusal = reader.refusal(&asked);
         if let Err(code) = rights.check(Describe, Resource::Group(&asked.group_id)) {
             return part.fill(broker, refusal(code));
@@ -136,6 +139,15 @@ impl Reader<'_> {
             group.with_error_code(code.code()).with_topics(topics.collect())
         }
     }
+}
+
+/// Each offset may carry kilobytes of its committer's notes, so none is told twice.
+fn without_repeats(mut topics: Vec<AskedTopic>) -> Vec<AskedTopic> {
+    let mut seen = BTreeSet::new();
+    for AskedTopic { name, topic_id, partition_indexes, .. } in &mut topics {
+        partition_indexes.retain(|index| seen.insert((name.clone(), *topic_id, *index)));
+    }
+    topics
 }
 
 fn all_topics(groups: &Groups, cluster: &Cluster, group: &str) -> Vec<AskedTopic> {

@@ -4,6 +4,7 @@
 //! to each thread together, and are handed out there.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_broker::RequestId;
 use hawser_model::metadata::Quotas;
@@ -41,7 +42,8 @@ impl Outbox {
         self.clients.limiter.set(quotas);
     }
 
-    pub fn send(&mut self) {
+    pub fn end_step(&mut self, took: Duration) {
+        self.clients.lane.reopen(took);
         for (index, answers) in self.crossing.iter_mut().enumerate() {
             if !answers.is_empty() {
                 let (clients, answers) = (Arc::clone(&self.clients), std::mem::take(answers));

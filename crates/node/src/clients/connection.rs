@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Clients;
 use super::frames::{End, Frames};
+use super::lane::Lane;
 use super::pipeline::Pipeline;
 use super::quotas::Meter;
 use crate::socket::Socket;
@@ -101,7 +102,7 @@ impl Connection<'_> {
         mut frames: Frames<'_, impl AsyncRead + Unpin>,
         meter: &Meter<'_>,
     ) -> Result<Infallible, End> {
-        let Clients { limits, decoder, metrics, newcomers, unread, .. } = self.clients;
+        let Clients { limits, decoder, metrics, lane, newcomers, unread, .. } = self.clients;
         let mut usual_producer = None;
         loop {
             frames.begun().await?;
@@ -126,6 +127,9 @@ impl Connection<'_> {
             unread.restrain(&mut request);
             if meter.is_on() {
                 meter.charge_request(&mut request, frame_bytes);
+            }
+            if Lane::is_for(request.header.key, frame_bytes, self.pipeline) {
+                Box::pin(lane.enter(frame_bytes)).await;
             }
             let serial = self.pipeline.ask(&request.header, charge);
             let id = RequestId { connection: self.id, serial };

@@ -97,7 +97,7 @@ impl Rig {
     fn respond(&mut self, id: RequestId, response: Response) {
         let mut answers = Outbox::new(Arc::clone(&self.clients));
         answers.put(id, response);
-        answers.send();
+        answers.end_step(Duration::ZERO);
     }
 
     fn answer(&mut self, id: RequestId) {

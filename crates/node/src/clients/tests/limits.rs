@@ -6,7 +6,8 @@ use hawser_model::metadata::{Entity, Measure, Quota, Quotas, Whom};
 use hawser_model::{LeaderEpoch, Offset, ProducerId};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::fetch::{self, Fetched, PartitionResult};
-use hawser_protocol::kafka::messages::ProduceRequest;
+use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
+use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest, TopicName};
 use hawser_protocol::kafka::{TopicRef, produce};
 
 use super::*;
@@ -164,4 +165,22 @@ async fn a_client_that_makes_up_producers_is_cut_off_while_known_ones_go_on() {
     assert!(
         matches!(rig.request().await.1.body, RequestBody::Produce(it) if it.partitions.len() == 1)
     );
+}
+
+#[tokio::test]
+async fn huge_requests_reach_the_broker_one_to_a_step_while_writes_and_small_ones_pass() {
+    let mut rig = Rig::new(|_| {}).await;
+    let name = MetadataRequestTopic::default().with_name(Some(TopicName("scans".into())));
+    let huge = frame(&MetadataRequest::default().with_topics(Some(vec![name; 50_000])), 1, 0);
+    (0..3).for_each(|_| rig.send_meanwhile(huge.clone()));
+    let (first, _) = rig.request().await;
+    rig.expect_no_request().await;
+
+    for other in [produce(Compression::None, &[MIB]), pings(1)] {
+        rig.send_meanwhile(other);
+        assert!(!matches!(rig.request().await.1.body, RequestBody::Metadata(_)));
+    }
+    rig.answer(first);
+    assert!(matches!(rig.request().await.1.body, RequestBody::Metadata(_)));
+    rig.expect_no_request().await;
 }

@@ -1,0 +1,67 @@
+//! Lets bulky requests, and floods of small ones, into the broker's steps a few at a time.
+//!
+//! # Invariant
+//!
+//! A write takes several steps to commit, so a step must stay short whatever clients ask. Writes,
+//! and small requests from connections that await no other answer, never come here. The rest take
+//! turns by connection, and only so many bytes of them reach one step. After one that fills the lane
+//! by itself, the lane stays shut for longer than that step took.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use hawser_protocol::kafka::messages::ApiKey;
+use tokio::sync::Semaphore;
+
+use super::pipeline::Pipeline;
+
+/// A few milliseconds of work, at worst.
+const BYTES_PER_STEP: usize = 256 << 10;
+/// Also the least that a request is counted as.
+const SMALL_BYTES: usize = 2 << 10;
+const REST_PER_WORK: u32 = 3;
+
+pub struct Lane {
+    room: Arc<Semaphore>,
+    used_bytes: AtomicUsize,
+    was_filled: AtomicBool,
+}
+
+impl Default for Lane {
+    fn default() -> Self {
+        let (used_bytes, was_filled) = Default::default();
+        Self { room: Arc::new(Semaphore::new(BYTES_PER_STEP)), used_bytes, was_filled }
+    }
+}
+
+impl Lane {
+    pub fn is_for(key: ApiKey, frame_bytes: usize, pipeline: &Pipeline) -> bool {
+        key != ApiKey::Produce && (frame_bytes > SMALL_BYTES || !pipeline.is_empty())
+    }
+
+    /// Returns when the request's turn has come. It must then be sent at once.
+    pub async fn enter(&self, frame_bytes: usize) {
+        let cost = frame_bytes.clamp(SMALL_BYTES, BYTES_PER_STEP);
+        self.room.acquire_many(cost as u32).await.expect("it is never closed").forget();
+        self.was_filled.fetch_or(cost == BYTES_PER_STEP, Ordering::Relaxed);
+        self.used_bytes.fetch_add(cost, Ordering::Release);
+    }
+
+    /// To be called after each of the broker's steps.
+    pub fn reopen(&self, step_took: Duration) {
+        let bytes = self.used_bytes.swap(0, Ordering::Acquire);
+        if bytes == 0 {
+            return;
+        }
+        if self.was_filled.swap(false, Ordering::Relaxed) {
+            let room = Arc::clone(&self.room);
+            tokio::spawn(async move {
+                tokio::time::sleep(step_took * REST_PER_WORK).await;
+                room.add_permits(bytes);
+            });
+        } else {
+            self.room.add_permits(bytes);
+        }
+    }
+}
