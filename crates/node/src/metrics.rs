@@ -71,6 +71,8 @@ metrics! {
     client_received_bytes: Counter,
     /// Bytes of responses.
     client_sent_bytes: Counter,
+    /// Messages sent to other nodes.
+    peer_sent_messages: Counter,
     /// Bytes sent to other nodes.
     peer_sent_bytes: Counter,
     /// Bytes received from other nodes.
@@ -99,7 +101,12 @@ impl Metrics {
         if let Some(overview) = overview {
             registry.register_collector(Box::new(cluster::Reading(overview)));
         }
-        let mut text = String::new();
+        let mut text = format!(
+            "# HELP process_cpu_seconds Processor time used, by all threads.\n\
+             # TYPE process_cpu_seconds counter\n\
+             process_cpu_seconds_total {}\n",
+            crate::process::cpu_time().as_secs_f64()
+        );
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to a string cannot fail");
         text

@@ -1,8 +1,10 @@
 //! What concerns the whole process: its log, its limits, and how it dies.
 
 use std::backtrace::Backtrace;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{self, SignalKind};
 
 use crate::log;
@@ -31,6 +33,10 @@ fn raise_open_file_limit() -> u64 {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// Ends as abruptly as in a power cut.

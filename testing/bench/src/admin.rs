@@ -10,7 +10,9 @@ use hawser_harness::PATIENCE;
 use kafka_protocol::messages::alter_partition_reassignments_request::{
     ReassignablePartition, ReassignableTopic,
 };
-use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::create_topics_request::{
+    CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
+};
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::metadata_response::MetadataResponsePartition;
 use kafka_protocol::messages::{self as m, BrokerId, ProducerId, TopicName};
@@ -18,7 +20,7 @@ use kafka_protocol::protocol::StrBytes;
 
 use crate::wire::{Connection, Spoken, ensure_success};
 
-const COPIES: i16 = 3;
+pub const COPIES: i16 = 3;
 /// Short, since the broker that we happen to ask may be paused.
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -50,17 +52,42 @@ impl Admin {
         partitions: u32,
         settings: &[(&'static str, u64)],
     ) -> Result<TopicName> {
+        let shape = CreatableTopic::default()
+            .with_num_partitions(partitions.try_into()?)
+            .with_replication_factor(COPIES);
+        self.create(name, shape, settings)
+    }
+
+    /// The same, with the brokers of each partition given.
+    pub fn create_topic_on(
+        &self,
+        name: &str,
+        holders: impl Iterator<Item = Vec<BrokerId>>,
+        settings: &[(&'static str, u64)],
+    ) -> Result<TopicName> {
+        let assignments = (0..).zip(holders).map(|(index, brokers)| {
+            CreatableReplicaAssignment::default()
+                .with_partition_index(index)
+                .with_broker_ids(brokers)
+        });
+        let shape = CreatableTopic::default().with_num_partitions(-1).with_replication_factor(-1);
+        self.create(name, shape.with_assignments(assignments.collect()), settings)
+    }
+
+    fn create(
+        &self,
+        name: &str,
+        shape: CreatableTopic,
+        settings: &[(&'static str, u64)],
+    ) -> Result<TopicName> {
         let name = TopicName(StrBytes::from_string(name.into()));
         let setting = |&(key, value): &(&'static str, u64)| {
             CreatableTopicConfig::default()
                 .with_name(StrBytes::from_static_str(key))
                 .with_value(Some(StrBytes::from_string(value.to_string())))
         };
-        let topic = CreatableTopic::default()
-            .with_name(name.clone())
-            .with_num_partitions(partitions.try_into()?)
-            .with_replication_factor(COPIES)
-            .with_configs(settings.iter().map(setting).collect());
+        let topic =
+            shape.with_name(name.clone()).with_configs(settings.iter().map(setting).collect());
         let answer = self.order(&m::CreateTopicsRequest::default().with_topics(vec![topic]))?;
         for topic in answer.topics {
             ensure_success(topic.error_code)
@@ -78,6 +105,12 @@ impl Admin {
             ensure!(short == 0, "{short} partitions lack an in-sync copy");
             Ok(())
         })
+    }
+
+    pub fn brokers(&self) -> Result<Vec<BrokerId>> {
+        let request = m::MetadataRequest::default().with_topics(Some(Vec::new()));
+        let answer = persist(|| self.connect(QUESTION_TIMEOUT)?.call(&request))?;
+        Ok(answer.brokers.iter().map(|broker| broker.node_id).collect())
     }
 
     /// Asks one broker, a different one each time.

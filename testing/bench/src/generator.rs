@@ -86,6 +86,8 @@ pub struct Plan {
     pub seconds: u64,
     /// How long after the end an event may still be sent. Later it counts as never answered.
     pub grace: Duration,
+    /// As the measured part begins, every producer sends an event, hangs up, and must retry.
+    pub stampede: bool,
 }
 
 /// A plan that has been given its times.
@@ -94,6 +96,7 @@ struct Run {
     start: Micros,
     window: Range<Micros>,
     grace: Micros,
+    stampede: bool,
 }
 
 struct Clock {
@@ -247,7 +250,7 @@ impl Run {
     fn new(plan: Plan, start: Micros) -> Self {
         let from = start + micros(plan.lead_in);
         let window = from..from + plan.seconds * SECOND;
-        Self { pace: plan.pace, start, window, grace: micros(plan.grace) }
+        Self { pace: plan.pace, start, window, grace: micros(plan.grace), stampede: plan.stampede }
     }
 
     fn end(&self) -> Micros {

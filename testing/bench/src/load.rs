@@ -30,6 +30,8 @@ pub struct Load {
     pub partitions: u32,
     pub producers: u32,
     pub readers_per_broker: u32,
+    /// Stands for an application that does something between polls.
+    pub poll_interval: Duration,
     /// Each producer writes evenly to this many neighbouring partitions.
     pub partitions_per_producer: u32,
     /// The n-th producer's rate goes as n to the minus this.
@@ -83,6 +85,7 @@ impl Load {
             partitions: producers / 3,
             producers,
             readers_per_broker: 4,
+            poll_interval: Duration::from_millis(10),
             partitions_per_producer: 1,
             zipf_exponent: 0.8,
             churn_per_second: 0.0,
@@ -90,6 +93,15 @@ impl Load {
             linger: Duration::from_millis(5),
             segment_bytes: 8 * MIB,
         }
+    }
+
+    /// As one of several such loads, each of which reads from every broker. Together they ask a
+    /// broker no more often than the fleet does, however large the cluster is.
+    pub fn among(self, loads: u32) -> Self {
+        let fleet = Self::fleet(self.brokers);
+        let shared =
+            fleet.poll_interval * loads * self.readers_per_broker / fleet.readers_per_broker;
+        Self { poll_interval: shared.max(self.poll_interval), ..self }
     }
 
     /// For a topic that is kept whole.

@@ -68,8 +68,10 @@ enum Benchmark {
     Crowd(crowd::Crowd),
     /// Tidewater's 150 brokers on this machine, through one trouble after another.
     Scale(scale::Scale),
-    #[command(hide = true)]
+    /// A share of Tidewater's load, for a cluster that runs elsewhere.
     ScalePart(scale::Part),
+    /// Adds up what the shares saw.
+    ScaleSum(scale::Sum),
 }
 
 fn main() -> Result<()> {
@@ -83,6 +85,7 @@ fn main() -> Result<()> {
         Benchmark::Restart(restart) => restart.run(&out),
         Benchmark::Scale(scale) => scale.run(&out),
         Benchmark::ScalePart(part) => part.run(),
+        Benchmark::ScaleSum(sum) => sum.run(&out),
         Benchmark::Crowd(crowd) => crowd.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
         Benchmark::Overload(overload) => overload.run(&out),

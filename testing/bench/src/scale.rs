@@ -1,7 +1,13 @@
 //! The scale benchmark: the tidewater load on one machine, with moves going on all the time, while
 //! one trouble after another strikes. Sizes and rates are scaled down; counts are not.
 
+mod counters;
+mod order;
+mod overseer;
 mod part;
+mod runner;
+mod seen;
+mod sum;
 mod trouble;
 
 use std::path::{Path, PathBuf};
@@ -17,14 +23,19 @@ use tempfile::TempDir;
 use crate::load::Load;
 use crate::table::{Table, number};
 use crate::usage::{Meter, proportional_mb};
+use order::Order;
 pub use part::Part;
-use part::{Order, Runner, Seen};
+use runner::Runner;
+use seen::{Figures, Seen};
+pub use sum::Sum;
 use trouble::{RACKS, Trouble};
 
 const FULL_SIZE_BROKERS: u16 = 150;
 const BROKERS_PER_CORE: u16 = 5;
 /// Each part has one connection for each of its producers, and a process may have 20,000.
 const BROKERS_PER_PART: u16 = 40;
+/// By each part.
+const MOVES_PER_SECOND: f64 = 5.0;
 const IDLE_SPELL: Duration = Duration::from_secs(5);
 const HEALING_PATIENCE: Duration = Duration::from_secs(300);
 
@@ -67,8 +78,7 @@ struct Outcome {
 #[derive(Debug, Serialize)]
 struct Phase {
     trouble: Trouble,
-    /// The worst of the parts, or their sum.
-    seen: Seen,
+    seen: Figures,
     cluster_cores: f64,
     controller_cores: f64,
     /// From the end of the phase until all is in sync again.
@@ -102,7 +112,7 @@ impl Scale {
         );
 
         // The first phase opens the connections, and is not shown.
-        self.phase(Trouble::None, &mut cluster, &mut parts)?;
+        self.phase(Trouble::Reconnect, &mut cluster, &mut parts)?;
         let all = Trouble::value_variants();
         let troubles = if self.troubles.is_empty() { all } else { &self.troubles };
         let phases = troubles.iter().map(|&it| self.phase(it, &mut cluster, &mut parts));
@@ -123,7 +133,7 @@ impl Scale {
         let count = brokers.div_ceil(BROKERS_PER_PART);
         let start = |place| {
             let share = brokers / count + u16::from(place < brokers % count);
-            Runner::start(cluster.bootstrap(), share, self.rate_per_broker * f64::from(share))
+            Runner::start(cluster.bootstrap(), share)
         };
         (0..count).map(start).collect()
     }
@@ -135,7 +145,15 @@ impl Scale {
         parts: &mut [Runner],
     ) -> Result<Phase> {
         trouble::slow_disks(cluster, self.disk_delay_ms)?;
-        let order = Order { seconds: self.seconds, victims: trouble.victims(cluster) };
+        let order = Order {
+            name: crate::name_of(trouble),
+            at: None,
+            seconds: self.seconds,
+            rate_per_broker: self.rate_per_broker,
+            victims: trouble.victims(cluster),
+            moves_per_second: MOVES_PER_SECOND,
+            stampede: trouble == Trouble::Reconnect,
+        };
         parts.iter_mut().try_for_each(|part| part.begin(&order))?;
         parts.iter_mut().try_for_each(Runner::wait_until_measuring)?;
         let all = Meter::start(cluster.nodes().iter().map(|node| node.pid));
@@ -147,7 +165,8 @@ impl Scale {
             (all.read().cluster_cores, controllers.read().cluster_cores);
         let seen = parts
             .iter_mut()
-            .try_fold(Seen::default(), |all, part| part.finish().map(|seen| all.merge(&seen)))?;
+            .try_fold(Seen::default(), |all, part| part.finish().map(|seen| all.merge(seen)))?
+            .figures();
 
         let began = Instant::now();
         trouble.mend(cluster, &order.victims)?;
@@ -178,6 +197,7 @@ impl Outcome {
             "p99 ms",
             "untouched p99",
             "stall",
+            "longest wait",
             "moves",
             "cores",
             "controllers",
@@ -190,8 +210,8 @@ impl Outcome {
 
 impl Phase {
     fn cells(&self) -> Vec<String> {
-        let Self { seen, cluster_cores, controller_cores, healing_s, .. } = *self;
-        let waits = [seen.p99_ms, seen.untouched_p99_ms, seen.stall_ms];
+        let Self { ref seen, cluster_cores, controller_cores, healing_s, .. } = *self;
+        let waits = [seen.p99_ms, seen.untouched_p99_ms, seen.stall_ms, seen.longest_ms];
         let figures = [seen.acknowledged_per_second].into_iter().chain(waits);
         let figures =
             figures.chain([seen.moves.into(), cluster_cores, controller_cores, healing_s]);

@@ -36,17 +36,23 @@ pub fn generator(
 }
 
 pub fn topic(admin: &Admin, load: &Load, retention: Duration) -> Result<TopicName> {
-    let name = format!("bench-{:08x}", rand::random::<u32>());
-    let settings = [
+    admin.create_topic(&topic_name(), load.partitions, &topic_settings(load, retention))
+}
+
+pub fn topic_name() -> String {
+    format!("bench-{:08x}", rand::random::<u32>())
+}
+
+pub fn topic_settings(load: &Load, retention: Duration) -> [(&'static str, u64); 3] {
+    [
         ("min.insync.replicas", 2),
         ("retention.ms", retention.as_millis() as u64),
         ("segment.bytes", load.segment_bytes),
-    ];
-    admin.create_topic(&name, load.partitions, &settings)
+    ]
 }
 
 pub fn plan(pace: Pace, seconds: u64) -> Plan {
-    Plan { pace, lead_in: LEAD_IN, seconds, grace: GRACE }
+    Plan { pace, lead_in: LEAD_IN, seconds, grace: GRACE, stampede: false }
 }
 
 /// Gives a JVM time to compile, and any system time to open its connections and files.
@@ -67,6 +73,7 @@ pub fn fill(generator: &mut Generator, gigabytes: f64) -> Result<()> {
         lead_in: Duration::ZERO,
         seconds: 1,
         grace: Duration::ZERO,
+        stampede: false,
     };
     while generator.shared().gigabytes_acknowledged() < gigabytes {
         generator.run(SPELL, |_| Ok(()))?;

@@ -36,14 +36,12 @@ impl Node {
     }
 
     pub fn metrics(&self) -> Result<Metrics> {
-        self.get("/metrics").map(Metrics)
+        Metrics::read(&self.http)
     }
 
     /// The body of a successful answer.
     pub fn get(&self, path: &str) -> Result<String> {
-        let url = format!("http://{}{path}", self.http);
-        let body = agent().get(&url).call().and_then(|reply| reply.into_body().read_to_string());
-        body.with_context(|| format!("GET {url}"))
+        get(&self.http, path)
     }
 
     pub fn post(&self, path: &str, json: &serde_json::Value) -> Result<serde_json::Value> {
@@ -63,6 +61,19 @@ impl Node {
         let all: Vec<&str> = text.lines().collect();
         all[all.len().saturating_sub(lines)..].join("\n")
     }
+}
+
+impl Metrics {
+    /// From any node, given its HTTP address.
+    pub fn read(http: &str) -> Result<Self> {
+        get(http, "/metrics").map(Self)
+    }
+}
+
+fn get(http: &str, path: &str) -> Result<String> {
+    let url = format!("http://{http}{path}");
+    let body = agent().get(&url).call().and_then(|reply| reply.into_body().read_to_string());
+    body.with_context(|| format!("GET {url}"))
 }
 
 fn agent() -> ureq::Agent {

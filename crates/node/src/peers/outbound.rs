@@ -145,6 +145,7 @@ impl Link {
             if backlog > MAX_UNSENT_BYTES {
                 return Err(io::Error::other("the peer is not reading"));
             }
+            self.peers.metrics.peer_sent_messages.inc_by(self.batch.len() as u64);
             self.batch.drain(..).for_each(|message| unsent.push(message, &self.peers.broadcasts));
             self.peers.metrics.peer_sent_bytes.inc_by((unsent.remaining() - backlog) as u64);
             tokio::select! {

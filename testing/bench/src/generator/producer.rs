@@ -105,6 +105,12 @@ impl Producer {
         }
     }
 
+    pub fn hang_up(&mut self, context: &mut Context) {
+        for broker in Vec::from_iter(self.links.keys().copied()) {
+            self.disconnect(broker, context);
+        }
+    }
+
     /// Queues a lane that has something to send, and has its link woken in time.
     fn schedule(&mut self, partition: u32, context: &mut Context) {
         let lane = self.lane(partition);

@@ -19,8 +19,6 @@ use super::tally::Tally;
 use crate::admin::persist;
 use crate::wire::{Connection, ensure_success};
 
-/// Stands for an application that does something between polls.
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_WAIT: Duration = Duration::from_millis(500);
 const MAX_BYTES: i32 = 50 << 20;
@@ -55,7 +53,7 @@ impl Reader {
     /// Fails only if what was read is wrong.
     pub fn run(&mut self, shared: &Shared, mut tally: Tally, stop: &AtomicBool) -> Result<Tally> {
         while !stop.load(Relaxed) {
-            let (start, mut interval) = (Instant::now(), POLL_INTERVAL);
+            let (start, mut interval) = (Instant::now(), shared.load.poll_interval);
             let answers = self.fetch(shared);
             if answers.as_ref().map_or(true, |all| all.iter().any(|it| it.error_code != 0)) {
                 shared.routes.doubt();

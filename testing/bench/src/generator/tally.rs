@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use hdrhistogram::Histogram;
 use kafka_protocol::error::ResponseError;
+use serde::{Deserialize, Serialize};
 
 use super::{Micros, SECOND};
 
@@ -22,8 +23,6 @@ pub struct Tally {
     pub seconds: Vec<Second>,
     /// From when an event was due until the generator noticed.
     pub lag: Waits,
-    /// Until their acknowledgement, of the events of the partitions that no fault is to touch.
-    pub untouched: Waits,
     /// Sent within the window.
     pub requests: u64,
     /// Acknowledged within the window, whenever they were due.
@@ -33,15 +32,21 @@ pub struct Tally {
     pub retries: BTreeMap<String, u64>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
     pub offered: u64,
     pub ack: Waits,
+    /// The same, in the partitions that no fault is to touch.
+    pub untouched_ack: Waits,
     pub read: Waits,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Counts", into = "Counts")]
 pub struct Waits(Histogram<u64>);
+
+/// Each wait that occurred, and how often.
+type Counts = Vec<(Micros, u64)>;
 
 impl Tally {
     pub fn new(window: Range<Micros>) -> Self {
@@ -49,7 +54,6 @@ impl Tally {
             seconds: vec![Second::default(); (window.end - window.start).div_ceil(SECOND) as usize],
             window,
             lag: Waits::default(),
-            untouched: Waits::default(),
             requests: 0,
             acknowledged: 0,
             worst_stall: 0,
@@ -76,8 +80,8 @@ impl Tally {
     }
 
     pub fn note_untouched_ack(&mut self, due: Micros, now: Micros) {
-        if self.window.contains(&due) {
-            self.untouched.record(now - due);
+        if let Some(second) = self.second(due) {
+            second.untouched_ack.record(now - due);
         }
     }
 
@@ -101,7 +105,6 @@ impl Tally {
     pub fn merge(mut self, other: Self) -> Self {
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(ours, theirs)| ours.add(theirs));
         self.lag.add(&other.lag);
-        self.untouched.add(&other.untouched);
         self.requests += other.requests;
         self.acknowledged += other.acknowledged;
         self.worst_stall = self.worst_stall.max(other.worst_stall);
@@ -131,9 +134,10 @@ impl Second {
         self.read.milliseconds(quantile, self.offered)
     }
 
-    fn add(&mut self, other: &Self) {
+    pub fn add(&mut self, other: &Self) {
         self.offered += other.offered;
         self.ack.add(&other.ack);
+        self.untouched_ack.add(&other.untouched_ack);
         self.read.add(&other.read);
     }
 }
@@ -141,6 +145,22 @@ impl Second {
 impl Default for Waits {
     fn default() -> Self {
         Self(Histogram::new(SIGNIFICANT_DIGITS).expect("the precision is within range"))
+    }
+}
+
+impl From<Waits> for Counts {
+    fn from(waits: Waits) -> Self {
+        waits.0.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value())).collect()
+    }
+}
+
+impl From<Counts> for Waits {
+    fn from(counts: Counts) -> Self {
+        let mut waits = Self::default();
+        for (wait, count) in counts {
+            waits.0.record_n(wait, count).expect("the histogram grows as needed");
+        }
+        waits
     }
 }
 

@@ -23,7 +23,7 @@ use super::event::Event;
 use super::producer::{Identity, MAX_IN_FLIGHT, Producer};
 use super::socket::Socket;
 use super::tally::Tally;
-use super::{Micros, Pace, Run, SECOND, Shared};
+use super::{Micros, Pace, Run, SECOND, Shared, micros};
 
 const TICK: Duration = Duration::from_millis(1);
 const CHORE_INTERVAL: Micros = SECOND / 10;
@@ -103,6 +103,7 @@ impl Worker {
         let seating_interval = (run.end() - run.start) / (newcomers.len() as Micros + 1);
         let (mut next_due, mut next_seating) = (run.start as f64, run.start + seating_interval);
         let mut next_chores = run.start;
+        let mut stampede = run.stampede.then_some(run.window.start + micros(shared.load.linger));
         loop {
             self.serve_sockets(&mut events, &mut context)?;
             match run.pace {
@@ -111,6 +112,9 @@ impl Worker {
                 Pace::Flood => {}
             }
             self.ring_alarms(&mut context);
+            if stampede.take_if(|at| *at <= context.now).is_some() {
+                self.stampede(run.window.start, &mut context);
+            }
             while next_seating <= context.now
                 && let Some(&identity) = newcomers.split_off_first()
             {
@@ -171,6 +175,17 @@ impl Worker {
                 }
             }
         }
+    }
+
+    /// The events must have lingered enough by now, so that they leave before the connections end.
+    fn stampede(&mut self, due: Micros, context: &mut Context) {
+        for seat in &self.seats {
+            context.tally.note_offer(due, context.now);
+            let partition = context.shared.load.partition(seat.number, 0);
+            self.producers[seat.slot].offer(partition, due, context);
+        }
+        self.ring_alarms(context);
+        self.producers.iter_mut().for_each(|(_, producer)| producer.hang_up(context));
     }
 
     fn ring_alarms(&mut self, context: &mut Context) {

@@ -1,70 +1,58 @@
 //! A share of the tidewater load, with a topic and a process of its own: no one process may open
 //! a connection for each of 60,000 producers. It takes orders and answers in lines of JSON.
+//!
+//! It needs only the brokers' addresses and breaks nothing, so it serves as well on separate
+//! machines as on one.
 
-use std::io::{BufRead, BufReader, Lines, Write};
-use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
-use kafka_protocol::messages::BrokerId;
-use rand::seq::IteratorRandom;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use kafka_protocol::messages::{BrokerId, TopicName};
+use serde::Serialize;
 
-use crate::admin::{Admin, Layout, persist};
-use crate::generator::{Generator, Pace, Plan, Second, Shared};
-use crate::load::LoadName;
+use super::counters::Counters;
+use super::order::Order;
+use super::overseer::{Overseer, in_another_rack};
+use super::seen::Seen;
+use crate::admin::{Admin, COPIES, persist};
+use crate::generator::{Generator, Pace, Plan};
+use crate::load::{Load, LoadName};
 use crate::traffic;
 
 /// Short enough for a producer to get over a silent broker soon.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough to outlast a restart of everything, so that a stall is measured and not cut short.
 const GRACE: Duration = Duration::from_secs(60);
-const RETENTION: Duration = Duration::from_secs(120);
-const MOVE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Args)]
+#[command(after_help = r#"Orders come on standard input, one to a line:
+  {"name": "calm", "at": 1799999999, "seconds": 60, "rate_per_broker": 10000,
+   "victims": [5], "moves_per_second": 0.2, "stampede": false}
+What was seen goes to standard output, for scale-sum. Broker N must be in rack N mod 10."#)]
 pub struct Part {
+    #[arg(value_name = "HOST:PORT,...")]
     bootstrap: String,
     /// The load of this many brokers.
     brokers: u16,
-    rate: f64,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Order {
-    pub seconds: u64,
-    pub victims: Vec<u32>,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Seen {
-    pub acknowledged_per_second: f64,
-    pub p99_ms: f64,
-    /// Of the partitions that had no copy on a victim.
-    pub untouched_p99_ms: f64,
-    pub stall_ms: f64,
-    pub moves: u32,
-}
-
-impl Seen {
-    pub fn merge(self, other: &Self) -> Self {
-        Self {
-            acknowledged_per_second: self.acknowledged_per_second + other.acknowledged_per_second,
-            p99_ms: self.p99_ms.max(other.p99_ms),
-            untouched_p99_ms: self.untouched_p99_ms.max(other.untouched_p99_ms),
-            stall_ms: self.stall_ms.max(other.stall_ms),
-            moves: self.moves + other.moves,
-        }
-    }
+    /// Nodes whose counters this part reads. Name each node to one part only.
+    #[arg(long, value_delimiter = ',', value_name = "HTTP_HOST:PORT,...")]
+    watch: Vec<String>,
+    /// Puts each partition on brokers drawn at random, instead of where the controller would.
+    #[arg(long)]
+    at_random: bool,
+    #[arg(long, default_value_t = 120)]
+    retention_seconds: u64,
 }
 
 impl Part {
     pub fn run(&self) -> Result<()> {
-        let (load, admin) = (LoadName::Tidewater.load(self.brokers), Admin::new(&self.bootstrap)?);
-        let topic = traffic::topic(&admin, &load, RETENTION)?;
+        let admin = Admin::new(&self.bootstrap)?;
+        let brokers = admin.brokers()?;
+        let parts = brokers.len().div_ceil(self.brokers.into()) as u32;
+        let load = LoadName::Tidewater.load(self.brokers).among(parts);
+        let topic = self.create_topic(&admin, &load, &brokers)?;
         say(&());
         let mut generator = Generator::new(admin, topic, load, REQUEST_TIMEOUT)?;
         for line in std::io::stdin().lines() {
@@ -73,93 +61,49 @@ impl Part {
         Ok(())
     }
 
-    fn carry_out(&self, generator: &mut Generator, order: &Order) -> Result<Seen> {
-        let layout = persist(|| generator.shared().admin.layout(&generator.shared().topic))?;
-        let is_victim = |broker: &BrokerId| order.victims.contains(&broker.0.unsigned_abs());
-        let touched = layout.partitions.iter().map(|it| it.replica_nodes.iter().any(is_victim));
-        generator.set_touched(touched.collect());
-        let plan =
-            Plan { grace: GRACE, ..traffic::plan(Pace::PerSecond(self.rate), order.seconds) };
-        let (tally, moves) = generator.run(plan, |shared| {
-            say(&());
-            let (end, mut moves) = (Instant::now() + Duration::from_secs(order.seconds), 0);
-            let mut layout = layout;
-            layout.brokers.retain(|broker, _| !is_victim(broker));
-            while Instant::now() < end {
-                moves += u32::from(move_a_copy(shared, &layout).is_some());
-                thread::sleep(MOVE_INTERVAL);
+    fn create_topic(&self, admin: &Admin, load: &Load, brokers: &[BrokerId]) -> Result<TopicName> {
+        let retention = Duration::from_secs(self.retention_seconds);
+        if !self.at_random {
+            return traffic::topic(admin, load, retention);
+        }
+        let draw = |_| {
+            let mut holders = Vec::new();
+            for _ in 0..COPIES {
+                holders.extend(in_another_rack(brokers.iter().copied(), &holders));
             }
-            Ok(moves)
-        })?;
-        Ok(Seen {
-            acknowledged_per_second: tally.acknowledged as f64 / order.seconds as f64,
-            p99_ms: Second::sum(&tally.seconds).ack_ms(0.99).min(GRACE.as_secs_f64() * 1e3),
-            untouched_p99_ms: tally.untouched.recorded_milliseconds(0.99),
-            stall_ms: tally.worst_stall as f64 / 1e3,
-            moves,
-        })
+            holders
+        };
+        let settings = traffic::topic_settings(load, retention);
+        admin.create_topic_on(&traffic::topic_name(), (0..load.partitions).map(draw), &settings)
     }
-}
 
-/// Moves some copy to a broker in a rack that has none. `None` if that cannot be done just now.
-fn move_a_copy(shared: &Shared, layout: &Layout) -> Option<()> {
-    let mut dice = rand::rng();
-    let partition = layout.partitions.iter().choose(&mut dice)?;
-    let mut holders = partition.replica_nodes.clone();
-    let rack = |broker: &BrokerId| broker.0 % i32::from(super::RACKS);
-    let is_apart = |broker: &&BrokerId| holders.iter().all(|holder| rack(holder) != rack(broker));
-    let target = *layout.brokers.keys().filter(is_apart).choose(&mut dice)?;
-    *holders.iter_mut().choose(&mut dice)? = target;
-    shared.admin.reassign(&shared.topic, &[(partition.partition_index, holders)]).ok()
+    fn carry_out(&self, generator: &mut Generator, order: &Order) -> Result<Seen> {
+        let pace = Pace::PerSecond(order.rate_per_broker * f64::from(self.brokers));
+        let plan =
+            Plan { grace: GRACE, stampede: order.stampede, ..traffic::plan(pace, order.seconds) };
+        let due = order.at.map(|at| SystemTime::UNIX_EPOCH + Duration::from_secs(at));
+        thread::sleep(
+            due.and_then(|due| (due - plan.lead_in).duration_since(SystemTime::now()).ok())
+                .unwrap_or_default(),
+        );
+
+        let layout = persist(|| generator.shared().admin.layout(&generator.shared().topic))?;
+        let touched =
+            layout.partitions.iter().map(|it| it.replica_nodes.iter().any(|it| order.strikes(it)));
+        generator.set_touched(touched.collect());
+        let (tally, (late, course, counters)) = generator.run(plan, |shared| {
+            say(&());
+            let late = due.and_then(|due| due.elapsed().ok()).unwrap_or_default();
+            thread::scope(|scope| {
+                let counters = scope.spawn(|| Counters::over(order.seconds, &self.watch));
+                let course = Overseer::new(shared, order, layout).run();
+                Ok((late, course, counters.join().expect("reading counters panicked")))
+            })
+        })?;
+        Ok(Seen::new(order, tally, late, course, counters))
+    }
 }
 
 fn say(answer: &impl Serialize) {
     println!("{}", serde_json::to_string(answer).expect("plain data encodes"));
-}
-
-/// A part's process, from outside.
-pub struct Runner {
-    child: Child,
-    answers: Lines<BufReader<ChildStdout>>,
-}
-
-impl Runner {
-    pub fn start(bootstrap: &str, brokers: u16, rate: f64) -> Result<Self> {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(["scale-part", bootstrap, &brokers.to_string(), &rate.to_string()]);
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        let answers = BufReader::new(child.stdout.take().expect("it is piped")).lines();
-        Ok(Self { child, answers })
-    }
-
-    pub fn wait_for_topic(&mut self) -> Result<()> {
-        self.hear()
-    }
-
-    pub fn begin(&mut self, order: &Order) -> Result<()> {
-        let orders = self.child.stdin.as_mut().expect("it is piped");
-        Ok(writeln!(orders, "{}", serde_json::to_string(order)?)?)
-    }
-
-    pub fn wait_until_measuring(&mut self) -> Result<()> {
-        self.hear()
-    }
-
-    /// Succeeds only if every acknowledged event was read back once, in order.
-    pub fn finish(&mut self) -> Result<Seen> {
-        self.hear()
-    }
-
-    fn hear<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let line =
-            self.answers.next().context("a part of the load failed; it said why above")??;
-        Ok(serde_json::from_str(&line)?)
-    }
-}
-
-impl Drop for Runner {
-    fn drop(&mut self) {
-        // It may have ended already.
-        let _ = self.child.kill().and_then(|()| self.child.wait());
-    }
 }

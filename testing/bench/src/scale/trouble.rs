@@ -21,7 +21,9 @@ pub enum Trouble {
     /// The active controller, and a broker with it.
     Controller,
     Drain,
-    /// Every node is killed and started again, so every producer reconnects and retries at once.
+    /// Every producer loses its connection with a batch unanswered, all at once.
+    Reconnect,
+    /// Every node is killed and started again.
     Restart,
 }
 
@@ -30,7 +32,7 @@ impl Trouble {
     pub fn victims(self, cluster: &Cluster) -> Vec<u32> {
         let brokers = cluster.brokers().map(|node| node.id);
         match self {
-            Self::None => Vec::new(),
+            Self::None | Self::Reconnect => Vec::new(),
             Self::Disk | Self::Broker | Self::Controller | Self::Drain => vec![VICTIM],
             Self::Rack => brokers.filter(|id| id % u32::from(RACKS) == VICTIM).collect(),
             Self::Restart => brokers.collect(),
@@ -39,7 +41,7 @@ impl Trouble {
 
     pub fn strike(self, cluster: &mut Cluster, victims: &[u32]) -> Result<()> {
         match self {
-            Self::None => Ok(()),
+            Self::None | Self::Reconnect => Ok(()),
             Self::Disk => fault(cluster, VICTIM, &json!({ "disk": 0, "fault": "eio" })),
             Self::Broker | Self::Rack => kill(cluster, victims),
             Self::Controller => kill(cluster, &[active_controller(cluster)?, VICTIM]),
