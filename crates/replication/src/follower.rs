@@ -67,8 +67,8 @@ impl Follower {
                 log.truncate(keep);
                 self.state = State::Accepted { epoch_start };
             }
-            (Step::Jump { at, start, state }, State::Accepted { .. }) => {
-                if !log.jump(at, start, state) {
+            (Step::Jump { at, start, ledger }, State::Accepted { .. }) => {
+                if !log.jump(at, start, ledger) {
                     self.state = State::InConflict;
                 }
             }

@@ -268,6 +268,10 @@ impl Leader {
         })
     }
 
+    pub fn news_for<'a>(&'a self, log: &'a Log, copy: CopyId) -> Option<(&'a Peer, News)> {
+        self.news(log).find(|(peer, _)| peer.member.copy == copy)
+    }
+
     /// The next step for a follower, with about `max_bytes` of batches at most, and its size.
     pub fn feed(&mut self, log: &Log, copy: CopyId, max_bytes: usize) -> Option<(Step, usize)> {
         let peer = self.peer_mut(copy)?;

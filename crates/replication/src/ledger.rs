@@ -7,6 +7,7 @@
 //! themselves, through retention, compaction, restarts and moves.
 
 mod epochs;
+mod paged;
 mod producer;
 mod producer_table;
 mod transactions;
@@ -26,8 +27,14 @@ use transactions::{Aborted, Transactions};
 
 const FORMAT_VERSION: u8 = 1;
 
+/// Deltas may come to this many times the size of the full state that they follow.
+const DELTAS_PER_FULL: usize = 2;
+
 /// How often, in one expiry period, the producers are searched for silent ones.
 const SWEEPS_PER_EXPIRY: u32 = 8;
+
+/// Looking at a producer takes about as long as encoding this many bytes of one.
+const SEARCH_COST_BYTES: usize = 4;
 
 #[derive(Debug, Default)]
 pub struct Ledger {
@@ -36,6 +43,8 @@ pub struct Ledger {
     pub transactions: Transactions,
     /// The greatest producer id that has expired here. Any up to it may have a past.
     forgotten: Option<ProducerId>,
+    /// No producer that wrote from here on has been forgotten.
+    remembers_from: Offset,
     /// By the leaders' clocks: when the last batch was appended, and the last search for silent
     /// producers made.
     log_time: Timestamp,
@@ -53,13 +62,18 @@ struct Saved {
     open: Vec<(ProducerId, Offset)>,
     aborted: Vec<Aborted>,
     forgotten: Option<ProducerId>,
+    remembers_from: Offset,
     swept_at: Option<Timestamp>,
 }
 
 impl Ledger {
-    /// For a log whose ledger is lost for good: any producer may have a past.
-    pub fn amnesiac() -> Self {
-        Self { forgotten: Some(ProducerId::new(u64::MAX)), ..Self::default() }
+    /// For a log whose ledger is lost for good: any producer may have a past before `committed`.
+    pub fn amnesiac(committed: Offset) -> Self {
+        Self {
+            forgotten: Some(ProducerId::new(u64::MAX)),
+            remembers_from: committed,
+            ..Self::default()
+        }
     }
 
     pub fn apply(&mut self, batch: &BatchHeader) {
@@ -78,11 +92,13 @@ impl Ledger {
         self.swept_at.is_some_and(|at| self.log_time - at > expiry / SWEEPS_PER_EXPIRY)
     }
 
-    /// Forgets the producers that have been silent for `expiry`, if it is time to look for them.
-    pub fn expire(&mut self, expiry: Duration) {
-        if !self.is_sweep_due(expiry) {
-            return;
-        }
+    /// What going through all the producers takes, as the bytes that could be encoded instead.
+    pub fn search_cost(&self) -> usize {
+        self.producers.count() * SEARCH_COST_BYTES
+    }
+
+    /// Forgets the producers that have been silent for `expiry`.
+    pub fn sweep(&mut self, expiry: Duration, committed: Offset) {
         // Going by the last search, so that one jump of a leader's clock forgets nobody.
         let then = self.swept_at.replace(self.log_time).unwrap_or_default();
         let forgotten = self.producers.remove_where(|producer| {
@@ -91,6 +107,7 @@ impl Ledger {
         });
         if forgotten.is_some() {
             self.forgotten = self.forgotten.max(forgotten);
+            self.remembers_from = committed;
             self.forget_saves();
         }
     }
@@ -110,7 +127,7 @@ impl Ledger {
             return SavedState::Delta(delta);
         }
         let full = self.snapshot();
-        self.delta_allowance = 2 * full.len();
+        self.delta_allowance = DELTAS_PER_FULL * full.len();
         SavedState::Full(full)
     }
 
@@ -120,7 +137,27 @@ impl Ledger {
     }
 
     pub fn snapshot(&self) -> Bytes {
-        self.encode(self.producers.all().to_vec(), self.transactions.aborted_from(Offset::ZERO))
+        let all = self.producers.all().copied().collect();
+        self.encode(all, self.transactions.aborted_from(Offset::ZERO))
+    }
+
+    /// What a ledger of this same log lacks, if it has got as far as `offset`. `None` if that
+    /// cannot be told, because a producer that it knows of may have gone on and been forgotten.
+    pub fn changes_since(&self, offset: Offset) -> Option<Bytes> {
+        (offset >= self.remembers_from).then(|| {
+            // A marker leaves no offset behind, so whoever has had one last may have changed.
+            let changed = self
+                .producers
+                .all()
+                .filter(|it| it.latest_batch().is_none_or(|base| base >= offset));
+            self.encode(changed.copied().collect(), self.transactions.aborted_from(offset))
+        })
+    }
+
+    /// Takes in another copy's [`Self::changes_since`]. `None`, with nothing changed, if they are
+    /// not in a format that we know.
+    pub fn catch_up(&mut self, changes: &[u8]) -> Option<()> {
+        self.absorb(changes, ProducerTable::replace)
     }
 
     fn encode(&self, producers: Vec<Producer>, aborted: &[Aborted]) -> Bytes {
@@ -131,6 +168,7 @@ impl Ledger {
             open: self.transactions.open().collect(),
             aborted: aborted.to_vec(),
             forgotten: self.forgotten,
+            remembers_from: self.remembers_from,
             swept_at: self.swept_at,
         };
         postcard::to_stdvec(&saved).expect("plain data encodes").into()
@@ -139,15 +177,23 @@ impl Ledger {
     /// From a full state and the deltas after it. `None` if one is not in a format that we know.
     pub fn restore(parts: &[Bytes]) -> Option<Self> {
         let mut ledger = Self::default();
-        for part in parts {
-            let saved = postcard::from_bytes::<Saved>(part).ok();
-            let saved = saved.filter(|saved| saved.version == FORMAT_VERSION)?;
-            ledger.epochs = saved.epochs;
-            ledger.producers.restore(saved.producers);
-            ledger.transactions.restore(saved.open, saved.aborted);
-            ledger.forgotten = saved.forgotten;
-            ledger.swept_at = saved.swept_at;
+        parts.iter().try_for_each(|part| ledger.absorb(part, ProducerTable::restore))?;
+        if let Some((full, deltas)) = parts.split_first() {
+            let spent = deltas.iter().map(Bytes::len).sum();
+            ledger.delta_allowance = (DELTAS_PER_FULL * full.len()).saturating_sub(spent);
         }
         Some(ledger)
+    }
+
+    fn absorb(&mut self, part: &[u8], put: fn(&mut ProducerTable, Producer)) -> Option<()> {
+        let saved = postcard::from_bytes::<Saved>(part).ok();
+        let saved = saved.filter(|saved| saved.version == FORMAT_VERSION)?;
+        self.epochs = saved.epochs;
+        saved.producers.into_iter().for_each(|producer| put(&mut self.producers, producer));
+        self.transactions.restore(saved.open, saved.aborted);
+        self.forgotten = self.forgotten.max(saved.forgotten);
+        self.remembers_from = self.remembers_from.max(saved.remembers_from);
+        self.swept_at = saved.swept_at;
+        Some(())
     }
 }

@@ -12,12 +12,12 @@ mod compacting;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use hawser_model::{
     CopyId, LeaderEpoch, LogPosition, Offset, PartitionId, ProducerId, TransactionSerial,
 };
 use hawser_protocol::batch::{Batch, Contents};
 use hawser_protocol::kafka::fetch::Bounds;
+use hawser_protocol::peer::pull::LedgerState;
 use hawser_storage::{Change, RecoveredCopy, SavedState, Ticket};
 
 use crate::compaction::Compaction;
@@ -74,7 +74,7 @@ impl Log {
         let RecoveredCopy { copy, start, committed, adopted, .. } = found;
         let restored = found.state.as_ref().and_then(|state| Ledger::restore(&state.saved));
         let ledger_is_lost = restored.is_none();
-        let mut ledger = restored.unwrap_or_else(Ledger::amnesiac);
+        let mut ledger = restored.unwrap_or_else(|| Ledger::amnesiac(committed));
         let replay = found.state.map(|state| state.replay).unwrap_or_default();
         replay.iter().for_each(|batch| ledger.apply(batch));
         ledger.trim(start);
@@ -195,7 +195,11 @@ impl Log {
 
     /// The batches that have an offset in `range`, unless the first has left memory.
     pub fn in_memory(&self, range: Range<Offset>) -> Option<impl Iterator<Item = &Batch>> {
-        (range.start >= self.tail.start()).then(|| self.tail.within(range))
+        self.is_in_memory(range.start).then(|| self.tail.within(range))
+    }
+
+    pub(crate) fn is_in_memory(&self, offset: Offset) -> bool {
+        offset >= self.tail.start()
     }
 }
 
@@ -270,19 +274,24 @@ impl Log {
         !self.ledger_is_lost && (is_long || self.ledger.is_sweep_due(self.limits.producer_expiry))
     }
 
-    /// Saves the ledger, so that recovery replays nothing that is committed now. Returns the size.
+    /// Saves the ledger, so that recovery replays nothing that is committed now. Returns what
+    /// that cost, as bytes encoded.
     pub fn save(&mut self) -> usize {
         if self.ledger_is_lost {
             return 0;
         }
-        self.ledger.expire(self.limits.producer_expiry);
+        let mut cost = 0;
+        if self.ledger.is_sweep_due(self.limits.producer_expiry) {
+            cost += self.ledger.search_cost();
+            self.ledger.sweep(self.limits.producer_expiry, self.committed);
+        }
         let state = self.ledger.save(self.last_save.0);
         let (SavedState::Full(bytes) | SavedState::Delta(bytes)) = &state;
-        let size = bytes.len();
+        cost += bytes.len();
         self.changes.push(Change::Save { copy: self.copy, at: self.committed, state });
         self.last_save = (self.committed, self.committed_weight);
         self.noted = self.committed;
-        size
+        cost
     }
 
     /// Replaces all that was saved, some of which has rotted.
@@ -318,19 +327,34 @@ impl Log {
     }
 
     /// Resumes at the leader's committed offset `at`, with its ledger as of there. All that this
-    /// log has must agree with the leader's. False if `state` cannot be read.
-    pub(crate) fn jump(&mut self, at: Offset, start: Offset, state: Bytes) -> bool {
-        let Some(ledger) = Ledger::restore(std::slice::from_ref(&state)) else { return false };
+    /// log has must agree with the leader's. False if `ledger` is of no use.
+    pub(crate) fn jump(&mut self, at: Offset, start: Offset, ledger: LedgerState) -> bool {
+        let Some(state) = self.take_ledger(ledger) else { return false };
         self.truncate(at);
         (self.start, self.noted_start) = (self.start.max(start), self.noted_start.max(start));
         self.gaps.add(self.end()..at);
         self.gaps.remove(Offset::ZERO..self.start);
         self.tail = Tail::empty_at(at);
-        (self.ledger, self.ledger_is_lost) = (ledger, false);
         (self.committed, self.noted, self.last_save) = (at, at, (at, self.committed_weight));
         self.refold_uncommitted();
         self.changes.push(Change::Jump { copy: self.copy, at, start, state });
         true
+    }
+
+    /// Returns what must be saved of it.
+    fn take_ledger(&mut self, ledger: LedgerState) -> Option<SavedState> {
+        match ledger {
+            LedgerState::Whole(state) => {
+                self.ledger = Ledger::restore(std::slice::from_ref(&state))?;
+                self.ledger_is_lost = false;
+                Some(SavedState::Full(state))
+            }
+            LedgerState::Since(since, _) if self.ledger_is_lost || self.committed < since => None,
+            LedgerState::Since(_, changes) => {
+                self.ledger.catch_up(&changes)?;
+                Some(self.ledger.save(self.last_save.0))
+            }
+        }
     }
 
     /// Lets go of the committed records before `start`.

@@ -8,7 +8,7 @@ use hawser_model::{
     ProducerEpoch, ProducerId, Sequence, Timestamp, TopicId,
 };
 use hawser_protocol::batch::{Builder, Stamp, Submitted};
-use hawser_replication::{Limits, Log, Replica, Verdict};
+use hawser_replication::{Limits, Log, News, Replica, Verdict};
 use hawser_storage::{Change, RecoveredCopy, RecoveredState, SavedState, Ticket};
 use proptest::prelude::*;
 
@@ -136,6 +136,27 @@ impl Trio {
         self.sync(&[A, B, C]);
     }
 
+    /// Commits batches while C is away, and lets them out of the leader's memory.
+    fn leave_c_behind(&mut self, batches: impl IntoIterator<Item = Submitted>) {
+        self.set_standing(C, Standing::Behind);
+        for batch in batches {
+            self.append(batch);
+            self.sync(&[A, B]);
+        }
+        let committed = self.committed();
+        self.copies[A].log.forget_before(committed);
+    }
+
+    /// Returns the size of what C is sent.
+    fn let_c_jump(&mut self) -> usize {
+        let (leader, log) = self.copies[A].as_leader().unwrap();
+        assert_eq!(leader.news_for(log, copy(C)).unwrap().1, News::Jump);
+        let (step, size) = leader.feed(log, copy(C), 1 << 20).unwrap();
+        let (follower, log) = self.copies[C].as_follower().unwrap();
+        follower.take(log, step);
+        size
+    }
+
     fn committed(&self) -> Offset {
         self.log(self.leader).committed()
     }
@@ -146,11 +167,12 @@ impl Trio {
         self.sync(&[who]);
         let mut saved = Vec::new();
         for change in &self.written[who] {
-            match change {
-                Change::Save { state: SavedState::Delta(delta), .. } => saved.push(delta.clone()),
-                Change::Save { state: SavedState::Full(state), .. }
-                | Change::Jump { state, .. } => saved = vec![state.clone()],
-                _ => {}
+            let (Change::Save { state, .. } | Change::Jump { state, .. }) = change else {
+                continue;
+            };
+            match state {
+                SavedState::Delta(delta) => saved.push(delta.clone()),
+                SavedState::Full(state) => saved = vec![state.clone()],
             }
         }
         let committed = self.log(who).committed();
@@ -292,6 +314,32 @@ fn a_copy_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone()
 }
 
 #[test]
+fn a_copy_that_jumps_is_sent_only_the_producers_that_wrote_while_it_was_away() {
+    let mut trio = Trio::led_by_a();
+    (0..1000).for_each(|producer| trio.commit(batch(producer, 0, 0)));
+    trio.leave_c_behind([scan(1)]);
+
+    assert!(trio.let_c_jump() < 100);
+    assert_eq!(trio.log(C).judge(&scan(1).contents), Verdict::Duplicate(at(1000)));
+    assert_eq!(trio.log(C).judge(&batch(8, 0, 0).contents), Verdict::Duplicate(at(8)));
+}
+
+#[test]
+fn a_copy_that_jumps_keeps_nothing_stale_of_a_producer_that_went_on_and_was_forgotten() {
+    let mut trio = Trio::led_by_a();
+    trio.commit(scan(0));
+    trio.leave_c_behind([scan(1)]);
+    for day in [2, 3] {
+        trio.wall = Timestamp::new(day * DAY.as_millis() as i64);
+        trio.leave_c_behind([batch(8, 0, day as u32 - 2)]);
+        trio.sync(&[A]);
+    }
+
+    trio.let_c_jump();
+    assert_eq!(trio.log(C).judge(&scan(2).contents), Verdict::Unverifiable);
+}
+
+#[test]
 fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
     let mut trio = Trio::led_by_a();
     assert_eq!(trio.judge(&scan(1)), Verdict::OutOfOrder);
@@ -329,6 +377,26 @@ fn sequences_wrap() {
 }
 
 proptest! {
+    #[test]
+    fn a_jump_leaves_the_leaders_ledger_in_memory_and_on_disk(
+        before in prop::collection::vec(0..12u64, 1..40),
+        meanwhile in prop::collection::vec(0..12u64, 1..20),
+    ) {
+        let (mut trio, mut sent) = (Trio::led_by_a(), [0; 12]);
+        let mut next = |producer: u64| {
+            sent[producer as usize] += 1;
+            batch(producer, 0, sent[producer as usize] - 1)
+        };
+        before.into_iter().for_each(|producer| trio.commit(next(producer)));
+        trio.leave_c_behind(meanwhile.into_iter().map(next));
+        trio.let_c_jump();
+        let restored = trio.recover_from_saves(C);
+        for producer in (0..12).map(ProducerId::new) {
+            prop_assert_eq!(trio.log(C).producer(producer), trio.log(A).producer(producer));
+            prop_assert_eq!(restored.producer(producer), trio.log(A).producer(producer));
+        }
+    }
+
     #[test]
     fn full_and_incremental_saves_add_up_to_the_ledger(writers in prop::collection::vec(0..12u64, 1..80)) {
         let mut trio = Trio::led_by_a();

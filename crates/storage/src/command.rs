@@ -103,10 +103,10 @@ pub enum Change {
     Adopt { copy: CopyId, epoch: LeaderEpoch },
     /// Stores the state as of `at`, which is a batch boundary and counts as committed.
     Save { copy: CopyId, at: Offset, state: SavedState },
-    /// Moves the end up to `at` (or leaves it there) and replaces the saved state. Everything
+    /// Moves the end up to `at` (or leaves it there) and saves the state as of there. All
     /// before `at` counts as committed, and what was skipped is missing. The log starts at `start`
     /// if that is later than it did.
-    Jump { copy: CopyId, at: Offset, start: Offset, state: Bytes },
+    Jump { copy: CopyId, at: Offset, start: Offset, state: SavedState },
     /// Moves the log's start up, at most to the committed offset and perhaps into a batch.
     /// Recovery still replays from the saved state, even if that lies before the start, so space
     /// beyond that is freed only by the next save.

@@ -122,6 +122,10 @@ impl Record {
         let with =
             |copy, entry, bytes| Self { entry: Entry::Log(copy, entry), payload: Some(bytes) };
         let log = |copy, entry| Self::bare(Entry::Log(copy, entry));
+        let save = |copy, at, state| match state {
+            SavedState::Full(state) => with(copy, LogEntry::SaveFull(at), state),
+            SavedState::Delta(delta) => with(copy, LogEntry::SaveDelta(at), delta),
+        };
         let last = match change {
             Change::Create { copy, partition } => Self::bare(Entry::Create(copy, partition)),
             Change::Append { copy, batches, committed } => {
@@ -132,13 +136,10 @@ impl Record {
             }
             Change::Truncate { copy, end } => log(copy, LogEntry::Truncate(end)),
             Change::Adopt { copy, epoch } => log(copy, LogEntry::Adopt(epoch)),
-            Change::Save { copy, at, state } => match state {
-                SavedState::Full(state) => with(copy, LogEntry::SaveFull(at), state),
-                SavedState::Delta(delta) => with(copy, LogEntry::SaveDelta(at), delta),
-            },
+            Change::Save { copy, at, state } => save(copy, at, state),
             Change::Jump { copy, at, start, state } => {
                 out.push(log(copy, LogEntry::Skip(at)));
-                out.push(with(copy, LogEntry::SaveFull(at), state));
+                out.push(save(copy, at, state));
                 log(copy, LogEntry::Trim(start))
             }
             Change::Trim { copy, start } => log(copy, LogEntry::Trim(start)),

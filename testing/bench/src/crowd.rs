@@ -119,6 +119,7 @@ impl Crowd {
         let entries = self.producers as f64 * f64::from(self.partitions);
         let bytes_per_entry = pid.and_then(resident_mb).unwrap_or_default() * 1e6 / entries;
         let write_ms = [0.5, 0.99, 0.999, 1.0].map(at);
+        eprintln!("{name}: waits {write_ms:.0?} ms, {bytes_per_entry:.0} bytes an entry");
         Phase { system: rig.system, name, write_ms, bytes_per_entry, restart_s }
     }
 }

@@ -95,5 +95,5 @@ fn producers(log: &Log) -> Vec<ProducerState> {
             .with_coordinator_epoch(producer.last_marker().map_or(-1, TransactionSerial::to_wire))
             .with_current_txn_start_offset(open_since.map_or(-1, Offset::to_wire))
     };
-    ledger.producers.all().iter().map(describe).collect()
+    ledger.producers.all().map(describe).collect()
 }

@@ -4,6 +4,7 @@
 //!
 //! No more is in flight than the follower's credit allows. Copies that commit waits for are
 //! served first, and the others may use only half of the credit, so a move cannot starve them.
+//! Jumps come last and at a pace, so a copy that has jumped keeps up while the rest wait their turn.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use hawser_model::metadata::Cluster;
 use hawser_model::{CopyId, Instant, Map, NodeId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, Update};
+use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, Step, Update};
 use hawser_replication::{Exchange, News, Peer};
 
 use crate::Broker;
@@ -20,9 +21,14 @@ use crate::copies::Copies;
 /// A feed is sent once it is this large, so that the follower's disk can start on it.
 const FEED_BYTES: usize = 512 << 10;
 
+/// A broker that returns needs all its copies to jump. Serving them in one step would stall it.
+const JUMP_BYTES_PER_TICK: usize = 2 << 20;
+
 #[derive(Default)]
 pub struct Feeds {
     streams: BTreeMap<NodeId, Stream>,
+    /// What jumps have cost in this tick, as bytes encoded.
+    jump_bytes: usize,
 }
 
 /// A feed whose acknowledgement shows that the follower was still there after it was sent.
@@ -41,6 +47,7 @@ struct Stream {
     parked: BTreeMap<CopyId, (Attempt, Box<Follow>)>,
     electable_due: VecDeque<CopyId>,
     learners_due: VecDeque<CopyId>,
+    jumps_due: VecDeque<CopyId>,
     /// Have only new bounds coming, which go out with the next tick.
     can_wait: Vec<CopyId>,
     credit: usize,
@@ -83,6 +90,7 @@ impl Feeds {
     }
 
     pub fn tick(&mut self, cluster: &Cluster, now: Instant) {
+        self.jump_bytes = 0;
         for (&node, stream) in &mut self.streams {
             stream.exchange.tick(super::is_up(cluster, node), now);
             for copy in stream.can_wait.drain(..) {
@@ -104,6 +112,7 @@ impl Stream {
             parked: BTreeMap::new(),
             electable_due: VecDeque::new(),
             learners_due: VecDeque::new(),
+            jumps_due: VecDeque::new(),
             can_wait: Vec::new(),
             credit: 0,
             in_flight: VecDeque::new(),
@@ -120,10 +129,13 @@ impl Stream {
                 let due = if electable { &mut self.electable_due } else { &mut self.learners_due };
                 due.push_back(copy);
             }
+            News::Jump if !std::mem::replace(&mut subscriber.is_due, true) => {
+                self.jumps_due.push_back(copy);
+            }
             News::Bounds if !std::mem::replace(&mut subscriber.is_waiting, true) => {
                 self.can_wait.push(copy);
             }
-            News::Records | News::Bounds => {}
+            News::Records | News::Jump | News::Bounds => {}
         }
     }
 
@@ -135,33 +147,55 @@ impl Stream {
         }
     }
 
-    fn next_due(&mut self) -> Option<CopyId> {
+    fn next_due(&mut self, may_jump: bool) -> Option<CopyId> {
         if self.in_flight_bytes >= self.credit {
             return None;
         }
         let may_learn = self.in_flight_bytes < self.credit / 2;
-        self.electable_due.pop_front().or_else(|| self.learners_due.pop_front_if(|_| may_learn))
+        let due = self.electable_due.pop_front();
+        due.or_else(|| self.learners_due.pop_front_if(|_| may_learn))
+            .or_else(|| self.jumps_due.pop_front_if(|_| may_learn && may_jump))
     }
 
     /// The next item for `copy`, and its size. If it has more coming, it queues up again.
-    fn item_for(&mut self, copy: CopyId, copies: &mut Copies) -> Option<(Item, usize)> {
+    fn item_for(
+        &mut self,
+        copy: CopyId,
+        copies: &mut Copies,
+        jump_bytes: &mut usize,
+    ) -> Option<(Item, usize)> {
         let subscriber = self.subscribers.get_mut(&copy)?;
         subscriber.is_due = false;
         let attempt = subscriber.attempt;
         let (leader, log) = copies.get_mut(subscriber.leader)?.replica.as_leader()?;
+        // It may have fallen out of memory while it waited in another queue.
+        if *jump_bytes >= JUMP_BYTES_PER_TICK
+            && let Some((peer, news @ News::Jump)) = leader.news_for(log, copy)
+        {
+            self.offer(peer, news);
+            return None;
+        }
         let (step, size) = leader.feed(log, copy, FEED_BYTES)?;
-        if let Some((peer, news)) = leader.news(log).find(|(peer, _)| peer.member.copy == copy) {
+        if matches!(step, Step::Jump { .. }) {
+            *jump_bytes += size + log.ledger().search_cost();
+        }
+        if let Some((peer, news)) = leader.news_for(log, copy) {
             self.offer(peer, news);
         }
         Some((Item { copy, attempt, step }, size))
     }
 
-    fn next_feed(&mut self, copies: &mut Copies, now: Instant) -> Option<Feed> {
+    fn next_feed(
+        &mut self,
+        copies: &mut Copies,
+        jump_bytes: &mut usize,
+        now: Instant,
+    ) -> Option<Feed> {
         let (mut items, mut bytes) = (Vec::new(), 0);
         while bytes < FEED_BYTES
-            && let Some(copy) = self.next_due()
+            && let Some(copy) = self.next_due(*jump_bytes < JUMP_BYTES_PER_TICK)
         {
-            if let Some((item, size)) = self.item_for(copy, copies) {
+            if let Some((item, size)) = self.item_for(copy, copies, jump_bytes) {
                 items.push(item);
                 bytes += size;
                 self.in_flight_bytes += size;
@@ -266,8 +300,10 @@ impl Broker {
 
     pub(crate) fn send_feeds(&mut self) {
         let mut feeds = Vec::new();
-        for (&node, stream) in &mut self.feeds.streams {
-            while let Some(feed) = stream.next_feed(&mut self.copies, self.clock.now()) {
+        let Feeds { streams, jump_bytes } = &mut self.feeds;
+        for (&node, stream) in streams {
+            while let Some(feed) = stream.next_feed(&mut self.copies, jump_bytes, self.clock.now())
+            {
                 feeds.push((node, feed));
             }
         }

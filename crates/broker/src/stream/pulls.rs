@@ -143,7 +143,7 @@ impl Broker {
 fn size_of_item(item: &Item) -> usize {
     match &item.step {
         Step::Append { batches, .. } => batches.iter().map(Batch::size).sum(),
-        Step::Jump { state, .. } => state.len(),
+        Step::Jump { ledger, .. } => ledger.size(),
         Step::Accept { .. } | Step::Conflict | Step::Compact(_) | Step::RollCall => 0,
     }
 }

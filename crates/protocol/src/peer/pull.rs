@@ -129,7 +129,7 @@ pub enum Step {
     Jump {
         at: Offset,
         start: Offset,
-        state: Bytes,
+        ledger: LedgerState,
     },
     /// The next batches, if any, and the leader's bounds.
     Append {
@@ -159,4 +159,19 @@ pub struct CompactionAims {
     pub goal: Offset,
     /// Every member has been.
     pub horizon: Offset,
+}
+
+/// A partition's producers, epochs and transactions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LedgerState {
+    Whole(Bytes),
+    /// Only what has changed, for a follower that has committed at least this far.
+    Since(Offset, Bytes),
+}
+
+impl LedgerState {
+    pub fn size(&self) -> usize {
+        let (Self::Whole(bytes) | Self::Since(_, bytes)) = self;
+        bytes.len()
+    }
 }

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use hawser_model::Offset;
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::control::Joiner;
-use hawser_protocol::peer::pull::{CompactionAims, Follow, Progress, Step};
+use hawser_protocol::peer::pull::{CompactionAims, Follow, LedgerState, Progress, Step};
 
 use crate::Log;
 use crate::ledger::Epochs;
@@ -62,6 +62,8 @@ enum RollCall {
 pub enum News {
     /// To be sent at once.
     Records,
+    /// It must jump, which with many producers takes a while. Commit is not waiting for it.
+    Jump,
     /// Only the commit point, the log start or compaction has moved, which can wait a moment.
     Bounds,
 }
@@ -118,13 +120,15 @@ impl Subscription {
     }
 
     pub fn news(&self, log: &Log, electable: bool) -> Option<News> {
+        let jump = if electable { News::Records } else { News::Jump };
         match self.stage {
             Stage::Accepting { .. } | Stage::Refusing => Some(News::Records),
-            Stage::NeedsSnapshot => (log.committed() >= self.next).then_some(News::Records),
+            Stage::NeedsSnapshot => (log.committed() >= self.next).then_some(jump),
             Stage::Refused => None,
             Stage::Streaming if self.roll_call == RollCall::Due => Some(News::Records),
             Stage::Streaming if self.next < self.goal(log, electable) => {
-                (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(News::Records)
+                let news = if log.is_in_memory(self.next) { News::Records } else { jump };
+                (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(news)
             }
             Stage::Streaming => {
                 let has_moved =
@@ -182,12 +186,24 @@ impl Subscription {
     }
 
     fn jump(&mut self, log: &Log) -> (Step, usize) {
+        let ledger = self.ledger_to_send(log);
         self.stage = Stage::Streaming;
         self.next = log.committed();
         self.told = (log.committed(), log.start());
-        let state = log.ledger().snapshot();
-        let size = state.len();
-        (Step::Jump { at: log.committed(), start: log.start(), state }, size)
+        let size = ledger.size();
+        (Step::Jump { at: log.committed(), start: log.start(), ledger }, size)
+    }
+
+    /// Changes will do if the follower has a ledger, and its log could be compared with ours.
+    fn ledger_to_send(&self, log: &Log) -> LedgerState {
+        let since = self.told.0;
+        if matches!(self.stage, Stage::Streaming)
+            && since > log.start()
+            && let Some(changes) = log.ledger().changes_since(since)
+        {
+            return LedgerState::Since(since, changes);
+        }
+        LedgerState::Whole(log.ledger().snapshot())
     }
 }
 

@@ -1,37 +1,53 @@
-//! All of a partition's producers, packed tightly.
+//! All of a partition's producers, packed tightly, in a table that never stops to grow.
 //!
 //! # Invariant
 //!
-//! `index` finds every entry by its id, and `changed` lists once each entry that has changed
-//! since it was last saved.
+//! Each entry is in the chain of the bucket that its id belongs to, and `changed` lists once each
+//! entry that has changed since it was last saved.
 //!
-//! The entries lie in one vector that grows by an eighth at a time. An ordinary hash map would
-//! leave up to half of its room empty, and at 24 million entries that is gigabytes.
+//! An ordinary hash map doubles, which leaves up to half of its room empty and moves all that it
+//! holds at once. Producers that write everywhere would make every table of a broker do that in
+//! the same moment. This is linear hashing: each new entry brings one new bucket, which takes over
+//! part of one old chain.
 
 use std::hash::BuildHasher;
 
-use hashbrown::HashTable;
 use hawser_model::ProducerId;
 use hawser_protocol::batch::BatchHeader;
 use rustc_hash::FxBuildHasher;
 
 use super::Producer;
+use super::paged::Paged;
+
+/// Ends a chain.
+const NOWHERE: u32 = u32::MAX;
 
 #[derive(Debug, Default)]
 pub struct ProducerTable {
-    entries: Vec<Producer>,
-    index: HashTable<u32>,
-    is_changed: Vec<bool>,
+    entries: Paged<Entry>,
+    /// The place of each chain's first entry. There are as many buckets as entries.
+    buckets: Paged<u32>,
     changed: Vec<u32>,
 }
 
+#[derive(Debug)]
+struct Entry {
+    producer: Producer,
+    next: u32,
+    is_changed: bool,
+}
+
 impl ProducerTable {
-    pub fn all(&self) -> &[Producer] {
-        &self.entries
+    pub fn all(&self) -> impl Iterator<Item = &Producer> {
+        self.entries.iter().map(|entry| &entry.producer)
+    }
+
+    pub fn count(&self) -> usize {
+        self.entries.len()
     }
 
     pub fn get(&self, id: ProducerId) -> Option<&Producer> {
-        Some(&self.entries[self.place_of(id)?])
+        Some(&self.entries[self.place_of(id)?].producer)
     }
 
     pub fn changed_count(&self) -> usize {
@@ -41,55 +57,141 @@ impl ProducerTable {
     pub fn apply(&mut self, batch: &BatchHeader) {
         let Some(stamp) = batch.contents.producer else { return };
         let place = self.place_of(stamp.id).unwrap_or_else(|| self.push(Producer::new(stamp)));
-        self.entries[place].apply(stamp, batch);
-        if !std::mem::replace(&mut self.is_changed[place], true) {
-            self.changed.push(place as u32);
-        }
+        self.entries[place].producer.apply(stamp, batch);
+        self.note_change(place);
+    }
+
+    /// Takes another copy's word for a producer.
+    pub fn replace(&mut self, producer: Producer) {
+        let place = self.put(producer);
+        self.note_change(place);
+    }
+
+    /// Takes back a producer that was saved.
+    pub fn restore(&mut self, producer: Producer) {
+        self.put(producer);
     }
 
     pub fn take_changed(&mut self) -> Vec<Producer> {
         let take = |place: u32| {
-            self.is_changed[place as usize] = false;
-            self.entries[place as usize]
+            let entry = &mut self.entries[place as usize];
+            entry.is_changed = false;
+            entry.producer
         };
         std::mem::take(&mut self.changed).into_iter().map(take).collect()
     }
 
-    pub fn restore(&mut self, saved: Vec<Producer>) {
-        self.entries.reserve_exact(saved.len().saturating_sub(self.entries.len()));
-        for producer in saved {
-            let place = self.place_of(producer.id).unwrap_or_else(|| self.push(producer));
-            self.entries[place] = producer;
-        }
-    }
-
     /// Returns the greatest id removed. If there is one, the next save must be a full one.
     pub fn remove_where(&mut self, condemned: impl Fn(&Producer) -> bool) -> Option<ProducerId> {
-        let greatest = self.entries.iter().filter(|p| condemned(p)).map(|p| p.id).max()?;
-        let mut survivors = std::mem::take(self).entries;
-        survivors.retain(|producer| !condemned(producer));
-        self.restore(survivors);
+        let greatest = self.all().filter(|it| condemned(it)).map(|it| it.id).max()?;
+        for &survivor in std::mem::take(self).all().filter(|it| !condemned(it)) {
+            self.push(survivor);
+        }
         Some(greatest)
     }
 
+    fn note_change(&mut self, place: usize) {
+        if !std::mem::replace(&mut self.entries[place].is_changed, true) {
+            self.changed.push(place as u32);
+        }
+    }
+
+    fn put(&mut self, producer: Producer) -> usize {
+        let place = self.place_of(producer.id).unwrap_or_else(|| self.push(producer));
+        self.entries[place].producer = producer;
+        place
+    }
+
     fn place_of(&self, id: ProducerId) -> Option<usize> {
-        let found = self.index.find(hash(id), |&place| self.entries[place as usize].id == id);
-        found.map(|&place| place as usize)
+        let mut place = if self.count() == 0 { NOWHERE } else { self.buckets[self.bucket_of(id)] };
+        while place != NOWHERE {
+            let entry = &self.entries[place as usize];
+            if entry.producer.id == id {
+                return Some(place as usize);
+            }
+            place = entry.next;
+        }
+        None
     }
 
     fn push(&mut self, producer: Producer) -> usize {
         let place = self.entries.len();
-        if place == self.entries.capacity() {
-            self.entries.reserve_exact(place / 8 + 1);
-        }
-        self.entries.push(producer);
-        self.is_changed.push(false);
-        let rehash = |&place: &u32| hash(self.entries[place as usize].id);
-        self.index.insert_unique(hash(producer.id), place as u32, rehash);
+        self.add_bucket();
+        self.entries.push(Entry { producer, next: NOWHERE, is_changed: false });
+        self.link(place as u32);
         place
+    }
+
+    /// The new bucket's entries were so far in the one whose number lacks its highest bit.
+    fn add_bucket(&mut self) {
+        let new = self.buckets.len();
+        self.buckets.push(NOWHERE);
+        let Some(highest_bit) = new.checked_ilog2() else { return };
+        let mut place = std::mem::replace(&mut self.buckets[new - (1 << highest_bit)], NOWHERE);
+        while place != NOWHERE {
+            let next = self.entries[place as usize].next;
+            self.link(place);
+            place = next;
+        }
+    }
+
+    fn link(&mut self, place: u32) {
+        let bucket = self.bucket_of(self.entries[place as usize].producer.id);
+        self.entries[place as usize].next = std::mem::replace(&mut self.buckets[bucket], place);
+    }
+
+    /// The low bits of the hash; one fewer if they name a bucket that is still to come.
+    fn bucket_of(&self, id: ProducerId) -> usize {
+        let width = self.buckets.len().next_power_of_two();
+        let bucket = FxBuildHasher.hash_one(id) as usize & (width - 1);
+        if bucket < self.buckets.len() { bucket } else { bucket - width / 2 }
     }
 }
 
-fn hash(id: ProducerId) -> u64 {
-    FxBuildHasher.hash_one(id)
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use hawser_model::ProducerEpoch;
+    use hawser_protocol::batch::Stamp;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn producer(id: u64) -> Producer {
+        let (id, epoch) = (ProducerId::new(id), ProducerEpoch::new(0));
+        Producer::new(Stamp { id, epoch, sequence: None })
+    }
+
+    proptest! {
+        #[test]
+        fn it_finds_just_what_was_put_in_and_not_removed(
+            ids in prop::collection::vec(0..2000_u64, 0..1500),
+            divisor in 1..20_u64,
+        ) {
+            let mut table = ProducerTable::default();
+            ids.iter().for_each(|&id| table.replace(producer(id)));
+            let mut expected = BTreeSet::from_iter(ids);
+            prop_assert_eq!(table.take_changed().len(), expected.len());
+            for _ in 0..2 {
+                let found = (0..2000).filter(|&id| table.get(ProducerId::new(id)).is_some());
+                prop_assert_eq!(&found.collect::<BTreeSet<_>>(), &expected);
+                prop_assert_eq!(table.count(), expected.len());
+                table.remove_where(|it| it.id.get().is_multiple_of(divisor));
+                expected.retain(|id| !id.is_multiple_of(divisor));
+            }
+        }
+    }
+
+    #[test]
+    fn chains_stay_short_when_ids_come_in_blocks() {
+        for (block, used) in [(1000, 1000), (1000, 400), (1000, 1), (1024, 1), (1 << 20, 100)] {
+            let mut table = ProducerTable::default();
+            (0..60_000).for_each(|nth| table.restore(producer(nth / used * block + nth % used)));
+            let mut lengths = vec![0; table.count()];
+            table.all().for_each(|it| lengths[table.bucket_of(it.id)] += 1);
+            let longest = lengths.into_iter().max().unwrap();
+            assert!(longest < 16, "{longest} in one chain, with {used} of each {block} ids used");
+        }
+    }
 }

@@ -95,6 +95,7 @@ impl Transactions {
     pub fn restore(&mut self, open: Vec<(ProducerId, Offset)>, aborted: Vec<Aborted>) {
         self.first_offsets = open.iter().map(|&(_, first)| first).collect();
         self.open = open.into_iter().collect();
-        self.aborted.extend(aborted);
+        let known = self.aborted.last().map(|last| last.marker);
+        self.aborted.extend(aborted.into_iter().filter(|it| Some(it.marker) > known));
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_model::Offset;
 use hawser_storage::fs::Fault;
-use hawser_storage::{Change, Completion};
+use hawser_storage::{Change, Completion, SavedState};
 
 use crate::rig::{COPY, Rig, batches};
 
@@ -98,7 +98,7 @@ fn a_full_disk_can_be_opened() {
 fn a_full_disk_turns_fills_away() {
     let mut rig = Rig::new();
     let (at, start, state) = (Offset::new(10), Offset::ZERO, "state".into());
-    rig.write(Change::Jump { copy: COPY, at, start, state });
+    rig.write(Change::Jump { copy: COPY, at, start, state: SavedState::Full(state) });
     rig.faulty.inject(Fault::Full).unwrap();
 
     rig.fill(0..10);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::{Offset, Retention, Timestamp};
-use hawser_storage::{Change, Command, Completion, ReadError};
+use hawser_storage::{Change, Command, Completion, ReadError, SavedState};
 
 use crate::rig::{COPY, Rig, batch, batches};
 
@@ -59,7 +59,7 @@ fn missing_history_expires_only_when_no_record_in_it_could_be_younger() {
     const HOUR: Duration = Duration::from_secs(3600);
     let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
     let (at, start) = (Offset::new(5), Offset::ZERO);
-    rig.write(Change::Jump { copy: COPY, at, start, state: "state".into() });
+    rig.write(Change::Jump { copy: COPY, at, start, state: SavedState::Full("state".into()) });
     append_at(&mut rig, 5, 0, 0);
 
     assert_eq!(expired_within(&mut rig, HOUR + 10 * SECOND), None);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_model::Offset;
 use hawser_storage::fs::FileSystem;
-use hawser_storage::{Change, Completion, OpenError, Options, ReadError};
+use hawser_storage::{Change, Completion, OpenError, Options, ReadError, SavedState};
 
 use crate::rig::{COPY, Rig, batches, offsets};
 
@@ -139,7 +139,7 @@ fn a_disk_that_has_lost_both_checkpoints_fails_rather_than_starting_empty() {
 fn a_backfill_resumes_after_a_crash_and_continues_its_own_segment() {
     let mut rig = Rig::with(Options { segment_bytes: 1 << 20, ..Options::tiny() });
     let (at, start, state) = (Offset::new(100), Offset::new(10), "state".into());
-    rig.write(Change::Jump { copy: COPY, at, start, state });
+    rig.write(Change::Jump { copy: COPY, at, start, state: SavedState::Full(state) });
     rig.append(100..101);
     (50..100).step_by(10).for_each(|from| rig.fill(from..from + 10));
     assert_eq!(rig.files(".segment").len(), 1);

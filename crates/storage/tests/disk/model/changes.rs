@@ -24,15 +24,19 @@ pub fn draw(random: &mut SmallRng, reference: &mut Reference) -> Change {
     change
 }
 
+fn saved_state(random: &mut SmallRng) -> SavedState {
+    let kind = if random.random_bool(0.4) { SavedState::Full } else { SavedState::Delta };
+    kind(state(random))
+}
+
 fn draw_for(random: &mut SmallRng, copy: CopyId, log: &mut Log) -> Change {
     match random.random_range(0..100) {
         0 => Change::Delete { copy },
         1..6 => Change::Truncate { copy, end: boundary(random, &log.batches, log.committed) },
         6..9 => Change::Adopt { copy, epoch: LeaderEpoch::new(random.random_range(0..100)) },
         9..22 => {
-            let kind = if random.random_bool(0.4) { SavedState::Full } else { SavedState::Delta };
             let at = boundary(random, &log.batches, log.saved_at);
-            Change::Save { copy, at, state: kind(state(random)) }
+            Change::Save { copy, at, state: saved_state(random) }
         }
         22..26 => {
             let from = log.end();
@@ -40,7 +44,7 @@ fn draw_for(random: &mut SmallRng, copy: CopyId, log: &mut Log) -> Change {
             log.jumped_over.push(from..log.end());
             let start =
                 if random.random_bool(0.2) { between(random, from, log.end()) } else { log.start };
-            Change::Jump { copy, at: log.end(), start, state: state(random) }
+            Change::Jump { copy, at: log.end(), start, state: saved_state(random) }
         }
         29 => Change::Mark { copy, marks: CompactionMarks { goal: log.committed, ..log.marks } },
         26..29 => Change::Trim { copy, start: between(random, log.start, log.committed) },

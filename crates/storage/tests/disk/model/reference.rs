@@ -70,8 +70,8 @@ impl Reference {
             }
             Change::Jump { copy, at, start, state } => {
                 let log = self.log(copy);
-                (log.saved_at, log.committed, log.saved) = (at, at, vec![state]);
                 log.start = log.start.max(start);
+                self.apply(Change::Save { copy, at, state }, life);
             }
         }
     }
