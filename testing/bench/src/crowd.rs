@@ -33,6 +33,10 @@ pub struct Crowd {
     producers: usize,
     #[arg(long, default_value_t = 400)]
     partitions: u32,
+    /// How many times, at first, some producer writes to every partition. With a thousand
+    /// producers, the same turns show what the load costs apart from the crowd.
+    #[arg(long, default_value_t = 60_000)]
+    turns: usize,
     /// Batches a second, while the producers first write.
     #[arg(long, default_value_t = 100_000.0)]
     rate: f64,
@@ -78,7 +82,7 @@ impl Crowd {
         let mut writers = Writers::new(&admin, &topic, self.producers)?;
         let [first, steady] = [self.rate, STEADY_RATE].map(|it| it / f64::from(self.partitions));
 
-        let waits = writers.introduce(first)?;
+        let waits = writers.begin(self.turns.max(self.producers), first)?;
         let mut phases = vec![self.phase("tables grow", &rig, waits, None)];
         let (waits, ()) = writers.go_on(steady, || {
             sleep(SPELL);

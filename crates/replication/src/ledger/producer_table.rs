@@ -24,22 +24,23 @@ const NOWHERE: u32 = u32::MAX;
 
 #[derive(Debug, Default)]
 pub struct ProducerTable {
-    entries: Paged<Entry>,
+    /// Apart from their links, because the allocator would round a page of both up by a thirteenth.
+    entries: Paged<Producer>,
+    links: Paged<Link>,
     /// The place of each chain's first entry. There are as many buckets as entries.
     buckets: Paged<u32>,
     changed: Vec<u32>,
 }
 
 #[derive(Debug)]
-struct Entry {
-    producer: Producer,
+struct Link {
     next: u32,
     is_changed: bool,
 }
 
 impl ProducerTable {
     pub fn all(&self) -> impl Iterator<Item = &Producer> {
-        self.entries.iter().map(|entry| &entry.producer)
+        self.entries.iter()
     }
 
     pub fn count(&self) -> usize {
@@ -47,7 +48,7 @@ impl ProducerTable {
     }
 
     pub fn get(&self, id: ProducerId) -> Option<&Producer> {
-        Some(&self.entries[self.place_of(id)?].producer)
+        Some(&self.entries[self.place_of(id)?])
     }
 
     pub fn changed_count(&self) -> usize {
@@ -57,7 +58,7 @@ impl ProducerTable {
     pub fn apply(&mut self, batch: &BatchHeader) {
         let Some(stamp) = batch.contents.producer else { return };
         let place = self.place_of(stamp.id).unwrap_or_else(|| self.push(Producer::new(stamp)));
-        self.entries[place].producer.apply(stamp, batch);
+        self.entries[place].apply(stamp, batch);
         self.note_change(place);
     }
 
@@ -74,9 +75,8 @@ impl ProducerTable {
 
     pub fn take_changed(&mut self) -> Vec<Producer> {
         let take = |place: u32| {
-            let entry = &mut self.entries[place as usize];
-            entry.is_changed = false;
-            entry.producer
+            self.links[place as usize].is_changed = false;
+            self.entries[place as usize]
         };
         std::mem::take(&mut self.changed).into_iter().map(take).collect()
     }
@@ -91,25 +91,24 @@ impl ProducerTable {
     }
 
     fn note_change(&mut self, place: usize) {
-        if !std::mem::replace(&mut self.entries[place].is_changed, true) {
+        if !std::mem::replace(&mut self.links[place].is_changed, true) {
             self.changed.push(place as u32);
         }
     }
 
     fn put(&mut self, producer: Producer) -> usize {
         let place = self.place_of(producer.id).unwrap_or_else(|| self.push(producer));
-        self.entries[place].producer = producer;
+        self.entries[place] = producer;
         place
     }
 
     fn place_of(&self, id: ProducerId) -> Option<usize> {
         let mut place = if self.count() == 0 { NOWHERE } else { self.buckets[self.bucket_of(id)] };
         while place != NOWHERE {
-            let entry = &self.entries[place as usize];
-            if entry.producer.id == id {
+            if self.entries[place as usize].id == id {
                 return Some(place as usize);
             }
-            place = entry.next;
+            place = self.links[place as usize].next;
         }
         None
     }
@@ -117,7 +116,8 @@ impl ProducerTable {
     fn push(&mut self, producer: Producer) -> usize {
         let place = self.entries.len();
         self.add_bucket();
-        self.entries.push(Entry { producer, next: NOWHERE, is_changed: false });
+        self.entries.push(producer);
+        self.links.push(Link { next: NOWHERE, is_changed: false });
         self.link(place as u32);
         place
     }
@@ -129,15 +129,15 @@ impl ProducerTable {
         let Some(highest_bit) = new.checked_ilog2() else { return };
         let mut place = std::mem::replace(&mut self.buckets[new - (1 << highest_bit)], NOWHERE);
         while place != NOWHERE {
-            let next = self.entries[place as usize].next;
+            let next = self.links[place as usize].next;
             self.link(place);
             place = next;
         }
     }
 
     fn link(&mut self, place: u32) {
-        let bucket = self.bucket_of(self.entries[place as usize].producer.id);
-        self.entries[place as usize].next = std::mem::replace(&mut self.buckets[bucket], place);
+        let bucket = self.bucket_of(self.entries[place as usize].id);
+        self.links[place as usize].next = std::mem::replace(&mut self.buckets[bucket], place);
     }
 
     /// The low bits of the hash; one fewer if they name a bucket that is still to come.

@@ -45,10 +45,9 @@ impl<'a> Writers<'a> {
         Ok(Self { admin, topic, ids, next_turn: 0, sample: Mutex::default() })
     }
 
-    /// Gives every producer its first turn. Returns the waits.
-    pub fn introduce(&mut self, turns_per_second: f64) -> Result<Vec<Duration>> {
-        let end = self.ids.len();
-        self.take_turns(turns_per_second, |turn| turn < end)
+    /// Returns the waits.
+    pub fn begin(&mut self, turns: usize, turns_per_second: f64) -> Result<Vec<Duration>> {
+        self.take_turns(turns_per_second, |turn| turn < turns)
     }
 
     /// Gives further turns for as long as `meanwhile` takes.
