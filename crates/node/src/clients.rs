@@ -13,6 +13,7 @@ mod connection;
 mod decode;
 mod frames;
 mod lane;
+mod gate;
 mod login;
 mod newcomers;
 mod pipeline;

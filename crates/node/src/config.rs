@@ -85,6 +85,8 @@ pub struct ClientLimits {
     pub max_requests_in_flight: u32,
     /// For unanswered writes; as much again for other requests, and for those still arriving.
     pub request_memory_bytes: u32,
+    /// While writes take longer than this, no more are let in than can be answered in this time.
+    pub write_queue_time: Duration,
     /// For large answers that have not been read yet.
     pub answer_memory_bytes: u32,
     pub max_connections: u32,
@@ -159,6 +161,7 @@ impl Default for ClientLimits {
             max_request_bytes: 32 << 20,
             max_requests_in_flight: 32,
             request_memory_bytes: 32 << 20,
+            write_queue_time: Duration::from_millis(250),
             answer_memory_bytes: 256 << 20,
             max_connections: 100_000,
             max_connections_per_address: None,

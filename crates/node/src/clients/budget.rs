@@ -1,8 +1,8 @@
-//! The memory that requests may take, shared out in order of asking.
+//! The memory that requests may take.
 //!
 //! # Invariant
 //!
-//! There are three pools. Writes have one, and all other requests another, so that readers and
+//! There are three pools. Writes have [one](super::gate), and all other requests another, so that readers and
 //! groups never queue behind producers that are being held back. Both always drain, because the
 //! broker answers everything. The third is for large frames that are still arriving. It is charged
 //! for what was sent and not for what was claimed, and when it is empty one frame at a time may
@@ -13,6 +13,7 @@ use std::sync::Arc;
 use hawser_protocol::kafka::messages::ApiKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+use super::gate::{Gate, Pass};
 use crate::config::ClientLimits;
 
 /// What even the smallest request costs, once decoded and waiting.
@@ -21,7 +22,7 @@ const REQUEST_OVERHEAD_BYTES: u32 = 512;
 pub struct Budget {
     /// The size of each pool.
     pool_bytes: u32,
-    writes: Arc<Semaphore>,
+    writes: Arc<Gate>,
     others: Arc<Semaphore>,
     arriving: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
@@ -30,7 +31,10 @@ pub struct Budget {
 }
 
 /// A whole request's memory, returned when this is dropped.
-pub type Charge = OwnedSemaphorePermit;
+pub enum Charge {
+    Write { _pass: Pass },
+    Other { _permit: OwnedSemaphorePermit },
+}
 
 /// The memory of a frame that is arriving, returned when this is dropped.
 #[derive(Default)]
@@ -48,7 +52,7 @@ impl Budget {
         let overdraft = Arc::new(Semaphore::new(1));
         Self {
             pool_bytes,
-            writes: pool(),
+            writes: Gate::new(pool_bytes, limits.write_queue_time),
             others: pool(),
             arriving: pool(),
             overdraft,
@@ -57,15 +61,21 @@ impl Budget {
     }
 
     pub fn try_charge(&self, key: Option<ApiKey>, bytes: u32) -> Option<Charge> {
-        Arc::clone(self.pool_for(key)).try_acquire_many_owned(self.cost(bytes)).ok()
+        let cost = self.cost(bytes);
+        Some(match key {
+            Some(ApiKey::Produce) => Charge::Write { _pass: self.writes.try_enter(cost)? },
+            _ => Charge::Other {
+                _permit: Arc::clone(&self.others).try_acquire_many_owned(cost).ok()?,
+            },
+        })
     }
 
     pub async fn charge(&self, key: Option<ApiKey>, bytes: u32) -> Charge {
-        acquire(self.pool_for(key), self.cost(bytes)).await
-    }
-
-    fn pool_for(&self, key: Option<ApiKey>) -> &Arc<Semaphore> {
-        if key == Some(ApiKey::Produce) { &self.writes } else { &self.others }
+        let cost = self.cost(bytes);
+        match key {
+            Some(ApiKey::Produce) => Charge::Write { _pass: self.writes.enter(cost).await },
+            _ => Charge::Other { _permit: acquire(&self.others, cost).await },
+        }
     }
 
     /// A request larger than the pool takes all of it.

@@ -107,6 +107,7 @@ fn times(config: &Config) -> Checked {
         ("clients.idle_timeout", clients.idle_timeout),
         ("process.stop_timeout", process.stop_timeout),
         ("broker.heartbeat_interval", broker.heartbeat_interval),
+        ("clients.write_queue_time", clients.write_queue_time),
         ("broker.follower_timeout", broker.follower_timeout),
         ("broker.disk_timeout", broker.disk_timeout),
         ("broker.producer_expiry", broker.producer_expiry),

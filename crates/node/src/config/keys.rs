@@ -46,6 +46,7 @@ keys! {
     clients.max_request_bytes,
     clients.max_requests_in_flight,
     clients.request_memory_bytes,
+    clients.write_queue_time,
     clients.answer_memory_bytes,
     clients.max_connections,
     clients.max_connections_per_address,

@@ -1,0 +1,220 @@
+//! Lets in as many writes as the cluster can soon answer, and shares that fairly.
+//!
+//! # Invariant
+//!
+//! Under overload the queue forms here, where it can be ordered, and not in front of the disks.
+//! Connections get equal shares of the bytes, so one that asks for less than its share hardly waits.
+//! Each has one write waiting at most, and every write gets its turn in the end.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+/// With less than this under way, disks would stand idle between rounds.
+const LEAST_WINDOW_BYTES: u64 = 4 << 20;
+/// The window is reconsidered this often.
+const SPELL: Duration = Duration::from_millis(100);
+const GROWTH: f64 = 1.1;
+/// The share of a spell that goes into the rate of answers.
+const RATE_WEIGHT: f64 = 0.2;
+
+pub struct Gate(Mutex<State>);
+
+/// A write's place among those that are unanswered, until it is dropped.
+pub struct Pass {
+    gate: Arc<Gate>,
+    bytes: u64,
+    since: Instant,
+}
+
+struct State {
+    window: Window,
+    admitted_bytes: u64,
+    /// How many bytes a connection that always had a write waiting would have been let in by now.
+    share_bytes: u64,
+    /// By the share at which each is due, and then by arrival.
+    waiting: BTreeMap<(u64, u64), (u64, oneshot::Sender<Pass>)>,
+    arrivals: u64,
+}
+
+/// How much may be unanswered. Only answered writes narrow it: those that are stuck behind a hung
+/// disk say nothing of the load, and the others need the room to get past them.
+struct Window {
+    bytes: u64,
+    most_bytes: u64,
+    longest_wait: Duration,
+    answered_bytes_per_s: f64,
+    spell_start: Instant,
+    spell_bytes: u64,
+    spell_late_bytes: u64,
+}
+
+impl Gate {
+    pub fn new(most_bytes: u32, longest_wait: Duration) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State {
+            window: Window::new(most_bytes.into(), longest_wait, Instant::now()),
+            admitted_bytes: 0,
+            share_bytes: 0,
+            waiting: BTreeMap::new(),
+            arrivals: 0,
+        })))
+    }
+
+    pub fn try_enter(self: &Arc<Self>, bytes: u32) -> Option<Pass> {
+        let mut state = self.0.lock();
+        (state.waiting.is_empty() && state.has_room(bytes.into()))
+            .then(|| self.admit(&mut state, bytes.into()))
+    }
+
+    pub async fn enter(self: &Arc<Self>, bytes: u32) -> Pass {
+        let (sender, pass) = oneshot::channel();
+        self.change(|state| {
+            state.arrivals += 1;
+            let due = (state.share_bytes + u64::from(bytes), state.arrivals);
+            state.waiting.insert(due, (bytes.into(), sender));
+        });
+        pass.await.expect("every write gets its turn")
+    }
+
+    /// Makes a change, and lets in whoever then fits.
+    fn change(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
+        let mut state = self.0.lock();
+        change(&mut state);
+        let mut granted = Vec::new();
+        while let Some((bytes, sender)) = state.next_in_turn() {
+            granted.push((sender, self.admit(&mut state, bytes)));
+        }
+        // A pass whose connection has just closed is dropped here, which takes the lock.
+        drop(state);
+        granted.into_iter().for_each(|(sender, pass)| drop(sender.send(pass)));
+    }
+
+    fn admit(self: &Arc<Self>, state: &mut State, bytes: u64) -> Pass {
+        state.admitted_bytes += bytes;
+        Pass { gate: Arc::clone(self), bytes, since: Instant::now() }
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        let now = Instant::now();
+        self.gate.change(|state| {
+            state.admitted_bytes -= self.bytes;
+            state.window.answered(self.bytes, now - self.since, now);
+        });
+    }
+}
+
+impl State {
+    /// A write that is larger than the window goes alone.
+    fn has_room(&self, bytes: u64) -> bool {
+        self.admitted_bytes == 0 || self.admitted_bytes + bytes <= self.window.bytes
+    }
+
+    fn next_in_turn(&mut self) -> Option<(u64, oneshot::Sender<Pass>)> {
+        while self.waiting.first_key_value()?.1.1.is_closed() {
+            self.waiting.pop_first();
+        }
+        let (_, &(bytes, _)) = self.waiting.first_key_value()?;
+        if !self.has_room(bytes) {
+            return None;
+        }
+        self.share_bytes += bytes.div_ceil(self.waiting.len() as u64);
+        self.waiting.pop_first().map(|(_, next)| next)
+    }
+}
+
+impl Window {
+    fn new(most_bytes: u64, longest_wait: Duration, now: Instant) -> Self {
+        Self {
+            bytes: most_bytes,
+            most_bytes,
+            longest_wait,
+            answered_bytes_per_s: 0.0,
+            spell_start: now,
+            spell_bytes: 0,
+            spell_late_bytes: 0,
+        }
+    }
+
+    fn answered(&mut self, bytes: u64, wait: Duration, now: Instant) {
+        self.spell_bytes += bytes;
+        self.spell_late_bytes += if wait > self.longest_wait { bytes } else { 0 };
+        let length = now.saturating_duration_since(self.spell_start);
+        if length < SPELL {
+            return;
+        }
+        let rate = self.spell_bytes as f64 / length.as_secs_f64();
+        self.answered_bytes_per_s += (rate - self.answered_bytes_per_s) * RATE_WEIGHT;
+        let wanted = match 2 * self.spell_late_bytes > self.spell_bytes {
+            true => self.answered_bytes_per_s * self.longest_wait.as_secs_f64(),
+            false => self.bytes as f64 * GROWTH,
+        };
+        self.bytes = (wanted as u64).max(LEAST_WINDOW_BYTES).min(self.most_bytes);
+        (self.spell_start, self.spell_bytes, self.spell_late_bytes) = (now, 0, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::{Pin, pin};
+    use std::task::{Context, Poll, Waker};
+
+    use super::*;
+
+    const MB: u32 = 1_000_000;
+    const LONGEST_WAIT: Duration = Duration::from_millis(250);
+
+    fn poll(entering: Pin<&mut impl Future<Output = Pass>>) -> Poll<Pass> {
+        entering.poll(&mut Context::from_waker(Waker::noop()))
+    }
+
+    #[test]
+    fn a_small_write_passes_large_ones_but_cannot_starve_them() {
+        let gate = Gate::new(MB, LONGEST_WAIT);
+        let mut inside = gate.try_enter(MB);
+        let mut large = pin!(gate.enter(MB));
+        assert!(poll(large.as_mut()).is_pending());
+
+        let overtaken = (0..10_000).position(|_| {
+            let mut small = pin!(gate.enter(1000));
+            let at_once = poll(small.as_mut());
+            inside = None;
+            let Poll::Ready(pass) = (if at_once.is_ready() { at_once } else { poll(small) }) else {
+                return true;
+            };
+            inside = Some(pass);
+            false
+        });
+        assert!(overtaken.is_some_and(|times| times > 1000), "{overtaken:?}");
+        assert!(poll(large).is_ready());
+    }
+
+    #[test]
+    fn a_connection_that_closes_while_it_waits_holds_nobody_up() {
+        let gate = Gate::new(MB, LONGEST_WAIT);
+        let inside = gate.try_enter(MB).unwrap();
+        assert!(poll(pin!(gate.enter(MB))).is_pending());
+        drop(inside);
+        assert!(gate.try_enter(MB).is_some());
+    }
+
+    #[test]
+    fn the_window_narrows_to_what_is_answered_in_time_and_widens_when_the_load_passes() {
+        let mut now = Instant::now();
+        let mut window = Window::new((32 * MB).into(), LONGEST_WAIT, now);
+        let mut answer_40_mb_a_second = |wait| {
+            for _ in 0..30 {
+                now += SPELL;
+                window.answered((4 * MB).into(), wait, now);
+            }
+            (window.bytes as f64 / 1e6).round()
+        };
+        assert_eq!(answer_40_mb_a_second(Duration::from_millis(10)), 32.0);
+        assert_eq!(answer_40_mb_a_second(Duration::from_millis(800)), 10.0);
+        assert_eq!(answer_40_mb_a_second(Duration::from_millis(10)), 32.0);
+    }
+}
