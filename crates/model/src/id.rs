@@ -20,7 +20,7 @@ signed_on_the_wire!(NodeId, i32);
 
 number! {
     /// Drawn at random when an empty disk is labelled.
-    DiskId(u64), "{:016x}"
+    DiskId(#[serde(with = "hexadecimal")] u64), "{:016x}"
 }
 
 number! {
@@ -42,6 +42,26 @@ number! {
 number! {
     /// Drawn at random to tell one start of a process, or one opening of a disk, from the others.
     Nonce(u64), "{:016x}"
+}
+
+/// In JSON, as in the logs. Most of its readers would round so large a number.
+mod hexadecimal {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(id: &u64, to: S) -> Result<S::Ok, S::Error> {
+        match to.is_human_readable() {
+            true => to.collect_str(&format_args!("{id:016x}")),
+            false => to.serialize_u64(*id),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+        match from.is_human_readable() {
+            true => u64::from_str_radix(&String::deserialize(from)?, 16).map_err(D::Error::custom),
+            false => u64::deserialize(from),
+        }
+    }
 }
 
 impl TopicId {

@@ -27,13 +27,13 @@ pub type Set<T> = rustc_hash::FxHashSet<T>;
 
 /// Declares an integer with a meaning of its own, so that swapped arguments fail to compile.
 macro_rules! number {
-    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+    ($(#[$doc:meta])* $name:ident($(#[$field:meta])* $inner:ty), $format:literal) => {
         $(#[$doc])*
         #[derive(
             Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash,
             serde::Serialize, serde::Deserialize,
         )]
-        pub struct $name($inner);
+        pub struct $name($(#[$field])* $inner);
 
         impl $name {
             pub const fn new(value: $inner) -> Self {

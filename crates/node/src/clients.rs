@@ -18,6 +18,7 @@ mod login;
 mod newcomers;
 mod pipeline;
 mod quotas;
+mod turns;
 mod unread;
 
 use std::sync::Arc;

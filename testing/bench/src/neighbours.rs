@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
@@ -58,8 +58,11 @@ struct Overloaded {
     bystander_p99_ms_before: f64,
     bystander_p50_ms_during: f64,
     bystander_p99_ms_during: f64,
-    /// From the flood's end until the bystander's p99 is within the limit for good.
-    seconds_to_recover: usize,
+    /// From the flood's end until what its producers had already sent is answered and read.
+    seconds_to_drain: usize,
+    /// From then until the bystander's p99 is within the limit for good.
+    /// Infinite if the watch ended first.
+    seconds_to_recover: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -72,7 +75,8 @@ struct Replayed {
 }
 
 impl Overload {
-    const BYSTANDER_RATE: f64 = 1000.0;
+    /// In all. Each of its producers asks for less than any of the fleet's.
+    const BYSTANDER_RATE: f64 = 500.0;
 
     pub fn run(&self, out: &Path) -> Result<()> {
         let trials = self.rig.systems.iter().map(|&system| in_own_thread(|| self.trial(system)));
@@ -87,7 +91,8 @@ impl Overload {
             "bystander p99 before",
             "p50 during",
             "p99 during",
-            "recovered in s",
+            "drained in s",
+            "then recovered in",
         ]);
         for it in &outcomes {
             let unrest = [it.flood.unrest, it.bystander.unrest];
@@ -100,7 +105,8 @@ impl Overload {
                 it.bystander_p99_ms_before,
                 it.bystander_p50_ms_during,
                 it.bystander_p99_ms_during,
-                it.seconds_to_recover as f64,
+                it.seconds_to_drain as f64,
+                it.seconds_to_recover,
             ];
             table.push([it.system.to_string()].into_iter().chain(figures.map(number)));
         }
@@ -113,7 +119,7 @@ impl Overload {
         // Readers of the flood may fall far behind, and must still find every event.
         let mut flood =
             traffic::generator(&rig, &load, 2 * SHORT_RETENTION, STOCK_REQUEST_TIMEOUT)?;
-        let modest = Load { partitions: 48, producers: 48, zipf_exponent: 0.0, ..load.clone() };
+        let modest = Load { partitions: 48, producers: 240, zipf_exponent: 0.0, ..load.clone() };
         let mut bystander =
             traffic::generator(&rig, &modest, LONG_RETENTION, STOCK_REQUEST_TIMEOUT)?;
         traffic::warm_up(&rig, &mut flood, Pace::PerSecond(self.rate / 4.0))?;
@@ -125,23 +131,29 @@ impl Overload {
             traffic::plan(Pace::PerSecond(Self::BYSTANDER_RATE), end as u64 + self.aftermath);
         let mut flooded = None;
         let (bystander, tally) = traffic::measure(&rig, &mut bystander, watch, |_| {
+            let start = Instant::now();
             thread::sleep(Duration::from_secs(CALM_SECONDS));
-            traffic::measure(&rig, &mut flood, plan, |_| Ok(())).map(|it| flooded = Some(it.0))
+            let (flood, _) = traffic::measure(&rig, &mut flood, plan, |_| Ok(()))?;
+            flooded = Some((flood, start.elapsed().as_secs() as usize));
+            Ok(())
         })?;
         rig.finish()?;
+        let (flood, drained) = flooded.expect("the run succeeded");
+        let afterwards = tally.seconds.get(drained..).unwrap_or_default();
         let during = Second::sum(&tally.seconds[onset..end]);
         let is_late = |second: &Second| second.ack_ms(0.99) > ACK_P99_LIMIT_MS;
         Ok(Overloaded {
             system,
-            flood: flooded.expect("the run succeeded"),
+            flood,
             bystander,
             bystander_p99_ms_before: Second::sum(&tally.seconds[..onset]).ack_ms(0.99),
             bystander_p50_ms_during: during.ack_ms(0.5),
             bystander_p99_ms_during: during.ack_ms(0.99),
-            seconds_to_recover: tally.seconds[end..]
-                .iter()
-                .rposition(is_late)
-                .map_or(0, |it| it + 1),
+            seconds_to_drain: drained - end,
+            seconds_to_recover: match afterwards.last().is_none_or(is_late) {
+                true => f64::INFINITY,
+                false => afterwards.iter().rposition(is_late).map_or(0.0, |last| last as f64 + 1.0),
+            },
         })
     }
 }

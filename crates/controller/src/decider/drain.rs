@@ -88,6 +88,7 @@ impl Decider {
         self.draft.end_trial(trial);
         let waits =
             |&id| format!("{} is a copy short until a broker is added", self.draft.name(id));
+        plan.remarks.push(format!("broker {broker} is removed from the cluster"));
         plan.remarks.extend(homeless.iter().map(waits));
         Ok(plan)
     }

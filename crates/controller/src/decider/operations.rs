@@ -172,7 +172,11 @@ fn reassign(
     let present = |broker| target.iter().chain(&partition.members).find(|it| it.node == broker);
     check_brokers(mover.draft, brokers, |broker| present(broker).is_some())?;
     if !may_resize && brokers.len() != target.len() {
-        let why = format!("this would change {} copies to {}", target.len(), brokers.len());
+        let why = format!(
+            "this would change {} copies to {}; allow that (--change-copies) if it is meant",
+            target.len(),
+            brokers.len()
+        );
         return reject(ErrorCode::InvalidReplicationFactor, why);
     }
     let disk = |&broker: &NodeId| match present(broker) {

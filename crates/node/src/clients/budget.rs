@@ -14,6 +14,7 @@ use hawser_protocol::kafka::messages::ApiKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::gate::{Gate, Pass};
+use super::turns::Account;
 use crate::config::ClientLimits;
 
 /// What even the smallest request costs, once decoded and waiting.
@@ -70,10 +71,12 @@ impl Budget {
         })
     }
 
-    pub async fn charge(&self, key: Option<ApiKey>, bytes: u32) -> Charge {
+    pub async fn charge(&self, key: Option<ApiKey>, bytes: u32, account: &mut Account) -> Charge {
         let cost = self.cost(bytes);
         match key {
-            Some(ApiKey::Produce) => Charge::Write { _pass: self.writes.enter(cost).await },
+            Some(ApiKey::Produce) => {
+                Charge::Write { _pass: self.writes.enter(cost, account).await }
+            }
             _ => Charge::Other { _permit: acquire(&self.others, cost).await },
         }
     }

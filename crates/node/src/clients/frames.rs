@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Clients;
 use super::budget::{Advance, Charge};
+use super::turns::Account;
 use crate::socket;
 
 const LENGTH_BYTES: usize = 4;
@@ -45,6 +46,7 @@ pub enum End {
 pub struct Frames<'a, R> {
     socket: R,
     unread: BytesMut,
+    account: Account,
     clients: &'a Clients,
 }
 
@@ -62,7 +64,7 @@ impl Frame {
 
 impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     pub fn new(socket: R, clients: &'a Clients) -> Self {
-        Self { socket, unread: BytesMut::new(), clients }
+        Self { socket, unread: BytesMut::new(), account: Account::default(), clients }
     }
 
     /// Returns once some of the next frame has come.
@@ -118,7 +120,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         }
         metrics.client_requests_delayed.inc();
         socket::shrink(&mut self.unread);
-        let charge = Box::pin(budget.charge(key, size)).await;
+        let charge = Box::pin(budget.charge(key, size, &mut self.account)).await;
         (frame.bytes, charge)
     }
 

@@ -3,15 +3,15 @@
 //! # Invariant
 //!
 //! Under overload the queue forms here, where it can be ordered, and not in front of the disks.
-//! Connections get equal shares of the bytes, so one that asks for less than its share hardly waits.
-//! Each has one write waiting at most, and every write gets its turn in the end.
+//! [Turns](super::turns) says who goes next.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+
+use super::turns::{Account, Turns};
 
 /// With less than this under way, disks would stand idle between rounds.
 const LEAST_WINDOW_BYTES: u64 = 4 << 20;
@@ -33,11 +33,7 @@ pub struct Pass {
 struct State {
     window: Window,
     admitted_bytes: u64,
-    /// How many bytes a connection that always had a write waiting would have been let in by now.
-    share_bytes: u64,
-    /// By the share at which each is due, and then by arrival.
-    waiting: BTreeMap<(u64, u64), (u64, oneshot::Sender<Pass>)>,
-    arrivals: u64,
+    waiting: Turns<oneshot::Sender<Pass>>,
 }
 
 /// How much may be unanswered. Only answered writes narrow it: those that are stuck behind a hung
@@ -57,9 +53,7 @@ impl Gate {
         Arc::new(Self(Mutex::new(State {
             window: Window::new(most_bytes.into(), longest_wait, Instant::now()),
             admitted_bytes: 0,
-            share_bytes: 0,
-            waiting: BTreeMap::new(),
-            arrivals: 0,
+            waiting: Turns::default(),
         })))
     }
 
@@ -69,13 +63,9 @@ impl Gate {
             .then(|| self.admit(&mut state, bytes.into()))
     }
 
-    pub async fn enter(self: &Arc<Self>, bytes: u32) -> Pass {
+    pub async fn enter(self: &Arc<Self>, bytes: u32, account: &mut Account) -> Pass {
         let (sender, pass) = oneshot::channel();
-        self.change(|state| {
-            state.arrivals += 1;
-            let due = (state.share_bytes + u64::from(bytes), state.arrivals);
-            state.waiting.insert(due, (bytes.into(), sender));
-        });
+        self.change(|state| state.waiting.push(sender, bytes.into(), account));
         pass.await.expect("every write gets its turn")
     }
 
@@ -115,15 +105,14 @@ impl State {
     }
 
     fn next_in_turn(&mut self) -> Option<(u64, oneshot::Sender<Pass>)> {
-        while self.waiting.first_key_value()?.1.1.is_closed() {
-            self.waiting.pop_first();
+        loop {
+            let (bytes, sender) = self.waiting.peek()?;
+            if sender.is_closed() {
+                self.waiting.pop();
+            } else {
+                return if self.has_room(bytes) { self.waiting.pop() } else { None };
+            }
         }
-        let (_, &(bytes, _)) = self.waiting.first_key_value()?;
-        if !self.has_room(bytes) {
-            return None;
-        }
-        self.share_bytes += bytes.div_ceil(self.waiting.len() as u64);
-        self.waiting.pop_first().map(|(_, next)| next)
     }
 }
 
@@ -173,31 +162,10 @@ mod tests {
     }
 
     #[test]
-    fn a_small_write_passes_large_ones_but_cannot_starve_them() {
-        let gate = Gate::new(MB, LONGEST_WAIT);
-        let mut inside = gate.try_enter(MB);
-        let mut large = pin!(gate.enter(MB));
-        assert!(poll(large.as_mut()).is_pending());
-
-        let overtaken = (0..10_000).position(|_| {
-            let mut small = pin!(gate.enter(1000));
-            let at_once = poll(small.as_mut());
-            inside = None;
-            let Poll::Ready(pass) = (if at_once.is_ready() { at_once } else { poll(small) }) else {
-                return true;
-            };
-            inside = Some(pass);
-            false
-        });
-        assert!(overtaken.is_some_and(|times| times > 1000), "{overtaken:?}");
-        assert!(poll(large).is_ready());
-    }
-
-    #[test]
     fn a_connection_that_closes_while_it_waits_holds_nobody_up() {
         let gate = Gate::new(MB, LONGEST_WAIT);
         let inside = gate.try_enter(MB).unwrap();
-        assert!(poll(pin!(gate.enter(MB))).is_pending());
+        assert!(poll(pin!(gate.enter(MB, &mut Account::default()))).is_pending());
         drop(inside);
         assert!(gate.try_enter(MB).is_some());
     }
