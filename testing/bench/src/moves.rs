@@ -1,5 +1,6 @@
 //! The move benchmark: how fast a large, busy copy moves, and what that does to the fleet.
 
+mod device;
 mod link;
 
 use std::path::Path;
@@ -12,6 +13,7 @@ use hawser_harness::{Sandbox, wait_for};
 use kafka_protocol::messages::BrokerId;
 use serde::Serialize;
 
+use self::device::Device;
 use self::link::Link;
 use crate::generator::{Generator, Pace, Second, Shared};
 use crate::load::Load;
@@ -46,8 +48,17 @@ pub struct Move {
     /// the live traffic, the new copy's included. Needs root, and works on Hawser alone.
     #[arg(long, value_name = "SHARE")]
     link_spare: Option<f64>,
+    /// The same for that broker's writes to its disks.
+    #[arg(long, value_name = "SHARE", conflicts_with = "link_spare")]
+    disk_spare: Option<f64>,
     #[command(flatten)]
     rig: RigOptions,
+}
+
+/// What all the traffic into the new copy's broker must pass.
+trait Bottleneck {
+    fn bytes_carried(&self) -> Result<f64>;
+    fn cap(&self, bytes_per_second: f64) -> Result<()>;
 }
 
 #[derive(Debug, Serialize)]
@@ -61,7 +72,9 @@ struct Outcome {
     fleet_p99_ms_during: f64,
     own_p99_ms: f64,
     partitions_shrunk: usize,
+    new_epochs: usize,
     node_memory_mb: f64,
+    fleet_p99_ms_by_second: Vec<f64>,
 }
 
 impl Move {
@@ -84,6 +97,7 @@ impl Move {
             "during",
             "own p99",
             "shrunk",
+            "new epochs",
             "node MB",
         ]);
         for it in &outcomes {
@@ -95,6 +109,7 @@ impl Move {
                 it.fleet_p99_ms_during,
                 it.own_p99_ms,
                 it.partitions_shrunk as f64,
+                it.new_epochs as f64,
                 it.node_memory_mb,
             ];
             table.push([it.system.to_string()].into_iter().chain(figures.map(number)));
@@ -119,10 +134,13 @@ impl Move {
         }
         traffic::warm_up(&rig, &mut fleet, Pace::PerSecond(self.rate))?;
         let holders = with_a_follower_replaced(busy.shared())?;
-        let link = sandbox
-            .map(|it| Link::to(&it, rig.peer_port(holders[MOVED].0.cast_unsigned())?))
-            .transpose()?;
-        let outcome = self.measure(&rig, &mut fleet, &mut busy, &holders, link.as_ref())?;
+        let target = holders[MOVED].0.cast_unsigned();
+        let bottleneck: Option<Box<dyn Bottleneck>> = match (sandbox, self.disk_spare) {
+            (Some(sandbox), _) => Some(Box::new(Link::to(&sandbox, rig.peer_port(target)?)?)),
+            (None, Some(_)) => Some(Box::new(Device::under(dir.path(), rig.pid(target)?)?)),
+            (None, None) => None,
+        };
+        let outcome = self.measure(&rig, &mut fleet, &mut busy, &holders, bottleneck.as_deref())?;
         rig.finish().map(|()| outcome)
     }
 
@@ -132,7 +150,7 @@ impl Move {
         fleet: &mut Generator,
         busy: &mut Generator,
         holders: &[BrokerId],
-        link: Option<&Link>,
+        bottleneck: Option<&dyn Bottleneck>,
     ) -> Result<Outcome> {
         let plan = |rate| traffic::plan(Pace::PerSecond(rate), CALM_SECONDS + self.seconds);
         let busy_rate = self.megabytes_per_second * 1e6 / busy.shared().load.event_bytes as f64;
@@ -140,7 +158,7 @@ impl Move {
         let (fleet, busy) = thread::scope(|scope| {
             let fleet = scope.spawn(|| traffic::measure(rig, fleet, plan(self.rate), |_| Ok(())));
             let busy = traffic::measure(rig, busy, plan(busy_rate), |shared| {
-                self.bide(link)?;
+                self.bide(bottleneck)?;
                 self.time_move(shared, holders).map(|it| moved = Some(it))
             });
             (fleet.join().expect("the fleet panicked"), busy)
@@ -157,19 +175,23 @@ impl Move {
             fleet_p99_ms_during: Second::sum(during).ack_ms(0.99),
             own_p99_ms: busy.ack_p99_ms,
             partitions_shrunk: fleet.unrest.shrunk + busy.unrest.shrunk,
+            new_epochs: fleet.unrest.new_epochs + busy.unrest.new_epochs,
             node_memory_mb: fleet.usage.node_memory_mb,
+            fleet_p99_ms_by_second: fleet.ack_p99_ms_by_second,
         })
     }
 
-    /// Lets the calm pass, and then narrows the link to fit what it carried meanwhile.
-    fn bide(&self, link: Option<&Link>) -> Result<()> {
-        let before = link.map_or(Ok(0.0), Link::bytes_carried)?;
+    /// Lets the calm pass, and then narrows the bottleneck to fit what it carried meanwhile.
+    fn bide(&self, bottleneck: Option<&dyn Bottleneck>) -> Result<()> {
+        let before = bottleneck.map_or(Ok(0.0), Bottleneck::bytes_carried)?;
         thread::sleep(Duration::from_secs(CALM_SECONDS));
-        let Some((link, spare)) = link.zip(self.link_spare) else { return Ok(()) };
-        let fleet = (link.bytes_carried()? - before) / CALM_SECONDS as f64;
+        let Some((bottleneck, spare)) = bottleneck.zip(self.link_spare.or(self.disk_spare)) else {
+            return Ok(());
+        };
+        let fleet = (bottleneck.bytes_carried()? - before) / CALM_SECONDS as f64;
         let live = fleet + self.megabytes_per_second * 1e6;
-        eprintln!("the link has {:.1} MB/s to spare beyond {:.1}", live * spare / 1e6, live / 1e6);
-        link.cap(live * (1.0 + spare))
+        eprintln!("there is {:.1} MB/s to spare beyond {:.1}", live * spare / 1e6, live / 1e6);
+        bottleneck.cap(live * (1.0 + spare))
     }
 
     /// Returns the copy's size in gigabytes, and the seconds that it took.

@@ -133,10 +133,14 @@ impl Rig {
         Ok(cluster.node(node).peer.parse::<SocketAddr>()?.port())
     }
 
+    pub fn pid(&self, node: u32) -> Result<u32> {
+        let found = self.pids().into_iter().find(|&(id, _)| id == node);
+        Ok(found.context("only a cluster that we started can be broken")?.1)
+    }
+
     pub fn signal(&self, node: u32, signal: Signal) -> Result<()> {
-        let pid = self.pids().into_iter().find(|&(id, _)| id == node);
-        let pid = pid.and_then(|(_, pid)| Pid::from_raw(pid.cast_signed()));
-        Ok(kill_process(pid.context("only a cluster that we started can be broken")?, signal)?)
+        let pid = Pid::from_raw(self.pid(node)?.cast_signed()).expect("no node has pid 0");
+        Ok(kill_process(pid, signal)?)
     }
 
     /// Kills a node if it still runs, and returns once it serves again.

@@ -5,6 +5,8 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use hawser_harness::{Sandbox, run};
 
+use super::Bottleneck;
+
 const WIDE_OPEN_BYTES_PER_SECOND: f64 = 10e9;
 
 pub struct Link(());
@@ -18,14 +20,16 @@ impl Link {
         tc(&format!("filter add dev lo parent 1: u32 match ip dport {port} 0xffff flowid 1:1"))?;
         Ok(link)
     }
+}
 
-    pub fn bytes_carried(&self) -> Result<f64> {
+impl Bottleneck for Link {
+    fn bytes_carried(&self) -> Result<f64> {
         let statistics = tc("-statistics class show dev lo classid 1:1")?;
         let bytes = statistics.split_whitespace().skip_while(|&word| word != "Sent").nth(1);
         Ok(bytes.context("tc gave no statistics")?.parse()?)
     }
 
-    pub fn cap(&self, bytes_per_second: f64) -> Result<()> {
+    fn cap(&self, bytes_per_second: f64) -> Result<()> {
         let shape = format!("rate {bytes_per_second:.0}bps burst 256k cburst 256k");
         tc(&format!("class replace dev lo parent 1: classid 1:1 htb {shape}")).map(drop)
     }

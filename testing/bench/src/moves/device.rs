@@ -1,0 +1,50 @@
+//! Caps how fast one node may write to the device under a folder. It needs root, and the `blkio`
+//! controller of the first version of control groups.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rustix::fs::{major, minor};
+
+use super::Bottleneck;
+
+const ROOT: &str = "/sys/fs/cgroup/blkio";
+
+pub struct Device {
+    group: PathBuf,
+    pid: u32,
+    number: u64,
+}
+
+impl Device {
+    pub fn under(folder: &Path, pid: u32) -> Result<Self> {
+        let group = Path::new(ROOT).join(format!("hawser-bench-{pid}"));
+        fs::create_dir(&group).with_context(|| format!("this needs root, and {ROOT}"))?;
+        let device = Self { group, pid, number: fs::metadata(folder)?.dev() };
+        fs::write(device.group.join("cgroup.procs"), pid.to_string())?;
+        Ok(device)
+    }
+}
+
+impl Bottleneck for Device {
+    fn bytes_carried(&self) -> Result<f64> {
+        let counts = fs::read_to_string(format!("/proc/{}/io", self.pid))?;
+        let written = counts.lines().find_map(|line| line.strip_prefix("write_bytes: "));
+        Ok(written.context("the kernel does not count a process's writes")?.parse()?)
+    }
+
+    fn cap(&self, bytes_per_second: f64) -> Result<()> {
+        let rule = format!("{}:{} {bytes_per_second:.0}", major(self.number), minor(self.number));
+        Ok(fs::write(self.group.join("blkio.throttle.write_bps_device"), rule)?)
+    }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        // The node may have gone already.
+        let _ = fs::write(Path::new(ROOT).join("cgroup.procs"), self.pid.to_string());
+        let _ = fs::remove_dir(&self.group);
+    }
+}
