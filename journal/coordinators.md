@@ -67,3 +67,20 @@ The goal is 5 s, and it is missed in two ways. A cooperative join takes two roun
 only at their next heartbeat, which the client sends every 3 s. And the broker-assigned figures swing with the
 machine's load: while the group of the last run formed, the clients used about 58 s of CPU and the whole cluster
 about 2 s. They need repeating on a quiet machine.
+
+## Changing protocol while members read
+
+At first a group changed protocol only while empty, so an upgrade of its consumers meant stopping them all.
+Now the first broker-assigned member converts the group, and the classic ones stay on as *guests*: a JoinGroup
+is one step toward their target, and their generation is their member epoch. This is Kafka's way, and it is
+the only one that stock clients allow.
+
+Two things were decided by reasoning, and not compared with Kafka by test:
+
+- In the middle of a round a cooperative member has no assignment, yet reads on. So what members *say* they
+  own counts as held too.
+- The group turns classic again only when all its guests are settled at one epoch, which becomes the generation.
+  Sooner, some would be told that their generation is illegal, and would drop their partitions uncommitted.
+
+The stock clients found one bug that the model of a client did not: their SyncGroup names a protocol, and a group
+that had only just turned classic had none yet, so it refused them for good.

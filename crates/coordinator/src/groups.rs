@@ -32,7 +32,6 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use serde::{Deserialize, Serialize};
 
-use self::classic::Classic;
 use self::group::{Group, Membership};
 use self::record::Key;
 use self::scope::Scope;
@@ -76,15 +75,19 @@ impl Groups {
     ) {
         let result = self.with_group(context, &request.group_id, |group, scope| {
             let join = classic::Join::new(ticket, client, version, request, scope.settings)?;
-            group.for_classic_join(scope)?.join(scope, join)
+            group.join(scope, join)
         });
         context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
     }
 
     pub fn sync(&mut self, context: &mut Context, ticket: Ticket, request: &SyncGroupRequest) {
-        let result = self.with_classic(context, &request.group_id, |group, scope| {
-            group.sync(scope, ticket, request)
-        });
+        let result =
+            self.with_members(context, &request.group_id, |members, scope| match members {
+                Membership::Classic(group) => group.sync(scope, ticket, request),
+                Membership::Consumer(group) => {
+                    group.sync(scope, request).map(|it| scope.reply(ticket, Reply::Synced(it)))
+                }
+            });
         context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
     }
 
@@ -93,8 +96,9 @@ impl Groups {
         context: &mut Context,
         request: &HeartbeatRequest,
     ) -> Result<(), ErrorCode> {
-        self.with_classic(context, &request.group_id, |group, scope| {
-            group.heartbeat(scope, request)
+        self.with_members(context, &request.group_id, |members, scope| match members {
+            Membership::Classic(group) => group.heartbeat(scope, request),
+            Membership::Consumer(group) => group.guest_heartbeat(scope, request),
         })
     }
 
@@ -105,13 +109,12 @@ impl Groups {
         group: &str,
         leavers: &[(&str, Option<&str>)],
     ) -> Result<Vec<Result<(), ErrorCode>>, ErrorCode> {
-        check_group_id(group)?;
-        Ok(self.with_group(context, group, |group, scope| match &mut group.membership {
-            Membership::Classic(group) => group.leave(scope, leavers),
+        self.with_members(context, group, |members, scope| match members {
+            Membership::Classic(group) => Ok(group.leave(scope, leavers)),
             Membership::Consumer(group) => {
-                leavers.iter().map(|(id, instance)| group.evict(scope, id, *instance)).collect()
+                Ok(leavers.iter().map(|(id, instance)| group.evict(scope, id, *instance)).collect())
             }
-        }))
+        })
     }
 
     pub fn consumer_heartbeat(
@@ -123,21 +126,18 @@ impl Groups {
     ) -> Result<ConsumerGroupHeartbeatResponse, Rejection> {
         let heartbeat = consumer::Heartbeat::new(client, version, request, context.cluster)?;
         self.with_group(context, &request.group_id, |group, scope| {
-            group.for_consumer_heartbeat(heartbeat.is_joining())?.heartbeat(scope, heartbeat)
+            group.for_consumer_heartbeat(scope, heartbeat.is_joining())?.heartbeat(scope, heartbeat)
         })
     }
 
-    fn with_classic(
+    fn with_members<T>(
         &mut self,
         context: &mut Context,
         id: &str,
-        act: impl FnOnce(&mut Classic, &mut Scope) -> Result<(), ErrorCode>,
-    ) -> Result<(), ErrorCode> {
+        act: impl FnOnce(&mut Membership, &mut Scope) -> Result<T, ErrorCode>,
+    ) -> Result<T, ErrorCode> {
         check_group_id(id)?;
-        self.with_group(context, id, |group, scope| match &mut group.membership {
-            Membership::Classic(group) => act(group, scope),
-            Membership::Consumer(_) => Err(ErrorCode::UnknownMemberId),
-        })
+        self.with_group(context, id, |group, scope| act(&mut group.membership, scope))
     }
 
     /// Acts on a group. One that does not exist is blank, and is kept only if the act fills it.
@@ -151,6 +151,7 @@ impl Groups {
         let group = self.groups.entry(id.clone()).or_default();
         let mut scope = Scope::new(context, &id, &mut self.alarms, &mut self.member_ids_issued);
         let result = act(group, &mut scope);
+        group.hand_back_guests(&mut scope);
         group.plan_sweep(&mut scope);
         scope.finish();
         if group.is_blank() {

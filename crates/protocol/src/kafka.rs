@@ -5,6 +5,7 @@
 
 mod api;
 pub mod client;
+pub mod consumer;
 pub mod fetch;
 mod frame;
 pub mod produce;

@@ -10,19 +10,21 @@
 
 mod join;
 mod member;
+mod roster;
 mod round;
 mod sync;
 
 pub use join::Join;
 pub use member::Profile;
+pub use roster::Roster;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, Timestamp, TopicId};
-use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::HeartbeatRequest;
 use hawser_protocol::kafka::messages::describe_groups_response::DescribedGroup;
+use hawser_protocol::kafka::{ErrorCode, consumer};
 use serde::{Deserialize, Serialize};
 
 use self::member::Member;
@@ -30,8 +32,6 @@ use super::Commit;
 use super::record::{Item, Value};
 use super::scope::Scope;
 use crate::{Name, wire};
-
-const CONSUMER_PROTOCOL_TYPE: &str = "consumer";
 
 #[derive(Debug, Default)]
 pub struct Classic {
@@ -214,13 +214,17 @@ impl Classic {
         &self.generation.protocol_type
     }
 
+    fn is_of_consumers(&self) -> bool {
+        self.protocol_type() == consumer::PROTOCOL_TYPE
+    }
+
     pub fn topics_read(&self, cluster: &Cluster) -> Option<BTreeSet<TopicId>> {
-        if self.has_members() && self.protocol_type() != CONSUMER_PROTOCOL_TYPE {
+        if self.has_members() && !self.is_of_consumers() {
             return None;
         }
         let mut topics = BTreeSet::new();
         for member in self.members.values() {
-            let names = member.profile.subscription()?;
+            let names = member.profile.topics()?;
             topics.extend(names.iter().filter_map(|name| Some(cluster.topic_named(name)?.id)));
         }
         Some(topics)

@@ -9,8 +9,10 @@
 //! it let go, or has been removed from the group.
 
 mod assignor;
+mod guests;
 mod heartbeat;
 mod member;
+mod migration;
 mod subscription;
 
 pub use heartbeat::{Heartbeat, Rejection};
@@ -27,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use self::assignor::{Assignor, Reader};
 use self::member::Member;
-use self::subscription::Resolver;
+use self::subscription::{Resolver, Subscription};
 use super::Commit;
 use super::record::{Item, Value};
 use super::scope::Scope;
@@ -127,6 +129,15 @@ impl Consumer {
         scope.erase(Item::Member(id.clone()));
     }
 
+    /// A static member takes the place of its former self.
+    fn succeed(&mut self, scope: &mut Scope, former_id: Name, id: &Name) {
+        let mut member = self.members.remove(&former_id).expect("it holds the instance id");
+        scope.erase(Item::Member(former_id));
+        (member.profile.away, member.profile.guest) = (false, None);
+        member.save(scope, id);
+        self.members.insert(id.clone(), member);
+    }
+
     /// Starts a new epoch, because the members or their wishes have changed. It may have to wait.
     fn advance(&mut self, scope: &mut Scope) {
         let partitions: usize = self.members.values().map(|it| it.profile.target.len()).sum();
@@ -187,16 +198,17 @@ impl Consumer {
     /// partitions that the member has held without a break since the epoch it names (KIP-1251).
     pub fn admit_commit(&self, commit: &Commit) -> Result<(), ErrorCode> {
         let profile = self.identify(commit.member, None)?;
-        if !commit.is_transactional() && !commit.knows_member_epochs() {
+        let is_told_of_epochs = !commit.is_transactional() && profile.guest.is_none();
+        if is_told_of_epochs && !commit.knows_member_epochs() {
             return Err(ErrorCode::UnsupportedVersion);
         }
         let epoch = commit.generation;
         let mut partitions = commit.offsets.iter().map(|(partition, _)| *partition);
         let unbroken = epoch < profile.epoch && partitions.all(|p| profile.has_held(p, epoch));
-        match commit.is_transactional() {
+        match is_told_of_epochs {
             _ if !profile.away && (epoch == profile.epoch || unbroken) => Ok(()),
-            true => Err(ErrorCode::IllegalGeneration),
-            false => Err(ErrorCode::StaleMemberEpoch),
+            true => Err(ErrorCode::StaleMemberEpoch),
+            false => Err(ErrorCode::IllegalGeneration),
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A group changes protocol only while it has no members.
+//! A group with any member of the consumer protocol is of that protocol, and hosts the others. It
+//! is classic again once only they are left. A change writes every member anew, in one entry.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use hawser_model::{Instant, ProducerId, Timestamp, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 
 use super::check_group_id;
-use super::classic::Classic;
+use super::classic::{Classic, Join};
 use super::consumer::{Consumer, Rejection};
 use super::offsets::Offsets;
 use super::record::{Item, Value};
@@ -56,25 +57,42 @@ impl Group {
         }
     }
 
-    pub fn for_classic_join(&mut self, scope: &Scope) -> Result<&mut Classic, ErrorCode> {
+    pub fn join(&mut self, scope: &mut Scope, join: Join) -> Result<(), ErrorCode> {
         check_group_id(scope.group)?;
-        if matches!(self.membership, Membership::Consumer(_)) && self.has_members() {
-            return Err(ErrorCode::InconsistentGroupProtocol);
+        match &mut self.membership {
+            Membership::Consumer(group) if group.has_members() => group.join(scope, join),
+            _ => self.make_classic().join(scope, join),
         }
-        Ok(self.make_classic())
     }
 
-    pub fn for_consumer_heartbeat(&mut self, joining: bool) -> Result<&mut Consumer, Rejection> {
-        let message = match self.membership {
-            Membership::Classic(_) if self.has_members() => {
-                "the group's members use the classic protocol: stop them all before switching"
-            }
+    pub fn for_consumer_heartbeat(
+        &mut self,
+        scope: &mut Scope,
+        joining: bool,
+    ) -> Result<&mut Consumer, Rejection> {
+        match &mut self.membership {
             Membership::Classic(_) if !joining => {
                 return Err(Rejection::new(ErrorCode::UnknownMemberId, "join the group first"));
             }
-            _ => return Ok(self.make_consumer()),
-        };
-        Err(Rejection::new(ErrorCode::GroupIdNotFound, message))
+            Membership::Classic(classic) if classic.has_members() => {
+                let advice = "the group's members use a classic protocol or assignor that the \
+                              broker cannot stand in for: stop them all before switching";
+                let hosting = classic.roster().and_then(|it| Consumer::hosting(scope, it));
+                let hosting = hosting.ok_or(Rejection::new(ErrorCode::GroupIdNotFound, advice))?;
+                classic.disband(scope);
+                self.membership = Membership::Consumer(hosting);
+            }
+            _ => {}
+        }
+        Ok(self.make_consumer())
+    }
+
+    pub fn hand_back_guests(&mut self, scope: &mut Scope) {
+        if let Membership::Consumer(group) = &self.membership
+            && let Some(roster) = group.deserted_guests(scope)
+        {
+            self.membership = Membership::Classic(Classic::reassembled(scope, roster));
+        }
     }
 
     fn make_classic(&mut self) -> &mut Classic {

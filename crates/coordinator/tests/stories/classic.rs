@@ -1,8 +1,9 @@
 //! Groups whose members assign partitions among themselves.
 
-use bytes::Bytes;
 use hawser_coordinator::{Groups, Reply, Ticket};
 use hawser_protocol::kafka::ErrorCode::{self, *};
+use hawser_protocol::kafka::consumer;
+use hawser_protocol::kafka::messages::consumer_protocol_subscription::TopicPartition;
 use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
 use hawser_protocol::kafka::messages::sync_group_request::SyncGroupRequestAssignment;
 use hawser_protocol::kafka::messages::{
@@ -18,6 +19,7 @@ pub const GROUP: &str = "billing";
 pub struct Member {
     pub id: String,
     pub generation: i32,
+    pub owned: Vec<i32>,
     instance: Option<&'static str>,
     protocols: Vec<&'static str>,
     topic: &'static str,
@@ -25,18 +27,20 @@ pub struct Member {
 
 impl Member {
     pub fn new() -> Self {
-        let protocols = vec!["range"];
-        Self { id: String::new(), generation: -1, instance: None, protocols, topic: "scans" }
+        let (id, owned, protocols) = (String::new(), Vec::new(), vec!["range"]);
+        Self { id, generation: -1, owned, instance: None, protocols, topic: "scans" }
     }
 
-    fn fixed(instance: &'static str) -> Self {
+    pub fn fixed(instance: &'static str) -> Self {
         Self { instance: Some(instance), ..Self::new() }
     }
 
     fn join_request(&self) -> JoinGroupRequest {
-        let length = (self.topic.len() as u16).to_be_bytes();
-        let metadata =
-            Bytes::from([&[0, 0, 0, 0, 0, 1], &length[..], self.topic.as_bytes()].concat());
+        let owned = TopicPartition::default().with_topic(text(self.topic).into());
+        let subscription = consumer::Subscription::default()
+            .with_topics(vec![text(self.topic)])
+            .with_owned_partitions(vec![owned.with_partitions(self.owned.clone())]);
+        let metadata = consumer::encode(&subscription, 1);
         let protocol = |name: &&str| {
             JoinGroupRequestProtocol::default()
                 .with_name(text(name))
@@ -81,11 +85,16 @@ impl Stage<Groups> {
             let part = SyncGroupRequestAssignment::default().with_member_id(text(&member.id));
             part.with_assignment(member.id.clone().into())
         };
+        self.send_sync(member, all.iter().map(part).collect())
+    }
+
+    pub fn send_sync(&mut self, member: &Member, parts: Vec<SyncGroupRequestAssignment>) -> Ticket {
         let request = SyncGroupRequest::default()
             .with_group_id(text(GROUP).into())
             .with_member_id(text(&member.id))
             .with_generation_id(member.generation)
-            .with_assignments(all.iter().map(part).collect());
+            .with_protocol_name((member.protocols.len() == 1).then(|| text(member.protocols[0])))
+            .with_assignments(parts);
         self.ask(|groups, context, ticket| groups.sync(context, ticket, &request))
     }
 
@@ -98,7 +107,7 @@ impl Stage<Groups> {
         if let Reply::Refused(code) = self.reply(ticket)? { Some(*code) } else { None }
     }
 
-    fn beat(&mut self, member: &Member) -> Result<(), ErrorCode> {
+    pub fn beat(&mut self, member: &Member) -> Result<(), ErrorCode> {
         let request = HeartbeatRequest::default()
             .with_group_id(text(GROUP).into())
             .with_member_id(text(&member.id))

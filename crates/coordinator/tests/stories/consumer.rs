@@ -16,16 +16,16 @@ use crate::stage::{LINEAGE, SECOND, Stage, at, client, text};
 
 /// Reads every topic whose name begins with "scans", and may take 30 s to let go of a partition.
 #[derive(Clone, Default)]
-struct Member {
+pub struct Member {
     id: String,
-    instance: Option<&'static str>,
-    epoch: i32,
-    owned: BTreeSet<PartitionId>,
+    pub instance: Option<&'static str>,
+    pub epoch: i32,
+    pub owned: BTreeSet<PartitionId>,
     interval: Duration,
 }
 
 impl Member {
-    fn new(id: impl ToString) -> Self {
+    pub fn new(id: impl ToString) -> Self {
         Self { id: id.to_string(), ..Self::default() }
     }
 
@@ -60,7 +60,7 @@ impl Stage<Groups> {
         Ok(())
     }
 
-    fn call_in(&mut self, member: &mut Member) -> Result<(), ErrorCode> {
+    pub fn call_in(&mut self, member: &mut Member) -> Result<(), ErrorCode> {
         self.send(member, &member.request())
     }
 
@@ -74,7 +74,7 @@ impl Stage<Groups> {
     }
 }
 
-fn stage_with(partitions: u32) -> Stage<Groups> {
+pub fn stage_with(partitions: u32) -> Stage<Groups> {
     let mut stage = Stage::new();
     stage.topic("scans", partitions);
     stage
@@ -182,18 +182,15 @@ fn a_commit_from_an_older_epoch_counts_only_for_partitions_held_ever_since() {
 }
 
 #[test]
-fn a_group_changes_protocol_only_while_it_is_empty_and_keeps_its_offsets() {
+fn an_empty_group_changes_protocol_and_keeps_its_offsets() {
     let mut stage = stage_with(1);
     let scans = at(stage.topic("scans", 1), 0);
     let [old] = stage.form([classic::Member::new()]);
     stage.commit(CLIENT, (&old.id, old.generation), scans, 5).unwrap();
-    assert_eq!(stage.call_in(&mut Member::new("a")), Err(GroupIdNotFound));
 
     stage.leave(&old);
     assert_eq!(stage.settle(&mut [Member::new("a")]), [1]);
     stage.fail_over();
-    let ticket = stage.join(&mut classic::Member::new());
-    assert_eq!(stage.refusal(ticket), Some(InconsistentGroupProtocol));
     assert_eq!(stage.machine.position(GROUP, scans).committed.unwrap().offset, 5);
 }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use hawser_protocol::kafka::client::{self, Call};
+use hawser_protocol::kafka::client::Call;
+use hawser_protocol::kafka::consumer::{self, Assignment};
 use hawser_protocol::kafka::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
@@ -106,9 +107,10 @@ impl Group<'_> {
         let request = DescribeGroupsRequest::default().with_groups(vec![self.id()]);
         self.ask(brokers, &request, DESCRIBE_GROUPS_VERSION, |mut answer| {
             let group = answer.groups.pop().context("the coordinator named no group")?;
-            let is_consumer = group.protocol_type.as_str() == "consumer";
+            let is_consumer = group.protocol_type.as_str() == consumer::PROTOCOL_TYPE;
             let members = group.members.into_iter().map(|it| {
-                let given = is_consumer.then(|| client::decode_assignment(it.member_assignment));
+                let given =
+                    is_consumer.then(|| consumer::decode::<Assignment>(&it.member_assignment));
                 let topics = given.flatten().unwrap_or_default().assigned_partitions.into_iter();
                 let topics = topics.map(|topic| (topic.topic, topic.partitions));
                 Member::new([it.member_id, it.client_id, it.client_host], topics)

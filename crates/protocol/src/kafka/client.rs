@@ -2,14 +2,11 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use kafka_protocol::messages::{
-    ConsumerProtocolAssignment, ProduceRequest, RequestHeader, ResponseHeader,
-};
+use kafka_protocol::messages::{ProduceRequest, RequestHeader, ResponseHeader};
 pub use kafka_protocol::protocol::Request as Call;
 use kafka_protocol::protocol::{Decodable, HeaderVersion};
 
 use super::frame::{self, Encode, LENGTH_BYTES};
-use super::rationed::Rationed;
 use super::{Malformed, StrBytes, Unencodable};
 use crate::batch::Submitted;
 
@@ -49,13 +46,6 @@ pub fn decode_response<C: Call>(
         Ok(_) => Err(Malformed::Body(format!("{} bytes are left over", frame.len()))),
         Err(error) => Err(Malformed::Body(error.to_string())),
     }
-}
-
-/// Reads what the leader of a classic consumer group gave one member.
-pub fn decode_assignment(mut bytes: Bytes) -> Option<ConsumerProtocolAssignment> {
-    // Later versions only add fields at the end.
-    let _version = bytes.try_get_i16().ok()?;
-    ConsumerProtocolAssignment::decode(&mut Rationed::new(bytes), 0).ok()
 }
 
 /// A Produce with `acks=all` of one batch for each of a topic's given partitions. It names the

@@ -9,7 +9,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupRequest, JoinGroupResponse};
 
 use super::member::{Member, Profile};
-use super::{CONSUMER_PROTOCOL_TYPE, Classic, Phase};
+use super::{Classic, Phase};
 use crate::groups::Client;
 use crate::groups::scope::Scope;
 use crate::{Name, Reply, Settings, Ticket, milliseconds, name, wire};
@@ -26,12 +26,12 @@ const MAX_PREFIX_CHARS: usize = 255;
 
 #[derive(Debug)]
 pub struct Join {
-    ticket: Ticket,
+    pub ticket: Ticket,
     version: i16,
     /// Empty the first time.
-    id: Name,
-    protocol_type: Name,
-    profile: Profile,
+    pub id: Name,
+    pub protocol_type: Name,
+    pub profile: Profile,
 }
 
 impl Join {
@@ -62,7 +62,16 @@ impl Join {
         Ok(Self { ticket, version, id, protocol_type, profile })
     }
 
-    fn new_id(&self, scope: &mut Scope) -> Name {
+    pub fn needs_invitation(&self) -> bool {
+        self.profile.instance.is_none() && self.version >= INVITATION_VERSION
+    }
+
+    pub fn invitation(&self) -> Reply {
+        let response = JoinGroupResponse::default().with_member_id(wire(&self.id));
+        Reply::Joined(response.with_error_code(ErrorCode::MemberIdRequired.code()))
+    }
+
+    pub fn new_id(&self, scope: &mut Scope) -> Name {
         let prefix = self.profile.instance.as_ref().unwrap_or(&self.profile.client.id);
         let prefix: String = prefix.chars().take(MAX_PREFIX_CHARS).collect();
         format!("{prefix}-{}", scope.new_member_id()).into()
@@ -82,10 +91,10 @@ impl Classic {
             return Ok(());
         }
         join.id = join.new_id(scope);
-        match join.profile.instance.as_ref().map(|instance| self.instances.get(instance)) {
-            Some(Some(former)) => self.replace(scope, &former.clone(), join),
-            None if join.version >= INVITATION_VERSION => self.invite(scope, join),
-            _ => self.add(scope, join),
+        match join.profile.instance.as_ref().and_then(|instance| self.instances.get(instance)) {
+            Some(former) => self.replace(scope, &former.clone(), join),
+            None if join.needs_invitation() => self.invite(scope, join),
+            None => self.add(scope, join),
         }
         Ok(())
     }
@@ -103,10 +112,7 @@ impl Classic {
     }
 
     fn invite(&mut self, scope: &mut Scope, join: Join) {
-        let response = JoinGroupResponse::default()
-            .with_error_code(ErrorCode::MemberIdRequired.code())
-            .with_member_id(wire(&join.id));
-        scope.reply(join.ticket, Reply::Joined(response));
+        scope.reply(join.ticket, join.invitation());
         let lapses_at = scope.now.instant + join.profile.session_timeout;
         self.invited.insert(join.id, lapses_at);
         scope.wake_by(lapses_at);
@@ -119,7 +125,7 @@ impl Classic {
         self.join_round(scope, &join.id, join.ticket);
     }
 
-    fn insert(&mut self, id: &Name, profile: Profile) -> &mut Member {
+    pub(super) fn insert(&mut self, id: &Name, profile: Profile) -> &mut Member {
         self.instances.extend(profile.instance.clone().map(|instance| (instance, id.clone())));
         self.members.entry(id.clone()).or_insert(Member::new(profile))
     }
@@ -146,8 +152,7 @@ impl Classic {
     fn replace(&mut self, scope: &mut Scope, former_id: &Name, join: Join) {
         let Join { id, ticket, version, profile, .. } = join;
         let former = self.remove(scope, former_id, ErrorCode::FencedInstanceId);
-        let same_topics = self.protocol_type() != CONSUMER_PROTOCOL_TYPE
-            || former.subscription() == profile.subscription();
+        let same_topics = !self.is_of_consumers() || former.topics() == profile.topics();
         let member = self.insert(&id, Profile { assignment: former.assignment, ..profile });
         member.save(scope, &id);
         let leads = self.generation.leader == *former_id;

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::Instant;
-use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_groups_response::DescribedGroupMember;
+use hawser_protocol::kafka::{ErrorCode, StrBytes, consumer};
 use serde::{Deserialize, Serialize};
 
 use crate::groups::Client;
@@ -87,20 +87,13 @@ impl Profile {
         self.protocols.iter().find(|(name, _)| **name == *protocol).map(|(_, metadata)| metadata)
     }
 
-    /// The topics that it reads, if its metadata is a consumer's. Every version of that opens
-    /// with a version number and the list of topics.
-    pub fn subscription(&self) -> Option<BTreeSet<&str>> {
-        let (_, metadata) = self.protocols.first()?;
-        let (_version, rest) = metadata.split_first_chunk::<2>()?;
-        let (count, mut rest) = rest.split_first_chunk()?;
-        let mut topics = BTreeSet::new();
-        for _ in 0..i32::from_be_bytes(*count) {
-            let (length, tail) = rest.split_first_chunk()?;
-            let (topic, tail) = tail.split_at_checked(u16::from_be_bytes(*length).into())?;
-            topics.insert(str::from_utf8(topic).ok()?);
-            rest = tail;
-        }
-        Some(topics)
+    /// `None` unless its metadata is a consumer's.
+    pub fn subscription(&self) -> Option<consumer::Subscription> {
+        consumer::decode(&self.protocols.first()?.1)
+    }
+
+    pub fn topics(&self) -> Option<BTreeSet<StrBytes>> {
+        Some(self.subscription()?.topics.into_iter().collect())
     }
 
     /// Metadata and assignment are shown only under an agreed protocol.

@@ -19,13 +19,13 @@ impl Classic {
         let id = request.member_id.as_str();
         self.hear_from(scope, id, request.group_instance_id.as_deref(), request.generation_id)?;
         let generation = &self.generation;
+        if generation.phase == Phase::Joining {
+            return Err(ErrorCode::RebalanceInProgress);
+        }
         if request.protocol_type.as_deref().is_some_and(|kind| *kind != *generation.protocol_type)
             || request.protocol_name.as_deref().is_some_and(|name| *name != *generation.protocol)
         {
             return Err(ErrorCode::InconsistentGroupProtocol);
-        }
-        if generation.phase == Phase::Joining {
-            return Err(ErrorCode::RebalanceInProgress);
         }
         let member = self.members.get_mut(id).expect("it was just heard from");
         member.owes_sync = false;

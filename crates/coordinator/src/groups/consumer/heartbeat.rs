@@ -18,7 +18,6 @@ use super::Consumer;
 use super::assignor::Assignor;
 use super::member::{Member, Profile};
 use crate::groups::Client;
-use crate::groups::record::Item;
 use crate::groups::scope::Scope;
 use crate::{Name, by_topic, milliseconds, name, whole_name_pattern, wire};
 
@@ -165,6 +164,9 @@ impl Consumer {
         };
         let is_new = beat.is_joining() && self.enrol(scope, &id, &beat)?;
         let profile = self.identify(&id, request.instance_id.as_deref())?;
+        if profile.guest.is_some() {
+            return Err(ErrorCode::UnknownMemberId.into());
+        }
         if let LEAVE | LEAVE_FOR_A_WHILE = request.member_epoch {
             self.leave(scope, &id, request.member_epoch);
             let response = Response::default().with_member_epoch(request.member_epoch);
@@ -196,15 +198,13 @@ impl Consumer {
                 .insert(id.clone(), Member::new(Profile::new(instance, beat.client.clone())));
             return Ok(true);
         };
-        if former_id != *id && !self.members[&former_id].profile.away {
+        // A static member of the classic protocol stops without a word.
+        let former = &self.members[&former_id].profile;
+        if former_id != *id && !former.away && former.guest.is_none() {
             let message = "another running member has this instance id";
             return Err(Rejection::new(ErrorCode::UnreleasedInstanceId, message));
         }
-        let mut member = self.members.remove(&former_id).expect("it holds the instance id");
-        scope.erase(Item::Member(former_id));
-        member.profile.away = false;
-        member.save(scope, id);
-        self.members.insert(id.clone(), member);
+        self.succeed(scope, former_id, id);
         Ok(false)
     }
 

@@ -14,6 +14,7 @@ use hawser_protocol::kafka::messages::consumer_group_describe_response as descri
 use serde::{Deserialize, Serialize};
 
 use super::assignor::Assignor;
+use super::guests::Guest;
 use super::heartbeat::LEAVE_FOR_A_WHILE;
 use super::subscription::Subscription;
 use crate::groups::Client;
@@ -21,14 +22,11 @@ use crate::groups::record::{Item, Value};
 use crate::groups::scope::Scope;
 use crate::{Name, by_topic, wire};
 
-/// How ConsumerGroupDescribe says that a member speaks this protocol, not the classic one.
-const CONSUMER_MEMBER_TYPE: i8 = 1;
-
 #[derive(Debug)]
 pub struct Member {
     pub profile: Profile,
     expires_at: Instant,
-    /// When it is removed if it still has not let go.
+    /// When it is removed if it still has not let go, or a guest has not joined again.
     revoke_by: Option<Instant>,
 }
 
@@ -41,6 +39,8 @@ pub struct Profile {
     pub rebalance_timeout: Duration,
     pub subscription: Subscription,
     pub assignor: Option<Assignor>,
+    /// Set if it speaks the classic protocol.
+    pub guest: Option<Guest>,
     /// A static member that is restarting. Its partitions wait for it until its session ends.
     pub away: bool,
     pub epoch: i32,
@@ -63,13 +63,21 @@ impl Member {
     }
 
     pub fn renew(&mut self, scope: &mut Scope) {
-        self.expires_at = scope.now.instant + scope.settings.consumer_session_timeout;
+        let own = self.profile.guest.as_ref().map(|guest| guest.session_timeout);
+        self.expires_at =
+            scope.now.instant + own.unwrap_or(scope.settings.consumer_session_timeout);
         scope.wake_by(self.expires_at);
     }
 
     pub fn watch_revocation(&mut self, scope: &mut Scope) {
         let deadline = scope.now.instant + self.profile.rebalance_timeout;
-        self.revoke_by = (!self.profile.revoking.is_empty()).then_some(deadline);
+        self.revoke_by = self.profile.is_revoking().then_some(deadline);
+        scope.wake_by(self.due_at());
+    }
+
+    /// Starts its time for a step, unless that is running already.
+    pub fn hurry(&mut self, scope: &mut Scope) {
+        self.revoke_by.get_or_insert(scope.now.instant + self.profile.rebalance_timeout);
         scope.wake_by(self.due_at());
     }
 
@@ -87,6 +95,7 @@ impl Profile {
             rebalance_timeout: Duration::ZERO,
             subscription: Subscription::default(),
             assignor: None,
+            guest: None,
             away: false,
             epoch: 0,
             previous_epoch: 0,
@@ -112,6 +121,27 @@ impl Profile {
     /// At the group's epoch, it holds nothing outside its target, so counting is enough.
     pub fn is_settled(&self, group_epoch: i32) -> bool {
         self.epoch == group_epoch && self.assigned.len() == self.target.len()
+    }
+
+    pub fn is_revoking(&self) -> bool {
+        !self.revoking.is_empty()
+    }
+
+    pub fn has_a_step_due(&self, group_epoch: i32, held: &Set<PartitionId>) -> bool {
+        let can_gain = || self.target.iter().any(|partition| !held.contains(partition));
+        !self.is_settled(group_epoch) && (self.epoch != group_epoch || can_gain())
+    }
+
+    /// Gives it those of the partitions that nobody holds, as if they had been meant for it.
+    pub fn keep(
+        &mut self,
+        partitions: impl IntoIterator<Item = PartitionId>,
+        held: &mut Set<PartitionId>,
+    ) {
+        for partition in partitions.into_iter().filter(|partition| held.insert(*partition)) {
+            self.assigned.insert(partition, self.epoch);
+            self.target.insert(partition);
+        }
     }
 
     pub fn may_claim(&self, epoch: i32, owned: Option<&BTreeSet<PartitionId>>) -> bool {
@@ -163,7 +193,7 @@ impl Profile {
         let Subscription { topics, pattern, .. } = &self.subscription;
         described::Member::default()
             .with_member_id(wire(id))
-            .with_member_type(CONSUMER_MEMBER_TYPE)
+            .with_member_type(self.guest.is_none().into())
             .with_instance_id(self.instance.as_deref().map(wire))
             .with_rack_id(self.rack.as_deref().map(wire))
             .with_member_epoch(if self.away { LEAVE_FOR_A_WHILE } else { self.epoch })
