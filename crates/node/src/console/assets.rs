@@ -12,7 +12,32 @@ macro_rules! embed {
     ($($name:literal,)*) => { &[$(($name, include_str!(concat!("../../console/", $name))),)*] };
 }
 
-const FILES: &[(&str, &str)] = embed!["index.html",];
+const FILES: &[(&str, &str)] = embed![
+    "app.js",
+    "cluster.js",
+    "dom.js",
+    "format.js",
+    "index.html",
+    "logo.svg",
+    "pages/broker.js",
+    "pages/groups.js",
+    "pages/overview.js",
+    "pages/timeline.js",
+    "pages/topic.js",
+    "pages/topics.js",
+    "parts/chart.js",
+    "parts/common.js",
+    "parts/endangered.js",
+    "parts/events.js",
+    "parts/header.js",
+    "parts/map.js",
+    "parts/moves.js",
+    "parts/routes.js",
+    "styles/base.css",
+    "styles/chart.css",
+    "styles/map.css",
+    "styles/panels.css",
+];
 
 pub async fn index() -> Response {
     file(Path("index.html".to_owned())).await

@@ -1,0 +1,70 @@
+// Joins what the controller and the brokers have said into one picture, and judges it.
+
+import { count, folder, sum } from "./format.js";
+
+const DISK_STATES = {
+  Online: { tone: "good", words: "online" },
+  Stalled: { tone: "warn", words: "stalled" },
+  Full: { tone: "warn", words: "full" },
+  Absent: { tone: "idle", words: "opening" },
+  Failed: { tone: "bad", words: "failed" },
+  Replaced: { tone: "idle", words: "replaced" },
+};
+const BROKER_STATES = {
+  Live: { tone: "good", words: "live" },
+  Stopping: { tone: "warn", words: "stopping" },
+  Fenced: { tone: "bad", words: "down" },
+};
+
+export const placeKey = ({ broker, disk }) => `${broker}/${disk}`;
+
+/** Without an overview it has no `brokers`. */
+export function digest({ overview, brokers: pulses, ...report }) {
+  if (!overview) return report;
+  const { status, topics, timeline } = overview;
+  const brokers = status.brokers.map((broker) => digestBroker(broker, pulses[broker.id]));
+  const disks = brokers.flatMap((broker) => broker.disks);
+  const places = new Map(disks.map((disk) => [disk.key, disk]));
+  const cluster = { ...report, ...status, brokers, disks, places, topics, timeline };
+  return { ...cluster, verdict: judge(cluster) };
+}
+
+function digestBroker(broker, pulse) {
+  const syncs = new Map(pulse?.disks.map((disk) => [disk.disk, disk.sync_micros]));
+  const digestDisk = (disk) => ({
+    ...disk,
+    ...(broker.state === "Fenced" ? { tone: "idle", words: "away" } : DISK_STATES[disk.state]),
+    key: placeKey({ broker: broker.id, disk: disk.id }),
+    name: folder(disk.path),
+    used: disk.total_bytes ? 1 - disk.free_bytes / disk.total_bytes : 0,
+    sync_micros: syncs.get(disk.id) || null,
+  });
+  const disks = broker.disks.filter((disk) => disk.state !== "Replaced" || disk.copies > 0);
+  return { ...broker, ...BROKER_STATES[broker.state], pulse, disks: disks.map(digestDisk) };
+}
+
+/** By the same rules as `hawser status`. */
+function judge({ totals, brokers, disks, missing_controllers }) {
+  const tally = (items, state) => sum(items, (item) => item.state === state);
+  const troubles = [
+    [totals.leaderless, "partition", "without a leader"],
+    [totals.unwritable, "partition", "refusing writes"],
+    [tally(brokers, "Fenced"), "broker", "down"],
+    [tally(brokers, "Stopping"), "broker", "stopping"],
+    [missing_controllers.length, "controller", "missing"],
+    ...["Failed", "Stalled", "Full", "Absent"].map((state) => [
+      tally(disks, state),
+      "disk",
+      DISK_STATES[state].words,
+    ]),
+    [totals.endangered, "partition", "short of a copy"],
+  ];
+  const found = troubles.filter(([number]) => number > 0);
+  const words = found.map(([number, noun, what]) => `${count(number, noun)} ${what}`).join(", ");
+  if (totals.leaderless + totals.unwritable > 0) {
+    return { tone: "bad", title: "Partly unavailable", words };
+  }
+  if (found.length > 0) return { tone: "warn", title: "Degraded, taking all writes", words };
+  const alone = totals.unprotected ? `; ${count(totals.unprotected, "partition")} with one copy` : "";
+  return { tone: "good", title: "Healthy", words: `Every copy is in sync${alone}` };
+}

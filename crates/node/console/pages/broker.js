@@ -1,0 +1,44 @@
+// One broker, and each of its disks.
+
+import { h } from "../dom.js";
+import { bytes, capital, compact, latency, number, rate } from "../format.js";
+import { badge, bar, card, empty, stat, table } from "../parts/common.js";
+import { events } from "../parts/events.js";
+
+export function view({ cluster }, id) {
+  const broker = cluster.brokers.find((it) => it.id === id);
+  if (!broker) return empty("There is no such broker.");
+  const isAboutIt = (entry) => new RegExp(`brokers? (\\d+, )*${id}\\b`).test(entry.title);
+  return [
+    summary(broker),
+    card({ title: "Disks" }, disks(broker)),
+    card({ title: "Timeline" }, events(cluster.timeline.filter(isAboutIt), cluster.now)),
+  ];
+}
+
+function summary({ id, tone, words, draining, address, rack, copies, leaders, pulse }) {
+  const facts = [capital(words), draining && "draining", address, rack].filter(Boolean);
+  const latest = (key, format) => (pulse?.latest ? format(pulse.latest[key]) : "–");
+  return h(
+    "section.summary",
+    h("div.verdict", { class: tone }, h("h1", `Broker ${id}`), h("p", facts.join(" · "))),
+    stat("Leads", number(leaders), `of ${number(copies)}`),
+    stat("Records a second", latest("records_in", compact)),
+    stat("In", latest("bytes_in", rate)),
+    stat("Commit p99", latest("p99_micros", latency)),
+    stat("Connections", pulse ? number(pulse.connections) : "–"),
+  );
+}
+
+function disks(broker) {
+  return table(
+    broker.disks,
+    ["Path", (disk) => h("b", disk.path)],
+    ["State", (disk) => [badge(disk.tone, disk.words), disk.draining && badge("move", "draining")]],
+    ["Copies", (disk) => number(disk.copies), "number"],
+    ["Data", (disk) => bytes(disk.log_bytes), "number"],
+    ["Space used", (disk) => bar(disk.used, disk.used > 0.85 ? "warn" : "good"), "wide"],
+    ["Free", (disk) => bytes(disk.free_bytes), "number"],
+    ["Sync time", (disk) => latency(disk.sync_micros), "number"],
+  );
+}

@@ -1,0 +1,52 @@
+// Consumer groups, and how far each is behind in each topic, the furthest first.
+
+import { h } from "../dom.js";
+import { most, number } from "../format.js";
+import { badge, bar, card, empty, filterBox, table } from "../parts/common.js";
+
+const MOST_ROWS = 500;
+
+export const needs = () => ["groups"];
+
+export function view(state) {
+  const { groups, silent = [] } = state.answers.groups ?? {};
+  const chosen = groups?.filter(({ group }) => group.includes(state.filter));
+  return card(
+    { title: "Consumer groups", aside: filterBox(state, "Find a group"), name: "groups" },
+    groupTable(chosen),
+    silent.length > 0 && h("p.more", `Some may be missing: no answer from broker ${silent.join(", ")}.`),
+  );
+}
+
+/** With `brief`, only so many rows, and the main columns. */
+export function groupTable(groups, brief) {
+  if (!groups?.length) return empty(groups ? "No groups." : "");
+  const rowsOf = (it) => (it.topics.length ? it.topics : [{}]).map((lag) => ({ ...it, ...lag }));
+  const all = groups.flatMap(rowsOf).sort((a, b) => (b.records ?? 0) - (a.records ?? 0));
+  const rows = all.slice(0, brief ?? MOST_ROWS);
+  const top = most(rows, (row) => row.records ?? 0);
+  const figure = (key) => (row) => (row[key] == null ? "–" : number(row[key]));
+  const lag = (row) => [
+    row.unmeasured > 0 && badge("warn", `${row.unmeasured} not measured`),
+    figure("records")(row),
+  ];
+  const [before, after] = [
+    [
+      ["State", stateBadge],
+      ["Members", figure("members"), "number"],
+      ["Partitions", figure("partitions"), "number"],
+      ["Worst partition", figure("worst_records"), "number"],
+    ],
+    [["", (row) => bar(row.records / top, "move"), "wide"]],
+  ].map((columns) => (brief ? [] : columns));
+  const names = [["Group", (row) => h("b", row.group)], ["Topic", (row) => row.topic ?? "–"]];
+  return [
+    table(rows, ...names, ...before, ["Records behind", lag, "number"], ...after),
+    !brief && all.length > rows.length && h("p.more", `and ${number(all.length - rows.length)} more`),
+  ];
+}
+
+function stateBadge({ state }) {
+  if (state === "Empty") return badge("idle", "no members");
+  return state === "Stable" ? badge("good", "stable") : badge("warn", "rebalancing");
+}

@@ -1,0 +1,78 @@
+// The first page: is all well, how much is flowing, and what is being done about what is not well.
+
+import { h } from "../dom.js";
+import { bytes, compact, latency, number, rate, sum } from "../format.js";
+import { chart } from "../parts/chart.js";
+import { card, stat } from "../parts/common.js";
+import { endangered } from "../parts/endangered.js";
+import { events } from "../parts/events.js";
+import { isRoomy, map } from "../parts/map.js";
+import { moves } from "../parts/moves.js";
+import { groupTable } from "./groups.js";
+import { topicTable } from "./topics.js";
+
+const ROWS = 3;
+const EVENTS = 20;
+const CHARTS = [
+  { title: "Records", format: compact, least: 10, series: [{ label: "a second", key: "records_in" }] },
+  {
+    title: "Traffic",
+    format: rate,
+    least: 1000,
+    series: [
+      { label: "in", key: "bytes_in" },
+      { label: "out", key: "bytes_out" },
+    ],
+  },
+  {
+    title: "Time to commit",
+    format: latency,
+    least: 1000,
+    series: [
+      { label: "p50", key: "p50_micros" },
+      { label: "p99", key: "p99_micros" },
+    ],
+  },
+];
+
+/** Lag takes a question to every leader, so a large cluster is asked only by the groups' own page. */
+export const needs = ({ cluster }) => (cluster?.brokers && isRoomy(cluster) ? ["groups"] : []);
+
+export function view(state) {
+  const { cluster } = state;
+  const all = (page) => h("a", { href: `#/${page}` }, "See all");
+  const timeline = card(
+    { title: "Timeline", aside: all("timeline"), name: "timeline" },
+    events(cluster.timeline.slice(-EVENTS), cluster.now),
+  );
+  const topics = cluster.topics.filter((topic) => !topic.name.startsWith("__")).slice(0, ROWS);
+  const lists = isRoomy(cluster) && [
+    card({ title: "Topics", aside: all("topics") }, topicTable(topics, true)),
+    card({ title: "Groups", aside: all("groups") }, groupTable(state.answers.groups?.groups, ROWS)),
+  ];
+  return [
+    summary(cluster),
+    h("div.charts", CHARTS.map((shape) => chart(state, shape))),
+    h(
+      "div.split",
+      h("div.column", map(state), lists && h("div.pair", lists)),
+      h("div.side", h("div.column", moves(cluster), endangered(cluster), timeline)),
+    ),
+  ];
+}
+
+function summary({ verdict, brokers, disks, totals }) {
+  const working = (label, items) => {
+    const good = sum(items, (item) => item.tone === "good");
+    return stat(label, number(good), good < items.length && `of ${number(items.length)}`);
+  };
+  return h(
+    "section.summary",
+    h("div.verdict", { class: verdict.tone }, h("h1", verdict.title), h("p", verdict.words)),
+    working("Brokers", brokers),
+    working("Disks", disks),
+    stat("Partitions", number(totals.partitions)),
+    stat("Stored", bytes(sum(disks, (disk) => disk.log_bytes))),
+    stat("Connections", number(sum(brokers, (broker) => broker.pulse?.connections ?? 0))),
+  );
+}

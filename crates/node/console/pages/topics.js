@@ -1,0 +1,36 @@
+// Every topic, the largest first.
+
+import { h } from "../dom.js";
+import { bytes, number, rate } from "../format.js";
+import { badge, card, empty, filterBox, table } from "../parts/common.js";
+
+export function view(state) {
+  const { topics, totals } = state.cluster;
+  const chosen = topics.filter((topic) => topic.name.includes(state.filter));
+  const cut = `These are the largest ${topics.length} of ${number(totals.topics)}.`;
+  return card(
+    { title: "Topics", aside: filterBox(state, "Find a topic"), name: "topics" },
+    topicTable(chosen),
+    totals.topics > topics.length && h("p.more", `${cut} \`hawser topic list\` has them all.`),
+  );
+}
+
+export function topicTable(topics, isBrief) {
+  if (topics.length === 0) return empty("No topics.");
+  const name = (topic) => h("a.name", { href: `#/topic/${topic.id}/0` }, topic.name);
+  const health = ({ endangered }) =>
+    endangered ? badge("warn", `${number(endangered)} endangered`) : badge("good", "in sync");
+  const details = [
+    ["State", health],
+    ["Cleanup", (topic) => (topic.compacted ? "compact" : "delete")],
+    ["Copies", (topic) => topic.copies, "number"],
+  ];
+  return table(
+    topics,
+    ["Topic", name],
+    ...(isBrief ? [] : details),
+    ["Partitions", (topic) => number(topic.partitions), "number"],
+    ["Size", (topic) => bytes(topic.bytes), "number"],
+    ["Writes", (topic) => rate(topic.bytes_per_second), "number"],
+  );
+}

@@ -1,0 +1,66 @@
+// A chart of the last few minutes, with the timeline's failures marked on it.
+
+import { h } from "../dom.js";
+import { capital, clock, duration, most } from "../format.js";
+
+const SPANS_SECONDS = [60, 120, 180, 300];
+const MARKED_TONES = { Failure: "bad", Warning: "warn" };
+
+/** Each of `series` has a `label`, and the `key` of its figure in a point of the history. */
+export function chart(state, { title, series, format, least }) {
+  const { history, timeline, now } = state.cluster;
+  const end = history.at(-1)?.second ?? now / 1000;
+  const span = SPANS_SECONDS.find((it) => it >= end - history[0]?.second) ?? SPANS_SECONDS.at(-1);
+  const top = roundUp(Math.max(least, ...series.map(({ key }) => most(history, (it) => it[key]))));
+  const x = (second) => 100 * (1 - (end - second) / span);
+  const y = (value) => 100 * (1 - value / top);
+
+  const hovered = history.find((point) => point.second === state.hoveredSecond);
+  const reading = ({ label, key }, index) => {
+    const value = (hovered ?? history.at(-1))?.[key];
+    return h(`span.reading.series-${index}`, h("b", value == null ? "–" : format(value)), label);
+  };
+  const onpointermove = ({ clientX, currentTarget }) => {
+    const { right, width } = currentTarget.getBoundingClientRect();
+    const hoveredSecond = Math.round(end - (span * (right - clientX)) / width);
+    if (hoveredSecond !== state.hoveredSecond) state.change({ hoveredSecond });
+  };
+  const onpointerleave = () => state.change({ hoveredSecond: null });
+  const lines = series.map(({ key }, index) => line(history, key, x, y, index)).reverse();
+  const plot = h(
+    "div.plot",
+    { onpointermove, onpointerleave },
+    h("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, lines),
+    [1, 0.5].map((share) => h("span.level", { style: `top:${y(top * share)}%` }, format(top * share))),
+    timeline.map((entry) => mark(entry, x(entry.at / 1000))),
+    hovered && h("span.cursor", { style: `left:${x(hovered.second)}%` }),
+  );
+  const time = h("span", hovered ? clock(hovered.second * 1000) : "now");
+  const head = h("header", h("h2", title), h("div.aside", series.map(reading)));
+  return h("section.card.chart", head, plot, h("footer", h("span", `${duration(span)} ago`), time));
+}
+
+/** It breaks where nothing is known, and so never suggests a value that was not measured. */
+function line(history, key, x, y, index) {
+  const runs = [];
+  for (const point of history.filter((it) => it[key] != null)) {
+    if (runs.at(-1)?.at(-1).second !== point.second - 1) runs.push([]);
+    runs.at(-1).push(point);
+  }
+  const trace = (run) => run.map((it) => `${x(it.second).toFixed(2)},${y(it[key]).toFixed(2)}`);
+  const stroke = (run) => `M${trace(run).join("L")}h0`;
+  const area = (run) => `${stroke(run)}V100H${x(run[0].second).toFixed(2)}Z`;
+  const paths = [area, stroke].map((shape) => ({ d: runs.map(shape).join("") }));
+  return h(`g.series-${index}`, h("path.area", paths[0]), h("path.line", paths[1]));
+}
+
+function mark({ tone, title, at }, left) {
+  if (left < 0 || !MARKED_TONES[tone]) return null;
+  const style = `left:${Math.min(left, 100)}%`;
+  return h("span.mark", { class: MARKED_TONES[tone], style, title: `${clock(at)} ${capital(title)}` });
+}
+
+function roundUp(value) {
+  const power = 10 ** Math.floor(Math.log10(value * 1.1));
+  return power * [2, 3, 4, 6, 8, 10].find((step) => step * power >= value * 1.1);
+}

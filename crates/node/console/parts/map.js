@@ -1,0 +1,102 @@
+// Every broker and disk. A small cluster gets a card for each broker; a large one gets a tile,
+// with a cell for each disk, so that 1,800 disks fit on one screen.
+
+import { h } from "../dom.js";
+import { bytes, compact, count, groupBy, latency, most } from "../format.js";
+import { badge, bar, card } from "./common.js";
+
+const MOST_ROOMY_BROKERS = 12;
+const MOST_ROOMY_DISKS = 48;
+const SHADINGS = {
+  data: { label: "Data", figure: (disk) => disk.log_bytes, format: bytes },
+  space: { label: "Space used", figure: (disk) => disk.used, format: percent, top: 1 },
+  sync: { label: "Sync time", figure: (disk) => disk.sync_micros, format: latency },
+};
+
+export const isRoomy = ({ brokers, disks }) =>
+  brokers.length <= MOST_ROOMY_BROKERS && disks.length <= MOST_ROOMY_DISKS;
+
+export function map(state) {
+  const { cluster } = state;
+  const shading = SHADINGS[state.shading];
+  const top = shading.top ?? most(cluster.disks, shading.figure);
+  const scale = { ...shading, top, share: (disk) => (top ? shading.figure(disk) / top : 0) };
+  const draw = isRoomy(cluster) ? brokerCard : brokerTile;
+  const rack = ([name, brokers]) =>
+    h("div.rack", name && h("h3", name), h("div.brokers", brokers.map((it) => draw(it, scale))));
+  const racks = groupBy(cluster.brokers, (broker) => broker.rack ?? "");
+  racks.sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+
+  const choice = ([name, { label }]) => {
+    const onclick = () => state.change({ shading: name });
+    return h("button", { onclick, "aria-pressed": String(name === state.shading) }, label);
+  };
+  const aside = h("div.choices", Object.entries(SHADINGS).map(choice));
+  const layout = { class: isRoomy(cluster) ? "roomy" : "dense", style: sizes(cluster) };
+  return card(
+    { title: "Brokers and disks", aside, name: "map" },
+    h("div.map", layout, racks.map(rack), h("svg.routes")),
+    !isRoomy(cluster) && legend(scale),
+  );
+}
+
+function sizes({ brokers, disks }) {
+  const columns = Math.ceil(Math.sqrt(most(brokers, (broker) => broker.disks.length)));
+  const cell = Math.max(5, Math.min(22, Math.floor(Math.sqrt(160_000 / disks.length))));
+  return `--columns:${columns || 1};--cell:${cell}px`;
+}
+
+function brokerCard(broker, scale) {
+  const { id, tone, words, draining, leaders, pulse } = broker;
+  const traffic = pulse?.latest ? `${compact(pulse.latest.records_in)} records/s` : "";
+  const row = (disk) =>
+    h(
+      "div.disk",
+      { class: disk.tone, title: describe(disk) },
+      h("span.name", disk.name),
+      h("span.gauge", { "data-place": disk.key }, bar(scale.share(disk), disk.tone)),
+      h("span.figure", disk.tone === "good" ? scale.format(scale.figure(disk)) : disk.words),
+    );
+  const state = badge(tone, draining && tone === "good" ? "draining" : words);
+  return h(
+    "a.broker",
+    { href: `#/broker/${id}`, class: tone, "data-broker": id },
+    h("header", h("b", `Broker ${id}`), state),
+    broker.disks.map(row),
+    h("footer", h("span", `leads ${leaders} of ${broker.copies}`), h("span", traffic)),
+  );
+}
+
+function brokerTile({ id, tone, words, draining, leaders, disks }, scale) {
+  const cell = (disk) => {
+    const style = `--share:${scale.share(disk).toFixed(2)}`;
+    const title = `Broker ${id}, ${describe(disk)}`;
+    return h("i.cell", { class: disk.tone, style, title, "data-place": disk.key });
+  };
+  const title = `Broker ${id} is ${draining ? "draining" : words}, and leads ${leaders}`;
+  const kind = draining && tone === "good" ? "draining" : tone;
+  const attributes = { href: `#/broker/${id}`, class: kind, title, "data-broker": id };
+  return h("a.tile", attributes, h("b", id), h("span.cells", disks.map(cell)));
+}
+
+function legend({ top, format }) {
+  const key = (tone, words) => h("span", h("i.cell", { class: tone }), words);
+  return h(
+    "footer.legend",
+    h("span", "0", h("i.ramp"), format(top)),
+    key("warn", "stalled or full"),
+    key("bad", "failed"),
+    key("idle", "away"),
+    h("span", h("i.dashes"), "moving"),
+  );
+}
+
+function describe({ name, words, draining, copies, log_bytes, used, sync_micros }) {
+  const facts = [count(copies, "copy", "copies"), bytes(log_bytes), `${percent(used)} used`];
+  const sync = sync_micros ? `, syncs in ${latency(sync_micros)}` : "";
+  return `${name}: ${words}${draining ? ", draining" : ""}\n${facts.join(", ")}${sync}`;
+}
+
+function percent(share) {
+  return `${Math.round(100 * share)}%`;
+}
