@@ -153,6 +153,7 @@ impl Broker {
         self.tick_streams();
         self.tick_backfills();
         self.tick_asks();
+        self.controller.tick(self.clock.now());
         self.coordinators.tick();
         self.confirmations.look_again();
     }

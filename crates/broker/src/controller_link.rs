@@ -32,6 +32,8 @@ const OUT_OF_TOUCH: Duration = Duration::from_millis(1500);
 pub struct ControllerLink {
     active: Option<NodeId>,
     last_heard: Instant,
+    /// As the log last said.
+    was_out_of_touch: bool,
     /// The incarnation that the controller told us to name in our registration.
     replaces: Option<Incarnation>,
     incarnation: Option<Incarnation>,
@@ -60,6 +62,19 @@ impl ControllerLink {
     pub fn propose(&mut self, proposal: Proposal) {
         self.new_proposals.push(proposal);
         self.has_news();
+    }
+
+    /// Tells the log when a silence of the controllers begins, and when it ends.
+    pub fn tick(&mut self, now: Instant) {
+        let is_out_of_touch = self.is_out_of_touch(now);
+        match (std::mem::replace(&mut self.was_out_of_touch, is_out_of_touch), is_out_of_touch) {
+            (false, true) if self.incarnation.is_none() => {
+                tracing::warn!("waiting for an active controller, without which no broker starts");
+            }
+            (false, true) => tracing::warn!("no controller answers; serving on, with no failover"),
+            (true, false) => tracing::info!("a controller answers again"),
+            _ => {}
+        }
     }
 
     pub fn lose(&mut self, node: NodeId) {

@@ -191,8 +191,14 @@ impl Broker {
     fn take_opened(&mut self, slot: DiskSlot, found: Box<Found>) {
         let disk = self.disks.disk_mut(slot);
         let Found { closed_by, lossy, ref damaged, ref replicas, .. } = *found;
-        let (path, copies, clean) = (&disk.path, replicas.len(), closed_by.is_some());
-        tracing::info!(path, copies, clean, lossy, ?damaged, "opened a disk");
+        let (path, copies, damaged) = (&disk.path, replicas.len(), damaged.len());
+        if lossy || damaged > 0 {
+            tracing::warn!(path, copies, damaged, "opened a disk that has lost writes");
+        } else if closed_by.is_none() && copies > 0 {
+            tracing::info!(path, copies, "opened a disk that was not closed cleanly");
+        } else {
+            tracing::info!(path, copies, "opened a disk");
+        }
         (disk.id, disk.position) = (Some(found.disk), found.position);
         disk.stage = Stage::Arriving(found);
         self.controller.has_news();

@@ -38,8 +38,7 @@ mod tests {
 
     #[test]
     fn a_long_rebalance_does_not_push_out_the_failure_before_it() {
-        let (title, detail) = (String::new(), String::new());
-        let failure = Entry { at: Timestamp::new(0), tone: Tone::Failure, title, detail };
+        let failure = Entry { tone: Tone::Failure, ..Entry::default() };
         let mut timeline = Timeline::default();
         timeline.push(failure.clone());
         for at in (1..=1000).map(Timestamp::new) {

@@ -97,6 +97,8 @@ impl Console {
             }
         }
         let (now, (taken_at, overview)) = (clock::now().wall, self.overview.lock().clone().unzip());
+        let timeline = overview.as_ref().map_or(&[][..], |overview| &overview.timeline);
+        let history = self.traffic.lock().history(now, timeline);
         json(&ClusterReport {
             cluster: &self.owner.cluster,
             node: self.owner.node,
@@ -106,7 +108,7 @@ impl Console {
             overview,
             stale_since: taken_at.filter(|_| !is_fresh),
             brokers,
-            history: self.traffic.lock().history(now),
+            history,
         })
     }
 

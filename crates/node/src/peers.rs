@@ -74,6 +74,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 struct Peer {
     address: watch::Sender<Address>,
     links: Map<Channel, Mailbox<Message>>,
+    /// As the log last said.
+    is_in_reach: bool,
 }
 
 impl Peers {
@@ -122,10 +124,17 @@ impl Peers {
             return self.roles.deliver(to, message);
         }
         let channel = message.channel();
-        if let Some(Peer { address, links }) = self.known.lock().get_mut(&to) {
+        if let Some(Peer { address, links, .. }) = self.known.lock().get_mut(&to) {
             let start = || Link::start(self, to, channel, address.subscribe());
             links.entry(channel).or_insert_with(start).send(message);
         }
+    }
+
+    /// Whether that is news. A peer has several links, and the log needs to hear from only one.
+    fn note_reach(&self, node: NodeId, is_in_reach: bool) -> bool {
+        let mut known = self.known.lock();
+        let note = |peer: &mut Peer| std::mem::replace(&mut peer.is_in_reach, is_in_reach);
+        known.get_mut(&node).map(note) == Some(!is_in_reach)
     }
 
     fn hello(&self, to: NodeId, channel: Channel) -> Hello {
@@ -161,7 +170,11 @@ impl Peers {
 
 impl Peer {
     fn at(address: &Address) -> Self {
-        Self { address: watch::Sender::new(address.clone()), links: Map::default() }
+        Self {
+            address: watch::Sender::new(address.clone()),
+            links: Map::default(),
+            is_in_reach: true,
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use hawser_model::metadata::{Broker, BrokerState, DiskState};
 use hawser_model::{Incarnation, Instant, NodeId};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
+use super::chronicle::Shift;
 use super::liveness::Contact;
 use super::{Decider, News};
 
@@ -52,10 +53,13 @@ impl Decider {
         }
         let Registration { boot, rack, kafka, peer, .. } = registration.clone();
         let incarnation = self.draft.cluster().next_incarnation();
-        self.announce(match known {
-            Some(_) => News::broker_restarted(id),
-            None => News::broker_joined(id, &kafka),
-        });
+        match known.map(|known| known.state) {
+            None => self.draft.shifts.note(Shift::BrokerJoined, None, Some(id)),
+            Some(BrokerState::Fenced) => {
+                self.draft.shifts.note(Shift::BrokerRestarted, None, Some(id))
+            }
+            Some(_) => self.announce(News::broker_restarted(id)),
+        }
         let state = BrokerState::Live;
         self.draft.put_broker(Broker { id, incarnation, boot, state, rack, kafka, peer, disks });
         self.draft.review_broker(id);

@@ -10,6 +10,7 @@ mod news;
 mod shifts;
 
 use std::mem::discriminant;
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{Instant, Timestamp};
@@ -18,7 +19,7 @@ use hawser_protocol::peer::survey::{Entry, Tone};
 
 use super::{Decider, Outcome};
 pub use news::News;
-pub use shifts::Shifts;
+pub use shifts::{Shift, Shifts};
 
 /// Changes that no event caused are told when there has been none for this long,
 const LULL: Duration = Duration::from_secs(1);
@@ -30,7 +31,9 @@ pub struct Chronicle {
     /// The event to which the draft's changes are being put down.
     open: Option<News>,
     routine: Option<Routine>,
-    endangered_since: Option<Instant>,
+    /// From the first step to the last that began or ended with a partition short of copies.
+    danger: Option<Range<Instant>>,
+    is_endangered: bool,
     /// With the time of each.
     told: Vec<(Instant, News)>,
     pub leader_changes: u64,
@@ -97,9 +100,8 @@ impl Decider {
             self.tell_routine();
         }
         self.tell_if_whole_again();
-        let entry = |(at, News { tone, title, detail }): (Instant, News)| {
-            let at = Timestamp::new(wall.get() - (now - at).as_millis() as i64);
-            Entry { at, tone, title, detail }
+        let entry = |(at, news): (Instant, News)| {
+            news.at(Timestamp::new(wall.get() - (now - at).as_millis() as i64))
         };
         self.chronicle.told.drain(..).map(entry).inspect(log).collect()
     }
@@ -124,13 +126,14 @@ impl Decider {
         self.chronicle.told.extend(shifts.news(self.draft.cluster()).map(|news| (last, news)));
     }
 
+    /// It waits for a lull, so that a copy which comes and goes does not flood the log.
     fn tell_if_whole_again(&mut self) {
-        let now = self.draft.now;
-        if !self.draft.index.endangered.is_empty() {
-            self.chronicle.endangered_since.get_or_insert(now);
-        } else if let Some(since) = self.chronicle.endangered_since.take() {
-            self.tell_routine();
-            self.chronicle.told.push((now, News::whole_again(now - since)));
+        let (now, chronicle) = (self.draft.now, &mut self.chronicle);
+        let is_endangered = !self.draft.index.endangered.is_empty();
+        if std::mem::replace(&mut chronicle.is_endangered, is_endangered) || is_endangered {
+            chronicle.danger.get_or_insert(now..now).end = now;
+        } else if let Some(danger) = chronicle.danger.take_if(|_| chronicle.routine.is_none()) {
+            chronicle.told.push((now, News::whole_again(danger.end - danger.start)));
         }
     }
 }

@@ -13,6 +13,7 @@ use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{Arrival, DiskReport, Heartbeat};
 use hawser_storage::fs::Space;
 
+use super::chronicle::Shift;
 use super::{Decider, News};
 use crate::notes::Note;
 use crate::rules::{self, Reopening};
@@ -61,18 +62,12 @@ impl Decider {
         for disk in new.disks.values_mut().filter(|disk| is_unreadable(disk, beat)) {
             disk.state = DiskState::Failed;
         }
-        let (mut affected, mut changed) = (BTreeSet::<PartitionId>::new(), Vec::new());
-        for (&disk, it) in new.disks.iter().filter(|&(disk, it)| old.disks.get(disk) != Some(it)) {
-            let arrival = arrivals.iter().find(|(arrival, _)| arrival.disk == disk);
-            // A disk that is new here has had no crash.
-            let is_known = old.disks.contains_key(&disk);
-            let found = arrival.map(|&(_, found)| if is_known { found } else { Reopening::Intact });
-            changed.push((it.path.as_str(), it.state, found));
-            affected.extend(&self.draft.index.disk(Place { broker: id, disk }).partitions);
-        }
-        if !changed.is_empty() {
-            self.announce(News::disks_changed(id, &changed));
-        }
+        let changed = new.disks.iter().filter(|&(disk, it)| old.disks.get(disk) != Some(it));
+        let changed: Vec<_> = changed.map(|(&disk, it)| (disk, it)).collect();
+        let places = changed.iter().map(|&(disk, _)| Place { broker: id, disk });
+        let affected: BTreeSet<PartitionId> =
+            places.flat_map(|place| &self.draft.index.disk(place).partitions).copied().collect();
+        self.tell_of_disks(&old, &changed, arrivals);
         self.draft.put_broker(new);
         for (arrival, _) in arrivals {
             let place = Place { broker: id, disk: arrival.disk };
@@ -80,6 +75,33 @@ impl Decider {
             self.draft.note(Note::Position(place, arrival.position));
         }
         affected.into_iter().for_each(|partition| self.reopen_copies(id, partition, arrivals));
+    }
+
+    /// A disk that opens as expected is routine. Any other change is an event.
+    fn tell_of_disks(
+        &mut self,
+        old: &Broker,
+        changed: &[(DiskId, &Disk)],
+        arrivals: &[(&Arrival, Reopening)],
+    ) {
+        let mut notable = Vec::new();
+        for &(id, disk) in changed {
+            let found = arrivals.iter().find(|(arrival, _)| arrival.disk == id).map(|it| it.1);
+            let shift = match found {
+                Some(Reopening::Unclean) if old.disks.contains_key(&id) => {
+                    Shift::DiskOpenedAfterCrash
+                }
+                Some(Reopening::Unclean | Reopening::Intact) => Shift::DiskOpened,
+                Some(Reopening::Lossy) | None => {
+                    notable.push((disk.path.as_str(), disk.state, found.is_some()));
+                    continue;
+                }
+            };
+            self.draft.shifts.note(shift, None, Some(old.id));
+        }
+        if !notable.is_empty() {
+            self.announce(News::disks_changed(old.id, &notable));
+        }
     }
 
     fn reopen_copies(&mut self, broker: NodeId, id: PartitionId, disks: &[(&Arrival, Reopening)]) {

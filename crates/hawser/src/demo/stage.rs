@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hawser_protocol::peer::admin::Status;
 use indicatif::HumanCount;
 use tempfile::TempDir;
@@ -108,7 +108,7 @@ impl Stage {
             if let Some(status) = self.target.status().ok().filter(&mut holds) {
                 return Ok(status);
             }
-            anyhow::ensure!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+            ensure!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
             std::thread::sleep(POLL_INTERVAL);
         }
     }

@@ -56,7 +56,10 @@ pub fn lose_a_broker(stage: &mut Stage) -> Result<()> {
     stage.wait_for("it to catch up", |it| {
         broker(it, id).state == BrokerState::Live && is_whole(it)
     })?;
-    stage.say(&format!("Started again, it had caught up after {}.", since(began)));
+    stage.say(&format!(
+        "Started again, with a mended disk, it had caught up after {}.",
+        since(began)
+    ));
     Ok(())
 }
 

@@ -8,7 +8,7 @@ import { events } from "../parts/events.js";
 export function view({ cluster }, id) {
   const broker = cluster.brokers.find((it) => it.id === id);
   if (!broker) return empty("There is no such broker.");
-  const isAboutIt = (entry) => new RegExp(`brokers? (\\d+, )*${id}\\b`).test(entry.title);
+  const isAboutIt = (entry) => entry.brokers.includes(id);
   return [
     summary(broker),
     card({ title: "Disks" }, disks(broker)),

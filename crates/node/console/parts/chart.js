@@ -37,21 +37,31 @@ export function chart(state, { title, series, format, least }) {
   );
   const time = h("span", hovered ? clock(hovered.second * 1000) : "now");
   const head = h("header", h("h2", title), h("div.aside", series.map(reading)));
-  return h("section.card.chart", head, plot, h("footer", h("span", `${duration(span)} ago`), time));
+  const caveat = history.some((point) => point.is_partial) && "dotted: lacks a lost broker's share";
+  const foot = h("footer", h("span", `${duration(span)} ago`), h("span", caveat), time);
+  return h("section.card.chart", head, plot, foot);
 }
 
-/** It breaks where nothing is known, and so never suggests a value that was not measured. */
+/** It breaks where nothing is known, and is dotted where not all is. */
 function line(history, key, x, y, index) {
-  const runs = [];
-  for (const point of history.filter((it) => it[key] != null)) {
-    if (runs.at(-1)?.at(-1).second !== point.second - 1) runs.push([]);
-    runs.at(-1).push(point);
-  }
+  const known = history.filter((point) => point[key] != null);
   const trace = (run) => run.map((it) => `${x(it.second).toFixed(2)},${y(it[key]).toFixed(2)}`);
   const stroke = (run) => `M${trace(run).join("L")}h0`;
   const area = (run) => `${stroke(run)}V100H${x(run[0].second).toFixed(2)}Z`;
-  const paths = [area, stroke].map((shape) => ({ d: runs.map(shape).join("") }));
-  return h(`g.series-${index}`, h("path.area", paths[0]), h("path.line", paths[1]));
+  const path = (kind, points, shape) => h(`path.${kind}`, { d: runs(points).map(shape).join("") });
+  const whole = known.filter((point) => !point.is_partial);
+  const dots = whole.length < known.length && path("line.partial", known, stroke);
+  return h(`g.series-${index}`, path("area", whole, area), path("line", whole, stroke), dots);
+}
+
+/** Splits points into runs of consecutive seconds. */
+function runs(points) {
+  const found = [];
+  for (const point of points) {
+    if (found.at(-1)?.at(-1).second !== point.second - 1) found.push([]);
+    found.at(-1).push(point);
+  }
+  return found;
 }
 
 function mark({ tone, title, at }, left) {

@@ -3,13 +3,14 @@
 //! # Invariant
 //!
 //! Each second of each broker is counted once, however often it is reported, and at the time that
-//! this node's clock gives it.
+//! this node's clock gives it. A broker that dies takes with it what it had not been asked for, and
+//! those seconds are marked, lest they be taken for a fall in traffic.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_broker::Waits;
 use hawser_model::{Map, NodeId, Timestamp};
-use hawser_protocol::peer::survey::{DiskPulse, Pulse, Question, Second};
+use hawser_protocol::peer::survey::{DiskPulse, Entry, Pulse, Question, Second};
 use serde::Serialize;
 
 use crate::survey::RECORDED_SECONDS;
@@ -28,8 +29,8 @@ pub struct Traffic {
 struct Source {
     /// How far its clock is ahead of ours.
     ahead_ms: i64,
-    /// The last second that was counted, by our clock.
-    counted: i64,
+    /// By our clock.
+    counted: BTreeSet<i64>,
 }
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -41,6 +42,8 @@ pub struct Point {
     /// Of the waits for a commit. `None` if nothing was written.
     p50_micros: Option<u64>,
     p99_micros: Option<u64>,
+    /// It lacks the share of a broker that has gone down since.
+    is_partial: bool,
 }
 
 #[derive(Serialize)]
@@ -54,7 +57,8 @@ impl Traffic {
     /// Each broker is asked only for what has not been counted.
     pub fn questions(&self, brokers: Vec<NodeId>, now: Timestamp) -> Vec<(NodeId, Question)> {
         let question = |id| {
-            let missing = now.get() / 1000 - self.sources.get(&id).map_or(0, |it| it.counted);
+            let missing = now.get() / 1000
+                - self.sources.get(&id).and_then(|it| it.counted.last()).unwrap_or(&0);
             (
                 id,
                 Question::Pulse { seconds: (missing + 1).clamp(1, RECORDED_SECONDS.into()) as u32 },
@@ -65,14 +69,14 @@ impl Traffic {
 
     pub fn add(&mut self, broker: NodeId, pulse: Pulse, now: Timestamp) -> BrokerTraffic {
         let ahead_ms = pulse.now.get() - now.get();
-        let source = self.sources.entry(broker).or_insert(Source { ahead_ms, counted: 0 });
+        let source =
+            self.sources.entry(broker).or_insert(Source { ahead_ms, counted: BTreeSet::new() });
         if (ahead_ms - source.ahead_ms).abs() > CLOCK_JUMP_MS {
             source.ahead_ms = ahead_ms;
         }
         for second in &pulse.seconds {
             let end = second.end - source.ahead_ms / 1000;
-            if end > source.counted {
-                source.counted = end;
+            if source.counted.insert(end) {
                 add_to(self.sums.entry(end).or_insert(Second { end, ..Second::default() }), second);
             }
         }
@@ -80,10 +84,21 @@ impl Traffic {
         BrokerTraffic { latest, connections: pulse.connections, disks: pulse.disks }
     }
 
-    pub fn history(&mut self, now: Timestamp) -> Vec<Point> {
+    pub fn history(&mut self, now: Timestamp, timeline: &[Entry]) -> Vec<Point> {
         let settled = (now.get() - SETTLING_MS + 1000) / 1000;
-        self.sums = self.sums.split_off(&(settled - i64::from(RECORDED_SECONDS)));
-        self.sums.range(..=settled).map(|(_, sum)| Point::of(sum)).collect()
+        let oldest = settled - i64::from(RECORDED_SECONDS);
+        self.sums = self.sums.split_off(&oldest);
+        self.sources.values_mut().for_each(|it| it.counted = it.counted.split_off(&oldest));
+        let departures = timeline.iter().filter(|entry| entry.is_departure);
+        let departures: Vec<_> = departures
+            .flat_map(|entry| entry.brokers.iter().map(|id| (id, entry.at.get() / 1000 + 1)))
+            .collect();
+        let point = |(&end, sum)| {
+            let is_counted = |id| self.sources.get(id).is_some_and(|it| it.counted.contains(&end));
+            let is_partial = departures.iter().any(|&(id, last)| end <= last && !is_counted(id));
+            Point { is_partial, ..Point::of(sum) }
+        };
+        self.sums.range(..=settled).map(point).collect()
     }
 }
 
@@ -99,7 +114,15 @@ impl Point {
     fn of(second: &Second) -> Self {
         let &Second { end, records_in, bytes_in, bytes_out, ref commit_waits } = second;
         let [p50_micros, p99_micros] = [0.5, 0.99].map(|share| quantile(commit_waits, share));
-        Self { second: end, records_in, bytes_in, bytes_out, p50_micros, p99_micros }
+        Self {
+            second: end,
+            records_in,
+            bytes_in,
+            bytes_out,
+            p50_micros,
+            p99_micros,
+            is_partial: false,
+        }
     }
 }
 
@@ -136,9 +159,21 @@ mod tests {
         traffic.add(NodeId::new(1), pulse(1_002_500, 1001..=1002), now);
         traffic.add(NodeId::new(2), pulse(1_062_500, 1060..=1062), now);
 
-        let history = traffic.history(now);
+        let history = traffic.history(now, &[]);
         let counted: Vec<_> = history.iter().map(|it| (it.second, it.records_in)).collect();
         assert_eq!(counted, [(1000, 20), (1001, 20), (1002, 20)]);
+    }
+
+    #[test]
+    fn the_seconds_that_a_dead_broker_never_reported_are_marked() {
+        let (mut traffic, now) = (Traffic::default(), Timestamp::new(1_003_500));
+        traffic.add(NodeId::new(1), pulse(1_003_500, 1000..=1003), now);
+        traffic.add(NodeId::new(2), pulse(1_003_500, 1000..=1000), now);
+        let (at, brokers) = (Timestamp::new(1_001_700), vec![NodeId::new(2)]);
+        let death = Entry { at, brokers, is_departure: true, ..Entry::default() };
+
+        let marks: Vec<_> = traffic.history(now, &[death]).iter().map(|it| it.is_partial).collect();
+        assert_eq!(marks, [false, true, true, false]);
     }
 
     #[test]

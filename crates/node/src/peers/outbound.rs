@@ -120,14 +120,19 @@ impl Link {
         if self.was_up && error.kind() == io::ErrorKind::ConnectionRefused {
             self.was_up = false;
             self.peers.roles.report_down(node);
-            tracing::info!(%node, channel = ?self.channel, "a peer's process has ended");
-        } else if self.failures == BACKOFFS_MS.len() {
-            tracing::info!(%node, %address, channel = ?self.channel, %error, "cannot reach a peer");
+            if self.peers.note_reach(node, false) {
+                tracing::info!("node {node}'s process has ended");
+            }
+        } else if self.failures == BACKOFFS_MS.len() && self.peers.note_reach(node, false) {
+            tracing::info!("cannot reach node {node} at {address}: {error}");
         }
     }
 
     async fn use_up(&mut self, stream: Box<dyn Stream>) {
         self.was_up = true;
+        if self.peers.note_reach(self.to, true) {
+            tracing::info!("node {} can be reached again", self.to);
+        }
         let connected_at = Instant::now();
         let Err(error) = self.carry(stream).await;
         self.peers.metrics.peer_links_broken.inc();

@@ -2,30 +2,37 @@
 
 use std::time::Duration;
 
-use hawser_model::NodeId;
-use hawser_model::metadata::{Address, BrokerState, DiskState};
+use hawser_model::metadata::{BrokerState, DiskState};
+use hawser_model::{NodeId, Timestamp};
 use hawser_protocol::peer::admin::Operation;
-use hawser_protocol::peer::survey::Tone;
-
-use crate::rules::Reopening;
+use hawser_protocol::peer::survey::{Entry, Tone};
 
 /// A longer list ends in a count.
-const MOST_NAMED: usize = 8;
+const MOST_NAMED: usize = 6;
 
-pub struct News {
-    pub tone: Tone,
-    pub title: String,
-    pub detail: String,
-}
+/// An entry of the timeline that has no time yet.
+pub struct News(Entry);
 
 impl News {
-    fn new(tone: Tone, title: String, detail: impl Into<String>) -> Self {
-        Self { tone, title, detail: detail.into() }
+    pub(super) fn new(tone: Tone, title: String, detail: impl Into<String>) -> Self {
+        Self(Entry { tone, title, detail: detail.into(), ..Entry::default() })
+    }
+
+    pub(super) fn at(self, at: Timestamp) -> Entry {
+        Entry { at, ..self.0 }
+    }
+
+    pub(super) fn about(self, brokers: &[NodeId]) -> Self {
+        Self(Entry { brokers: brokers.to_vec(), ..self.0 })
+    }
+
+    fn of_departure(self, brokers: &[NodeId]) -> Self {
+        Self(Entry { is_departure: true, ..self.about(brokers).0 })
     }
 
     pub(super) fn with(mut self, more: impl IntoIterator<Item = String>) -> Self {
-        let own = Some(self.detail).filter(|detail| !detail.is_empty());
-        self.detail = own.into_iter().chain(more).collect::<Vec<_>>().join("; ");
+        let own = Some(self.0.detail).filter(|detail| !detail.is_empty());
+        self.0.detail = own.into_iter().chain(more).collect::<Vec<_>>().join("; ");
         self
     }
 
@@ -33,51 +40,43 @@ impl News {
         Self::new(Tone::Recovery, format!("controller {id} is now active"), format!("term {term}"))
     }
 
-    pub fn broker_joined(id: NodeId, address: &Address) -> Self {
-        Self::new(Tone::Routine, format!("broker {id} joined"), format!("at {address}"))
-    }
-
+    /// Before it was missed.
     pub fn broker_restarted(id: NodeId) -> Self {
-        Self::new(Tone::Recovery, format!("broker {id} has restarted"), "")
+        let why = "a new process has registered in its place";
+        Self::new(Tone::Warning, format!("broker {id} has restarted"), why).of_departure(&[id])
     }
 
     pub fn broker_ended(id: NodeId, was: BrokerState) -> Self {
-        match was {
-            BrokerState::Stopping => {
-                Self::new(Tone::Warning, format!("broker {id} has stopped"), "")
-            }
-            _ => Self::new(Tone::Failure, format!("broker {id} is down"), "its process has ended"),
-        }
+        let (tone, what, why) = match was {
+            BrokerState::Stopping => (Tone::Routine, "has stopped", ""),
+            _ => (Tone::Failure, "is down", "its process has ended"),
+        };
+        Self::new(tone, format!("broker {id} {what}"), why).of_departure(&[id])
     }
 
     pub fn brokers_silent(ids: &[NodeId], silence: Duration) -> Self {
-        let title = match ids {
-            [id] => format!("broker {id} is down"),
-            _ => format!("brokers {} are down", list(ids)),
-        };
-        Self::new(Tone::Failure, title, format!("out of touch for {silence:.1?}"))
+        let title =
+            format!("{} {} down", name_brokers(ids), if ids.len() == 1 { "is" } else { "are" });
+        Self::new(Tone::Failure, title, format!("out of touch for {silence:.1?}")).of_departure(ids)
     }
 
     pub fn broker_heard(id: NodeId, state: BrokerState) -> Self {
-        match state {
-            BrokerState::Stopping => {
-                Self::new(Tone::Warning, format!("broker {id} is stopping"), "it hands over first")
-            }
-            _ => Self::new(Tone::Recovery, format!("broker {id} is back"), "it is in touch again"),
-        }
+        let (tone, what, why) = match state {
+            BrokerState::Stopping => (Tone::Warning, "is stopping", "it was told to"),
+            _ => (Tone::Recovery, "is back", "it is in touch again"),
+        };
+        Self::new(tone, format!("broker {id} {what}"), why).about(&[id])
     }
 
-    /// Each disk with its new state, and how it was found if it has just been opened.
-    pub fn disks_changed(broker: NodeId, disks: &[(&str, DiskState, Option<Reopening>)]) -> Self {
-        let words = |&(_, state, opening): &(&str, _, _)| match (state, opening) {
+    /// Each disk with its new state, and whether it has just been opened with writes missing.
+    pub fn disks_changed(broker: NodeId, disks: &[(&str, DiskState, bool)]) -> Self {
+        let words = |&(_, state, is_lossy): &(&str, _, _)| match (state, is_lossy) {
             (DiskState::Failed, _) => (Tone::Failure, "failed"),
             (DiskState::Replaced, _) => (Tone::Warning, "turned out to be replaced"),
             (DiskState::Stalled, _) => (Tone::Warning, "stalled"),
             (DiskState::Full, _) => (Tone::Warning, "filled up"),
-            (_, Some(Reopening::Lossy)) => (Tone::Warning, "opened with writes missing"),
-            (_, Some(Reopening::Unclean)) => (Tone::Recovery, "opened after a crash"),
-            (_, Some(Reopening::Intact)) => (Tone::Routine, "opened"),
-            (_, None) => (Tone::Recovery, "recovered"),
+            (_, true) => (Tone::Warning, "opened with writes missing"),
+            (_, false) => (Tone::Recovery, "recovered"),
         };
         let gravest = disks.iter().map(words).min_by_key(|(tone, _)| *tone);
         let (tone, verb) = gravest.expect("some disk has changed");
@@ -87,7 +86,9 @@ impl News {
             if named.len() == 1 { "a disk".into() } else { format!("{} disks", named.len()) };
         let paths: Vec<_> = named.iter().map(|disk| disk.0).collect();
         let others = others.iter().map(|disk| format!("{} {}", disk.0, words(disk).1));
-        Self::new(tone, format!("{subject} of broker {broker} {verb}"), list(&paths)).with(others)
+        Self::new(tone, format!("{subject} of broker {broker} {verb}"), list(&paths))
+            .about(&[broker])
+            .with(others)
     }
 
     pub fn topic_created(name: &str, partitions: usize, copies: usize) -> Self {
@@ -118,12 +119,16 @@ impl News {
 
     pub(super) fn whole_again(after: Duration) -> Self {
         let title = "every partition has all its copies in sync".to_owned();
-        Self::new(Tone::Recovery, title, format!("after {:.1} s", after.as_secs_f64()))
+        Self::new(Tone::Recovery, title, format!("after {after:.1?}"))
     }
 }
 
 pub(super) fn count(number: usize, one: &str, many: &str) -> String {
     format!("{number} {}", if number == 1 { one } else { many })
+}
+
+pub(super) fn name_brokers(ids: &[NodeId]) -> String {
+    format!("{} {}", if ids.len() == 1 { "broker" } else { "brokers" }, list(ids))
 }
 
 fn list(items: &[impl ToString]) -> String {

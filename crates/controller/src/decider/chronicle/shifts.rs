@@ -1,16 +1,20 @@
-//! Counts how partitions have changed, so that a thousand changes can be told in a line.
+//! Counts changes by their kind, so that a thousand of them can be told in a line.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::PartitionId;
 use hawser_model::metadata::{Cluster, MoveReason, Partition, Standing};
+use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::survey::Tone;
 
-use super::news::{News, count};
+use super::news::{News, count, name_brokers};
 
 /// In the order in which they are told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Shift {
+pub enum Shift {
+    BrokerJoined,
+    BrokerRestarted,
+    DiskOpened,
+    DiskOpenedAfterCrash,
     LostLeader,
     FoundLeader,
     ChangedLeader,
@@ -23,36 +27,37 @@ enum Shift {
     MoveEnded,
 }
 
-/// How often each kind of change was made, and to which partition first.
 #[derive(Clone, Default)]
-pub struct Shifts(BTreeMap<Shift, (usize, PartitionId)>);
+pub struct Shifts(BTreeMap<Shift, Tally>);
+
+#[derive(Clone, Default)]
+struct Tally {
+    times: usize,
+    first: Option<PartitionId>,
+    brokers: BTreeSet<NodeId>,
+}
 
 impl Shifts {
+    pub fn note(&mut self, shift: Shift, partition: Option<PartitionId>, broker: Option<NodeId>) {
+        let tally = self.0.entry(shift).or_default();
+        tally.times += 1;
+        tally.first = tally.first.or(partition);
+        tally.brokers.extend(broker);
+    }
+
     pub fn observe(&mut self, id: PartitionId, old: &Partition, new: &Partition) {
-        let mut note = |shift| self.0.entry(shift).or_insert((0, id)).0 += 1;
-        match (old.leader, new.leader) {
-            (Some(_), None) => note(Shift::LostLeader),
-            (None, Some(_)) => note(Shift::FoundLeader),
-            (before, after) if before != after => note(Shift::ChangedLeader),
-            _ => {}
-        }
         for member in &new.members {
             let was_in_sync = old.member(member.copy).map(|it| it.standing == Standing::InSync);
-            let is_newcomer =
-                old.moving.as_ref().is_some_and(|it| !it.original.contains(&member.copy));
-            match (was_in_sync, member.standing == Standing::InSync) {
-                (Some(true), false) => note(Shift::FellBehind),
-                (Some(false), true) if !is_newcomer => note(Shift::CaughtUp),
-                _ => {}
-            }
+            let is_newcomer = old.moving.iter().any(|it| !it.original.contains(&member.copy));
+            let shift = match (was_in_sync, member.standing == Standing::InSync) {
+                (Some(true), false) => Shift::FellBehind,
+                (Some(false), true) if !is_newcomer => Shift::CaughtUp,
+                _ => continue,
+            };
+            self.note(shift, Some(id), Some(member.node));
         }
-        match (&old.moving, new.moving.as_ref().map(|moving| moving.reason)) {
-            (None, Some(MoveReason::Repair)) => note(Shift::RepairBegan),
-            (None, Some(MoveReason::Drain)) => note(Shift::DrainBegan),
-            (None, Some(MoveReason::Balance)) => note(Shift::BalanceBegan),
-            (None, Some(MoveReason::Requested)) => note(Shift::RequestBegan),
-            (Some(_), None) => note(Shift::MoveEnded),
-            _ => {}
+        for shift in leadership_shift(old, new).into_iter().chain(move_shift(old, new)) {
+            self.note(shift, Some(id), None);
         }
     }
 
@@ -61,40 +66,71 @@ impl Shifts {
     }
 
     pub fn add(&mut self, other: Self) {
-        for (shift, (times, first)) in other.0 {
-            self.0.entry(shift).or_insert((0, first)).0 += times;
+        for (shift, Tally { times, first, brokers }) in other.0 {
+            let tally = self.0.entry(shift).or_default();
+            tally.times += times;
+            tally.first = tally.first.or(first);
+            tally.brokers.extend(brokers);
         }
     }
 
     pub fn leader_changes(&self) -> u64 {
-        let times = |shift| self.0.get(&shift).map_or(0, |(times, _)| *times as u64);
+        let times = |shift| self.0.get(&shift).map_or(0, |tally| tally.times as u64);
         times(Shift::FoundLeader) + times(Shift::ChangedLeader)
     }
 
     /// Takes out, in words, those that follow at once from a broker or disk coming or going.
     pub fn take_consequences(&mut self) -> Vec<String> {
-        let direct = self.0.extract_if(..=Shift::FellBehind, |_, _| true);
-        direct.map(|(shift, (times, _))| shift.words(times).1).collect()
+        let direct = self.0.extract_if(Shift::LostLeader..=Shift::FellBehind, |_, _| true);
+        direct.map(|(shift, tally)| shift.words(tally.times, &[]).1).collect()
     }
 
     pub fn news(self, cluster: &Cluster) -> impl Iterator<Item = News> {
-        self.0.into_iter().map(|(shift, (times, first))| {
-            let (tone, title) = shift.words(times);
-            let topic = cluster.topic(first.topic).map_or("(deleted)", |topic| &topic.name);
-            let which = match times {
-                1 => format!("{topic}-{}", first.index),
-                _ => format!("{topic}-{} and {} more", first.index, times - 1),
-            };
-            News { tone, title, detail: which }.with(shift.cause().map(str::to_owned))
+        self.0.into_iter().map(|(shift, Tally { times, first, brokers })| {
+            let brokers = Vec::from_iter(brokers);
+            let (tone, title) = shift.words(times, &brokers);
+            let which = first.map(|first| {
+                let topic = cluster.topic(first.topic).map_or("(deleted)", |topic| &topic.name);
+                let more =
+                    if times > 1 { format!(" and {} more", times - 1) } else { String::new() };
+                format!("{topic}-{}{more}", first.index)
+            });
+            let cause = shift.cause(&brokers);
+            News::new(tone, title, "").about(&brokers).with(which).with(cause)
         })
     }
 }
 
+fn leadership_shift(old: &Partition, new: &Partition) -> Option<Shift> {
+    match (old.leader, new.leader) {
+        (Some(_), None) => Some(Shift::LostLeader),
+        (None, Some(_)) => Some(Shift::FoundLeader),
+        (before, after) => (before != after).then_some(Shift::ChangedLeader),
+    }
+}
+
+fn move_shift(old: &Partition, new: &Partition) -> Option<Shift> {
+    match (&old.moving, new.moving.as_ref().map(|moving| moving.reason)) {
+        (None, Some(MoveReason::Repair)) => Some(Shift::RepairBegan),
+        (None, Some(MoveReason::Drain)) => Some(Shift::DrainBegan),
+        (None, Some(MoveReason::Balance)) => Some(Shift::BalanceBegan),
+        (None, Some(MoveReason::Requested)) => Some(Shift::RequestBegan),
+        (Some(_), None) => Some(Shift::MoveEnded),
+        _ => None,
+    }
+}
+
 impl Shift {
-    fn words(self, times: usize) -> (Tone, String) {
-        let partitions = count(times, "partition", "partitions");
+    fn words(self, times: usize, brokers: &[NodeId]) -> (Tone, String) {
+        let (brokers, partitions) =
+            (name_brokers(brokers), count(times, "partition", "partitions"));
         let (copies, moves) = (count(times, "copy", "copies"), count(times, "move", "moves"));
+        let disks = format!("{} of {brokers}", count(times, "disk", "disks"));
         match self {
+            Self::BrokerJoined => (Tone::Routine, format!("{brokers} joined")),
+            Self::BrokerRestarted => (Tone::Recovery, format!("{brokers} started again")),
+            Self::DiskOpened => (Tone::Routine, format!("{disks} opened")),
+            Self::DiskOpenedAfterCrash => (Tone::Routine, format!("{disks} opened after a crash")),
             Self::LostLeader => (Tone::Failure, format!("{partitions} left without a leader")),
             Self::FoundLeader => (Tone::Recovery, format!("{partitions} got a leader again")),
             Self::ChangedLeader => (Tone::Routine, format!("{partitions} changed leader")),
@@ -103,16 +139,18 @@ impl Shift {
             Self::DrainBegan => (Tone::Routine, format!("{moves} began, for a drain")),
             Self::BalanceBegan => (Tone::Routine, format!("{moves} began, to even out the load")),
             Self::RequestBegan => (Tone::Routine, format!("{moves} began, on request")),
-            Self::CaughtUp => (Tone::Recovery, format!("{copies} caught up")),
+            Self::CaughtUp => (Tone::Routine, format!("{copies} caught up on {brokers}")),
             Self::MoveEnded => (Tone::Routine, format!("{moves} ended")),
         }
     }
 
-    /// When no broker or disk came or went.
-    fn cause(self) -> Option<&'static str> {
+    /// When no broker or disk was lost.
+    fn cause(self, brokers: &[NodeId]) -> Option<String> {
         match self {
-            Self::FellBehind => Some("leaders found them slow or out of reach"),
-            Self::ChangedLeader => Some("handed over while in sync"),
+            Self::FellBehind => {
+                Some(format!("{} lagged or could not be reached", name_brokers(brokers)))
+            }
+            Self::ChangedLeader => Some("by a hand-over".to_owned()),
             _ => None,
         }
     }

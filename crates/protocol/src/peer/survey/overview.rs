@@ -47,7 +47,7 @@ pub struct CopyView {
 }
 
 /// One event in the life of the cluster, however many partitions it touched.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub at: Timestamp,
     pub tone: Tone,
@@ -55,13 +55,18 @@ pub struct Entry {
     pub title: String,
     /// Why, and what came of it. It may be empty.
     pub detail: String,
+    /// Those that it is about.
+    pub brokers: Vec<NodeId>,
+    /// Those brokers went down.
+    pub is_departure: bool,
 }
 
 /// The gravest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Tone {
     Failure,
     Warning,
     Recovery,
+    #[default]
     Routine,
 }
