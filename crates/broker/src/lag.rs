@@ -13,27 +13,28 @@ use hawser_protocol::peer::survey::{Extent, GroupLag, TopicLag};
 use crate::Broker;
 
 /// The groups that one broker coordinates, and what they read.
-#[derive(Default)]
 pub struct Readers {
     groups: Vec<Progress>,
-    topics: BTreeMap<TopicId, String>,
-    /// Whom to ask about which partitions.
-    pub leaders: BTreeMap<NodeId, BTreeSet<PartitionId>>,
+    topics: BTreeMap<TopicId, ReadTopic>,
+}
+
+struct ReadTopic {
+    name: String,
+    /// Of each partition.
+    leaders: Vec<Option<NodeId>>,
 }
 
 impl Broker {
-    /// Walks the offsets of every group here, so it is for when someone asks.
+    /// Copies the offsets of every group here, so it is for when someone asks. All else is left
+    /// to [`Readers`], and so to another thread.
     pub fn readers(&self) -> Readers {
         let groups: Vec<_> = self.coordinators.groups().flat_map(Groups::progress).collect();
-        let mut readers = Readers::default();
-        for &(id, _) in groups.iter().flat_map(|group| &group.offsets) {
-            let Some(topic) = self.cluster.topic(id.topic) else { continue };
-            readers.topics.entry(id.topic).or_insert_with(|| topic.name.clone());
-            if let Some(leader) = self.cluster.partition(id).and_then(|it| it.leading_member()) {
-                readers.leaders.entry(leader.node).or_default().insert(id);
-            }
-        }
-        Readers { groups, ..readers }
+        let ids: BTreeSet<_> = groups.iter().flat_map(by_topic).map(|it| it[0].0.topic).collect();
+        let topics = ids.into_iter().filter_map(|id| self.cluster.topic(id)).map(|topic| {
+            let leaders = topic.partitions.iter().map(|it| Some(it.leading_member()?.node));
+            (topic.id, ReadTopic { name: topic.name.clone(), leaders: leaders.collect() })
+        });
+        Readers { topics: topics.collect(), groups }
     }
 
     /// Of those that this broker leads.
@@ -49,13 +50,25 @@ impl Broker {
 }
 
 impl Readers {
+    /// Whom to ask about which partitions.
+    pub fn leaders(&self) -> BTreeMap<NodeId, BTreeSet<PartitionId>> {
+        let mut led = BTreeMap::<_, BTreeSet<_>>::new();
+        for &(id, _) in self.groups.iter().flat_map(|group| &group.offsets) {
+            let topic = self.topics.get(&id.topic);
+            if let Some(leader) = topic.and_then(|it| *it.leaders.get(id.index as usize)?) {
+                led.entry(leader).or_default().insert(id);
+            }
+        }
+        led
+    }
+
     pub fn lags(&self, extents: impl IntoIterator<Item = Extent>) -> Vec<GroupLag> {
         let extents = extents.into_iter().map(|extent| (extent.partition, extent)).collect();
         let lag = |progress: &Progress| GroupLag {
             group: progress.group.to_string(),
             state: progress.state.to_owned(),
             members: progress.members as u32,
-            topics: (progress.offsets.chunk_by(|a, b| a.0.topic == b.0.topic))
+            topics: by_topic(progress)
                 .filter_map(|offsets| self.topic_lag(offsets, &extents))
                 .collect(),
         };
@@ -74,13 +87,17 @@ impl Readers {
             Some(end - Offset::from_wire(*offset).unwrap_or(start).max(start).min(end))
         });
         Some(TopicLag {
-            topic: self.topics.get(&offsets[0].0.topic)?.clone(),
+            topic: self.topics.get(&offsets[0].0.topic)?.name.clone(),
             partitions: offsets.len() as u32,
             unmeasured: (offsets.len() - behind.clone().count()) as u32,
             records: behind.clone().sum(),
             worst_records: behind.max().unwrap_or(0),
         })
     }
+}
+
+fn by_topic(progress: &Progress) -> impl Iterator<Item = &[(PartitionId, i64)]> {
+    progress.offsets.chunk_by(|a, b| a.0.topic == b.0.topic)
 }
 
 #[cfg(test)]
@@ -94,8 +111,8 @@ mod tests {
         // Behind; behind retention; beyond the end; without a leader.
         let offsets = (0..).map(partition).zip([130, 5, 900, 0]).collect();
         let group = Progress { group: "billing".into(), state: "Stable", members: 1, offsets };
-        let topics = [(topic, "scans".to_owned())].into();
-        let readers = Readers { groups: vec![group], topics, ..Readers::default() };
+        let topics = [(topic, ReadTopic { name: "scans".to_owned(), leaders: Vec::new() })].into();
+        let readers = Readers { groups: vec![group], topics };
         let (start, end) = (Offset::new(100), Offset::new(150));
         let extents = (0..3).map(|index| Extent { partition: partition(index), start, end });
 

@@ -47,7 +47,7 @@ function draw() {
 }
 
 function waiting() {
-  const words = state.cluster ? "No controller is active yet. Two of three must be running." : "";
+  const words = state.cluster ? "No controller is active yet. Most of them must be running." : "";
   return h("p.empty", words);
 }
 
@@ -61,7 +61,8 @@ async function ask(path) {
     const response = await fetch(address, { signal: AbortSignal.timeout(PATIENCE_MS) });
     if (!response.ok) throw new Error(await response.text());
     state.answers[path] = await response.json();
-    if (path === "cluster") Object.assign(state, { cluster: digest(state.answers[path]), silence: null });
+    if (path === "cluster")
+      Object.assign(state, { cluster: digest(state.answers[path]), silence: null });
   } catch (error) {
     if (path === "cluster") state.silence = error.message || "no answer";
   }

@@ -1,6 +1,6 @@
 // Joins what the controller and the brokers have said into one picture, and judges it.
 
-import { count, folder, sum } from "./format.js";
+import { count, folder, naturally, sum } from "./format.js";
 
 const DISK_STATES = {
   Online: { tone: "good", words: "online" },
@@ -40,6 +40,7 @@ function digestBroker(broker, pulse) {
     sync_micros: syncs.get(disk.id) || null,
   });
   const disks = broker.disks.filter((disk) => disk.state !== "Replaced" || disk.copies > 0);
+  disks.sort((a, b) => naturally(a.path, b.path));
   return { ...broker, ...BROKER_STATES[broker.state], pulse, disks: disks.map(digestDisk) };
 }
 
@@ -65,6 +66,8 @@ function judge({ totals, brokers, disks, missing_controllers }) {
     return { tone: "bad", title: "Partly unavailable", words };
   }
   if (found.length > 0) return { tone: "warn", title: "Degraded, taking all writes", words };
-  const alone = totals.unprotected ? `; ${count(totals.unprotected, "partition")} with one copy` : "";
+  const alone = totals.unprotected
+    ? `; ${count(totals.unprotected, "partition")} with one copy`
+    : "";
   return { tone: "good", title: "Healthy", words: `Every copy is in sync${alone}` };
 }

@@ -9,6 +9,13 @@ export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 export const folder = (path) => path.split("/").pop();
 
+/** Keeps only the last two parts of any path in the text. */
+export const shortenPaths = (text) =>
+  text.replace(/(?:\/[^\s/,;]+)+(?=\/[^\s/,;]+\/[^\s/,;]+)/g, "…");
+
+/** Puts disk-2 before disk-10. */
+export const naturally = new Intl.Collator("en", { numeric: true }).compare;
+
 export const clock = (milliseconds) => new Date(milliseconds).toLocaleTimeString("en-GB");
 
 function scaled(value, units) {

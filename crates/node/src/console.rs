@@ -5,6 +5,7 @@
 //! It only reads. However many browsers look at one node, the cluster is asked as if by one.
 
 mod assets;
+mod packed;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -12,17 +13,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Path, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use bytes::Bytes;
 use hawser_model::{NodeId, Timestamp, TopicId};
 use hawser_protocol::peer::survey::{Answer, GroupLag, Overview, Question};
 use hawser_storage::Owner;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use self::packed::Packed;
 use self::traffic::{BrokerTraffic, Point, Traffic};
 use crate::peers::Peers;
 use crate::survey::{Cache, Surveyor};
@@ -40,8 +41,8 @@ pub struct Console {
     /// The last that any controller gave, and when.
     overview: Mutex<Option<(Timestamp, Arc<Overview>)>>,
     traffic: Mutex<Traffic>,
-    cluster_json: Cache<Bytes>,
-    groups_json: Cache<Bytes>,
+    cluster: Cache<Packed>,
+    groups: Cache<Packed>,
 }
 
 #[derive(Serialize)]
@@ -74,8 +75,8 @@ impl Console {
             surveyor,
             overview: Mutex::default(),
             traffic: Mutex::default(),
-            cluster_json: Cache::new(CLUSTER_FRESHNESS),
-            groups_json: Cache::new(GROUPS_FRESHNESS),
+            cluster: Cache::new(CLUSTER_FRESHNESS),
+            groups: Cache::new(GROUPS_FRESHNESS),
         };
         Router::new()
             .route("/", get(assets::index))
@@ -86,7 +87,7 @@ impl Console {
             .with_state(Arc::new(console))
     }
 
-    async fn report_on_cluster(&self) -> Bytes {
+    async fn report_on_cluster(&self) -> Packed {
         let is_fresh = self.refresh_overview().await;
         let questions = self.traffic.lock().questions(self.brokers(), clock::now().wall);
         let mut answers = self.surveyor.ask(questions);
@@ -99,7 +100,7 @@ impl Console {
         let (now, (taken_at, overview)) = (clock::now().wall, self.overview.lock().clone().unzip());
         let timeline = overview.as_ref().map_or(&[][..], |overview| &overview.timeline);
         let history = self.traffic.lock().history(now, timeline);
-        json(&ClusterReport {
+        Packed::new(&ClusterReport {
             cluster: &self.owner.cluster,
             node: self.owner.node,
             version: env!("CARGO_PKG_VERSION"),
@@ -112,7 +113,7 @@ impl Console {
         })
     }
 
-    async fn report_on_groups(&self) -> Bytes {
+    async fn report_on_groups(&self) -> Packed {
         let is_old = |(at, _): &(Timestamp, _)| clock::now().wall - *at > GROUPS_FRESHNESS;
         if self.overview.lock().as_ref().is_none_or(is_old) {
             self.refresh_overview().await;
@@ -126,7 +127,7 @@ impl Console {
             }
         }
         report.groups.sort_by(|a, b| a.group.cmp(&b.group));
-        json(&report)
+        Packed::new(&report)
     }
 
     /// False if no controller answers.
@@ -147,16 +148,16 @@ impl Console {
     }
 }
 
-async fn cluster(State(console): State<Arc<Console>>) -> Response {
+async fn cluster(State(console): State<Arc<Console>>, request: HeaderMap) -> Response {
     let thread = console.surveyor.thread.clone();
-    let report = async move { console.cluster_json.get(console.report_on_cluster()).await };
-    respond(thread.spawn(report).await.unwrap_or_default())
+    let report = async move { console.cluster.get(console.report_on_cluster()).await };
+    thread.spawn(report).await.unwrap_or_default().respond_to(&request)
 }
 
-async fn groups(State(console): State<Arc<Console>>) -> Response {
+async fn groups(State(console): State<Arc<Console>>, request: HeaderMap) -> Response {
     let thread = console.surveyor.thread.clone();
-    let report = async move { console.groups_json.get(console.report_on_groups()).await };
-    respond(thread.spawn(report).await.unwrap_or_default())
+    let report = async move { console.groups.get(console.report_on_groups()).await };
+    thread.spawn(report).await.unwrap_or_default().respond_to(&request)
 }
 
 async fn partitions(
@@ -167,13 +168,4 @@ async fn partitions(
         Some(Answer::Partitions(page)) => Json(page).into_response(),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "no controller answered in time").into_response(),
     }
-}
-
-fn json(report: &impl Serialize) -> Bytes {
-    serde_json::to_vec(report).expect("plain data encodes").into()
-}
-
-fn respond(json: Bytes) -> Response {
-    let headers = [(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")];
-    (headers, json).into_response()
 }

@@ -124,8 +124,8 @@ impl Surveyor {
     /// Of the groups that this node coordinates.
     pub async fn own_lags(self: &Arc<Self>) -> Option<Vec<GroupLag>> {
         let measure = async {
-            let mut readers = self.machines.broker.as_ref()?.inspect(Broker::readers).await?;
-            let questions = std::mem::take(&mut readers.leaders).into_iter();
+            let readers = self.machines.broker.as_ref()?.inspect(Broker::readers).await?;
+            let questions = readers.leaders().into_iter();
             let questions = questions.map(|(id, led)| (id, Question::Extents(Vec::from_iter(led))));
             let answers = self.ask(questions).join_all().await.into_iter();
             Some(readers.lags(answers.flat_map(|(_, answer)| match answer {

@@ -14,7 +14,8 @@ export function view(state) {
   return card(
     { title: "Consumer groups", aside: filterBox(state, "Find a group"), name: "groups" },
     groupTable(chosen),
-    silent.length > 0 && h("p.more", `Some may be missing: no answer from broker ${silent.join(", ")}.`),
+    silent.length > 0 &&
+      h("p.more", `Some may be missing: no answer from broker ${silent.join(", ")}.`),
   );
 }
 
@@ -39,10 +40,15 @@ export function groupTable(groups, brief) {
     ],
     [["", (row) => bar(row.records / top, "move"), "wide"]],
   ].map((columns) => (brief ? [] : columns));
-  const names = [["Group", (row) => h("b", row.group)], ["Topic", (row) => row.topic ?? "–"]];
+  const names = [
+    ["Group", (row) => h("b", row.group)],
+    ["Topic", (row) => row.topic ?? "–"],
+  ];
   return [
     table(rows, ...names, ...before, ["Records behind", lag, "number"], ...after),
-    !brief && all.length > rows.length && h("p.more", `and ${number(all.length - rows.length)} more`),
+    !brief &&
+      all.length > rows.length &&
+      h("p.more", `and ${number(all.length - rows.length)} more`),
   ];
 }
 

@@ -2,7 +2,7 @@
 
 import { h } from "../dom.js";
 import { bytes, compact, latency, number, rate, sum } from "../format.js";
-import { chart } from "../parts/chart.js";
+import { chart, linear, logarithmic } from "../parts/chart.js";
 import { card, stat } from "../parts/common.js";
 import { endangered } from "../parts/endangered.js";
 import { events } from "../parts/events.js";
@@ -14,11 +14,16 @@ import { topicTable } from "./topics.js";
 const ROWS = 3;
 const EVENTS = 20;
 const CHARTS = [
-  { title: "Records", format: compact, least: 10, series: [{ label: "a second", key: "records_in" }] },
+  {
+    title: "Records",
+    format: compact,
+    scale: linear,
+    series: [{ label: "a second", key: "records_in" }],
+  },
   {
     title: "Traffic",
     format: rate,
-    least: 1000,
+    scale: linear,
     series: [
       { label: "in", key: "bytes_in" },
       { label: "out", key: "bytes_out" },
@@ -27,7 +32,7 @@ const CHARTS = [
   {
     title: "Time to commit",
     format: latency,
-    least: 1000,
+    scale: logarithmic,
     series: [
       { label: "p50", key: "p50_micros" },
       { label: "p99", key: "p99_micros" },
@@ -52,7 +57,10 @@ export function view(state) {
   ];
   return [
     summary(cluster),
-    h("div.charts", CHARTS.map((shape) => chart(state, shape))),
+    h(
+      "div.charts",
+      CHARTS.map((shape) => chart(state, shape)),
+    ),
     h(
       "div.split",
       h("div.column", map(state), lists && h("div.pair", lists)),

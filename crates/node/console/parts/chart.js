@@ -7,13 +7,13 @@ const SPANS_SECONDS = [60, 120, 180, 300];
 const MARKED_TONES = { Failure: "bad", Warning: "warn" };
 
 /** Each of `series` has a `label`, and the `key` of its figure in a point of the history. */
-export function chart(state, { title, series, format, least }) {
+export function chart(state, { title, series, format, scale }) {
   const { history, timeline, now } = state.cluster;
   const end = history.at(-1)?.second ?? now / 1000;
   const span = SPANS_SECONDS.find((it) => it >= end - history[0]?.second) ?? SPANS_SECONDS.at(-1);
-  const top = roundUp(Math.max(least, ...series.map(({ key }) => most(history, (it) => it[key]))));
+  const { height, levels } = scale(most(series, ({ key }) => most(history, (it) => it[key])));
   const x = (second) => 100 * (1 - (end - second) / span);
-  const y = (value) => 100 * (1 - value / top);
+  const y = (value) => 100 * (1 - height(value));
 
   const hovered = history.find((point) => point.second === state.hoveredSecond);
   const reading = ({ label, key }, index) => {
@@ -30,8 +30,8 @@ export function chart(state, { title, series, format, least }) {
   const plot = h(
     "div.plot",
     { onpointermove, onpointerleave },
+    levels.map((level) => h("span.level", { style: `top:${y(level)}%` }, h("span", format(level)))),
     h("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, lines),
-    [1, 0.5].map((share) => h("span.level", { style: `top:${y(top * share)}%` }, format(top * share))),
     timeline.map((entry) => mark(entry, x(entry.at / 1000))),
     hovered && h("span.cursor", { style: `left:${x(hovered.second)}%` }),
   );
@@ -67,10 +67,24 @@ function runs(points) {
 function mark({ tone, title, at }, left) {
   if (left < 0 || !MARKED_TONES[tone]) return null;
   const style = `left:${Math.min(left, 100)}%`;
-  return h("span.mark", { class: MARKED_TONES[tone], style, title: `${clock(at)} ${capital(title)}` });
+  return h("span.mark", {
+    class: MARKED_TONES[tone],
+    style,
+    title: `${clock(at)} ${capital(title)}`,
+  });
 }
 
-function roundUp(value) {
-  const power = 10 ** Math.floor(Math.log10(value * 1.1));
-  return power * [2, 3, 4, 6, 8, 10].find((step) => step * power >= value * 1.1);
+/** A scale takes the greatest value, and gives the levels to label and each value's height. */
+export function linear(greatest) {
+  const room = Math.max(10, 1.1 * greatest);
+  const power = 10 ** Math.floor(Math.log10(room));
+  const top = power * [1, 2, 3, 4, 6, 8, 10].find((step) => step * power >= room);
+  return { height: (value) => value / top, levels: [top, top / 2] };
+}
+
+/** For microseconds, so that one stall does not flatten all the rest. */
+export function logarithmic(greatest) {
+  const [bottom, top] = [2, Math.max(4, Math.ceil(Math.log10(greatest)))];
+  const levels = Array.from({ length: top - bottom }, (_, step) => 10 ** (top - step));
+  return { height: (value) => Math.max(0, Math.log10(value) - bottom) / (top - bottom), levels };
 }

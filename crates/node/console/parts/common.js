@@ -21,11 +21,20 @@ export const stat = (label, value, note) =>
 export function table(rows, ...columns) {
   const heads = columns.map(([heading, , kind]) => h("th", { class: kind }, heading));
   const cells = (row) => columns.map(([, cell, kind]) => h("td", { class: kind }, cell(row)));
-  const body = h("tbody", rows.map((row) => h("tr", cells(row))));
+  const body = h(
+    "tbody",
+    rows.map((row) => h("tr", cells(row))),
+  );
   return h("div.scroll", h("table", h("thead", h("tr", heads)), body));
 }
 
 export function filterBox(state, label) {
   const oninput = (event) => state.change({ filter: event.target.value });
-  return h("input", { type: "search", placeholder: label, "aria-label": label, value: state.filter, oninput });
+  return h("input", {
+    type: "search",
+    placeholder: label,
+    "aria-label": label,
+    value: state.filter,
+    oninput,
+  });
 }

@@ -1,17 +1,15 @@
 // Entries of the timeline, the latest first.
 
 import { h } from "../dom.js";
-import { capital, clock, duration } from "../format.js";
+import { capital, clock, duration, shortenPaths } from "../format.js";
 
 const TONES = { Failure: "bad", Warning: "warn", Recovery: "good", Routine: "idle" };
-/** All but the last two parts of a path. The whole is in the tooltip. */
-const LONG_PATH = /(?:\/[^\s/,;]+)+(?=\/[^\s/,;]+\/[^\s/,;]+)/g;
 
 export function events(entries, now) {
   const item = ({ at, tone, title, detail }) => {
     const ago = `${duration((now - at) / 1000)} ago`;
     const time = h("time", { title: new Date(at).toString() }, now - at < 36e5 ? clock(at) : ago);
-    const more = detail && h("div.note", { title: detail }, detail.replace(LONG_PATH, "…"));
+    const more = detail && h("div.note", { title: detail }, shortenPaths(detail));
     return h("li", { class: TONES[tone] }, h("div.row", h("b", capital(title)), time), more);
   };
   return h("ol.events", [...entries].reverse().map(item));

@@ -13,7 +13,13 @@ export function header({ cluster, silence }, page) {
   const logo = h("img", { src: "console/logo.svg", alt: "" });
   const brand = h("a.brand", { href: "#/", title: cluster?.version }, logo, "Hawser");
   const nav = h("nav", Object.entries(TABS).map(tab));
-  const top = h("header.top", brand, h("span.cluster", cluster?.cluster), nav, controllers(cluster));
+  const top = h(
+    "header.top",
+    brand,
+    h("span.cluster", cluster?.cluster),
+    nav,
+    controllers(cluster),
+  );
   return [top, h("div.alarm", { role: "alert" }, alarm(cluster, silence))];
 }
 

@@ -2,7 +2,7 @@
 // with a cell for each disk, so that 1,800 disks fit on one screen.
 
 import { h } from "../dom.js";
-import { bytes, compact, count, groupBy, latency, most } from "../format.js";
+import { bytes, compact, count, groupBy, latency, most, naturally } from "../format.js";
 import { badge, bar, card } from "./common.js";
 
 const MOST_ROOMY_BROKERS = 12;
@@ -23,16 +23,23 @@ export function map(state) {
   const scale = { ...shading, top, share: (disk) => (top ? shading.figure(disk) / top : 0) };
   const draw = isRoomy(cluster) ? brokerCard : brokerTile;
   const rack = ([name, brokers]) =>
-    h("div.rack", name && h("h3", name), h("div.brokers", brokers.map((it) => draw(it, scale))));
+    h(
+      "div.rack",
+      name && h("h3", name),
+      h(
+        "div.brokers",
+        brokers.map((it) => draw(it, scale)),
+      ),
+    );
   const racks = groupBy(cluster.brokers, (broker) => broker.rack ?? "");
-  racks.sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  racks.sort(([a], [b]) => naturally(a, b));
 
   const choice = ([name, { label }]) => {
     const onclick = () => state.change({ shading: name });
     return h("button", { onclick, "aria-pressed": String(name === state.shading) }, label);
   };
   const aside = h("div.choices", Object.entries(SHADINGS).map(choice));
-  const layout = { class: isRoomy(cluster) ? "roomy" : "dense", style: sizes(cluster) };
+  const layout = { class: isRoomy(cluster) ? "roomy" : "dense", style: sizes(cluster, racks) };
   return card(
     { title: "Brokers and disks", aside, name: "map" },
     h("div.map", layout, racks.map(rack), h("svg.routes")),
@@ -40,10 +47,15 @@ export function map(state) {
   );
 }
 
-function sizes({ brokers, disks }) {
-  const columns = Math.ceil(Math.sqrt(most(brokers, (broker) => broker.disks.length)));
-  const cell = Math.max(5, Math.min(22, Math.floor(Math.sqrt(160_000 / disks.length))));
-  return `--columns:${columns || 1};--cell:${cell}px`;
+/** Lays tiles out in a grid half as wide again as it is high, with no row shared by two racks. */
+function sizes({ brokers, disks }, racks) {
+  const across = Math.max(8, Math.sqrt(1.5 * brokers.length));
+  const largest = most(racks, ([, members]) => members.length);
+  const tiles = Math.ceil(largest / Math.max(1, Math.round(largest / across)));
+  const cells = Math.ceil(Math.sqrt(most(brokers, (broker) => broker.disks.length))) || 1;
+  const height = Math.max(3, Math.min(20, Math.floor(Math.sqrt(130_000 / disks.length))));
+  const sideBySide = Math.max(1, Math.floor(across / (tiles + 1)));
+  return `--racks:${sideBySide};--tiles:${tiles};--cells:${cells};--cell:${height}px`;
 }
 
 function brokerCard(broker, scale) {
@@ -69,7 +81,7 @@ function brokerCard(broker, scale) {
 
 function brokerTile({ id, tone, words, draining, leaders, disks }, scale) {
   const cell = (disk) => {
-    const style = `--share:${scale.share(disk).toFixed(2)}`;
+    const style = `--share:${Math.sqrt(scale.share(disk)).toFixed(2)}`;
     const title = `Broker ${id}, ${describe(disk)}`;
     return h("i.cell", { class: disk.tone, style, title, "data-place": disk.key });
   };

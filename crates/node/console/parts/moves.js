@@ -29,7 +29,11 @@ function item(move, places) {
   const name = h("b", `${plan.topic}-${plan.partition}`);
   return h(
     "div.item",
-    h("div.row", h("span", name, h("span.tag", REASONS[plan.reason])), h("span", route(plan, places))),
+    h(
+      "div.row",
+      h("span", name, h("span.tag", REASONS[plan.reason])),
+      h("span", route(plan, places)),
+    ),
     bar(done_bytes / total, stalled ? "warn" : "move"),
     h("div.row.note", h("span", `${bytes(done_bytes)} of ${bytes(total)}`), h("span", pace(move))),
   );

@@ -16,9 +16,11 @@ export function drawRoutes(moves) {
     const box = element?.getBoundingClientRect();
     return box && { x: box.x + box.width / 2 - origin.x, y: box.y + box.height / 2 - origin.y };
   };
-  const routes = moves.slice(0, MOST_ROUTES).flatMap(({ plan, stalled }) =>
-    plan.joining.map((to, index) => route(centre(plan.leaving[index]), centre(to), stalled)),
-  );
+  const routes = moves
+    .slice(0, MOST_ROUTES)
+    .flatMap(({ plan, stalled }) =>
+      plan.joining.map((to, index) => route(centre(plan.leaving[index]), centre(to), stalled)),
+    );
   render(canvas, routes);
 }
 
