@@ -6,6 +6,7 @@ mod connections;
 mod disks;
 mod local_cluster;
 mod node;
+mod security;
 mod tls;
 
 use std::collections::BTreeMap;

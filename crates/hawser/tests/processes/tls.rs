@@ -4,11 +4,14 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::Result;
-use hawser_harness::{Builder, Cluster, wait_until};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use hawser_harness::{Builder, Cluster, run, wait_until};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType, IsCa, KeyPair,
+};
 use tempfile::TempDir;
 
-use crate::one_broker;
+use crate::security::Locked;
+use crate::{complaint_of, hawser, one_broker};
 
 struct Authority {
     issuer: CertifiedIssuer<'static, KeyPair>,
@@ -19,7 +22,7 @@ impl Authority {
     fn new() -> Result<Self> {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        params.distinguished_name.push(rcgen::DnType::CommonName, "authority");
+        params.distinguished_name.push(DnType::CommonName, "authority");
         let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
         let authority = Self { issuer, dir: tempfile::tempdir()? };
         fs::write(authority.root(), authority.issuer.pem())?;
@@ -30,11 +33,17 @@ impl Authority {
         self.dir.path().join("root.pem").display().to_string()
     }
 
-    /// One file, with the key and then the certificate.
+    /// One file, with the key and then a certificate whose subject is `CN=name,O=Depot`.
     fn issue(&self, name: &str) -> Result<String> {
-        let key = KeyPair::generate()?;
-        let certificate =
-            CertificateParams::new(["127.0.0.1".into()])?.signed_by(&key, &self.issuer)?;
+        self.issue_for_host(name, "127.0.0.1")
+    }
+
+    fn issue_for_host(&self, name: &str, host: &str) -> Result<String> {
+        let (key, mut params) = (KeyPair::generate()?, CertificateParams::new([host.into()])?);
+        params.distinguished_name = DistinguishedName::new();
+        params.distinguished_name.push(DnType::OrganizationName, "Depot");
+        params.distinguished_name.push(DnType::CommonName, name);
+        let certificate = params.signed_by(&key, &self.issuer)?;
         let path = self.dir.path().join(name);
         fs::write(&path, key.serialize_pem() + &certificate.pem())?;
         Ok(path.display().to_string())
@@ -60,8 +69,8 @@ fn is_let_in(mut kcat: Command) -> bool {
     kcat.args(["-L", "-m", "3"]).output().unwrap().status.success()
 }
 
-/// What Kafka's own tool prints of the topic's end offsets.
-fn java_offsets(cluster: &Cluster, trusted: &Authority, identity: &str) -> Result<String> {
+/// What one of Kafka's own tools prints. `line` is split at spaces.
+fn java(cluster: &Cluster, trusted: &Authority, identity: &str, line: &str) -> Result<String> {
     let settings = cluster.dir().join("client.properties");
     let lines = [
         "security.protocol=SSL".to_owned(),
@@ -69,51 +78,90 @@ fn java_offsets(cluster: &Cluster, trusted: &Authority, identity: &str) -> Resul
         format!("ssl.keystore.type=PEM\nssl.keystore.location={identity}"),
     ];
     fs::write(&settings, lines.join("\n"))?;
-    let mut java = Command::new("java");
-    java.arg("-cp").arg(hawser_stock::kafka_class_path()?);
-    java.args(["org.apache.kafka.tools.GetOffsetShell", "--topic", "scans", "--bootstrap-server"]);
+    let mut java = hawser_stock::java()?;
+    java.args(format!("org.apache.kafka.tools.{line} --bootstrap-server").split(' '));
     let output = java.arg(cluster.bootstrap()).arg("--command-config").arg(settings).output()?;
     Ok(String::from_utf8([output.stdout, output.stderr].concat())?)
 }
 
 #[test]
-fn only_holders_of_our_certificates_are_served_as_clients_or_as_nodes() -> Result<()> {
-    let (ours, foreign) = (Authority::new()?, Authority::new()?);
-    let shape = with_identity(Cluster::builder(), &ours.issue("node")?);
-    let secret = ours.dir.path().join("secret");
-    fs::write(&secret, "sixteen or more bytes")?;
-    let shape = shape
-        .set("security.node_secret_file", secret.display())
-        .set("security.super_users", "CN=rcgen self signed cert");
-    let mut cluster =
-        shape.set("tls.client_ca", ours.root()).set("tls.peer_ca", ours.root()).start()?;
-    let (friend, stranger) = (ours.issue("client")?, foreign.issue("stranger")?);
+fn a_client_is_who_its_certificate_says_if_our_authority_has_signed_it() -> Result<()> {
+    let (nodes, clients, foreign) = (Authority::new()?, Authority::new()?, Authority::new()?);
+    let shape = with_identity(one_broker(), &nodes.issue("node")?)
+        .set("tls.client_ca", clients.root())
+        .set("security.super_users", r#"["User:CN=boss,O=Depot"]"#);
+    let shared = shape.clone().set("tls.peer_ca", clients.root()).start().err();
+    assert!(format!("{shared:?}").contains("clients could join as nodes"), "{shared:?}");
+    let cluster = shape.set("tls.peer_ca", nodes.root()).start()?;
+    let (boss, truck, forger) =
+        (clients.issue("boss")?, clients.issue("truck")?, foreign.issue("boss")?);
 
     let (record, path) = ("parcel-17 ".repeat(50_000), cluster.dir().join("record"));
     fs::write(&path, &record)?;
-    assert!(
-        kcat(&cluster, &ours, Some(&friend)).args(["-P", "-tscans"]).arg(path).status()?.success()
-    );
-    let read =
-        kcat(&cluster, &ours, Some(&friend)).args(["-C", "-tscans", "-c1", "-f%s"]).output()?;
-    assert!(read.stdout == record.as_bytes());
-    assert!(java_offsets(&cluster, &ours, &friend)?.contains("scans:0:1"));
+    run(kcat(&cluster, &nodes, Some(&boss)).args(["-P", "-tscans"]).arg(path))?;
+    let read = || {
+        let mut kcat = kcat(&cluster, &nodes, Some(&truck));
+        run(kcat.args(["-C", "-tscans", "-c1", "-f%s", "-m60"]))
+    };
+    let java = |identity, line| java(&cluster, &nodes, identity, line);
+    assert!(format!("{:?}", read()).contains("Topic authorization failed"));
+    assert!(java(&truck, "AclCommand --list")?.contains("ClusterAuthorizationException"));
 
-    assert!(!is_let_in(kcat(&cluster, &ours, None)));
-    assert!(!is_let_in(kcat(&cluster, &ours, Some(&stranger))));
-    assert!(java_offsets(&cluster, &ours, &stranger)?.contains("SslAuthenticationException"));
+    java(
+        &boss,
+        "AclCommand --add --allow-principal User:CN=truck,O=Depot --operation Read --topic scans",
+    )?;
+    assert!(read()? == record);
+    assert!(java(&truck, "GetOffsetShell --topic scans")?.contains("scans:0:1"));
 
-    cluster.kill(3)?;
-    let identity =
-        [format!("--set=tls.certificate={stranger}"), format!("--set=tls.key={stranger}")];
-    cluster.spawn_with(3, |command| {
-        command.args(identity);
-    })?;
-    let is_refused =
-        || cluster.controllers().any(|node| node.log_text().contains("refusing a link"));
-    wait_until("the stranger to be refused", is_refused)?;
-    assert!(!cluster.node(3).is_ready());
+    assert!(!is_let_in(kcat(&cluster, &nodes, None)));
+    assert!(!is_let_in(kcat(&cluster, &nodes, Some(&forger))));
+    assert!(java(&forger, "GetOffsetShell --topic scans")?.contains("SslAuthenticationException"));
     cluster.finish()
+}
+
+#[test]
+fn the_command_line_shows_a_certificate_or_a_password_to_both_ports() -> Result<()> {
+    let (ours, foreign) = (Authority::new()?, Authority::new()?);
+    let shape = with_identity(one_broker(), &ours.issue("node")?).set("tls.client_ca", ours.root());
+    let locked = Locked::start(shape.set("security.super_users", r#"["CN=boss,O=Depot"]"#))?;
+    let create = |topic: &str, trusted: &Authority, identity: String| {
+        let mut command = hawser();
+        command.args(["topic", "create", topic, "--bootstrap", locked.cluster.bootstrap()]);
+        command.args(["--tls-ca", &trusted.root(), "--tls-certificate", &identity]);
+        command
+    };
+    run(locked.hawser("admin", "topic create scans").args(["--tls-ca", &ours.root()]))?;
+    run(&mut create("bills", &ours, ours.issue("boss")?))?;
+    assert!(complaint_of(&mut create("maps", &ours, ours.issue("truck")?)).contains("CN=truck"));
+    complaint_of(&mut create("maps", &ours, foreign.issue("boss")?));
+    assert!(
+        complaint_of(&mut create("maps", &foreign, ours.issue("boss")?)).contains("certificate")
+    );
+    assert!(complaint_of(&mut locked.hawser("admin", "topic list")).contains("--tls-ca"));
+    locked.finish()
+}
+
+#[test]
+fn a_node_needs_our_certificate_for_its_own_host_to_register() -> Result<()> {
+    let (ours, foreign) = (Authority::new()?, Authority::new()?);
+    let shape = with_identity(one_broker(), &ours.issue("node")?);
+    let shape = shape.set("tls.peer_ca", ours.root());
+    let strangers = [
+        (foreign.issue("stranger")?, "its TLS handshake failed"),
+        (ours.issue_for_host("neighbour", "elsewhere.example")?, "does not name 127.0.0.1"),
+    ];
+    for (stranger, reason) in strangers {
+        let mut cluster = shape.clone().start()?;
+        cluster.kill(1)?;
+        cluster.spawn_with(1, |command| {
+            command.args(["certificate", "key"].map(|key| format!("--set=tls.{key}={stranger}")));
+        })?;
+        wait_until(reason, || cluster.node(1001).log_text().contains(reason))?;
+        assert!(!cluster.node(1).is_ready());
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

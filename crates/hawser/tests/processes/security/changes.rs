@@ -1,0 +1,102 @@
+//! Users and ACLs as they change, and as nodes die.
+
+use anyhow::Result;
+use hawser_harness::{Cluster, run, wait_until};
+use hawser_model::metadata::Operation::*;
+use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
+use hawser_protocol::kafka::messages::{FetchRequest, MetadataRequest};
+
+use super::every_request::with;
+use super::{Locked, name, on_topic, scan};
+use crate::client::Connection;
+use crate::{complaint_of, one_broker};
+
+/// TOPIC_AUTHORIZATION_FAILED.
+const DENIED: i16 = 29;
+
+fn write(user: &mut Connection) -> Result<i16> {
+    Ok(user.call(&scan(), 9)?.responses[0].partition_responses[0].error_code)
+}
+
+#[test]
+fn an_open_connection_loses_a_right_at_once_and_ends_with_its_user() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    let (mut admin, mut truck) = (locked.log_in("admin")?, locked.log_in("truck")?);
+    assert_eq!(write(&mut truck)?, DENIED);
+    admin.set_acls(&[on_topic(Write, "scans"), on_topic(Read, "scans")], &[])?;
+    wait_until("a write", || write(&mut truck).unwrap() == 0)?;
+
+    let partition = with!(FetchPartition { fetch_offset: 1, partition_max_bytes: 1000 });
+    let topic = with!(FetchTopic { topic: name("scans"), partitions: vec![partition] });
+    let session = truck.call(&with!(FetchRequest { session_epoch: 0, topics: vec![topic] }), 12)?;
+    assert_eq!(session.responses[0].partitions[0].high_watermark, 1, "a refused write is not kept");
+
+    admin.set_acls(&[], &[])?;
+    assert_eq!((write(&mut truck)?, write(&mut admin)?), (DENIED, 0));
+    let news = truck
+        .call(&with!(FetchRequest { session_id: session.session_id, session_epoch: 1 }), 12)?;
+    assert_eq!(news.responses[0].partitions[0].error_code, DENIED);
+
+    admin.delete_user("truck")?;
+    assert!(locked.log_in("truck").is_err());
+    admin.add_user("truck")?;
+    assert!(write(&mut truck).is_err(), "a new user of the same name inherits no connection");
+    assert!(admin.add_user("admin").is_err(), "its password is the file's");
+    locked.finish()
+}
+
+#[test]
+fn a_broker_that_was_away_and_a_cluster_that_was_killed_let_in_nobody_who_was_shut_out()
+-> Result<()> {
+    let mut locked =
+        Locked::with_truck(Cluster::builder().set("controller.snapshot_bytes", "1 KiB"))?;
+    let mut admin = locked.log_in("admin")?;
+    admin.add_user("van")?;
+    admin.set_acls(&[on_topic(All, "*")], &[])?;
+    let topics_seen = |locked: &Locked, broker| {
+        let mut truck = locked.log_in_at(broker, "truck")?;
+        anyhow::Ok(truck.call(&with!(MetadataRequest { topics: None }), 12)?.topics.len())
+    };
+    run(&mut locked.hawser("admin", "topic create bills"))?;
+    wait_until("broker 3 to learn of it", || {
+        topics_seen(&locked, 3).is_ok_and(|count| count == 2)
+    })?;
+
+    locked.cluster.kill(3)?;
+    admin.delete_user("van")?;
+    admin.set_acls(&[on_topic(Write, "scans")], &[])?;
+    let ids: Vec<_> = locked.cluster.nodes().iter().map(|node| node.id).collect();
+    ids.iter().filter(|id| **id != 3).try_for_each(|id| locked.cluster.kill(*id))?;
+    locked.cluster.up()?;
+
+    for broker in 1..=3 {
+        assert!(locked.log_in_at(broker, "van").is_err());
+        assert_eq!(topics_seen(&locked, broker)?, 1);
+    }
+    locked.finish()
+}
+
+#[test]
+fn the_command_line_logs_in_and_says_what_is_missing() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    for mechanism in ["SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"] {
+        let list = || locked.hawser("admin", &format!("topic list --sasl {mechanism}"));
+        assert!(run(&mut list())?.contains("scans"));
+        assert!(
+            complaint_of(list().env("HAWSER_PASSWORD", "hush-guess")).contains("wrong user name")
+        );
+    }
+    assert!(
+        complaint_of(locked.hawser("admin", "topic list").env_remove("HAWSER_USER"))
+            .contains("--user")
+    );
+    assert!(complaint_of(&mut locked.hawser("truck", "consume scans")).contains("no right"));
+    assert!(
+        complaint_of(&mut locked.hawser("truck", "topic create bills")).contains("right to Create")
+    );
+
+    locked.log_in("admin")?.set_acls(&[on_topic(Create, "bills")], &[])?;
+    run(&mut locked.hawser("truck", "topic create bills"))?;
+    assert!(complaint_of(&mut locked.hawser("truck", "topic delete bills")).contains("right to"));
+    locked.finish()
+}

@@ -1,0 +1,85 @@
+//! The HTTP interface, as users, strangers and other web pages meet it.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hawser_harness::{Node, wait_until};
+use hawser_model::metadata::Operation::*;
+
+use super::{Locked, on_cluster, password};
+use crate::one_broker;
+
+/// `line` is a method, a path and perhaps a body.
+fn answer(node: &Node, line: &str, headers: &[&str]) -> String {
+    let (method, rest) = line.split_once(' ').unwrap();
+    let (path, body) = rest.split_once(' ').unwrap_or((rest, ""));
+    let mut request = format!("{method} {path} HTTP/1.0\r\n");
+    let length = format!("content-length: {}", body.len());
+    for header in headers.iter().chain([&"content-type: application/json", &length.as_str()]) {
+        request += &format!("{header}\r\n");
+    }
+    let mut stream = TcpStream::connect(&node.http).unwrap();
+    stream.write_all(format!("{request}\r\n{body}").as_bytes()).unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).unwrap();
+    answer
+}
+
+fn status(node: &Node, line: &str, headers: &[&str]) -> u16 {
+    answer(node, line, headers).split(' ').nth(1).unwrap().parse().unwrap()
+}
+
+fn login(user: &str, password: &str) -> String {
+    format!("authorization: Basic {}", BASE64_STANDARD.encode(format!("{user}:{password}")))
+}
+
+const READS: [&str; 3] = ["GET /", "GET /metrics", r#"POST /admin "Status""#];
+const WRITES: [&str; 4] = [
+    r#"POST /admin {"Operate":{"operations":[],"dry_run":false}}"#,
+    r#"POST /disks {"path":"relative"}"#,
+    "POST /fault {}",
+    "POST /fault/power-cut null",
+];
+
+#[test]
+fn it_takes_the_same_users_and_rights_as_the_kafka_port() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    let (broker, controller) = (locked.cluster.node(1), locked.cluster.node(1001));
+    let (truck, guess) = (login("truck", &password("truck")), login("admin", "hush-guess"));
+    assert_eq!(["GET /health", "GET /ready"].map(|line| status(broker, line, &[])), [200; 2]);
+    assert!(answer(broker, "GET /", &[]).contains("www-authenticate: Basic"));
+    for line in READS.iter().chain(&WRITES).chain([&"GET /a/route/of/tomorrow"]) {
+        let statuses =
+            [&[][..], &[&*guess], &[&*truck]].map(|headers| status(broker, line, headers));
+        assert_eq!(statuses, [401, 401, 403], "{line}");
+    }
+
+    let mut admin = locked.log_in("admin")?;
+    admin.set_acls(&[on_cluster(Describe)], &[])?;
+    assert_eq!(READS.map(|line| status(broker, line, &[&truck])), [200; 3]);
+    assert_eq!(WRITES.map(|line| status(broker, line, &[&truck])), [403; 4]);
+    wait_until("the controller", || status(controller, "GET /metrics", &[&truck]) == 200)?;
+
+    admin.set_acls(&[on_cluster(Alter)], &[])?;
+    assert!(!WRITES.map(|line| status(broker, line, &[&truck])).contains(&403));
+    let deletion = r#"POST /admin {"DeleteTopics":[1]}"#;
+    assert!(answer(broker, deletion, &[&truck]).contains("lacks the right to Delete"));
+    locked.finish()
+}
+
+#[test]
+fn even_without_users_it_is_closed_to_other_web_pages() -> Result<()> {
+    let cluster = one_broker().set("security.http_hosts", "depot.example").start()?;
+    let node = cluster.node(1);
+    for line in READS {
+        assert_eq!(status(node, line, &["host: depot.example"]), 200);
+        assert_eq!(status(node, line, &["host: evil.example"]), 403);
+        assert!(answer(node, line, &[]).contains("x-frame-options: DENY"));
+    }
+    for line in WRITES {
+        assert_eq!(status(node, line, &["host: localhost", "origin: http://evil.example"]), 403);
+    }
+    cluster.finish()
+}
