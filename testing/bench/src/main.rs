@@ -15,6 +15,7 @@ mod restart;
 mod rig;
 mod scale;
 mod search;
+mod secure;
 mod speed;
 mod stalls;
 mod table;

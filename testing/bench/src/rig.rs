@@ -14,6 +14,7 @@ use serde::Serialize;
 use tempfile::TempDir;
 
 use crate::load::Load;
+use crate::secure;
 
 const CONTROLLERS: u16 = 3;
 
@@ -30,6 +31,8 @@ const SYNCED_KAFKA_SETTINGS: &[&str] =
 #[serde(rename_all = "kebab-case")]
 pub enum System {
     Hawser,
+    /// With mutual TLS for clients and between nodes, and ACLs.
+    HawserSecure,
     /// Apache Kafka as it comes: it acknowledges from the page cache.
     Kafka,
     /// Apache Kafka syncing every write, which is what Hawser promises.
@@ -76,7 +79,7 @@ impl RigOptions {
     pub fn prepare_for_sandbox(&self) -> Result<()> {
         Sandbox::install_tools()?;
         self.systems.iter().try_for_each(|system| match system {
-            System::Hawser => hawser_harness::binary().map(drop),
+            System::Hawser | System::HawserSecure => hawser_harness::binary().map(drop),
             System::Kafka | System::KafkaSynced => hawser_stock::kafka_class_path().map(drop),
             System::Outside => Ok(()),
         })
@@ -98,15 +101,19 @@ impl Rig {
             let Load { brokers, disks, .. } = *load;
             Kafka::start(KafkaShape { brokers, disks, controllers: CONTROLLERS, settings }, dir)
         };
+        let hawser = || hawser_shape(load, &options.settings, dir);
+        secure::forget();
         let nodes = match system {
-            System::Hawser => Nodes::Hawser(start_hawser(load, &options.settings, dir)?.into()),
+            System::Hawser => Nodes::Hawser(hawser()?.start()?.into()),
+            System::HawserSecure => Nodes::Hawser(secure::start(hawser()?, dir)?.into()),
             System::Kafka => Nodes::Kafka(kafka(&[])?.into()),
             System::KafkaSynced => Nodes::Kafka(kafka(SYNCED_KAFKA_SETTINGS)?.into()),
             System::Outside => {
                 Nodes::Outside(options.bootstrap.clone().context("give --bootstrap")?)
             }
         };
-        let warm_up = options.warm_up.unwrap_or(if system == System::Hawser { 10 } else { 40 });
+        let warm_up =
+            options.warm_up.unwrap_or(if matches!(nodes, Nodes::Hawser(_)) { 10 } else { 40 });
         Ok(Self { system, warm_up: Duration::from_secs(warm_up), nodes })
     }
 
@@ -169,13 +176,13 @@ impl Rig {
     }
 }
 
-fn start_hawser(load: &Load, settings: &[String], dir: &Path) -> Result<Cluster> {
+fn hawser_shape(load: &Load, settings: &[String], dir: &Path) -> Result<Builder> {
     let builder = Cluster::builder()
         .brokers(load.brokers)
         .disks(load.disks)
         .controllers(CONTROLLERS)
         .dir(dir);
-    with_settings(builder, settings)?.start()
+    with_settings(builder, settings)
 }
 
 pub fn with_settings(mut builder: Builder, settings: &[String]) -> Result<Builder> {

@@ -10,6 +10,8 @@ use kafka_protocol::error::ParseResponseErrorCode;
 use kafka_protocol::messages::{self as m, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 
+use crate::secure::Session;
+
 pub const LENGTH_BYTES: usize = 4;
 
 /// A request in the one version that we speak, which Kafka has served since 3.7.
@@ -25,7 +27,7 @@ macro_rules! spoken {
 
 spoken!(
     ProduceRequest 10, FetchRequest 12, ListOffsetsRequest 7, MetadataRequest 12,
-    CreateTopicsRequest 7, InitProducerIdRequest 4, DescribeLogDirsRequest 4,
+    CreateTopicsRequest 7, CreateAclsRequest 3, InitProducerIdRequest 4, DescribeLogDirsRequest 4,
     AlterPartitionReassignmentsRequest 0, ListPartitionReassignmentsRequest 0
 );
 
@@ -59,9 +61,13 @@ pub fn ensure_success(error_code: i16) -> Result<()> {
 }
 
 pub struct Connection {
-    stream: TcpStream,
+    stream: Box<dyn Stream>,
     buffer: BytesMut,
 }
+
+trait Stream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Stream for T {}
 
 impl Connection {
     pub fn open(address: SocketAddr, timeout: Duration) -> Result<Self> {
@@ -69,6 +75,10 @@ impl Connection {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(timeout))?;
         stream.set_write_timeout(Some(timeout))?;
+        let stream: Box<dyn Stream> = match Session::with(address)? {
+            Some(session) => Box::new(session.over(stream)),
+            None => Box::new(stream),
+        };
         Ok(Self { stream, buffer: BytesMut::new() })
     }
 

@@ -7,10 +7,12 @@ use bytes::{Buf, Bytes, BytesMut};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
+use crate::secure::Session;
 use crate::wire::LENGTH_BYTES;
 
 pub struct Socket {
     stream: TcpStream,
+    tls: Option<Session>,
     unwritten: BytesMut,
     received: BytesMut,
 }
@@ -20,17 +22,28 @@ impl Socket {
         let mut stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self { stream, unwritten: BytesMut::new(), received: BytesMut::new() })
+        Ok(Self {
+            stream,
+            tls: Session::with(address)?,
+            unwritten: BytesMut::new(),
+            received: BytesMut::new(),
+        })
     }
 
     /// Copies only what the kernel does not take at once.
     pub fn send(&mut self, frame: &[u8]) -> io::Result<()> {
+        if let Some(tls) = &mut self.tls {
+            return tls.encrypt(frame).and_then(|()| tls.flush(&self.stream));
+        }
         let written = if self.unwritten.is_empty() { write(&self.stream, frame)? } else { 0 };
         self.unwritten.extend_from_slice(&frame[written..]);
         Ok(())
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
+        if let Some(tls) = &mut self.tls {
+            return tls.flush(&self.stream);
+        }
         let written = write(&self.stream, &self.unwritten)?;
         self.unwritten.advance(written);
         Ok(())
@@ -44,7 +57,13 @@ impl Socket {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 other => other?,
             };
-            self.received.extend_from_slice(&scratch[..count]);
+            match &mut self.tls {
+                // The handshake has answers to give.
+                Some(tls) => tls
+                    .decrypt(&scratch[..count], &mut self.received)
+                    .and(tls.flush(&self.stream))?,
+                None => self.received.extend_from_slice(&scratch[..count]),
+            }
             if count < scratch.len() {
                 return Ok(());
             }

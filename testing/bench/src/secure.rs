@@ -1,0 +1,142 @@
+//! A cluster with mutual TLS on every connection, and a generator that ACLs bind.
+
+use std::fs;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::BytesMut;
+use hawser_harness::{Builder, Cluster, PATIENCE};
+use hawser_model::metadata::{Acl, Matching, Operation, Permission, ResourceKind};
+use kafka_protocol::messages::CreateAclsRequest;
+use kafka_protocol::messages::create_acls_request::AclCreation;
+use parking_lot::RwLock;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
+
+use crate::wire::{self, Connection};
+
+/// Who this process is to the cluster that is being measured. There is one at a time.
+static IDENTITY: RwLock<Option<Arc<ClientConfig>>> = RwLock::new(None);
+
+type Authority = CertifiedIssuer<'static, KeyPair>;
+
+/// From here on every new connection uses TLS, until [`forget`].
+pub fn start(shape: Builder, dir: &Path) -> Result<Cluster> {
+    let (nodes, clients) = (authority("nodes")?, authority("clients")?);
+    let (certificate, key) = issue(&nodes, "node")?;
+    let files = [
+        ("tls.certificate", certificate.pem()),
+        ("tls.key", key.serialize_pem()),
+        ("tls.peer_ca", nodes.pem()),
+        ("tls.client_ca", clients.pem()),
+    ];
+    let mut shape = shape.set("security.super_users", "CN=operator");
+    for (setting, pem) in files {
+        fs::write(dir.join(setting), pem)?;
+        shape = shape.set(setting, dir.join(setting).display());
+    }
+    let cluster = shape.start()?;
+    assume("operator", &clients, &nodes)?;
+    grant_to_fleet(&cluster)?;
+    assume("fleet", &clients, &nodes)?;
+    Ok(cluster)
+}
+
+pub fn forget() {
+    *IDENTITY.write() = None;
+}
+
+fn parameters(name: &str) -> Result<CertificateParams> {
+    let mut parameters = CertificateParams::new(["127.0.0.1".to_owned()])?;
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    Ok(parameters)
+}
+
+fn authority(name: &str) -> Result<Authority> {
+    let mut parameters = parameters(name)?;
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    Ok(CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?)
+}
+
+fn issue(authority: &Authority, name: &str) -> Result<(rcgen::Certificate, KeyPair)> {
+    let key = KeyPair::generate()?;
+    Ok((parameters(name)?.signed_by(&key, authority)?, key))
+}
+
+fn assume(name: &str, issuer: &Authority, trusted: &Authority) -> Result<()> {
+    let ((certificate, key), mut roots) = (issue(issuer, name)?, RootCertStore::empty());
+    roots.add(trusted.der().clone())?;
+    let config = ClientConfig::builder_with_provider(hawser_node::crypto_provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots);
+    let config = config.with_client_auth_cert(vec![certificate.der().clone()], key.into())?;
+    *IDENTITY.write() = Some(config.into());
+    Ok(())
+}
+
+fn grant_to_fleet(cluster: &Cluster) -> Result<()> {
+    let acls = [(ResourceKind::Topic, Acl::WILDCARD), (ResourceKind::Cluster, Acl::CLUSTER)];
+    let acls = acls.map(|(kind, name)| {
+        AclCreation::default()
+            .with_principal("User:CN=fleet".into())
+            .with_host("*".into())
+            .with_permission_type(Permission::Allow as i8)
+            .with_operation(Operation::All as i8)
+            .with_resource_type(kind as i8)
+            .with_resource_pattern_type(Matching::Literal as i8)
+            .with_resource_name(name.into())
+    });
+    let request = CreateAclsRequest::default().with_creations(acls.into());
+    // A broker answers once it has the ACLs, so asking each leaves none behind.
+    cluster.bootstrap().split(',').try_for_each(|address| {
+        let results = Connection::open(address.parse()?, PATIENCE)?.call(&request)?.results;
+        results.iter().try_for_each(|result| wire::ensure_success(result.error_code))
+    })
+}
+
+/// One connection's TLS. It touches no socket itself, so it suits those that never block.
+pub struct Session(Box<ClientConnection>);
+
+impl Session {
+    /// `None` if the cluster has no TLS.
+    pub fn with(broker: SocketAddr) -> io::Result<Option<Self>> {
+        let Some(config) = IDENTITY.read().clone() else { return Ok(None) };
+        let mut tls =
+            ClientConnection::new(config, broker.ip().into()).map_err(io::Error::other)?;
+        tls.set_buffer_limit(None);
+        Ok(Some(Self(tls.into())))
+    }
+
+    pub fn over<S: Read + Write>(self, socket: S) -> impl Read + Write + use<S> {
+        rustls::StreamOwned::new(*self.0, socket)
+    }
+
+    pub fn encrypt(&mut self, plain: &[u8]) -> io::Result<()> {
+        self.0.writer().write_all(plain)
+    }
+
+    /// Writes as much as the socket takes.
+    pub fn flush(&mut self, mut socket: impl Write) -> io::Result<()> {
+        while self.0.wants_write() {
+            match self.0.write_tls(&mut socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                other => other?,
+            };
+        }
+        Ok(())
+    }
+
+    pub fn decrypt(&mut self, mut received: &[u8], plain: &mut BytesMut) -> io::Result<()> {
+        while !received.is_empty() {
+            self.0.read_tls(&mut received)?;
+            let state = self.0.process_new_packets().map_err(io::Error::other)?;
+            let start = plain.len();
+            plain.resize(start + state.plaintext_bytes_to_read(), 0);
+            self.0.reader().read_exact(&mut plain[start..])?;
+        }
+        Ok(())
+    }
+}
