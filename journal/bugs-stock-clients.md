@@ -28,3 +28,9 @@ separated the faults of tests and clients from ours.
 
 Mutating the scripts' requests and sending those that still decode to a live broker: 1.5 million of
 them, over every version, brought no panic and no answer that could not be encoded. CI sends 50,000.
+
+## Older sarama never committed an offset
+
+sarama 1.38.1, with its default settings, read every record and committed none, without a word. It sends
+OffsetCommit 1 whatever the broker advertises. Kafka 4 dropped that version, and so had we. It is now rewritten
+as version 2 on the way in. The current releases of all seven clients already committed with their defaults.

@@ -72,7 +72,9 @@ Each of these first looked like a bug in the system.
 - librdkafka reports `NOT_COORDINATOR` on an offset fetch to the application, and the member read
   nothing more in that run. The worker subscribes again.
 - Java's new consumer once threw "Cannot set a new position without a valid current position" just
-  after a leader died. We take it for a race between the client's own threads, but did not prove that.
+  after a leader died. It checks its position, deserializes, and sets the position, while its other thread
+  may invalidate that. With a slow deserializer and 600 changes of leader, six consumers threw it 48 times against
+  Kafka and 8 times against Hawser; six classic ones never did.
   The worker then reads its partitions again from the start.
 - The workers outlived a harness that was killed, waiting for writers that could never finish. Ninety
   of them were a good part of the load that we had blamed on others.

@@ -8,6 +8,7 @@ pub mod client;
 pub mod consumer;
 pub mod fetch;
 mod frame;
+mod old_commit;
 pub mod produce;
 mod rationed;
 mod versions;

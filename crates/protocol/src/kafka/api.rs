@@ -116,7 +116,7 @@ served! {
     LeaveGroup 0..=5, m::LeaveGroupRequest => m::LeaveGroupResponse;
     ConsumerGroupHeartbeat 0..=1,
         m::ConsumerGroupHeartbeatRequest => m::ConsumerGroupHeartbeatResponse;
-    OffsetCommit 2..=10, m::OffsetCommitRequest => m::OffsetCommitResponse;
+    OffsetCommit 1..=10, m::OffsetCommitRequest => m::OffsetCommitResponse;
     OffsetFetch 1..=10, m::OffsetFetchRequest => m::OffsetFetchResponse;
     OffsetDelete 0..=0, m::OffsetDeleteRequest => m::OffsetDeleteResponse;
     ListGroups 0..=5, m::ListGroupsRequest => m::ListGroupsResponse;

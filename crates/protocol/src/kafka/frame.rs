@@ -9,7 +9,7 @@ use kafka_protocol::protocol::{Decodable, Encodable};
 
 use super::rationed::Rationed;
 use super::wire::Reader;
-use super::{Header, Request, RequestBody, Response, versions};
+use super::{Header, Request, RequestBody, Response, old_commit, versions};
 use crate::batch::Allowance;
 
 pub const LENGTH_BYTES: usize = 4;
@@ -121,7 +121,13 @@ impl Request {
         if key != ApiKey::Produce {
             header.client_id = header.client_id.map(|id| id.as_str().to_owned().into());
         }
-        Ok(Self { body: RequestBody::decode(&header, reader.bytes, allowance)?, header })
+        let body = if (key, version) == (ApiKey::OffsetCommit, old_commit::VERSION) {
+            header.version = old_commit::SUCCESSOR;
+            old_commit::rewrite(reader).ok_or_else(|| Malformed::Body("it ends early".into()))?
+        } else {
+            reader.bytes
+        };
+        Ok(Self { body: RequestBody::decode(&header, body, allowance)?, header })
     }
 }
 

@@ -26,6 +26,10 @@ impl Reader {
         self.bytes.try_get_i32().ok()
     }
 
+    pub fn i64(&mut self) -> Option<i64> {
+        self.bytes.try_get_i64().ok()
+    }
+
     pub fn uuid(&mut self) -> Option<Uuid> {
         self.bytes.try_get_u128().ok().map(Uuid::from_u128)
     }

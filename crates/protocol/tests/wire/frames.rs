@@ -45,11 +45,28 @@ fn decode_produce(frame: Bytes) -> produce::Request {
 }
 
 #[test]
-fn the_library_knows_every_version_that_we_serve() {
+fn the_library_knows_every_version_that_we_serve_but_the_one_that_we_rewrite() {
     for (key, served) in SERVED {
-        let known = key.valid_versions();
-        assert!(known.min <= *served.start() && *served.end() <= known.max, "{key:?}");
+        let (known, rewritten) = (key.valid_versions(), i16::from(*key == ApiKey::OffsetCommit));
+        assert!(known.min <= served.start() + rewritten && *served.end() <= known.max, "{key:?}");
     }
+}
+
+#[test]
+fn an_offset_commit_of_version_one_is_read_as_one_of_version_two() {
+    let (one, text) = (&1i32.to_be_bytes()[..], &b"\0\x01x"[..]);
+    let header = [&[0, 8, 0, 1], one, text].concat();
+    let partition = [&4i32.to_be_bytes()[..], &17i64.to_be_bytes(), &[0xff; 8], text].concat();
+    let frame = Bytes::from([&header, text, one, text, one, text, one, &partition].concat());
+
+    let Request { header, body } = Request::decode(frame.clone()).unwrap();
+
+    let RequestBody::OffsetCommit(commit) = body else { panic!() };
+    let read = &commit.topics[0].partitions[0];
+    assert_eq!((header.version, commit.retention_time_ms), (2, -1));
+    assert_eq!((read.partition_index, read.committed_offset), (4, 17));
+    assert_eq!(read.committed_metadata.as_deref(), Some("x"));
+    assert!(Request::decode(frame.slice(..frame.len() - 1)).is_err());
 }
 
 #[test]
