@@ -63,10 +63,11 @@ impl Decider {
         let is_at_work = was_asked || self.balancer.is_at_work;
         let tolerance = if is_at_work { Tolerance::AT_WORK } else { Tolerance::AT_REST };
         let is_calm = now - self.draft.brokers_changed_at >= delay;
+        let may_even_out = was_asked || is_calm && !self.has_more_pressing_moves();
         let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Last);
         // A disk goes on filling whether or not the cluster is calm.
         relieve_filling_disks(&mut mover, MOVES_PER_ROUND);
-        if was_asked || is_calm {
+        if may_even_out {
             even_out_everything(&mut mover, tolerance, MOVES_PER_ROUND);
         }
         let has_more_to_do = mover.was_held_up.get() || !mover.started.is_empty();
@@ -82,6 +83,14 @@ impl Decider {
                 self.draft.note(Note::Rebalancing(false));
             }
         }
+    }
+
+    /// They need the bandwidth, and until they end their partitions weigh on too many disks.
+    fn has_more_pressing_moves(&self) -> bool {
+        self.draft.index.moving.iter().map(|&id| self.draft.partition(id)).any(|partition| {
+            partition.moving.as_ref().is_some_and(|it| it.reason != MoveReason::Balance)
+                && self.hindrance(partition).is_none()
+        })
     }
 }
 

@@ -170,7 +170,7 @@ impl Decider {
     }
 
     /// Why a move is making no progress. While any new copy is filling, it is.
-    fn hindrance(&self, partition: &Partition) -> Option<String> {
+    pub(super) fn hindrance(&self, partition: &Partition) -> Option<String> {
         if partition.leader.is_none() {
             return Some("the partition has no leader".to_owned());
         }

@@ -180,6 +180,27 @@ fn the_balancer_fills_a_new_broker_spares_what_an_operator_placed_and_comes_to_r
 }
 
 #[test]
+fn the_balancer_waits_for_a_move_that_an_operator_asked_for() {
+    let mut world = World::with_brokers(3);
+    let large = world.create_partition(&[A, B, C]);
+    world.create_topic("scans", 40);
+    world.add_broker(None);
+    world.run_for(seconds(5));
+    world.broker(D).lagging = true;
+    let brokers = vec![A, B, D];
+    world
+        .operate(Operation::Reassign { partition: large, brokers, may_change_copies: false })
+        .unwrap();
+
+    world.run_for(seconds(200));
+    assert_eq!(moving(&world), [large]);
+
+    world.broker(D).lagging = false;
+    world.run_for(seconds(200));
+    assert!(world.copies_on(D) > 20);
+}
+
+#[test]
 fn a_rebalance_is_carried_out_even_if_the_balancer_is_off() {
     let mut world = World::new(0, 1, 3, Settings { auto_balance: false, ..Settings::default() });
     world.create_topic("scans", 40);
