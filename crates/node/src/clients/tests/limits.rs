@@ -72,7 +72,7 @@ async fn muted_producers_hold_no_memory_that_others_need() {
     let mut rig = Rig::cramped().await;
     rig.limit(Measure::ProducedBytes, 1);
     let (small, big) = (produce(Compression::None, &[1000]), produce(Compression::None, &[MIB]));
-    for name in b'A'..b'Z' {
+    for name in b'A'..=b'Z' {
         rig.send_meanwhile([renamed(&small, name), renamed(&big, name)].concat());
         let (id, _) = rig.request().await;
         rig.answer(id);
