@@ -2,38 +2,52 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hawser_node::api::{self, DiskToOpen};
+use hawser_protocol::kafka::messages::BrokerId;
+use serde_json::json;
 
-use crate::http::Client;
-use crate::login::Login;
+use crate::remote::Target;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Add a disk to a running broker, or bring back one that failed and was mended or replaced
-    Open {
-        /// That broker's HTTP address
-        #[arg(long, value_name = "HOST:PORT")]
-        http: String,
-        /// The disk's folder on the broker's machine
-        path: PathBuf,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
-        #[command(flatten)]
-        login: Login,
-    },
+    Open(Open),
 }
 
-pub fn run(Command::Open { http, path, json, login }: Command) -> Result<()> {
-    Client::logging_in(&http, &login)?
-        .post::<()>(api::DISKS, &DiskToOpen { path: path.clone() })
-        .with_context(|| format!("cannot open {}", path.display()))?;
-    if json {
-        println!("{}", serde_json::json!({ "opened": path }));
-        return Ok(());
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("whose").required(true).args(["broker", "http"]))]
+pub struct Open {
+    #[command(flatten)]
+    target: Target,
+    /// The broker's id
+    #[arg(long)]
+    broker: Option<i32>,
+    /// Its HTTP address instead, for a broker that serves no clients
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
+    /// The disk's folder on the broker's machine
+    path: PathBuf,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Open(asked) => open(asked),
     }
-    println!("Opened {}.", path.display());
-    println!("If it is not in the broker's `disks` setting, add it before the next start.");
+}
+
+fn open(Open { target, broker, http, path }: Open) -> Result<()> {
+    ensure!(path.is_absolute(), "give the folder's whole path, as the broker sees it");
+    let address = match broker {
+        Some(id) => target.http_address_of(BrokerId(id))?,
+        None => http.expect("one of the two is required"),
+    };
+    target.http(&address)?.post::<()>(api::DISKS, &DiskToOpen { path: path.clone() }).with_context(|| {
+        format!("cannot open {}, which must be mounted and belong to the broker's user", path.display())
+    })?;
+    target.print(&json!({ "opened": path }), |_| {
+        let advice = "If it is not in the broker's `disks` setting, add it before the next start.";
+        format!("Opened {}.\n{advice}", path.display())
+    });
     Ok(())
 }

@@ -204,7 +204,8 @@ fn describe(plan: &Plan, only_planned: bool) -> String {
     let bytes = plan.moves.iter().map(|it| it.bytes * it.joining.len() as u64).sum();
     let verb = if only_planned { "Would move" } else { "Moving" };
     text + &match plan.moves.len() {
-        0 => "No copy has to move.".to_owned(),
+        0 if !only_planned => "Done. No copy had to move.".to_owned(),
+        0 => "No copy would move.".to_owned(),
         count => format!("{verb} {count} partition(s), {} in all.", show::bytes(bytes)),
     }
 }

@@ -8,6 +8,7 @@ mod producer;
 mod sasl;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, anyhow, bail};
 use hawser_model::{PartitionId, TopicId};
@@ -39,6 +40,9 @@ pub struct Target {
     pub json: bool,
     #[command(flatten)]
     login: Login,
+    /// Which of `bootstrap` to try first.
+    #[arg(skip)]
+    last_to_answer: AtomicUsize,
 }
 
 impl Target {
@@ -54,9 +58,12 @@ impl Target {
     /// Tries each address in turn, so that a command outlives the broker that it began with.
     fn with_any_broker<T>(&self, call: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
         let mut outcome = Err(anyhow!("give a broker's address with --bootstrap"));
-        for address in &self.bootstrap {
+        let in_turn = self.bootstrap.iter().enumerate().cycle();
+        let first = self.last_to_answer.load(Ordering::Relaxed);
+        for (index, address) in in_turn.skip(first).take(self.bootstrap.len()) {
             outcome = self.connect(address).and_then(|mut broker| call(&mut broker));
             if outcome.is_ok() {
+                self.last_to_answer.store(index, Ordering::Relaxed);
                 break;
             }
         }
@@ -101,8 +108,15 @@ impl Target {
 
     /// Puts a request to the active controller, once.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
-        http::Client::logging_in(&self.with_any_broker(http_address)?, &self.login)?
-            .post(api::ADMIN, request)
+        self.http(&self.with_any_broker(http_address)?)?.post(api::ADMIN, request)
+    }
+
+    pub fn http(&self, address: &str) -> Result<http::Client> {
+        http::Client::logging_in(address, &self.login)
+    }
+
+    pub fn http_address_of(&self, broker: BrokerId) -> Result<String> {
+        http_address(Brokers::of(self)?.connection(broker)?)
     }
 
     pub fn status(&self) -> Result<Status> {

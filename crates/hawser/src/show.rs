@@ -22,6 +22,12 @@ pub fn bytes(count: u64) -> String {
     DecimalBytes(count).to_string()
 }
 
+/// Such as `1 topic` or `2 topics`.
+pub fn count(number: impl Display, noun: &str) -> String {
+    let number = number.to_string();
+    format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
+}
+
 pub fn date(time: Timestamp) -> String {
     /// The last that RFC 3339 can write, in the year 9999.
     const LATEST_MS: u64 = 253_402_300_799_999;

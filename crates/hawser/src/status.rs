@@ -107,7 +107,9 @@ fn summary(status: &Status) -> String {
         Health::Degraded => "DEGRADED",
         Health::Unavailable => "UNAVAILABLE",
     };
-    let mut text = format!("{verdict}: {} topics, {} partitions", totals.topics, totals.partitions);
+    let topics = show::count(totals.topics, "topic");
+    let partitions = show::count(totals.partitions, "partition");
+    let mut text = format!("{verdict}: {topics}, {partitions}");
     for (count, what) in [
         (totals.leaderless, "without a leader"),
         (totals.unwritable, "refusing writes"),

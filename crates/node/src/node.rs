@@ -249,6 +249,7 @@ impl<'a> Node<'a> {
     }
 
     async fn run(&self, mut signals: StopSignals) -> Result<()> {
+        tokio::spawn(process::tell_systemd_when_ready(self.lifecycle.clone()));
         let stop = async {
             signals.next().await;
             tracing::info!("told to stop");

@@ -7,6 +7,7 @@ use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process,
 use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{self, SignalKind};
 
+use crate::lifecycle::{Lifecycle, State};
 use crate::log;
 
 /// Returns how many files the process may have open.
@@ -37,6 +38,14 @@ fn raise_open_file_limit() -> u64 {
 
 pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+/// So that `systemctl restart` returns only when it is safe to go on to the next node.
+pub async fn tell_systemd_when_ready(lifecycle: Lifecycle) {
+    lifecycle.until(State::is_ready).await;
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot tell systemd that this node is ready");
+    }
 }
 
 /// Ends as abruptly as in a power cut.

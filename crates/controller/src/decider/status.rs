@@ -59,6 +59,7 @@ impl Decider {
             }
         };
         let mut disks: Vec<_> = places_of(broker).map(disk_status).collect();
+        disks.retain(|disk| !is_retired(disk));
         disks.sort_by(|a, b| a.path.cmp(&b.path));
         BrokerStatus {
             id: broker.id,
@@ -185,4 +186,10 @@ impl Decider {
         let awaited = target.iter().filter(|member| member.standing != Standing::InSync);
         Some(awaited.map(hindrance).collect::<Option<Vec<_>>>()?.join("; "))
     }
+}
+
+/// Whether a disk is gone and nobody misses it: another took its place, or it was drained.
+fn is_retired(disk: &DiskStatus) -> bool {
+    let is_gone = matches!(disk.state, DiskState::Absent | DiskState::Failed);
+    disk.copies == 0 && (disk.state == DiskState::Replaced || (is_gone && disk.draining))
 }

@@ -28,6 +28,19 @@ fn a_failed_disks_copies_are_rebuilt_at_once_on_the_same_broker() {
 }
 
 #[test]
+fn a_failed_disk_is_reported_until_an_operator_drains_it() {
+    let mut world = World::with_brokers(3);
+    world.create_topic("scans", 20);
+    world.broker(A).disks[0].state = DiskState::Failed;
+    world.settle();
+
+    let failed = world.status().brokers.remove(0).disks.remove(0);
+    assert_eq!(failed.state, DiskState::Failed);
+    world.operate(Operation::Drain { broker: A, disk: Some(failed.id) }).unwrap();
+    assert_eq!(world.status().brokers[0].disks.len(), 1);
+}
+
+#[test]
 fn a_wiped_broker_is_refilled_and_its_old_disks_are_forgotten() {
     let mut world = World::with_brokers(3);
     world.create_topic("scans", 100);

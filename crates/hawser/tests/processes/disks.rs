@@ -48,7 +48,7 @@ fn a_broker_starts_without_an_unreadable_disk_and_takes_it_on_once_mended() -> R
     assert_eq!(disk_states(cluster.node(1)), ["failed", "open"]);
     client::write(cluster.bootstrap(), "parcel-17")?;
 
-    let open = ["disk", "open", "--http", &cluster.node(1).http, broken.to_str().unwrap()];
+    let open = ["disk", "open", "-b", cluster.bootstrap(), "--broker=1", broken.to_str().unwrap()];
     assert!(cluster.hawser(&open).is_err());
     fs::remove_file(&broken)?;
     cluster.hawser(&open)?;

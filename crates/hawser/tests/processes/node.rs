@@ -3,9 +3,10 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::net::TcpStream;
+use std::os::unix::net::UnixDatagram;
 
 use anyhow::Result;
-use hawser_harness::{Cluster, wait_until};
+use hawser_harness::{Cluster, PATIENCE, wait_until};
 use serde_json::json;
 
 use crate::{client, one_broker};
@@ -24,6 +25,22 @@ fn a_broker_that_is_not_ready_refuses_clients_but_answers_http() -> Result<()> {
     cluster.spawn(1001)?;
     cluster.wait_until_ready(1)?;
     assert_eq!(cluster.node(1).post("/admin", &json!("Barrier"))?, json!("Done"));
+    cluster.finish()
+}
+
+#[test]
+fn systemd_is_told_once_clients_can_connect() -> Result<()> {
+    let mut cluster = one_broker().start()?;
+    cluster.terminate(1)?;
+    let path = cluster.dir().join("notify");
+    let systemd = UnixDatagram::bind(&path)?;
+    systemd.set_read_timeout(Some(PATIENCE))?;
+    cluster.spawn_with(1, |command| _ = command.env("NOTIFY_SOCKET", &path))?;
+
+    let mut message = [0; 64];
+    let length = systemd.recv(&mut message)?;
+    assert_eq!(&message[..length], b"READY=1\n");
+    TcpStream::connect(cluster.bootstrap())?;
     cluster.finish()
 }
 
