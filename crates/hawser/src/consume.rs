@@ -17,7 +17,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 
 use self::aborted::Aborted;
-use self::format::Format;
+pub use self::format::Format;
 use crate::group::Group;
 use crate::remote::{self, Brokers, Isolation, Offsets, Position, Target};
 
@@ -157,10 +157,7 @@ impl<'a> Reader<'a> {
         let (records, wanted) = (batch.records()?, self.next[&index]..self.end(index));
         let records = records.iter().filter(|record| wanted.contains(&record.offset.to_wire()));
         for record in records.take(self.records_left as usize) {
-            match self.asked.target.json {
-                true => format::write_json(index, &record, text),
-                false => self.asked.format.write(index, &record, text),
-            }
+            self.asked.format.write(self.asked.target.json, index, &record, text);
             self.records_left -= 1;
             self.next.insert(index, record.offset.to_wire() + 1);
         }

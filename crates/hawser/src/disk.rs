@@ -1,6 +1,9 @@
-//! `hawser disk`: a running broker's disks.
+//! `hawser disk`: opens a disk on a running broker, or reads a stopped one's.
+
+mod dump;
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use hawser_node::api::{self, DiskToOpen};
@@ -13,6 +16,8 @@ use crate::remote::Target;
 pub enum Command {
     /// Add a disk to a running broker, or bring back one that failed and was mended or replaced
     Open(Open),
+    /// Show what a stopped broker's disk holds: its copies, their batches, or their records
+    Dump(dump::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -30,9 +35,10 @@ pub struct Open {
     path: PathBuf,
 }
 
-pub fn run(command: Command) -> Result<()> {
+pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Open(asked) => open(asked),
+        Command::Open(asked) => open(asked).map(|()| ExitCode::SUCCESS),
+        Command::Dump(asked) => dump::run(&asked),
     }
 }
 
@@ -42,9 +48,15 @@ fn open(Open { target, broker, http, path }: Open) -> Result<()> {
         Some(id) => target.http_address_of(BrokerId(id))?,
         None => http.expect("one of the two is required"),
     };
-    target.http(&address)?.post::<()>(api::DISKS, &DiskToOpen { path: path.clone() }).with_context(|| {
-        format!("cannot open {}, which must be mounted and belong to the broker's user", path.display())
-    })?;
+    target
+        .http(&address)?
+        .post::<()>(api::DISKS, &DiskToOpen { path: path.clone() })
+        .with_context(|| {
+            format!(
+                "cannot open {}, which must be mounted and belong to the broker's user",
+                path.display()
+            )
+        })?;
     target.print(&json!({ "opened": path }), |_| {
         let advice = "If it is not in the broker's `disks` setting, add it before the next start.";
         format!("Opened {}.\n{advice}", path.display())

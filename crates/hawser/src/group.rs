@@ -160,5 +160,5 @@ fn describe_reset(moved: &[Moved], only_planned: bool) -> String {
     });
     let verb = if only_planned { "Would move" } else { "Moved" };
     let table = show::table(["TOPIC", "PARTITION", "FROM", "TO"], rows);
-    format!("{table}{verb} {} offset(s).", moved.len())
+    format!("{table}{verb} {}.", show::count(moved.len(), "offset"))
 }

@@ -56,7 +56,7 @@ enum Command {
     Operate(operate::Command),
     /// Compare the committed contents of every copy
     Verify(verify::Arguments),
-    /// Open a disk on a running broker
+    /// Open a disk on a running broker, or dump a stopped one's
     #[command(subcommand)]
     Disk(disk::Command),
     /// Make a node's disks misbehave (needs testing.fault_injection = true)
@@ -89,7 +89,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Quota(arguments) => quota::run(arguments)?,
         Command::Operate(command) => operate::run(command)?,
         Command::Verify(arguments) => return verify::run(&arguments),
-        Command::Disk(command) => disk::run(command)?,
+        Command::Disk(command) => return disk::run(command),
         Command::Fault(arguments) => fault::run(arguments)?,
         Command::Completions { shell } => print_completions(shell)?,
     }

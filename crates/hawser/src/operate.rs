@@ -206,6 +206,8 @@ fn describe(plan: &Plan, only_planned: bool) -> String {
     text + &match plan.moves.len() {
         0 if !only_planned => "Done. No copy had to move.".to_owned(),
         0 => "No copy would move.".to_owned(),
-        count => format!("{verb} {count} partition(s), {} in all.", show::bytes(bytes)),
+        count => {
+            format!("{verb} {}, {} in all.", show::count(count, "partition"), show::bytes(bytes))
+        }
     }
 }

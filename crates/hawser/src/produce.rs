@@ -87,7 +87,7 @@ pub fn run(asked: &Arguments) -> Result<()> {
         }
     }
     if !asked.target.json {
-        println!("Wrote {written} record(s) to {}.", asked.topic);
+        println!("Wrote {} to {}.", show::count(written, "record"), asked.topic);
     }
     Ok(())
 }

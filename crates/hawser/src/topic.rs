@@ -3,6 +3,7 @@
 mod settings;
 
 use anyhow::{Result, anyhow, bail};
+use hawser_model::TopicId;
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::peer::admin::{Growth, Layout, NewTopic, Reply, Request};
 use serde::Serialize;
@@ -53,6 +54,7 @@ enum Command {
 #[derive(Serialize)]
 struct Listed<'a> {
     name: &'a str,
+    id: Option<TopicId>,
     partitions: usize,
     copies: usize,
 }
@@ -91,23 +93,35 @@ fn create(target: &Target, topic: NewTopic) -> Result<()> {
     let Reply::Created(results) = &reply else { bail!("unexpected answer: {reply:?}") };
     let created = results[0].as_ref().map_err(|it| anyhow!("{}", it.message))?;
     let (partitions, copies) = (created.partitions as usize, created.copies.into());
-    target.print(&Listed { name, partitions, copies }, |_| {
-        format!("Created {name}: {partitions} partition(s), {copies} copies of each.")
+    target.print(&Listed { name, id: created.id, partitions, copies }, |_| {
+        format!(
+            "Created {name}: {}, on {} each.",
+            show::count(partitions, "partition"),
+            show::count(copies, "broker")
+        )
     });
     Ok(())
 }
 
 fn list(target: &Target) -> Result<()> {
-    let metadata = target.metadata(&[])?;
+    let mut metadata = target.metadata(&[])?;
+    metadata.topics.sort_by(|a, b| a.name.cmp(&b.name));
     let topics = metadata.topics.iter().map(|topic| Listed {
         name: remote::name_of(topic),
+        id: Some(remote::id_of(topic)),
         partitions: topic.partitions.len(),
         copies: topic.partitions.iter().map(|it| it.replica_nodes.len()).min().unwrap_or(0),
     });
     target.print(&topics.collect::<Vec<_>>(), |topics| {
-        let row =
-            |it: &Listed| [it.name.to_owned(), it.partitions.to_string(), it.copies.to_string()];
-        show::table(["TOPIC", "PARTITIONS", "COPIES"], topics.iter().map(row))
+        let row = |it: &Listed| {
+            [
+                it.name.to_owned(),
+                it.partitions.to_string(),
+                it.copies.to_string(),
+                show::list(it.id),
+            ]
+        };
+        show::table(["TOPIC", "PARTITIONS", "COPIES", "ID"], topics.iter().map(row))
     });
     Ok(())
 }

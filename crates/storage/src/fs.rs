@@ -9,6 +9,7 @@
 mod aligned;
 mod faulty;
 mod memory;
+mod overlay;
 mod real;
 
 use std::io;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 pub use aligned::{AlignedBuffer, BLOCK_BYTES};
 pub use faulty::{Fault, FaultyFileSystem};
 pub use memory::{Image, MemoryFileSystem};
+pub use overlay::OverlayFileSystem;
 pub use real::RealFileSystem;
 
 /// One disk's folder. Running out of room is [`io::ErrorKind::StorageFull`].

@@ -46,7 +46,10 @@ impl FromStr for Format {
 }
 
 impl Format {
-    pub fn write(&self, partition: i32, record: &Record, out: &mut Vec<u8>) {
+    pub fn write(&self, as_json: bool, partition: i32, record: &Record, out: &mut Vec<u8>) {
+        if as_json {
+            return write_json(partition, record, out);
+        }
         for piece in &self.0 {
             match *piece {
                 Piece::Letter(letter) => out.extend(letter.encode_utf8(&mut [0; 4]).bytes()),
@@ -66,7 +69,7 @@ impl Format {
     }
 }
 
-pub fn write_json(partition: i32, record: &Record, out: &mut Vec<u8>) {
+fn write_json(partition: i32, record: &Record, out: &mut Vec<u8>) {
     let headers = record.headers().into_iter();
     let headers = headers.map(|(name, value)| json!([field(Some(name)), field(value)]));
     let line = json!({

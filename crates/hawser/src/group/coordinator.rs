@@ -59,7 +59,7 @@ impl Group<'_> {
 
     pub fn ensure_empty(&self, brokers: &mut Brokers) -> Result<()> {
         let count = self.membership(brokers)?.map_or(0, |it| it.members.len());
-        ensure!(count == 0, "group '{}' has {count} member(s); stop them first", self.0);
+        ensure!(count == 0, "group '{}' still has members; stop them first", self.0);
         Ok(())
     }
 

@@ -60,7 +60,10 @@ impl Report {
             [row.topic.clone(), row.partition.to_string(), committed, end, lag, reader]
         });
         let table = show::table(["TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "READ BY"], rows);
-        format!("{group}: {state}, {} member(s), {lag} behind\n\n{table}", members.len())
+        format!(
+            "{group}: {state}, {}, {lag} behind\n\n{table}",
+            show::count(members.len(), "member")
+        )
     }
 }
 

@@ -56,10 +56,10 @@ fn draw(bar: &ProgressBar, moves: &[&MoveStatus]) {
     bar.set_message(match slowest {
         None => "waiting for a turn or a place to move to; see `hawser status`".to_owned(),
         Some(slowest) => format!(
-            "{} of {} in {} move(s); {}: {}",
+            "{} of {} in {}; {}: {}",
             show::bytes(done),
             show::bytes(total),
-            moves.len(),
+            show::count(moves.len(), "move"),
             show::partition(&slowest.plan),
             show::pace(slowest),
         ),

@@ -1,13 +1,14 @@
-//! The everyday commands: `topic`, `produce`, `consume`, `group` and `status`.
+//! The everyday commands: `topic`, `produce`, `consume`, `group`, `quota` and `disk dump`.
 
 use std::io::{Seek, Write};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hawser_harness::{Cluster, run, wait_until};
 use serde_json::{Value, json};
 
-use crate::{client, complaint_of, hawser, one_broker};
+use crate::{client, complaint_of, contents, hawser, one_broker};
 
 /// `words` are split at spaces.
 fn command(cluster: &Cluster, words: &str) -> Command {
@@ -137,5 +138,53 @@ fn a_group_shows_its_lag_and_is_rewound_only_while_it_is_empty() -> Result<()> {
     say(&cluster, "group reset audit --to end --topic scans")?;
     say(&cluster, "group delete audit")?;
     assert!(complaint_of(&mut command(&cluster, "group describe audit")).contains("no group"));
+    cluster.finish()
+}
+
+#[test]
+fn a_quota_outlasts_a_restart_and_holds_from_the_first_request() -> Result<()> {
+    let mut cluster = one_broker().start()?;
+    say(&cluster, "topic create scans")?;
+    say(&cluster, "quota set --for-user * producer_byte_rate=500000")?;
+    assert!(complaint_of(&mut command(&cluster, "quota set --for-user * cpu=1")).contains("cpu"));
+    cluster.down()?;
+    cluster.up()?;
+
+    let began = Instant::now();
+    feed(&mut command(&cluster, "produce scans"), ("x".repeat(999) + "\n").repeat(1500))?;
+    assert!(began.elapsed() > Duration::from_secs(1));
+    assert_eq!(ask(&cluster, "quota unset --for-user *")?, json!([]));
+    cluster.finish()
+}
+
+#[test]
+fn a_dump_reads_a_crashed_disk_without_changing_it_and_steps_over_rot() -> Result<()> {
+    let cluster = one_broker().disks(1).start()?;
+    let disk = &cluster.node(1).disks[0];
+    let dump = |options: &[&str]| hawser().args(["disk", "dump"]).arg(disk).args(options).output();
+    say(&cluster, "topic create scans")?;
+    for line in ["first\n", "rotten\n", "last\n"] {
+        feed(&mut command(&cluster, "produce scans"), line)?;
+    }
+    assert!(String::from_utf8(dump(&[])?.stderr)?.contains("in use"));
+    cluster.kill(1)?;
+
+    let before = contents(disk);
+    let summary: Value = serde_json::from_slice(&dump(&["--check", "--json"])?.stdout)?;
+    assert_eq!(
+        (&summary["closed_cleanly"], &summary["copies"][0]["end"]),
+        (&json!(false), &json!(3))
+    );
+    let records = ["--copy", &summary["copies"][0]["copy"].to_string(), "--records=%v"];
+    assert_eq!(dump(&records)?.stdout, b"first\nrotten\nlast\n");
+    assert!(contents(disk) == before);
+
+    for (path, bytes) in before {
+        let at = bytes.windows(6).position(|window| window == b"rotten");
+        at.map(|at| std::fs::write(path, [&bytes[..at], b"R", &bytes[at + 1..]].concat()))
+            .transpose()?;
+    }
+    assert_eq!(dump(&["--check"])?.status.code(), Some(2));
+    assert_eq!(dump(&records)?.stdout, b"first\nlast\n");
     cluster.finish()
 }

@@ -1,0 +1,187 @@
+//! `hawser disk dump`: what a stopped broker's disk holds, down to its records.
+
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use hawser_model::{CopyId, DiskId, NodeId, Offset, TopicId};
+use hawser_protocol::batch::{Batch, Kind};
+use hawser_storage::{Inspection, RecoveredCopy};
+use indicatif::ProgressBar;
+use serde::Serialize;
+
+use crate::consume::Format;
+use crate::show;
+
+#[derive(clap::Args)]
+#[command(after_help = "It changes nothing. Exit code: 0 all that was read is whole, 2 it is not.")]
+pub struct Arguments {
+    /// The disk's folder
+    path: PathBuf,
+    /// Read every batch, in search of rot
+    #[arg(long, conflicts_with = "copy")]
+    check: bool,
+    /// List this copy's batches
+    #[arg(long)]
+    copy: Option<u64>,
+    #[arg(long, value_name = "OFFSET", requires = "copy", default_value_t = 0)]
+    from: u64,
+    /// Its records instead, as in `hawser consume --uncommitted`
+    #[arg(long, value_name = "FORMAT", requires = "copy")]
+    #[arg(num_args = 0..=1, default_missing_value = "%o%t%k%t%v")]
+    records: Option<Format>,
+    /// Print JSON, one value to a line
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Summary<'a> {
+    cluster: &'a str,
+    broker: NodeId,
+    disk: DiskId,
+    closed_cleanly: bool,
+    /// Damage to the journal has cost writes, and it is not known whose.
+    lossy: bool,
+    copies: Vec<Held>,
+}
+
+#[derive(Serialize)]
+struct Held {
+    copy: CopyId,
+    topic_id: TopicId,
+    partition: u32,
+    start: Offset,
+    /// As far as this disk was told. More may have been.
+    committed: Offset,
+    end: Offset,
+    bytes: u64,
+    missing: Vec<Range<Offset>>,
+    lost_tail: bool,
+}
+
+pub fn run(asked: &Arguments) -> Result<ExitCode> {
+    let disk = Inspection::of(&asked.path);
+    let disk = disk.with_context(|| format!("cannot read the disk {}", asked.path.display()))?;
+    let is_whole = match asked.copy.map(CopyId::new) {
+        None => summarise(&disk, asked)?,
+        Some(id) => {
+            let copy = disk.recovered.copies.iter().find(|held| held.copy == id);
+            list(&disk, copy.context("it has no such copy; leave out --copy to see them")?, asked)?
+        }
+    };
+    Ok(ExitCode::from(if is_whole { 0 } else { 2 }))
+}
+
+fn summarise(disk: &Inspection, asked: &Arguments) -> Result<bool> {
+    let Inspection { owner, recovered, .. } = disk;
+    let (bar, mut copies) = (ProgressBar::new(recovered.copies.len() as u64), Vec::new());
+    for held in bar.wrap_iter(recovered.copies.iter()) {
+        let &RecoveredCopy { copy, partition, start, committed, bytes, lost_tail, .. } = held;
+        let missing =
+            if asked.check { disk.read(held, start, |_| {})? } else { held.missing.clone() };
+        let end = held.uncommitted.last().map_or(committed, |batch| batch.header.end());
+        let (topic_id, partition) = (partition.topic, partition.index);
+        copies.push(Held {
+            copy,
+            topic_id,
+            partition,
+            start,
+            committed,
+            end,
+            bytes,
+            missing,
+            lost_tail,
+        });
+    }
+    bar.finish_and_clear();
+    let summary = Summary {
+        cluster: &owner.cluster,
+        broker: owner.node,
+        disk: recovered.disk,
+        closed_cleanly: recovered.closed_by.is_some(),
+        lossy: recovered.lossy,
+        copies,
+    };
+    let text = if asked.json { serde_json::to_string(&summary)? } else { describe(&summary) };
+    println!("{}", text.trim_end());
+    Ok(!summary.lossy && summary.copies.iter().all(|it| it.missing.is_empty() && !it.lost_tail))
+}
+
+fn describe(Summary { cluster, broker, disk, closed_cleanly, lossy, copies }: &Summary) -> String {
+    let state = match (lossy, closed_cleanly) {
+        (true, _) => "Its journal is DAMAGED, and its last writes are lost",
+        (false, true) => "It was closed cleanly",
+        (false, false) => "It was not closed cleanly",
+    };
+    let rows = copies.iter().map(|it| {
+        let tail = it.lost_tail.then(|| format!("{} on", it.end));
+        let missing = show::list(it.missing.iter().map(offsets).chain(tail));
+        let [start, committed, end] = [it.start, it.committed, it.end].map(|it| it.to_string());
+        let (topic, partition) = (it.topic_id.to_string(), it.partition.to_string());
+        [
+            it.copy.to_string(),
+            topic,
+            partition,
+            start,
+            committed,
+            end,
+            show::bytes(it.bytes),
+            missing,
+        ]
+    });
+    let headings =
+        ["COPY", "TOPIC ID", "PARTITION", "START", "COMMITTED", "END", "SIZE", "MISSING"];
+    let table = show::table(headings, rows);
+    format!("Disk {disk} of broker {broker} in cluster {cluster}. {state}.\n\n{table}")
+}
+
+fn list(disk: &Inspection, copy: &RecoveredCopy, asked: &Arguments) -> Result<bool> {
+    let (mut out, mut outcome) = (io::BufWriter::new(io::stdout().lock()), Ok(()));
+    let missing = disk.read(copy, Offset::new(asked.from), |batch| {
+        if outcome.is_ok() {
+            outcome = lines(batch, copy, asked).and_then(|text| Ok(out.write_all(&text)?));
+        }
+    })?;
+    outcome?;
+    out.flush()?;
+    missing.iter().for_each(|gap| eprintln!("missing or damaged: {}", offsets(gap)));
+    Ok(missing.is_empty())
+}
+
+fn lines(batch: &Batch, copy: &RecoveredCopy, asked: &Arguments) -> Result<Vec<u8>> {
+    let Some(format) = &asked.records else {
+        let line =
+            if asked.json { serde_json::to_string(&batch.header)? } else { describe_batch(batch) };
+        return Ok((line + "\n").into_bytes());
+    };
+    let (partition, mut text) = (copy.partition.index as i32, Vec::new());
+    if !matches!(batch.header.contents.kind, Kind::Marker { .. }) {
+        for record in batch.records()?.iter().filter(|record| record.offset.get() >= asked.from) {
+            format.write(asked.json, partition, &record, &mut text);
+        }
+    }
+    Ok(text)
+}
+
+fn describe_batch(batch: &Batch) -> String {
+    let (header, size) = (batch.header, show::bytes(batch.size() as u64));
+    let (range, date) = (offsets(&(header.base..header.end())), show::date(header.appended_at));
+    let mut line = format!("{range}  {date}  leader epoch {}, {size}", header.epoch);
+    if let Some(stamp) = header.contents.producer {
+        let sequence = show::list(stamp.sequence);
+        line += &format!(", producer {} epoch {} sequence {sequence}", stamp.id, stamp.epoch);
+    }
+    match header.contents.kind {
+        Kind::Plain => line,
+        Kind::Transactional => line + ", in a transaction",
+        Kind::Marker { outcome, .. } => line + &format!(", {outcome:?}").to_lowercase(),
+    }
+}
+
+/// The first and the last.
+fn offsets(range: &Range<Offset>) -> String {
+    format!("{}-{}", range.start, range.end.get() - 1)
+}
