@@ -70,7 +70,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     /// Returns once some of the next frame has come.
     pub async fn begun(&mut self) -> io::Result<()> {
         if self.unread.is_empty() {
-            socket::read_more(&mut self.socket, &mut self.unread, CHUNK_BYTES).await?;
+            socket::read_little(&mut self.socket, &mut self.unread).await?;
         }
         Ok(())
     }
@@ -78,7 +78,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     /// The next frame's key and client id, without waiting for the rest of it.
     pub async fn heading(&mut self) -> Result<(Option<ApiKey>, &[u8]), End> {
         while kafka::request_heading(&self.unread)?.is_none() {
-            socket::read_more(&mut self.socket, &mut self.unread, CHUNK_BYTES).await?;
+            socket::read_little(&mut self.socket, &mut self.unread).await?;
         }
         Ok(kafka::request_heading(&self.unread)?.expect("it has come"))
     }
