@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! It claims only what it has checked, by reading back as any client would. However it ends, short
-//! of being killed, it leaves no process and no file behind.
+//! It claims only what it has checked, by reading back as any client would. However it ends, it
+//! leaves no process and no file behind.
 
 mod fleet;
 mod reader;

@@ -109,6 +109,7 @@ pub fn go_programs() -> Result<PathBuf> {
 /// Installs everything.
 pub fn install() -> Result<()> {
     kcat()?;
+    require("chromium", "chromium")?;
     let parts = [java_programs, python_path, node_path, go_programs];
     std::thread::scope(|scope| {
         let threads = parts.map(|part| scope.spawn(part));

@@ -5,5 +5,6 @@ mod failover;
 mod healing;
 mod moves;
 mod quorum;
+mod timeline;
 mod topics;
 mod world;

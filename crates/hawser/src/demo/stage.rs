@@ -6,6 +6,9 @@
 
 use std::io::IsTerminal;
 use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -25,6 +28,8 @@ const PORTS: u16 = 27;
 const FIRST_PORT_TRIED: u16 = 9292;
 const SETTINGS: [&str; 3] =
     ["cluster=demo", "testing.fault_injection=true", "controller.leadership_return_delay=3s"];
+/// Waits on a pipe that only the demo holds open, and so cleans up even if the demo is killed.
+const SWEEP: &str = r#"read -r _; "$0" cluster down --kill --dir "$1"; rm -rf "$1""#;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Running out of this means stuck, and not slow.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -35,13 +40,14 @@ pub struct Stage {
     pub launch: Launch,
     pub target: Arc<Target>,
     pub pause: Duration,
-    _folder: TempDir,
+    sweeper: Child,
 }
 
 impl Stage {
     pub fn set_up(base_port: Option<u16>, pause: Duration) -> Result<Self> {
         let folder =
             TempDir::with_prefix("hawser-demo-").context("cannot make a temporary folder")?;
+        let (dir, sweeper) = (folder.path().to_owned(), start_sweeper(&folder.keep())?);
         let wishes = Wishes {
             brokers: Some(BROKERS),
             disks: Some(DISKS),
@@ -50,9 +56,9 @@ impl Stage {
             set: SETTINGS.iter().map(|it| it.parse().expect("it is well formed")).collect(),
             ..Wishes::default()
         };
-        let launch = Launch::new(lay_out(folder.path(), &wishes, None)?)?;
-        let (target, dir) = (Target::at(&launch.manifest.bootstrap), folder.path().to_owned());
-        let mut stage = Self { launch, target: Arc::new(target), pause, _folder: folder };
+        let launch = Launch::new(lay_out(&dir, &wishes, None)?)?;
+        let target = Arc::new(Target::at(&launch.manifest.bootstrap));
+        let mut stage = Self { launch, target, pause, sweeper };
         stage.launch.start(&dir)?;
         Ok(stage)
     }
@@ -117,7 +123,16 @@ impl Stage {
 impl Drop for Stage {
     fn drop(&mut self) {
         self.launch.abandon();
+        // Waiting closes its pipe.
+        let _ = self.sweeper.wait();
     }
+}
+
+fn start_sweeper(dir: &Path) -> Result<Child> {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", SWEEP]).arg(std::env::current_exe()?).arg(dir).process_group(0);
+    shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    shell.spawn().context("cannot run sh")
 }
 
 fn free_ports() -> Option<u16> {

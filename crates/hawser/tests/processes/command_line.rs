@@ -11,13 +11,13 @@ use serde_json::{Value, json};
 use crate::{client, complaint_of, contents, hawser, one_broker};
 
 /// `words` are split at spaces.
-fn command(cluster: &Cluster, words: &str) -> Command {
+pub fn command(cluster: &Cluster, words: &str) -> Command {
     let mut command = hawser();
     command.args(words.split(' ')).env("HAWSER_BOOTSTRAP", cluster.bootstrap());
     command
 }
 
-fn say(cluster: &Cluster, words: &str) -> Result<String> {
+pub fn say(cluster: &Cluster, words: &str) -> Result<String> {
     run(&mut command(cluster, words))
 }
 
@@ -25,14 +25,14 @@ fn ask(cluster: &Cluster, words: &str) -> Result<Value> {
     Ok(serde_json::from_str(&run(command(cluster, words).arg("--json"))?)?)
 }
 
-fn feed(command: &mut Command, input: impl AsRef<[u8]>) -> Result<String> {
+pub fn feed(command: &mut Command, input: impl AsRef<[u8]>) -> Result<String> {
     let mut file = tempfile::tempfile()?;
     file.write_all(input.as_ref())?;
     file.rewind()?;
     run(command.stdin(file))
 }
 
-fn numbers(range: std::ops::Range<u32>) -> String {
+pub fn numbers(range: std::ops::Range<u32>) -> String {
     range.map(|number| format!("{number}\n")).collect()
 }
 

@@ -1,13 +1,16 @@
 //! The binary as its users meet it: real processes, sockets, signals and folders.
 
+mod browser;
 mod client;
 mod command_line;
 mod connections;
+mod demo;
 mod disks;
 mod local_cluster;
 mod node;
 mod security;
 mod tls;
+mod watching;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,0 +1,59 @@
+//! What the log and the console say has happened.
+
+use hawser_controller::Settings;
+use hawser_protocol::peer::admin::{Operation, Request};
+
+use crate::world::*;
+
+fn timeline(world: &World) -> Vec<String> {
+    let process = world.controllers[&world.active().unwrap()].process.as_ref().unwrap();
+    let entries = process.controller.overview().unwrap().timeline;
+    entries.iter().map(|entry| format!("{} | {}", entry.title, entry.detail)).collect()
+}
+
+/// What is added to the timeline by an act, and by all that follows from it in five seconds.
+fn told_of(world: &mut World, act: impl FnOnce(&mut World)) -> Vec<String> {
+    world.run_for(seconds(5));
+    let before = timeline(world).len();
+    act(world);
+    world.run_for(seconds(5));
+    timeline(world).split_off(before)
+}
+
+#[test]
+fn a_dead_broker_is_one_line_that_says_why_and_what_came_of_it() {
+    let mut world = World::with_brokers(6);
+    world.create_topic("scans", 120);
+
+    let told = told_of(&mut world, |world| world.kill(A));
+    let outcome = "20 partitions changed leader; 60 copies fell out of sync";
+    assert_eq!(told, [format!("broker 1 is down | its process has ended; {outcome}")]);
+
+    let told = told_of(&mut world, |world| world.start(A));
+    assert!(told.len() <= 4, "{told:#?}");
+    assert!(told[0].starts_with("broker 1 started again"), "{told:#?}");
+    assert!(told.iter().any(|line| line.starts_with("60 copies caught up on broker 1")));
+    assert!(told.last().unwrap().starts_with("every partition has all its copies in sync"));
+}
+
+#[test]
+fn a_forecast_is_not_told_as_if_it_had_happened() {
+    let mut world = World::with_brokers(6);
+    world.create_topic("scans", 12);
+    let operations = vec![Operation::Drain { broker: A, disk: None }];
+    let forecast =
+        |world: &mut World| drop(world.ask(Request::Operate { operations, dry_run: true }));
+    assert_eq!(told_of(&mut world, forecast), [""; 0]);
+}
+
+#[test]
+fn the_timeline_outlives_the_controller_that_wrote_it() {
+    let mut world = World::new(0, 3, 3, Settings::default());
+    told_of(&mut world, |world| drop(world.paused.insert(A)));
+    let before = timeline(&world);
+    assert!(before.last().unwrap().starts_with("broker 1 is down | out of touch"), "{before:#?}");
+
+    let told = told_of(&mut world, |world| world.kill(world.active().unwrap()));
+    assert!(timeline(&world).starts_with(&before));
+    assert!(told[0].contains("is now active"), "{told:#?}");
+}

@@ -1,0 +1,128 @@
+//! What an operator can see: the console in a real browser, metrics, and health.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use anyhow::Result;
+use hawser_harness::{Builder, Cluster, Node, wait_until};
+use serde_json::{Value, json};
+
+use crate::browser::Browser;
+use crate::command_line::{command, feed, numbers, say};
+use crate::one_broker;
+
+/// Clients choose their groups' names, and both HTML and Prometheus's format must bear them.
+const GROUP: &str = r#"<i>"billing"\"#;
+
+/// Ten records, of which the group has read three. Only a death moves a leader.
+fn cluster_with_a_lagging_group(shape: Builder, assigned: &[u32]) -> Result<Cluster> {
+    let shape = shape.set("controller.broker_timeout", "1h").set("broker.follower_timeout", "1h");
+    let shape = shape.set("broker.disk_timeout", "1h").set("broker.coordinator.partitions", 1);
+    let cluster = shape.start()?;
+    let topic = json!({ "name": "scans", "layout": { "Assigned": [assigned] }, "settings": {} });
+    let creation = json!({ "CreateTopics": { "topics": [topic], "validate_only": false } });
+    cluster.node(1).post("/admin", &creation)?;
+    feed(&mut command(&cluster, "produce scans"), numbers(0..10))?;
+    say(&cluster, &format!("consume scans -n 3 --group {GROUP}"))?;
+    Ok(cluster)
+}
+
+#[test]
+fn the_console_shows_a_cluster_lose_a_broker_and_then_its_controller() -> Result<()> {
+    let mut browser = Browser::start()?;
+    let cluster =
+        cluster_with_a_lagging_group(Cluster::builder().brokers(4).controllers(1), &[4, 1, 2])?;
+    browser.open(&format!("http://{}/", cluster.node(1001).http))?;
+    browser.expect(".verdict", &["Healthy"])?;
+    browser.expect_count(".broker.good .disk.good", 8)?;
+    browser.expect_count(".chart:first-child path.line[d]", 1)?;
+
+    browser.open(&format!("http://{}/", cluster.node(1).http))?;
+    browser.click("nav [href='#/groups']")?;
+    browser.expect("[data-card=groups] tbody", &[&format!("{GROUP} scans no members 0 1 7 7")])?;
+    browser.click("nav [href='#/topics']")?;
+    browser.click("[data-card=topics] [href='#/topic/1/0']")?;
+    browser.expect("[data-card=partitions] td:nth-child(2)", &["broker 4"])?;
+
+    browser.click("nav [href='#/overview']")?;
+    cluster.kill(4)?;
+    browser.expect(".verdict", &["Degraded", "1 broker down"])?;
+    browser.expect(".broker.bad", &["Broker 4 down"])?;
+    browser.expect("[data-card=endangered]", &["scans-0", "2 of 3 in sync", "Broker 4 is down"])?;
+    browser.expect("[data-card=timeline]", &["Broker 4 is down", "changed leader"])?;
+
+    cluster.pause(3)?;
+    say(&cluster, "move scans 0 --to 3,1,2 --no-wait")?;
+    browser.expect("[data-card=moves]", &["scans-0", "broker 4 → 3"])?;
+    browser.expect_count(".routes path", 1)?;
+    cluster.resume(3)?;
+    browser.expect_count("[data-card=moves]", 0)?;
+    browser.click("[data-broker='4']")?;
+    browser.expect("main", &["Broker 4 Down", "its process has ended"])?;
+
+    cluster.kill(1001)?;
+    browser.expect(".alarm", &["No controller answers"])?;
+    cluster.kill(1)?;
+    browser.expect(".alarm", &["This node does not answer"])?;
+    assert_eq!(browser.crashes, [Value::Null; 0]);
+    cluster.finish()
+}
+
+#[test]
+fn lag_is_reported_by_the_groups_coordinator_whoever_leads_the_partition() -> Result<()> {
+    let cluster = cluster_with_a_lagging_group(Cluster::builder().controllers(1), &[1])?;
+    let labels = r#"{group="<i>\"billing\"\\",topic="scans"}"#;
+    let reports = |line: &str| {
+        let has_it = |node: &Node| node.metrics().is_ok_and(|it| it.0.lines().any(|it| it == line));
+        cluster.brokers().filter(|node| has_it(node)).count() == 1
+    };
+    wait_until("the lag", || reports(&format!("hawser_group_lag_records{labels} 7")))?;
+
+    cluster.kill(1)?;
+    let unmeasured = format!("hawser_group_partitions_unmeasured{labels} 1");
+    wait_until("the lag to be owned up as unknown", || reports(&unmeasured))?;
+    let leaderless =
+        || cluster.node(1001).metrics().ok()?.sum("hawser_cluster_partitions_leaderless");
+    wait_until("the controller to count it", || leaderless() == Some(1.0))?;
+    cluster.finish()
+}
+
+#[test]
+fn the_alerts_the_dashboard_and_the_guide_name_only_metrics_that_exist() -> Result<()> {
+    let cluster = cluster_with_a_lagging_group(one_broker(), &[1])?;
+    let mut missing = BTreeSet::new();
+    for file in ["deploy/alerts.yml", "deploy/dashboard.json", "docs/monitoring.md"] {
+        let text = fs::read_to_string(hawser_stock::root().join(file))?;
+        let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+        let is_metric = |word: &&str| word.starts_with("hawser_") || word.starts_with("process_");
+        let names: Vec<_> = words.filter(is_metric).map(str::to_owned).collect();
+        assert!(names.len() > 10, "{file} names hardly any metric");
+        missing.extend(names);
+    }
+    let scraped = wait_until("every metric to be seen", || {
+        for metrics in cluster.nodes().iter().filter_map(|node| node.metrics().ok()) {
+            missing.retain(|name| metrics.sum(name).is_none());
+        }
+        missing.is_empty()
+    });
+    assert!(scraped.is_ok(), "no node has {missing:?}");
+    cluster.finish()
+}
+
+#[test]
+fn health_and_metrics_answer_while_disks_are_being_recovered() -> Result<()> {
+    let mut cluster = one_broker().start()?;
+    cluster.down()?;
+    cluster.spawn_with(1, |command| _ = command.arg("--set=testing.memory_disks=1h"))?;
+    let node = cluster.node(1);
+    wait_until("its health", || node.get("/health").is_ok())?;
+
+    let health: Value = serde_json::from_str(&node.get("/health")?)?;
+    assert_eq!(health["broker"], "starting");
+    assert_eq!(health["disks"][0]["state"], "recovering");
+    assert!(!node.is_ready());
+    let online = || node.metrics().ok()?.sum("hawser_disk_online");
+    wait_until("its metrics", || online() == Some(0.0))?;
+    assert!(node.get("/")?.contains("<title>Hawser</title>"));
+    cluster.finish()
+}

@@ -1,0 +1,116 @@
+# Alert rules for Prometheus. Scrape every node, controllers too, as one job for each cluster.
+# A "page" needs somebody now. A "ticket" can wait for the morning: the cluster is coping.
+groups:
+  - name: hawser-availability
+    rules:
+      - alert: HawserPartitionsLeaderless
+        expr: max by (job) (hawser_cluster_partitions_leaderless) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} partitions can be neither read nor written"
+          action: "`hawser status` says which broker or disk each waits for."
+      - alert: HawserPartitionsUnwritable
+        expr: max by (job) (hawser_cluster_partitions_unwritable) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} partitions refuse writes, having too few copies in sync"
+          action: "`hawser status` says which broker or disk each waits for."
+      - alert: HawserNoActiveController
+        expr: sum by (job) (hawser_active_controller) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No controller is active, so nothing can fail over and no broker can start
+          action: Bring back most of the controllers. Their logs say what they wait for.
+      - alert: HawserNodeNotReady
+        expr: hawser_ready == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} runs, and is not ready"
+          action: GET /health on it shows how far each role and each disk has come.
+
+  - name: hawser-redundancy
+    rules:
+      - alert: HawserPartitionsEndangered
+        expr: max by (job) (hawser_cluster_partitions_endangered) > 0
+        for: 30m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} partitions are short of a copy, and some have been for half an hour"
+          action: Lost copies are rebuilt unasked. `hawser status` says what holds that up.
+      - alert: HawserBrokerDown
+        expr: max by (job) (hawser_cluster_brokers{state="down"}) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} brokers are down"
+          action: Start them again, or remove them if they are gone for good.
+      - alert: HawserControllerMissing
+        expr: max by (job) (hawser_cluster_controllers_missing) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} controllers are missing"
+          action: Start them again. If most are lost, nothing can fail over.
+      - alert: HawserDiskOffline
+        expr: hawser_disk_online == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.disk }} on {{ $labels.instance }} has failed, stalled or filled up"
+          action: The broker's log says which. Replace it, and run `hawser disk open`.
+      - alert: HawserMoveStalled
+        expr: max by (job) (hawser_cluster_moves_stalled) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} moves are making no progress"
+          action: "`hawser status` says why."
+
+  - name: hawser-capacity
+    rules:
+      - alert: HawserDiskFilling
+        expr: >
+          hawser_disk_free_bytes / hawser_disk_size_bytes < 0.25
+          and predict_linear(hawser_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.disk }} on {{ $labels.instance }} will be full within six hours"
+          action: Shorten retention, or add disks or brokers.
+      - alert: HawserCommitsSlow
+        expr: >
+          histogram_quantile(0.99,
+            sum by (job, le) (rate(hawser_commit_wait_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: One write in a hundred waits over {{ $value | humanizeDuration }}
+          action: Look for a disk that stands out in hawser_disk_sync_seconds_bucket.
+      - alert: HawserBrokerSaturated
+        expr: rate(hawser_broker_step_microseconds_total[5m]) / 1e6 > 0.8
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: The broker's thread on {{ $labels.instance }} is nearly always busy
+          action: Add brokers, or have producers send larger batches.
+      - alert: HawserConnectionsRefused
+        expr: rate(hawser_client_connections_refused_total[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is turning clients away"
+          action: Its log names the limit to raise.
+      - alert: HawserGroupFallingBehind
+        # By group and not by instance, so that it carries on when the coordinator changes.
+        expr: >
+          max by (job, group, topic) (hawser_group_lag_records) > 100000
+          and deriv(max by (job, group, topic) (hawser_group_lag_records)[15m:1m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.group }} is {{ $value | humanize }} records behind in {{ $labels.topic }}, and losing ground"
+          action: "`hawser group describe` shows which partitions, and who reads them."
