@@ -41,6 +41,10 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [How a broker's work is dealt to threads](threads.md)
 - [Large appends skip the journal](writing-once.md)
 
+## Seeing
+
+- [A console that asks only while somebody looks](console.md)
+
 ## Bugs, by what found them
 
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)
