@@ -5,6 +5,7 @@
 //! The checks never look inside a broker or a controller, and share none of their reasoning. They
 //! know only what an observer with a tap on every link and every disk could know.
 
+mod adoption;
 mod answers;
 pub mod audit;
 mod compaction;
@@ -18,7 +19,7 @@ mod transactions;
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{CopyId, DiskId, Map, PartitionId, ProducerId, Set};
+use hawser_model::{CopyId, DiskId, LeaderEpoch, Map, PartitionId, ProducerId, Set};
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
@@ -44,6 +45,8 @@ pub struct Checks {
     fates: Map<Fingerprint, history::Fate>,
     disks: Map<DiskId, disks::Shadow>,
     reaches: Map<CopyId, disks::Reach>,
+    /// The epoch in which each copy last asked to follow.
+    followed: Map<CopyId, LeaderEpoch>,
     producer_ids: Set<ProducerId>,
 }
 
@@ -67,6 +70,10 @@ impl Checks {
             }
             Message::ToController(FromBroker::Heartbeat(heartbeat)) => {
                 self.heartbeat_sent(heartbeat);
+                heartbeat.candidates.iter().for_each(|candidate| self.candidacy_sent(candidate));
+            }
+            Message::Pull(pull) => {
+                pull.updates.iter().for_each(|(copy, update)| self.update_sent(*copy, update));
             }
             Message::Feed(Feed::Reset(_)) => self.coverage.count("stream: session reset"),
             Message::Feed(Feed::Items { items, .. }) => {

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use hawser_model::metadata::Position;
-use hawser_model::{CopyId, DiskId, NodeId, Nonce, Offset, PartitionId};
+use hawser_model::{CopyId, DiskId, LeaderEpoch, NodeId, Nonce, Offset, PartitionId};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, ReadId, Recovered, RecoveredCopy, Ticket};
 
@@ -52,6 +52,7 @@ pub struct Reach {
     pub committed: Offset,
     /// The end of its durable log when that lacked none of its history.
     pub whole: Offset,
+    pub adopted: Option<LeaderEpoch>,
 }
 
 impl Shadow {
@@ -99,7 +100,11 @@ impl Checks {
 
     /// The end of what a copy's disk has reported durable.
     pub fn durable_end(&self, disk: DiskId, copy: CopyId) -> Option<Offset> {
-        Some(self.disks.get(&disk)?.durable.get(&copy)?.end())
+        self.durable_log(disk, copy).map(Log::end)
+    }
+
+    pub(super) fn durable_log(&self, disk: DiskId, copy: CopyId) -> Option<&Log> {
+        self.disks.get(&disk)?.durable.get(&copy)
     }
 
     /// What a broker may mean by an offset, likeliest first: the committed batch, those in its own
@@ -290,6 +295,7 @@ impl Checks {
             return;
         };
         let reach = self.reaches.entry(copy).or_default();
+        reach.adopted = reach.adopted.max(log.adopted);
         reach.committed = reach.committed.max(log.committed);
         if log.missing.iter().all(|gap| gap.is_empty() || gap.end <= given.start) {
             reach.whole = reach.whole.max(log.end());

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use hawser_model::{CopyId, Offset, PartitionId};
+use hawser_model::{CopyId, LeaderEpoch, Offset, PartitionId};
 use hawser_storage::{Change, RecoveredCopy};
 
 use super::Entry;
@@ -17,15 +17,16 @@ pub struct Log {
     pub partition: PartitionId,
     pub start: Offset,
     pub committed: Offset,
+    pub adopted: Option<LeaderEpoch>,
     pub uncommitted: VecDeque<Entry>,
     pub missing: Vec<Range<Offset>>,
 }
 
 impl Log {
     pub fn recovered(copy: &RecoveredCopy) -> Self {
-        let RecoveredCopy { partition, start, committed, .. } = *copy;
+        let RecoveredCopy { partition, start, committed, adopted, .. } = *copy;
         let uncommitted = copy.uncommitted.iter().map(Entry::of).collect();
-        Self { partition, start, committed, uncommitted, missing: copy.missing.clone() }
+        Self { partition, start, committed, adopted, uncommitted, missing: copy.missing.clone() }
     }
 
     pub fn end(&self) -> Offset {
@@ -80,8 +81,7 @@ pub fn copy_of(change: &Change) -> Option<CopyId> {
 pub fn apply(logs: &mut BTreeMap<CopyId, Log>, change: &Change) -> Vec<Entry> {
     let Some(copy) = copy_of(change) else { return Vec::new() };
     if let Change::Create { partition, .. } = *change {
-        let (start, committed, uncommitted, missing) = Default::default();
-        let earlier = logs.insert(copy, Log { partition, start, committed, uncommitted, missing });
+        let earlier = logs.insert(copy, Log::recovered(&RecoveredCopy::empty(copy, partition)));
         assert!(earlier.is_none(), "copy {copy} was created over {earlier:?}");
     }
     let log = logs.get_mut(&copy).unwrap_or_else(|| panic!("{change:?} is for no known copy"));
@@ -107,10 +107,8 @@ pub fn apply(logs: &mut BTreeMap<CopyId, Log>, change: &Change) -> Vec<Entry> {
         Change::Trim { start, .. } => log.trim(start),
         Change::Delete { .. } => drop(logs.remove(&copy)),
         Change::Forget { before, .. } => log.missing.push(log.start..before),
-        Change::Create { .. }
-        | Change::Adopt { .. }
-        | Change::Mark { .. }
-        | Change::Close { .. } => {}
+        Change::Adopt { epoch, .. } => log.adopted = Some(epoch),
+        Change::Create { .. } | Change::Mark { .. } | Change::Close { .. } => {}
     }
     Vec::new()
 }
