@@ -70,3 +70,6 @@ this. Nothing wrong is ever answered. Asking the followers afresh before a relea
   when the command was lost. Both left a partition rightly waiting.
 - Its bound on recovery was a flat 90 s. One seed was still backfilling steadily, in chunks of 286 bytes on a 36 ms
   disk. The bound now adds the time to copy what was written.
+
+One more was the checks' own. A broker was removed and, by a late registration, added again in the same change. It
+rightly exited, but the checks knew of removals only by comparing one state with the next.

@@ -83,7 +83,8 @@ One more took a reproduction to pin down. With two brokers killed 11 ms apart, a
 three partitions again. In 12 runs of 16 plain consumers, 8 got stuck. In each log that we read, the client's main
 thread fell silent for good just after it dropped a broker that had left the metadata with an
 `OffsetForLeaderEpoch` queued. Listing dead brokers for a while would avoid that, but would leave the request to
-time out, a minute by default, for every client. The worker now replaces a consumer whose main thread has stopped,
+time out, a minute by default, for every client. A later run under a debugger showed the two stacks of librdkafka's issue 5476:
+the main thread holds a partition's lock and wants the client's, and a broker's thread the reverse. The worker now replaces a consumer whose main thread has stopped,
 at the same offsets. A consumer that the brokers merely fail to serve still fails the run.
 
 ## Where the harness had no teeth

@@ -51,9 +51,11 @@ from 0. The numbers change with any commit that changes a run.
   disk to report its loss.
 - `trust-a-crashed-copy` took 1,014 seeds, since most disks were put back so far that the controller could tell. Half are
   now put back by under two seconds, often in a blackout.
-- **One bug is still missed.** Comparing copies by their last batch's epoch, and not by the epoch that they adopted,
-  survives 2,000 seeds. It seems to need an older disk on top of a particular run of elections. It is not in `planted/`.
-  The rule has a unit test, `an_old_batch_committed_in_a_new_epoch_outranks_a_later_uncommitted_one`.
+- **One bug was missed for long.** Comparing copies by their last batch's epoch, and not by the epoch that they adopted,
+  survived 2,000 seeds. To lose a record it seems to need an older disk on top of a particular run of elections. It is now
+  caught at the claim instead: a candidate must name the epoch that its disk records, and a follower may count only in one
+  that it does. `compare-without-adoption` and `commit-without-adoption` each fail within 30 seeds. A leader that ignored
+  what its followers say of adoption has not been planted, and these checks would not see it.
 
 ## Soaks
 

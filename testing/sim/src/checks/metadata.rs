@@ -84,6 +84,12 @@ impl Checks {
                 next.position = change.position;
                 self.advance(next);
                 change.records.iter().for_each(log);
+                // A broker that registers again within the same change is never seen to be gone.
+                for record in &change.records {
+                    if let Record::RemoveBroker(broker) = record {
+                        self.metadata.removed_brokers.push(*broker);
+                    }
+                }
             }
             after = index;
         }
