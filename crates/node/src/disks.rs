@@ -22,12 +22,14 @@ use crate::api::{DiskHealth, DiskPhase};
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::pace::SyncPace;
 use crate::{clock, threads};
 
 pub struct Disks {
     owner: Owner,
     options: Options,
     settings: Settings,
+    pace: SyncPace,
     folders: Arc<Folders>,
     events: Mailbox<Event>,
     metrics: Arc<Metrics>,
@@ -49,6 +51,7 @@ impl Disks {
     pub fn new(
         owner: Owner,
         config: &Config,
+        pace: SyncPace,
         folders: Arc<Folders>,
         events: Mailbox<Event>,
         metrics: Arc<Metrics>,
@@ -58,6 +61,7 @@ impl Disks {
             owner,
             options,
             settings,
+            pace,
             folders,
             events,
             metrics,
@@ -136,7 +140,9 @@ impl Disks {
     fn run_lane(&self, slot: DiskSlot, disk: &Disk, lane: Lane) {
         let mut completions = Vec::new();
         loop {
-            let worked = disk.work(lane, clock::now(), &mut completions);
+            let now = clock::now();
+            let worked = disk.work(lane, now, &mut completions);
+            let has_synced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
             for completion in &completions {
                 if let Completion::Failed { reason } = completion {
                     self.note_failure(slot, reason);
@@ -144,6 +150,9 @@ impl Disks {
             }
             let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
             self.events.send_all(completions.drain(..).map(event));
+            if has_synced {
+                self.pace.after_sync(now.instant);
+            }
             if !worked && !disk.wait(lane, clock::now()) {
                 return;
             }

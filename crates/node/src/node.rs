@@ -30,7 +30,7 @@ use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::pace::Pace;
+use crate::pace::{Pace, SyncPace};
 use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
 use crate::socket::Port;
@@ -194,12 +194,13 @@ impl<'a> Node<'a> {
             self.gate.clone(),
             metrics,
         )?;
+        let pace = Pace::new(&self.config.process);
         let broker = BrokerLoop {
-            pace: Pace::new(self.config.process.round_interval),
             answers: Outbox::new(Arc::clone(&clients)),
             questions: Questions::new(events.clone()),
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
-            disks: self.open_disks(&events)?,
+            disks: self.open_disks(&events, pace.of_syncs())?,
+            pace,
             peers: Arc::clone(&self.peers),
             gate: self.gate.clone(),
             ready: self.admit_when_ready(clients, port, open_files),
@@ -213,9 +214,14 @@ impl<'a> Node<'a> {
         Ok(shared)
     }
 
-    fn open_disks(&self, events: &Mailbox<hawser_broker::Event>) -> Result<Arc<Disks>> {
+    fn open_disks(
+        &self,
+        events: &Mailbox<hawser_broker::Event>,
+        pace: SyncPace,
+    ) -> Result<Arc<Disks>> {
         let (folders, metrics) = (Arc::clone(&self.folders), Arc::clone(&self.metrics));
-        let disks = Disks::new(self.owner.clone(), self.config, folders, events.clone(), metrics);
+        let disks =
+            Disks::new(self.owner.clone(), self.config, pace, folders, events.clone(), metrics);
         for path in self.config.disks.clone() {
             let (outcome, lifecycle) = (disks.open(&path)?, self.lifecycle.clone());
             tokio::spawn(async move {

@@ -45,7 +45,7 @@ pub type Micros = u64;
 const SECOND: Micros = 1_000_000;
 /// The default of librdkafka, for a batch and for a request.
 const MAX_REQUEST_BYTES: usize = 1_000_000;
-const CORES_PER_WORKER: usize = 4;
+const CORES_PER_WORKER: usize = 3;
 const METADATA_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Generator {

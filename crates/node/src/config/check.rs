@@ -95,6 +95,8 @@ fn limits(config: &Config) -> Checked {
     require(fits, "broker.backfill_chunk_bytes", "give at most \"64 MiB\"")?;
     let fits = config.process.network_threads <= MAX_NETWORK_THREADS;
     require(fits, "process.network_threads", "give at most 64")?;
+    let fits = config.process.sync_interval <= MAX_ROUND_INTERVAL;
+    require(fits, "process.sync_interval", "give at most \"20ms\"")?;
     let fits = config.process.round_interval <= MAX_ROUND_INTERVAL;
     require(fits, "process.round_interval", "give at most \"20ms\"")
 }

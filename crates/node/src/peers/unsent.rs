@@ -17,6 +17,8 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 /// Anything smaller is quicker to copy than to give to the kernel as a piece of its own.
 const SHARED_BYTES: usize = 16 << 10;
+/// Spares most frames from growing their buffer a field at a time.
+const USUAL_FRAME_BYTES: usize = 16 << 10;
 
 pub struct Unsent {
     pieces: VecDeque<Bytes>,
@@ -46,6 +48,7 @@ impl Unsent {
     }
 
     pub fn push(&mut self, message: Message, broadcasts: &Broadcasts) {
+        self.open.reserve(USUAL_FRAME_BYTES);
         let rest = match broadcasts.frame_of(&message) {
             Some(frame) => vec![frame],
             None => message.encode_head(&mut self.open),
