@@ -32,6 +32,8 @@ pub struct Load {
     pub readers_per_broker: u32,
     /// Stands for an application that does something between polls.
     pub poll_interval: Duration,
+    /// Without one, each fetch names all of a reader's partitions.
+    pub fetch_sessions: bool,
     /// Each producer writes evenly to this many neighbouring partitions.
     pub partitions_per_producer: u32,
     /// The n-th producer's rate goes as n to the minus this.
@@ -86,6 +88,7 @@ impl Load {
             producers,
             readers_per_broker: 4,
             poll_interval: Duration::from_millis(10),
+            fetch_sessions: true,
             partitions_per_producer: 1,
             zipf_exponent: 0.8,
             churn_per_second: 0.0,
@@ -102,6 +105,11 @@ impl Load {
         let shared =
             fleet.poll_interval * loads * self.readers_per_broker / fleet.readers_per_broker;
         Self { poll_interval: shared.max(self.poll_interval), ..self }
+    }
+
+    /// Readers that keep no session and fetch again at once, as librdkafka does.
+    pub fn with_eager_readers(self) -> Self {
+        Self { poll_interval: Duration::ZERO, fetch_sessions: false, ..self }
     }
 
     /// For a topic that is kept whole.

@@ -36,6 +36,9 @@ pub struct Speed {
     /// How many seconds of events the topic keeps.
     #[arg(long, default_value_t = traffic::SHORT_RETENTION.as_secs())]
     retention: u64,
+    /// Readers keep no fetch session and do not pause between fetches, as with librdkafka.
+    #[arg(long)]
+    eager_readers: bool,
     /// Scales the tidewater load, which has 150 brokers at full size.
     #[arg(long, default_value_t = 15)]
     tidewater_brokers: u16,
@@ -53,6 +56,7 @@ struct Series {
 impl Speed {
     pub fn run(&self, out: &Path) -> Result<()> {
         let load = self.load.load(self.tidewater_brokers);
+        let load = if self.eager_readers { load.with_eager_readers() } else { load };
         let mut all = Vec::new();
         for &system in (0..self.runs).flat_map(|_| &self.rig.systems) {
             let dir = self.rig.scratch()?;

@@ -20,7 +20,10 @@ use crate::admin::persist;
 use crate::wire::{Connection, ensure_success};
 
 const RETRY_BACKOFF: Duration = Duration::from_millis(100);
+/// How often a reader whose broker leads none of its share looks again.
+const IDLE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_WAIT: Duration = Duration::from_millis(500);
+const NO_SESSION: i32 = -1;
 const MAX_BYTES: i32 = 50 << 20;
 const PARTITION_MAX_BYTES: i32 = 4 << 20;
 
@@ -73,6 +76,7 @@ impl Reader {
         let offsets = led.map(|&it| (it, shared.readings[it as usize].lock().offset));
         let offsets = BTreeMap::from_iter(offsets);
         if offsets.is_empty() {
+            sleep(IDLE_INTERVAL);
             return Ok(Vec::new());
         }
         let request = self.session.request(shared, offsets);
@@ -110,7 +114,7 @@ impl Session {
             .with_min_bytes(1)
             .with_max_bytes(MAX_BYTES)
             .with_session_id(self.id)
-            .with_session_epoch(self.epoch)
+            .with_session_epoch(if shared.load.fetch_sessions { self.epoch } else { NO_SESSION })
             .with_topics(Vec::from_iter(Some(topic).filter(|it| !it.partitions.is_empty())))
     }
 }
