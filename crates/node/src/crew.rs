@@ -22,6 +22,7 @@ use tokio::runtime::Handle;
 
 use self::staffing::{Load, Staffing};
 use crate::metrics::Metrics;
+use crate::pace::Rest;
 use crate::threads;
 
 /// How often the threads' load is measured.
@@ -33,7 +34,7 @@ pub struct Crew {
     network: Vec<OnceLock<Handle>>,
     /// How many of them are at work.
     engaged: AtomicUsize,
-    round_interval: Duration,
+    rest: Rest,
 }
 
 /// Where a task runs.
@@ -46,14 +47,14 @@ pub enum Post {
 type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 impl Crew {
-    pub fn new(home: Handle, most_network_threads: usize, round_interval: Duration) -> Arc<Self> {
+    pub fn new(home: Handle, most_network_threads: usize, rest: Rest) -> Arc<Self> {
         let network = vec![OnceLock::new(); most_network_threads];
-        Arc::new(Self { home, network, engaged: AtomicUsize::new(0), round_interval })
+        Arc::new(Self { home, network, engaged: AtomicUsize::new(0), rest })
     }
 
     /// Everything runs on this one thread.
     pub fn of_one(thread: Handle) -> Arc<Self> {
-        Self::new(thread, 0, Duration::ZERO)
+        Self::new(thread, 0, Rest::default())
     }
 
     pub fn home(&self) -> &Handle {
@@ -79,7 +80,7 @@ impl Crew {
         let Post::Network(index) = post else { return &self.home };
         self.network[index].get_or_init(|| {
             let name = format!("network-{index}");
-            threads::spawn_resting_event_loop(&name, self.round_interval / 2)
+            threads::spawn_resting_event_loop(&name, self.rest.clone())
                 .expect("a node cannot run without its threads")
         })
     }

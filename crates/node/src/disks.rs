@@ -22,14 +22,14 @@ use crate::api::{DiskHealth, DiskPhase};
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::pace::SyncPace;
+use crate::pace::Rest;
 use crate::{clock, threads};
 
 pub struct Disks {
     owner: Owner,
     options: Options,
     settings: Settings,
-    pace: SyncPace,
+    between_syncs: Rest,
     folders: Arc<Folders>,
     events: Mailbox<Event>,
     metrics: Arc<Metrics>,
@@ -51,7 +51,7 @@ impl Disks {
     pub fn new(
         owner: Owner,
         config: &Config,
-        pace: SyncPace,
+        between_syncs: Rest,
         folders: Arc<Folders>,
         events: Mailbox<Event>,
         metrics: Arc<Metrics>,
@@ -61,7 +61,7 @@ impl Disks {
             owner,
             options,
             settings,
-            pace,
+            between_syncs,
             folders,
             events,
             metrics,
@@ -151,7 +151,7 @@ impl Disks {
             let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
             self.events.send_all(completions.drain(..).map(event));
             if has_synced {
-                self.pace.after_sync(now.instant);
+                self.between_syncs.after_round(now.instant);
             }
             if !worked && !disk.wait(lane, clock::now()) {
                 return;

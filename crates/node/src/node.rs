@@ -30,7 +30,7 @@ use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::pace::{Pace, SyncPace};
+use crate::pace::{Crowd, Pace, Rest};
 use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
 use crate::socket::Port;
@@ -76,6 +76,7 @@ struct Node<'a> {
 struct BrokerThreads {
     broker: Arc<Crew>,
     bulk: Handle,
+    crowd: Crowd,
 }
 
 impl<'a> Node<'a> {
@@ -194,13 +195,13 @@ impl<'a> Node<'a> {
             self.gate.clone(),
             metrics,
         )?;
-        let pace = Pace::new(&self.config.process);
+        let ProcessSettings { round_interval, sync_interval, .. } = self.config.process;
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
             questions: Questions::new(events.clone()),
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
-            disks: self.open_disks(&events, pace.of_syncs())?,
-            pace,
+            disks: self.open_disks(&events, threads.crowd.rest_of(sync_interval))?,
+            pace: Pace::new(threads.crowd.rest_of(round_interval)),
             peers: Arc::clone(&self.peers),
             gate: self.gate.clone(),
             ready: self.admit_when_ready(clients, port, open_files),
@@ -217,11 +218,17 @@ impl<'a> Node<'a> {
     fn open_disks(
         &self,
         events: &Mailbox<hawser_broker::Event>,
-        pace: SyncPace,
+        between_syncs: Rest,
     ) -> Result<Arc<Disks>> {
         let (folders, metrics) = (Arc::clone(&self.folders), Arc::clone(&self.metrics));
-        let disks =
-            Disks::new(self.owner.clone(), self.config, pace, folders, events.clone(), metrics);
+        let disks = Disks::new(
+            self.owner.clone(),
+            self.config,
+            between_syncs,
+            folders,
+            events.clone(),
+            metrics,
+        );
         for path in self.config.disks.clone() {
             let (outcome, lifecycle) = (disks.open(&path)?, self.lifecycle.clone());
             tokio::spawn(async move {
@@ -299,10 +306,13 @@ impl<'a> Node<'a> {
 
 impl BrokerThreads {
     fn start(settings: &ProcessSettings) -> Result<Self> {
-        let home = threads::spawn_event_loop("broker")?;
+        let (home, crowd) = (threads::spawn_event_loop("broker")?, Crowd::default());
+        // A write passes a network thread more often than it passes the state machine.
+        let rest = crowd.rest_of(settings.round_interval / 2);
         Ok(Self {
-            broker: Crew::new(home, settings.network_threads as usize, settings.round_interval),
+            broker: Crew::new(home, settings.network_threads as usize, rest),
             bulk: threads::spawn_event_loop("bulk")?,
+            crowd,
         })
     }
 }

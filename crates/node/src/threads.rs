@@ -1,12 +1,15 @@
 //! Named threads, with or without an event loop.
 
 use std::cell::Cell;
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use hawser_model::Instant;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::clock;
+use crate::pace::Rest;
 
 /// For threads of which a node may have dozens.
 const SMALL_STACK_BYTES: usize = 512 << 10;
@@ -28,13 +31,12 @@ pub fn spawn_event_loop(name: &str) -> Result<Handle> {
     run_apart(name, event_loop()?)
 }
 
-/// Like [`spawn_event_loop`], but it looks at its sockets at most once in `interval` unless it has
-/// work left. It sleeps outside the event loop, so what arrives meanwhile has nobody to wake.
-pub fn spawn_resting_event_loop(name: &str, interval: Duration) -> Result<Handle> {
-    thread_local!(static WOKEN: Cell<Instant> = Cell::new(Instant::now()));
+/// Like [`spawn_event_loop`], but it takes a rest whenever it has run out of work.
+pub fn spawn_resting_event_loop(name: &str, rest: Rest) -> Result<Handle> {
+    thread_local!(static WOKEN: Cell<Instant> = Cell::default());
     let mut builder = Builder::new_current_thread();
-    builder.on_thread_unpark(|| WOKEN.set(Instant::now()));
-    builder.on_thread_park(move || sleep(interval.saturating_sub(WOKEN.get().elapsed())));
+    builder.on_thread_unpark(|| WOKEN.set(clock::now().instant));
+    builder.on_thread_park(move || _ = rest.after_round(WOKEN.get()));
     run_apart(name, build(&mut builder)?)
 }
 

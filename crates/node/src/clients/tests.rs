@@ -37,7 +37,7 @@ impl Rig {
         let mut limits = ClientLimits::default();
         adjust(&mut limits);
         let (events, metrics) = (Mailbox::new(), Arc::new(Metrics::default()));
-        let crew = Crew::new(Handle::current(), 2, Duration::ZERO);
+        let crew = Crew::new(Handle::current(), 2, Default::default());
         let clients =
             Clients::new(limits, crew, events.clone(), None, None, Arc::clone(&metrics)).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
