@@ -211,7 +211,11 @@ impl<'a> Node<'a> {
         };
         let shared = (Arc::clone(&broker.questions), Arc::clone(&broker.disks));
         crew.home().spawn(broker.run(broker_config(self.config)));
-        crew.home().spawn(Arc::clone(crew).supervise(Arc::clone(&self.metrics)));
+        if self.config.testing.always_engage {
+            crew.engage(self.config.process.network_threads as usize);
+        } else {
+            crew.home().spawn(Arc::clone(crew).supervise(Arc::clone(&self.metrics)));
+        }
         Ok(shared)
     }
 
