@@ -19,13 +19,14 @@ use hawser_storage::{Change, Command};
 use crate::clock::Every;
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
+use crate::ration::Ration;
 use crate::{Broker, DiskSlot};
 
 /// How long the disk may go without knowing of the last commit of a burst.
 const NOTE_COMMITS_EVERY: Duration = Duration::from_secs(1);
 
-/// Copies with many producers tend to come due together. Saving them all in one step would stall it.
-const SAVED_BYTES_PER_TICK: usize = 2 << 20;
+/// Copies with many producers tend to come due together. This takes about a twentieth of the thread.
+const SAVED_BYTES_PER_TICK: usize = 512 << 10;
 
 pub struct Held {
     pub replica: Replica,
@@ -55,8 +56,7 @@ pub struct Copies {
     leaderless: BTreeSet<CopyId>,
     unnoted: Set<CopyId>,
     note_commits: Every,
-    /// In this tick.
-    saved_bytes: usize,
+    saving: Ration<SAVED_BYTES_PER_TICK>,
 }
 
 impl Copies {
@@ -203,7 +203,7 @@ impl Broker {
     }
 
     pub(crate) fn tick_copies(&mut self) {
-        self.copies.saved_bytes = 0;
+        self.copies.saving.tick();
         for copy in std::mem::take(&mut self.copies.watched) {
             self.copies.touch(copy);
         }
@@ -263,8 +263,8 @@ impl Broker {
 
         held.replica.note_start();
         let log = &mut held.replica.log;
-        if log.is_save_due() && self.copies.saved_bytes < SAVED_BYTES_PER_TICK {
-            self.copies.saved_bytes += log.save();
+        if log.is_save_due() && self.copies.saving.is_left() {
+            self.copies.saving.spend(log.save());
         }
         needs_watching |= log.is_save_due();
         self.disks.stage_changes_of(held.slot, copy, log);

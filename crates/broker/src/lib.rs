@@ -24,6 +24,7 @@ mod lag;
 mod lifecycle;
 mod lookup;
 mod metadata;
+mod ration;
 mod requests;
 mod stream;
 mod tail_budget;

@@ -18,6 +18,7 @@ use hawser_protocol::peer::survey::{Overview, PartitionView};
 
 use crate::decider::{Admission, Decider, Draft, News};
 use crate::feed::Feed;
+use crate::intake::{Ask, Intake};
 use crate::ledger::Ledger;
 use crate::quorum::Quorum;
 use crate::{Effect, Settings};
@@ -31,6 +32,7 @@ pub struct Active {
     since: Instant,
     decider: Decider,
     feed: Feed,
+    intake: Intake,
     /// Registrations that were accepted, and whose brokers have not been told yet.
     welcomes: BTreeMap<NodeId, Nonce>,
     /// The answers of this step, whose decisions have not been proposed yet.
@@ -74,6 +76,7 @@ impl Active {
             since,
             decider,
             feed: Feed::default(),
+            intake: Intake::default(),
             welcomes: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
@@ -91,14 +94,28 @@ impl Active {
         match message {
             FromBroker::Register(it) => self.register(now, from, &it, quorum.ledger(), out),
             FromBroker::Heartbeat(it) => self.heartbeat(now, from, &it, quorum.ledger(), out),
-            FromBroker::Ask { id, request } => {
-                let mut reply = self.decider.ask(now, id, request);
-                if let Reply::Status(status) = &mut reply {
-                    self.add_controllers(now, status, quorum);
-                }
-                self.decided.push(Answer { to: from, id, reply });
+            FromBroker::Ask { id, request } if Intake::concerns(&request) => {
+                self.intake.push(Ask { from, id, request });
+                self.let_in(now, quorum);
             }
+            FromBroker::Ask { id, request } => self.answer(now, Ask { from, id, request }, quorum),
         }
+    }
+
+    fn let_in(&mut self, now: Instant, quorum: &Quorum) {
+        while let Some(ask) = self.intake.next(now, |index| self.feed.have_most_applied(index)) {
+            let before = self.decider.pending_records();
+            self.answer(now, ask, quorum);
+            self.intake.note(now, self.decider.pending_records() - before, quorum.last().index + 1);
+        }
+    }
+
+    fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
+        let mut reply = self.decider.ask(now, id, request);
+        if let Reply::Status(status) = &mut reply {
+            self.add_controllers(now, status, quorum);
+        }
+        self.decided.push(Answer { to: from, id, reply });
     }
 
     fn add_controllers(&self, now: Instant, status: &mut Status, quorum: &Quorum) {
@@ -187,6 +204,7 @@ impl Active {
 
     /// Proposes all that was decided in this step as one entry.
     pub fn propose(&mut self, now: Now, quorum: &mut Quorum) {
+        self.let_in(now.instant, quorum);
         let decisions = self.decider.finish_step(now);
         if !decisions.is_empty() {
             quorum.propose(&decisions);

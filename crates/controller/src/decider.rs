@@ -153,6 +153,11 @@ impl Decider {
         reply
     }
 
+    /// Decided in this step.
+    pub fn pending_records(&self) -> usize {
+        self.draft.pending().len()
+    }
+
     fn serve(&mut self, request: Request) -> Reply {
         match request {
             Request::Barrier => Reply::Done,

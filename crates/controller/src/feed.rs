@@ -58,6 +58,11 @@ impl Feed {
         cursor.push(now, broker, ledger, &mut self.snapshot, out);
     }
 
+    pub fn have_most_applied(&self, index: u64) -> bool {
+        let behind = self.cursors.values().filter(|cursor| cursor.applied < Some(index));
+        2 * behind.count() < self.cursors.len()
+    }
+
     /// Stops pushing to a process that has died or been replaced.
     pub fn forget(&mut self, broker: NodeId) {
         self.cursors.remove(&broker);

@@ -12,6 +12,7 @@ mod active;
 mod controller;
 mod decider;
 mod feed;
+mod intake;
 mod ledger;
 mod notes;
 mod quorum;

@@ -33,6 +33,8 @@ const DELTAS_PER_FULL: usize = 2;
 /// How often, in one expiry period, the producers are searched for silent ones.
 const SWEEPS_PER_EXPIRY: u32 = 8;
 
+/// Once encoded.
+const USUAL_PRODUCER_BYTES: usize = 40;
 /// Looking at a producer takes about as long as encoding this many bytes of one.
 const SEARCH_COST_BYTES: usize = 4;
 
@@ -55,10 +57,10 @@ pub struct Ledger {
 
 /// A full state, or a delta: in a delta, `producers` and `aborted` add to what came before.
 #[derive(Serialize, Deserialize)]
-struct Saved {
+struct Saved<P> {
     version: u8,
     epochs: Epochs,
-    producers: Vec<Producer>,
+    producers: Vec<P>,
     open: Vec<(ProducerId, Offset)>,
     aborted: Vec<Aborted>,
     forgotten: Option<ProducerId>,
@@ -121,7 +123,7 @@ impl Ledger {
     /// have outgrown it. So saving costs in proportion to the changes.
     pub fn save(&mut self, since: Offset) -> SavedState {
         let changed = self.producers.take_changed();
-        let delta = self.encode(changed, self.transactions.aborted_from(since));
+        let delta = self.encode(changed.iter().collect(), self.transactions.aborted_from(since));
         if let Some(left) = self.delta_allowance.checked_sub(delta.len()) {
             self.delta_allowance = left;
             return SavedState::Delta(delta);
@@ -137,7 +139,7 @@ impl Ledger {
     }
 
     pub fn snapshot(&self) -> Bytes {
-        let all = self.producers.all().copied().collect();
+        let all = self.producers.all().collect();
         self.encode(all, self.transactions.aborted_from(Offset::ZERO))
     }
 
@@ -150,7 +152,7 @@ impl Ledger {
                 .producers
                 .all()
                 .filter(|it| it.latest_batch().is_none_or(|base| base >= offset));
-            self.encode(changed.copied().collect(), self.transactions.aborted_from(offset))
+            self.encode(changed.collect(), self.transactions.aborted_from(offset))
         })
     }
 
@@ -160,7 +162,8 @@ impl Ledger {
         self.absorb(changes, ProducerTable::replace)
     }
 
-    fn encode(&self, producers: Vec<Producer>, aborted: &[Aborted]) -> Bytes {
+    fn encode(&self, producers: Vec<&Producer>, aborted: &[Aborted]) -> Bytes {
+        let size = producers.len() * USUAL_PRODUCER_BYTES;
         let saved = Saved {
             version: FORMAT_VERSION,
             epochs: self.epochs.clone(),
@@ -171,7 +174,7 @@ impl Ledger {
             remembers_from: self.remembers_from,
             swept_at: self.swept_at,
         };
-        postcard::to_stdvec(&saved).expect("plain data encodes").into()
+        postcard::to_extend(&saved, Vec::with_capacity(size)).expect("plain data encodes").into()
     }
 
     /// From a full state and the deltas after it. `None` if one is not in a format that we know.
@@ -186,7 +189,7 @@ impl Ledger {
     }
 
     fn absorb(&mut self, part: &[u8], put: fn(&mut ProducerTable, Producer)) -> Option<()> {
-        let saved = postcard::from_bytes::<Saved>(part).ok();
+        let saved = postcard::from_bytes::<Saved<Producer>>(part).ok();
         let saved = saved.filter(|saved| saved.version == FORMAT_VERSION)?;
         self.epochs = saved.epochs;
         saved.producers.into_iter().for_each(|producer| put(&mut self.producers, producer));

@@ -17,18 +17,20 @@ use hawser_replication::{Exchange, News, Peer};
 
 use crate::Broker;
 use crate::copies::Copies;
+use crate::ration::Ration;
 
 /// A feed is sent once it is this large, so that the follower's disk can start on it.
 const FEED_BYTES: usize = 512 << 10;
 
 /// A broker that returns needs all its copies to jump. Serving them in one step would stall it.
-const JUMP_BYTES_PER_TICK: usize = 2 << 20;
+const JUMP_BYTES_PER_TICK: usize = 1 << 20;
+
+type Jumping = Ration<JUMP_BYTES_PER_TICK>;
 
 #[derive(Default)]
 pub struct Feeds {
     streams: BTreeMap<NodeId, Stream>,
-    /// What jumps have cost in this tick, as bytes encoded.
-    jump_bytes: usize,
+    jumping: Jumping,
 }
 
 /// A feed whose acknowledgement shows that the follower was still there after it was sent.
@@ -90,7 +92,7 @@ impl Feeds {
     }
 
     pub fn tick(&mut self, cluster: &Cluster, now: Instant) {
-        self.jump_bytes = 0;
+        self.jumping.tick();
         for (&node, stream) in &mut self.streams {
             stream.exchange.tick(super::is_up(cluster, node), now);
             for copy in stream.can_wait.drain(..) {
@@ -162,14 +164,14 @@ impl Stream {
         &mut self,
         copy: CopyId,
         copies: &mut Copies,
-        jump_bytes: &mut usize,
+        jumping: &mut Jumping,
     ) -> Option<(Item, usize)> {
         let subscriber = self.subscribers.get_mut(&copy)?;
         subscriber.is_due = false;
         let attempt = subscriber.attempt;
         let (leader, log) = copies.get_mut(subscriber.leader)?.replica.as_leader()?;
         // It may have fallen out of memory while it waited in another queue.
-        if *jump_bytes >= JUMP_BYTES_PER_TICK
+        if !jumping.is_left()
             && let Some((peer, news @ News::Jump)) = leader.news_for(log, copy)
         {
             self.offer(peer, news);
@@ -177,7 +179,7 @@ impl Stream {
         }
         let (step, size) = leader.feed(log, copy, FEED_BYTES)?;
         if matches!(step, Step::Jump { .. }) {
-            *jump_bytes += size + log.ledger().search_cost();
+            jumping.spend(size + log.ledger().search_cost());
         }
         if let Some((peer, news)) = leader.news_for(log, copy) {
             self.offer(peer, news);
@@ -188,14 +190,14 @@ impl Stream {
     fn next_feed(
         &mut self,
         copies: &mut Copies,
-        jump_bytes: &mut usize,
+        jumping: &mut Jumping,
         now: Instant,
     ) -> Option<Feed> {
         let (mut items, mut bytes) = (Vec::new(), 0);
         while bytes < FEED_BYTES
-            && let Some(copy) = self.next_due(*jump_bytes < JUMP_BYTES_PER_TICK)
+            && let Some(copy) = self.next_due(jumping.is_left())
         {
-            if let Some((item, size)) = self.item_for(copy, copies, jump_bytes) {
+            if let Some((item, size)) = self.item_for(copy, copies, jumping) {
                 items.push(item);
                 bytes += size;
                 self.in_flight_bytes += size;
@@ -300,10 +302,9 @@ impl Broker {
 
     pub(crate) fn send_feeds(&mut self) {
         let mut feeds = Vec::new();
-        let Feeds { streams, jump_bytes } = &mut self.feeds;
+        let Feeds { streams, jumping } = &mut self.feeds;
         for (&node, stream) in streams {
-            while let Some(feed) = stream.next_feed(&mut self.copies, jump_bytes, self.clock.now())
-            {
+            while let Some(feed) = stream.next_feed(&mut self.copies, jumping, self.clock.now()) {
                 feeds.push((node, feed));
             }
         }

@@ -90,8 +90,12 @@ impl Rig {
     pub fn ask(&mut self, request: Request) -> Reply {
         let id = AskId { boot: Nonce::default(), serial: self.steps };
         self.inbox.push(from_broker(self.observer(), FromBroker::Ask { id, request }));
-        self.step();
-        self.reply.take().expect("it is answered at once")
+        loop {
+            self.step();
+            if let Some(reply) = self.reply.take() {
+                return reply;
+            }
+        }
     }
 
     pub fn start_reporting(&mut self) {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use hawser_controller::Settings;
+use hawser_controller::{Event, Settings};
 use hawser_model::{NodeId, Nonce};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Alteration, Edit, Growth, Layout, Reply, Request};
-use hawser_protocol::peer::control::AskId;
+use hawser_protocol::peer::control::{AskId, FromBroker};
 
 use crate::world::*;
 
@@ -102,4 +103,22 @@ fn copies_go_to_different_racks_evenly_and_to_few_peers() {
         assert!((95..=105).contains(&world.copies_on(id)), "{id} has {}", world.copies_on(id));
         assert!((31..=36).contains(&world.leaders_on(id)), "{id} leads {}", world.leaders_on(id));
     }
+}
+
+#[test]
+fn large_topics_are_created_one_after_another_as_the_brokers_take_them_up() {
+    let mut world = World::with_brokers(3);
+    let active = world.active().unwrap();
+    for serial in 0..4 {
+        let id = AskId { boot: Nonce::default(), serial };
+        let request = creation(&format!("scans-{serial}"), counts(1000, 3));
+        let message = Message::ToController(FromBroker::Ask { id, request });
+        world.tell(active, Event::Message { from: A, message });
+    }
+    let created = |world: &World| world.cluster().partitions().count();
+
+    world.wait_for(seconds(1), |world| created(world) > 0).unwrap();
+    world.run_for(millis(20));
+    assert!(created(&world) < 4000);
+    world.wait_for(seconds(1), |world| created(world) == 4000).unwrap();
 }
