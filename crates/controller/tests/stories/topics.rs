@@ -115,10 +115,8 @@ fn large_topics_are_created_one_after_another_as_the_brokers_take_them_up() {
         let message = Message::ToController(FromBroker::Ask { id, request });
         world.tell(active, Event::Message { from: A, message });
     }
-    let created = |world: &World| world.cluster().partitions().count();
 
-    world.wait_for(seconds(1), |world| created(world) > 0).unwrap();
-    world.run_for(millis(20));
-    assert!(created(&world) < 4000);
-    world.wait_for(seconds(1), |world| created(world) == 4000).unwrap();
+    world.wait_for(seconds(1), |world| world.cluster().partitions().count() == 4000).unwrap();
+    let largest = world.history.values().map(|change| change.records.len()).max().unwrap();
+    assert!(largest < 2000, "{largest} records went out in one change");
 }
