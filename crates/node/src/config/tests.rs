@@ -107,7 +107,11 @@ fn the_document_gives_every_setting_and_its_true_default() {
 }
 
 #[test]
-fn the_documents_example_is_good() {
-    let example = DOCUMENT.split("```toml").nth(1).unwrap().split("```").next().unwrap();
-    example.parse::<Source>().unwrap().understand(Path::new("/")).unwrap();
+fn the_documents_examples_are_good() {
+    for document in [DOCUMENT, include_str!("../../../../docs/deploying.md")] {
+        for rest in document.split("```toml").skip(1) {
+            let example = rest.split("```").next().unwrap();
+            example.parse::<Source>().unwrap().understand(Path::new("/")).unwrap();
+        }
+    }
 }
