@@ -251,7 +251,8 @@ impl Quorum {
             return;
         }
         self.next_warning = now + WARNING_INTERVAL;
-        let (last, missing) = (self.last(), self.missing(now));
+        let last = self.last();
+        let missing: Vec<_> = self.missing(now).into_iter().map(NodeId::get).collect();
         match self.guard.proof(self.ledger.cluster.lineage()) {
             Some(proof) if proof.position > last => tracing::error!(
                 ?last, seen = ?proof.position, ?missing,

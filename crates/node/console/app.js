@@ -40,8 +40,8 @@ function place() {
 function draw() {
   const { name, numbers } = place();
   const body = state.cluster?.brokers ? PAGES[name].view(state, ...numbers) : waiting();
-  const isStale = state.silence || state.cluster?.stale_since;
-  const main = h("main", { class: isStale ? "stale" : "" }, body);
+  const age = state.silence ? "stale" : state.cluster?.stale_since && "half-stale";
+  const main = h("main", { class: age }, body);
   render(document.getElementById("app"), header(state, name), main);
   drawRoutes(state.cluster?.moves ?? []);
 }

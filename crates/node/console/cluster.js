@@ -15,6 +15,13 @@ const BROKER_STATES = {
   Stopping: { tone: "warn", words: "stopping" },
   Fenced: { tone: "bad", words: "down" },
 };
+const NO_CONTROLLER = {
+  tone: "bad",
+  title: "No active controller",
+  words: "Only the charts are live",
+};
+/** A shorter silence of the controllers is no news. */
+const ELECTION_MS = 2500;
 
 export const placeKey = ({ broker, disk }) => `${broker}/${disk}`;
 
@@ -25,8 +32,9 @@ export function digest({ overview, brokers: pulses, ...report }) {
   const brokers = status.brokers.map((broker) => digestBroker(broker, pulses[broker.id]));
   const disks = brokers.flatMap((broker) => broker.disks);
   const places = new Map(disks.map((disk) => [disk.key, disk]));
-  const cluster = { ...report, ...status, brokers, disks, places, topics, timeline };
-  return { ...cluster, verdict: judge(cluster) };
+  const stale_since = report.now - report.stale_since > ELECTION_MS ? report.stale_since : null;
+  const cluster = { ...report, ...status, brokers, disks, places, topics, timeline, stale_since };
+  return { ...cluster, verdict: stale_since ? NO_CONTROLLER : judge(cluster) };
 }
 
 function digestBroker(broker, pulse) {

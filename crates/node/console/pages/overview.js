@@ -11,7 +11,7 @@ import { moves } from "../parts/moves.js";
 import { groupTable } from "./groups.js";
 import { topicTable } from "./topics.js";
 
-const ROWS = 3;
+const ROWS = 4;
 const EVENTS = 20;
 const CHARTS = [
   {

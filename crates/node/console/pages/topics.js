@@ -16,7 +16,8 @@ export function view(state) {
 }
 
 export function topicTable(topics, isBrief) {
-  if (topics.length === 0) return empty("No topics.");
+  if (topics.length === 0)
+    return empty(isBrief ? "None yet. Try: hawser topic create scans" : "No topics.");
   const name = (topic) => h("a.name", { href: `#/topic/${topic.id}/0` }, topic.name);
   const health = ({ endangered }) =>
     endangered ? badge("warn", `${number(endangered)} endangered`) : badge("good", "in sync");

@@ -7,6 +7,8 @@ import { badge, bar, card } from "./common.js";
 
 const MOST_ROOMY_BROKERS = 12;
 const MOST_ROOMY_DISKS = 48;
+/** With no more than these, each disk gets a second line. */
+const MOST_SPACIOUS_DISKS = 12;
 const SHADINGS = {
   data: { label: "Data", figure: (disk) => disk.log_bytes, format: bytes },
   space: { label: "Space used", figure: (disk) => disk.used, format: percent, top: 1 },
@@ -39,7 +41,8 @@ export function map(state) {
     return h("button", { onclick, "aria-pressed": String(name === state.shading) }, label);
   };
   const aside = h("div.choices", Object.entries(SHADINGS).map(choice));
-  const layout = { class: isRoomy(cluster) ? "roomy" : "dense", style: sizes(cluster, racks) };
+  const room = cluster.disks.length <= MOST_SPACIOUS_DISKS ? "roomy spacious" : "roomy";
+  const layout = { class: isRoomy(cluster) ? room : "dense", style: sizes(cluster, racks) };
   return card(
     { title: "Brokers and disks", aside, name: "map" },
     h("div.map", layout, racks.map(rack), h("svg.routes")),
@@ -68,6 +71,7 @@ function brokerCard(broker, scale) {
       h("span.name", disk.name),
       h("span.gauge", { "data-place": disk.key }, bar(scale.share(disk), disk.tone)),
       h("span.figure", disk.tone === "good" ? scale.format(scale.figure(disk)) : disk.words),
+      h("span.facts", `${count(disk.copies, "copy", "copies")}${syncTime(disk)}`),
     );
   const state = badge(tone, draining && tone === "good" ? "draining" : words);
   return h(
@@ -103,10 +107,14 @@ function legend({ top, format }) {
   );
 }
 
-function describe({ name, words, draining, copies, log_bytes, used, sync_micros }) {
+function describe(disk) {
+  const { name, words, draining, copies, log_bytes, used } = disk;
   const facts = [count(copies, "copy", "copies"), bytes(log_bytes), `${percent(used)} used`];
-  const sync = sync_micros ? `, syncs in ${latency(sync_micros)}` : "";
-  return `${name}: ${words}${draining ? ", draining" : ""}\n${facts.join(", ")}${sync}`;
+  return `${name}: ${words}${draining ? ", draining" : ""}\n${facts.join(", ")}${syncTime(disk)}`;
+}
+
+function syncTime({ sync_micros }) {
+  return sync_micros ? `, syncs in ${latency(sync_micros)}` : "";
 }
 
 function percent(share) {
