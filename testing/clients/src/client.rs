@@ -55,7 +55,7 @@ impl Client {
         };
         let mut command = match self {
             Self::Java => tool("Client")?,
-            Self::Kcat => stock::kcat().map(|_| script("sh", "kcat", "client.sh"))?,
+            Self::Kcat => script("sh", "kcat", "client.sh"),
             Self::ConfluentKafka => script("python3", "python", "with_confluent_kafka.py"),
             Self::KafkaPython => script("python3", "python", "with_kafka_python.py"),
             Self::FranzGo => Command::new(stock::go_programs()?.join("franz")),
@@ -66,6 +66,7 @@ impl Client {
             Self::ConfluentKafka | Self::KafkaPython => {
                 command.env("PYTHONPATH", stock::python_path()?)
             }
+            Self::Kcat => command.envs(stock::kcat_environment()?),
             Self::KafkaJs => command.env("NODE_PATH", stock::node_path()?),
             _ => &mut command,
         };

@@ -1,7 +1,8 @@
 //! Installs the software that we did not write: Apache Kafka, its tools, and stock clients.
 //!
 //! Each function installs its part on first use and returns where it is. The versions are pinned
-//! by the manifests in `testing/clients`. All but Debian's packages go under `target/clients`.
+//! by the manifests in `testing/clients`. All goes under `target/clients`, but for the Debian
+//! packages that root installs.
 
 mod debian;
 mod once;
@@ -12,7 +13,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-pub use debian::require;
+pub use debian::{Environment, require};
 use once::install_once;
 
 /// The repository's root.
@@ -26,8 +27,17 @@ pub fn sources(language: &str) -> PathBuf {
 }
 
 pub fn kcat() -> Result<Command> {
-    require("kcat", "kcat")?;
-    Ok(Command::new("kcat"))
+    let mut kcat = Command::new("kcat");
+    kcat.envs(kcat_environment()?);
+    Ok(kcat)
+}
+
+pub fn kcat_environment() -> Result<Environment> {
+    debian::portable("kcat", "usr/bin")
+}
+
+pub fn chromium_environment() -> Result<Environment> {
+    debian::portable("chromium", "usr/lib/chromium")
 }
 
 /// A class path with all of Apache Kafka: broker, clients, tools and Streams.
@@ -109,7 +119,7 @@ pub fn go_programs() -> Result<PathBuf> {
 /// Installs everything.
 pub fn install() -> Result<()> {
     kcat()?;
-    require("chromium", "chromium")?;
+    chromium_environment()?;
     let parts = [java_programs, python_path, node_path, go_programs];
     std::thread::scope(|scope| {
         let threads = parts.map(|part| scope.spawn(part));

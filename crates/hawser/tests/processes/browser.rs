@@ -29,11 +29,11 @@ pub struct Browser {
 
 impl Browser {
     pub fn start() -> Result<Self> {
-        hawser_stock::require("chromium", "chromium")?;
         let (profile, mut shell) = (tempfile::tempdir()?, Command::new("sh"));
         shell.args(["-c", SHELL, "sh"]).args(FLAGS.split_whitespace());
         shell.arg(format!("--user-data-dir={}", profile.path().display()));
-        shell.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+        // Its sandbox refuses root, and needs root to install. It opens only our own pages.
+        shell.arg("--no-sandbox").envs(hawser_stock::chromium_environment()?);
         let mut process = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let (output, (sender, messages)) = (process.stdout.take().unwrap(), mpsc::channel());
         std::thread::spawn(move || {
