@@ -123,6 +123,8 @@ impl Walk {
         request: impl Fn(i16) -> C,
     ) -> Result<()> {
         let (key, versions) = SERVED.iter().find(|(key, _)| *key as i16 == C::KEY).unwrap();
+        // One older than the library's is rewritten as its successor before any right is looked at.
+        let oldest = oldest.max(key.valid_versions().min);
         for version in versions.clone().filter(|version| *version >= oldest) {
             let answer = self.truck.call(&request(version), version);
             let answer = answer.with_context(|| format!("{key:?} {version}"))?;
