@@ -73,3 +73,10 @@ this. Nothing wrong is ever answered. Asking the followers afresh before a relea
 
 One more was the checks' own. A broker was removed and, by a late registration, added again in the same change. It
 rightly exited, but the checks knew of removals only by comparing one state with the next.
+
+## A ledger trimmed further than its disk
+
+For half an hour, a leader put off trimming its disk until a follower had, but trimmed and saved its ledger at once.
+After a blackout it had records whose epochs it no longer knew, and took a follower that agreed with it for one in
+conflict. It would have forgotten their aborted transactions too. CI's 2,000 seeds missed it; the next 12,000 had it twice.
+Test: `a_leader_remembers_the_epochs_of_all_that_its_disk_still_has`.

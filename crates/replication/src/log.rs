@@ -365,11 +365,6 @@ impl Log {
         }
         self.start = start;
         self.gaps.remove(Offset::ZERO..start);
-        self.ledger.trim(start);
-        self.epochs.0.retain(|run| self.ledger.epochs.0.first() <= Some(run));
-        if self.last_save.0 < start {
-            self.save();
-        }
     }
 
     /// Frees the memory of the committed batches before `offset`.
@@ -391,14 +386,21 @@ impl Log {
         }
     }
 
-    /// Lets the disk free what has been trimmed, as far as `limit`.
+    /// Lets the disk free what has been trimmed, as far as `limit`. The ledger forgets no more
+    /// than that, since a restart brings back the rest.
     pub(crate) fn note_start(&mut self, limit: Offset) {
         let start = self.start.min(limit);
-        if start > self.noted_start {
-            self.noted_start = start;
-            self.note_commit();
-            self.changes.push(Change::Trim { copy: self.copy, start });
+        if start <= self.noted_start {
+            return;
         }
+        self.noted_start = start;
+        self.ledger.trim(start);
+        self.epochs.0.retain(|run| self.ledger.epochs.0.first() <= Some(run));
+        if self.last_save.0 < start {
+            self.save();
+        }
+        self.note_commit();
+        self.changes.push(Change::Trim { copy: self.copy, start });
     }
 
     /// Moves the queued changes into the write that will have `ticket`. False if there were none.

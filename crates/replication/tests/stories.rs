@@ -297,6 +297,19 @@ fn a_copy_keeps_committed_records_that_its_leader_lacks() {
 }
 
 #[test]
+fn a_leader_remembers_the_epochs_of_all_that_its_disk_still_has() {
+    let mut trio = Trio::led_by_a();
+    trio.commit(scan(0));
+    trio.elect(B);
+    trio.commit(scan(1));
+
+    trio.copies[B].log.trim(at(2));
+    trio.copies[B].note_start();
+
+    assert!(trio.log(B).ledger().epochs.at(at(0)).is_some(), "no follower has trimmed yet");
+}
+
+#[test]
 fn a_copy_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone() {
     let mut trio = Trio::led_by_a();
     trio.set_standing(C, Standing::Behind);
