@@ -49,7 +49,7 @@ fn a_forecast_is_not_told_as_if_it_had_happened() {
 #[test]
 fn the_timeline_outlives_the_controller_that_wrote_it() {
     let mut world = World::new(0, 3, 3, Settings::default());
-    told_of(&mut world, |world| drop(world.paused.insert(A)));
+    told_of(&mut world, |world| _ = world.paused.insert(A));
     let before = timeline(&world);
     assert!(before.last().unwrap().starts_with("broker 1 is down | out of touch"), "{before:#?}");
 
