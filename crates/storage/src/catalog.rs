@@ -9,6 +9,8 @@
 mod history;
 mod log;
 mod saved;
+mod shelf;
+mod survey;
 mod uncommitted;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,17 +19,20 @@ use hawser_model::metadata::Witness;
 use hawser_model::{CopyId, Incarnation};
 use serde::{Deserialize, Serialize};
 
-pub use self::log::{Location, Log};
+pub use self::log::{Location, Log, Unwritten};
 pub use self::saved::{Saved, StateFile};
+pub use self::shelf::{Generation, Shelf, Volume};
+pub use self::survey::{Survey, Tenancy};
 pub use self::uncommitted::Body;
 use crate::journal::Place;
 use crate::name::Name;
-use crate::record::{Entry, Life, Record};
+use crate::record::{Entry, Life, LogEntry, Record};
+use crate::segment::{Pointer, Spot};
 
 #[derive(Serialize, Deserialize)]
 pub struct Catalog {
-    /// Where the next round goes.
-    pub journal: Place,
+    journal: Place,
+    pub shelf: Shelf,
     /// Counts the broker's writes.
     pub position: u64,
     pub witness: Option<Witness>,
@@ -61,6 +66,7 @@ impl Catalog {
     pub fn new(journal: Place) -> Self {
         Self {
             journal,
+            shelf: Shelf::default(),
             position: 0,
             witness: None,
             closed_by: None,
@@ -81,6 +87,18 @@ impl Catalog {
         self.unflushed = self.logs.keys().copied().collect();
         self.changed = self.unflushed.clone();
         self
+    }
+
+    /// Where the next round goes.
+    pub fn journal(&self) -> Place {
+        self.journal
+    }
+
+    pub fn advance(&mut self, place: Place) {
+        if place.file != self.journal.file {
+            self.shelf.add(self.journal.file);
+        }
+        self.journal = place;
     }
 
     pub fn logs(&self) -> &BTreeMap<CopyId, Log> {
@@ -135,7 +153,18 @@ impl Catalog {
             }
             Entry::Delete(copy) => self.delete(copy),
             Entry::Log(copy, entry) => {
-                let applied = self.update(copy, |log| log.apply(entry, record.payload));
+                let spot = record.journaled.map(|it| Spot {
+                    volume: self.shelf.current(),
+                    pointer: Pointer { journal: self.journal.file.id, position: it.position },
+                    checksum: it.checksum,
+                });
+                let position = self.position;
+                let applied = self.update(copy, |log| {
+                    if matches!(entry, LogEntry::Forget(_)) {
+                        log.marked_at = position;
+                    }
+                    log.apply(entry, record.payload, spot)
+                });
                 let applied = applied.unwrap_or_else(|| Err("precedes its creation".into()));
                 applied.map_err(|reason| Illegal { copy, reason })?;
             }
@@ -148,11 +177,12 @@ impl Catalog {
                     self.garbage.extend(segment.names(life.copy));
                 }
             }
-            Entry::Rewritten(edition, segment) => {
+            Entry::Rewritten(edition, segment, range) => {
                 let copy = edition.life.copy;
-                if self.logs.get(&copy).is_some_and(|log| log.edition() == edition) {
-                    self.update(copy, |log| log.store(segment, segment.range()));
-                } else {
+                let log = self.logs.get(&copy);
+                if log.is_some_and(|log| log.edition() == edition) {
+                    self.update(copy, |log| log.store(segment, range));
+                } else if log.is_none_or(|log| !log.history.segments().contains_key(&segment.id)) {
                     self.garbage.extend(segment.names(copy));
                 }
             }

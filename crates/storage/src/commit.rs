@@ -7,14 +7,18 @@
 //! journal file, for room, or for upkeep to work off its backlog if the write would add to it.
 
 mod bypass;
+mod strain;
 
 use std::collections::VecDeque;
 use std::io;
 use std::mem::take;
 
+use hawser_model::Instant;
+
 use self::bypass::Bypass;
+use self::strain::Strain;
 use crate::catalog::Catalog;
-use crate::fs::{BLOCK_BYTES, is_full};
+use crate::fs::{Access, BLOCK_BYTES, is_full};
 use crate::journal::{ROUND_HEADER_BYTES, RoundWriter};
 use crate::record::Record;
 use crate::shared::{Purpose, Request, Shared};
@@ -28,6 +32,7 @@ const USUAL_BYPASS_BYTES: u64 = 16 << 20;
 pub struct Committer {
     writer: RoundWriter,
     bypass: Bypass,
+    strain: Strain,
     /// Writes that the bypass has not seen yet.
     arrived: VecDeque<(Ticket, Vec<Record>)>,
     /// Ready for a round. Notes come before writes.
@@ -39,21 +44,34 @@ impl Committer {
         Self {
             writer,
             bypass: Bypass::default(),
+            strain: Strain::default(),
             arrived: VecDeque::new(),
             waiting: VecDeque::new(),
         }
     }
 
-    pub fn work(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<bool> {
+    pub fn work(
+        &mut self,
+        shared: &Shared,
+        now: Instant,
+        out: &mut Vec<Completion>,
+    ) -> io::Result<bool> {
+        if self.strain.is_felt(now, shared.options.strain) {
+            shared.inbox.lock().journal.was_strained = true;
+        }
         let reported = self.collect(shared, out);
         let reported = self.divert(shared)? || reported;
         if self.waiting.is_empty() {
             return Ok(reported);
         }
+        let has_writes = self.notes_waiting() < self.waiting.len();
         let (advanced, is_starved) = match self.advance(shared, out) {
             Err(error) if is_full(&error) => (false, true),
             advanced => (advanced?, false),
         };
+        if advanced && has_writes {
+            self.strain.note_round(now);
+        }
         let status = &mut shared.inbox.lock().journal;
         status.is_starved |= is_starved;
         status.is_blocked = !advanced;
@@ -80,10 +98,12 @@ impl Committer {
     /// Passes some of the writes that have arrived through the bypass. False if there were none.
     fn divert(&mut self, shared: &Shared) -> io::Result<bool> {
         let (has_room, has_arrivals) = (!shared.inbox.lock().is_full, !self.arrived.is_empty());
+        // A deferring disk writes everything once anyway, and with one sync.
+        let may_bypass = has_room && !shared.pool.lock().is_deferring;
         while self.bypass.unsynced_bytes < USUAL_BYPASS_BYTES
             && let Some((ticket, records)) = self.arrived.pop_front()
         {
-            let records = self.bypass.divert(shared, records, has_room)?;
+            let records = self.bypass.divert(shared, records, may_bypass)?;
             self.waiting.push_back(Request::new(records, Purpose::Write(ticket)));
         }
         self.bypass.sync(shared)?;
@@ -127,9 +147,12 @@ impl Committer {
         let next = shared.pool.lock().offer(round_bytes.next_multiple_of(BLOCK_BYTES as u64));
         shared.wake(Lane::Upkeep);
         let Some(next) = next else { return Ok(false) };
-        let continued = self.writer.continue_in(&shared.folder, next);
+        // What stays in the journal will be read from it, most likely soon.
+        let is_cached = shared.pool.lock().is_deferring && !shared.options.skip_page_cache;
+        let access = if is_cached { Access::Buffered } else { Access::Direct };
+        let continued = self.writer.continue_in(&shared.folder, next, access);
         continued.inspect_err(|_| shared.pool.lock().take_back())?;
-        shared.catalog.lock().journal = self.writer.place();
+        shared.catalog.lock().advance(self.writer.place());
         Ok(true)
     }
 
@@ -137,9 +160,11 @@ impl Committer {
     fn finish(&mut self, shared: &Shared, count: usize, out: &mut Vec<Completion>) {
         let mut outcome = Outcome::default();
         let mut catalog = shared.catalog.lock();
-        catalog.journal = self.writer.place();
+        catalog.advance(self.writer.place());
+        let mut payloads = self.writer.payloads().iter().copied();
         for request in self.waiting.drain(..count) {
             for record in request.records {
+                let record = Record { journaled: payloads.next(), ..record };
                 catalog.apply(record).unwrap_or_else(|illegal| panic!("{illegal}"));
             }
             outcome.note(request.purpose, &catalog, out);
@@ -165,6 +190,7 @@ impl Committer {
 #[derive(Default)]
 struct Outcome {
     ticket: Option<Ticket>,
+    notes: usize,
     has_stored: bool,
     needs_seal: bool,
 }
@@ -172,6 +198,7 @@ struct Outcome {
 impl Outcome {
     fn note(&mut self, purpose: Purpose, catalog: &Catalog, out: &mut Vec<Completion>) {
         self.needs_seal |= !matches!(purpose, Purpose::Seal);
+        self.notes += usize::from(!matches!(purpose, Purpose::Write(_)));
         match purpose {
             Purpose::Write(ticket) => self.ticket = Some(ticket),
             Purpose::Fill(copy, range) => {
@@ -183,6 +210,7 @@ impl Outcome {
                     missing.into_iter().flatten().map(|range| Completion::Damaged { copy, range }),
                 );
             }
+            Purpose::Sorting => self.has_stored = true,
             Purpose::Compaction(copy, done @ Some(_)) => {
                 out.push(Completion::Compacted { copy, done })
             }
@@ -194,10 +222,11 @@ impl Outcome {
     fn tell_upkeep(&self, shared: &Shared) -> bool {
         let mut inbox = shared.inbox.lock();
         inbox.journal.needs_seal = self.needs_seal;
+        inbox.unapplied_notes -= self.notes;
         if self.has_stored {
             inbox.growing.clear();
         }
         while inbox.releases.pop_front_if(|(ticket, ..)| Some(*ticket) <= self.ticket).is_some() {}
-        !inbox.fills.is_empty() || !inbox.compactions.is_empty()
+        self.has_stored || !inbox.fills.is_empty() || !inbox.compactions.is_empty()
     }
 }

@@ -110,7 +110,7 @@ impl Disk {
         }
         let earlier = out.len();
         let worked = match lane {
-            Lane::Journal => self.committer.lock().work(&self.shared, out),
+            Lane::Journal => self.committer.lock().work(&self.shared, now.instant, out),
             Lane::Upkeep => self.upkeep.lock().work(&self.shared, now, out),
             Lane::Reads => self.reader.lock().work(&self.shared, out),
         };

@@ -69,11 +69,19 @@ pub trait File: Send + Sync {
 
     fn resize(&self, size: u64) -> io::Result<()>;
 
+    /// Grows the file to this size, and sets the room aside if the file system can.
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.resize(size)
+    }
+
     /// Makes the file's bytes and size durable, but not its name.
     fn sync(&self) -> io::Result<()>;
 
     /// Hints that these bytes should start on their way to the device, and need not stay cached.
     fn release(&self, _range: Range<u64>) {}
+
+    /// Hints that these bytes are about to be read.
+    fn prefetch(&self, _range: Range<u64>) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,7 +15,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::pool::Pool;
+pub use self::pool::{FILES_WHEN_GROWN, Pool};
 pub use self::replay::{Ending, Replay};
 pub use self::round::{ROUND_HEADER_BYTES, RoundWriter};
 use crate::checksum::SEAL_BYTES;
@@ -33,6 +33,15 @@ const FILE_HEADER_BYTES: usize = SEAL_BYTES + size_of::<u64>();
 pub struct JournalFile {
     pub id: FileId,
     pub bytes: u64,
+}
+
+/// How a new file gets its blocks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Blocks {
+    /// Each is written once, so that no later sync has to wait for the file system's own journal.
+    Written,
+    /// For a file that may be filled only once, where that would be writing twice.
+    Reserved,
 }
 
 /// Where a round goes, and its number.
@@ -63,11 +72,10 @@ impl JournalFile {
         Name::Journal(self.id)
     }
 
-    /// Writes every block once, so that no later sync has to wait for the file system's own journal.
-    pub fn create(folder: &Folder, bytes: u64) -> io::Result<Self> {
+    pub fn create(folder: &Folder, bytes: u64, blocks: Blocks) -> io::Result<Self> {
         let new = Self { id: folder.new_file_id(), bytes: bytes.next_multiple_of(BLOCK) };
         let file = folder.create(new.name(), Access::Direct)?;
-        if let Err(error) = new.fill(folder, &*file) {
+        if let Err(error) = new.fill(folder, &*file, blocks) {
             folder.remove(new.name())?;
             return Err(error);
         }
@@ -75,10 +83,12 @@ impl JournalFile {
         Ok(new)
     }
 
-    fn fill(self, folder: &Folder, file: &dyn File) -> io::Result<()> {
+    fn fill(self, folder: &Folder, file: &dyn File, blocks: Blocks) -> io::Result<()> {
         const STEP_BYTES: u64 = 256 << 10;
         let mut buffer = AlignedBuffer::default();
-        for position in (BLOCK..self.bytes).step_by(STEP_BYTES as usize) {
+        let written_bytes = if blocks == Blocks::Written { self.bytes } else { 0 };
+        file.allocate(self.bytes)?;
+        for position in (BLOCK..written_bytes).step_by(STEP_BYTES as usize) {
             file.write_at(position, buffer.get(STEP_BYTES.min(self.bytes - position) as usize))?;
         }
         let header = buffer.get(BLOCK_BYTES);
@@ -86,6 +96,12 @@ impl JournalFile {
         folder.salt(self.id).seal(0, &mut header[..FILE_HEADER_BYTES]);
         file.write_at(0, header)?;
         file.sync()
+    }
+
+    /// Whether it is still there, and fit to be filled again.
+    pub fn is_sound(self, folder: &Folder) -> io::Result<bool> {
+        let Some(file) = folder.open(self.name(), Access::Direct)? else { return Ok(false) };
+        Ok(Self::identify(folder, self.id, &*file)? == Some(self))
     }
 
     /// `None` unless the file is as it was created, apart from its rounds.

@@ -6,6 +6,7 @@ use crate::fs::BLOCK_BYTES;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
 
 /// None of these bears on a promise, and each may differ from one opening to the next.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,8 +21,19 @@ pub struct Options {
     pub checkpoint_interval: Duration,
     /// A copy whose appends are usually this large writes them only once, straight to a segment.
     pub skip_journal_bytes: u64,
-    /// Those writes use direct I/O. That halves their CPU, but a reader that lags goes to the device.
+    /// What is written only once uses direct I/O. That halves its CPU, but a reader that lags goes
+    /// to the device.
     pub skip_page_cache: bool,
+    /// A disk that takes this much, and is strained, leaves batches in the journal for now.
+    pub defer_bytes_per_second: u64,
+    /// The most journal that is kept for that. Zero means that the disk never defers.
+    pub defer_bytes: u64,
+    /// With less room than this a disk does not defer, and sorts what it has put off.
+    pub defer_room_bytes: u64,
+    /// Batches are not sorted until they are this old, since they may expire first.
+    pub sort_delay: Duration,
+    /// A disk is strained when a round takes this much longer than it should.
+    pub strain: Duration,
     /// How much committed data gathers in memory before it is written to segments.
     pub flush_bytes: u64,
     /// Writes wait while this much is yet to be written to segments.
@@ -53,6 +65,11 @@ impl Default for Options {
             checkpoint_interval: Duration::from_secs(30),
             skip_journal_bytes: 128 * KIB,
             skip_page_cache: false,
+            defer_bytes_per_second: 4 * MIB,
+            defer_bytes: 32 * GIB,
+            defer_room_bytes: 4 * GIB,
+            sort_delay: Duration::from_secs(60),
+            strain: Duration::from_millis(8),
             flush_bytes: 4 * MIB,
             backlog_bytes: 32 * MIB,
             segment_bytes: 1024 * MIB,
@@ -77,6 +94,11 @@ impl Options {
             checkpoint_interval: Duration::from_secs(3),
             skip_journal_bytes: 2 * KIB,
             skip_page_cache: false,
+            defer_bytes_per_second: 200 * KIB,
+            defer_bytes: 4 * MIB,
+            defer_room_bytes: 64 * KIB,
+            sort_delay: Duration::from_secs(1),
+            strain: Duration::ZERO,
             flush_bytes: KIB,
             backlog_bytes: 16 * KIB,
             segment_bytes: 4 * KIB,

@@ -49,13 +49,19 @@ impl Policy {
 }
 
 impl SegmentLimits {
+    /// Whether a segment may take all that the next one holds.
+    pub fn allow_joining(self, first: &Segment, next: &Segment) -> bool {
+        first.size() + next.size() <= self.bytes
+            && next.last_appended_at - first.first_appended_at < self.age
+    }
+
     /// How many of these batches a segment may take. A new or empty one takes at least the first.
     pub fn count_admitted<'a>(
         self,
         segment: Option<&Segment>,
         batches: impl IntoIterator<Item = &'a Batch>,
     ) -> usize {
-        let mut bytes = segment.map_or(0, |segment| segment.bytes);
+        let mut bytes = segment.map_or(0, Segment::size);
         let mut begun_at = segment.filter(|_| bytes > 0).map(|segment| segment.first_appended_at);
         let is_admitted = |batch: &&Batch| {
             let (is_first, appended_at) = (bytes == 0, batch.header.appended_at);

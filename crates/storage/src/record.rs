@@ -26,6 +26,15 @@ pub struct Record {
     pub entry: Entry,
     /// Empty if the entry has none, and `None` if it has rotted.
     pub payload: Option<Bytes>,
+    /// Known once it is in a round.
+    pub journaled: Option<Journaled>,
+}
+
+/// Where a payload lies in its journal file.
+#[derive(Clone, Copy, Debug)]
+pub struct Journaled {
+    pub position: u64,
+    pub checksum: u32,
 }
 
 /// Variants are stored by number: add new ones at the end.
@@ -45,8 +54,8 @@ pub enum Entry {
     Seal,
     /// The journal goes on in another file.
     Continue(JournalFile),
-    /// A synced segment now holds its whole range, compacted, unless the edition has passed.
-    Rewritten(Edition, Segment),
+    /// A synced segment now holds this range, compacted or sorted, unless the edition has passed.
+    Rewritten(Edition, Segment, Range<Offset>),
     Mark(CopyId, CompactionMarks),
 }
 
@@ -87,7 +96,7 @@ pub struct Life {
     pub since: u64,
 }
 
-/// A copy between two changes of its marks.
+/// A copy between two changes of its marks, or forgettings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edition {
     pub life: Life,
@@ -97,7 +106,11 @@ pub struct Edition {
 
 impl Record {
     pub fn bare(entry: Entry) -> Self {
-        Self { entry, payload: Some(Bytes::new()) }
+        Self::with(entry, Bytes::new())
+    }
+
+    pub fn with(entry: Entry, payload: Bytes) -> Self {
+        Self { entry, payload: Some(payload), journaled: None }
     }
 
     /// What follows the entries in a round.
@@ -119,8 +132,7 @@ impl Record {
     }
 
     fn of_change(change: Change, out: &mut Vec<Self>) {
-        let with =
-            |copy, entry, bytes| Self { entry: Entry::Log(copy, entry), payload: Some(bytes) };
+        let with = |copy, entry, bytes| Self::with(Entry::Log(copy, entry), bytes);
         let log = |copy, entry| Self::bare(Entry::Log(copy, entry));
         let save = |copy, at, state| match state {
             SavedState::Full(state) => with(copy, LogEntry::SaveFull(at), state),

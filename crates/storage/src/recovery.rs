@@ -20,7 +20,7 @@ use crate::checkpoint::{Label, Loaded, Twins};
 use crate::commit::Committer;
 use crate::folder::{Folder, if_found};
 use crate::fs::{Access, Claim, FileSystem, is_full};
-use crate::journal::{Ending, JournalFile, Place, Pool, Replay, RoundWriter};
+use crate::journal::{Blocks, Ending, JournalFile, Place, Pool, Replay, RoundWriter};
 use crate::name::{FileId, Name};
 use crate::shared::Shared;
 use crate::upkeep::{Flusher, Upkeep, check_whole_segment};
@@ -68,6 +68,7 @@ pub fn open(
     };
     let folder = Folder::new(fs, loaded.label.clone());
     let (mut twins, catalog) = loaded.settle(&*folder.fs)?;
+    let oldest_needed = catalog.shelf.current();
     let shared = Shared::new(folder, options, catalog);
     let mut flusher = Flusher::default();
 
@@ -83,9 +84,9 @@ pub fn open(
     shared.inbox.lock().damage.clear();
     shared.inbox.lock().position = recovered.position;
 
-    let place = shared.catalog.lock().journal;
+    let place = shared.catalog.lock().journal();
     let committer = Committer::new(RoundWriter::open(&shared.folder, place)?);
-    let upkeep = Upkeep::new(&shared, flusher, twins, now);
+    let upkeep = Upkeep::new(&shared, flusher, twins, oldest_needed, now);
     Ok(Opened { shared, committer, upkeep, recovered })
 }
 
@@ -115,7 +116,8 @@ fn label(
         let advice = "it holds data but no checkpoint; empty it to use it as a new disk";
         return Err(OpenError::Failed(advice.into()));
     }
-    let journal = JournalFile::create(&folder, options.least_journal_file_bytes())?;
+    let journal =
+        JournalFile::create(&folder, options.least_journal_file_bytes(), Blocks::Written)?;
     Twins::create(&**fs, &folder.label, &Catalog::new(Place::at_start(journal, 0)))?;
     Twins::load(&**fs)?.ok_or_else(|| OpenError::Failed("its new label has vanished".into()))
 }
@@ -135,7 +137,7 @@ fn audit(shared: &Shared) -> io::Result<()> {
     for (copy, segment) in gone {
         catalog.update(copy, |log| log.history.cut(segment.range(), |it| it.id == segment.id));
     }
-    let known = files(&catalog).chain([catalog.journal.file.name()]).chain(listed);
+    let known = files(&catalog).chain([catalog.journal().file.name()]).chain(listed);
     known.for_each(|name| shared.folder.retire_file_id(name.file()));
     drop(catalog);
 
@@ -150,12 +152,14 @@ fn audit(shared: &Shared) -> io::Result<()> {
 }
 
 fn files(catalog: &Catalog) -> impl Iterator<Item = Name> {
-    catalog.logs().values().flat_map(|log| log.files())
+    let shelved = catalog.shelf.files().values().map(|file| file.name());
+    catalog.logs().values().flat_map(|log| log.files()).chain(shelved)
 }
 
 fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
-    let place = shared.catalog.lock().journal;
-    let mut replay = Replay::open(&shared.folder, place)?;
+    let place = shared.catalog.lock().journal();
+    let shelved = shared.catalog.lock().shelf.files().values().map(|file| file.id).collect();
+    let mut replay = Replay::open(&shared.folder, place, &shelved)?;
     let mut has_room = true;
     while let Some(records) = replay.next_round()? {
         let mut catalog = shared.catalog.lock();
@@ -163,7 +167,7 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
             tracing::error!(disk = %shared.folder.label.disk, "journal abandoned: {illegal}");
             return Ok(Ending::Lossy);
         }
-        catalog.journal = replay.place;
+        catalog.advance(replay.place);
         let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
         drop(catalog);
         if is_flush_due && has_room {
@@ -181,7 +185,8 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
 fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) -> io::Result<()> {
     let folder = &shared.folder;
     tracing::warn!(disk = %folder.label.disk, "the journal is damaged, and durable writes are lost");
-    let file = JournalFile::create(folder, shared.options.least_journal_file_bytes())?;
+    let file =
+        JournalFile::create(folder, shared.options.least_journal_file_bytes(), Blocks::Written)?;
     *shared.pool.lock() = Pool::new(vec![file], Vec::new(), 0);
     let mut names = flusher.unsynced.names();
     while !names.is_empty() {
@@ -189,7 +194,8 @@ fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) ->
     }
     folder.fs.sync_folder()?;
     let mut catalog = shared.catalog.lock();
-    catalog.journal = Place::at_start(file, catalog.journal.round + LEAP);
+    let round = catalog.journal().round + LEAP;
+    catalog.advance(Place::at_start(file, round));
     catalog.position += LEAP;
     catalog.closed_by = None;
     catalog.lossy = true;

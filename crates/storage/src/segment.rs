@@ -8,6 +8,7 @@
 mod encoder;
 mod frame;
 mod index;
+mod pointer;
 mod scanner;
 
 use std::ops::Range;
@@ -18,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::encoder::Encoder;
 pub use self::index::{Index, Slots};
+pub use self::pointer::{Pointer, Spot};
 pub use self::scanner::{Cursor, Scanner, Step};
+use crate::catalog::Generation;
 use crate::name::{FileId, Name};
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
@@ -31,7 +34,10 @@ pub struct Segment {
     pub origin: Origin,
     pub start: Offset,
     pub end: Offset,
+    /// Of its file.
     pub bytes: u64,
+    /// Of the bodies that it has left in the journal.
+    pub pointed_bytes: u64,
     /// Of any record.
     pub greatest_time: Timestamp,
     /// By the broker's clock.
@@ -47,6 +53,10 @@ pub enum Origin {
     Compaction,
     /// Written before its batches were committed, in place of the journal.
     Bypass,
+    /// Its frames may point into these journal files, instead of holding their bodies.
+    Pointers(Generation),
+    /// Copied from segments of pointers.
+    Sorted,
 }
 
 impl Segment {
@@ -57,10 +67,16 @@ impl Segment {
             start,
             end: start,
             bytes: 0,
+            pointed_bytes: 0,
             greatest_time: BEFORE_ALL_TIME,
             first_appended_at: BEFORE_ALL_TIME,
             last_appended_at: BEFORE_ALL_TIME,
         }
+    }
+
+    /// How much of the log it stands for.
+    pub fn size(&self) -> u64 {
+        self.bytes + self.pointed_bytes
     }
 
     pub fn range(&self) -> Range<Offset> {

@@ -40,6 +40,8 @@ pub struct Inbox {
     pub position: u64,
     /// Storage's own records. They go ahead of the broker's.
     pub notes: Vec<Request>,
+    /// Those, and the ones that the journal's lane has taken but not yet made durable.
+    pub unapplied_notes: usize,
     /// Reported by the journal's lane, so as to keep its order with the fills that mend it.
     pub damage: Vec<(CopyId, Range<Offset>)>,
 
@@ -67,6 +69,8 @@ pub struct JournalStatus {
     pub is_starved: bool,
     /// The last round holds something that rot must not be able to pass off as a torn tail.
     pub needs_seal: bool,
+    /// A round has taken far too long since the last tick.
+    pub was_strained: bool,
 }
 
 /// Records that go into one round together.
@@ -82,6 +86,7 @@ pub enum Purpose {
     Fill(CopyId, Range<Offset>),
     /// With the outcome, if it is the last of its pass.
     Compaction(CopyId, Option<Compacted>),
+    Sorting,
     Recovery,
     Seal,
 }
@@ -137,7 +142,10 @@ impl Shared {
     }
 
     pub fn note(&self, records: Vec<Record>, purpose: Purpose) {
-        self.inbox.lock().notes.push(Request::new(records, purpose));
+        let mut inbox = self.inbox.lock();
+        inbox.notes.push(Request::new(records, purpose));
+        inbox.unapplied_notes += 1;
+        drop(inbox);
         self.wake(Lane::Journal);
     }
 

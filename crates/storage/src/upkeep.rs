@@ -8,12 +8,14 @@
 
 mod checkpointer;
 mod compaction;
+mod deferral;
 mod fill;
 mod flush;
 mod removal;
 mod retention;
 mod room;
 mod scrub;
+mod sorter;
 mod unsynced;
 
 use std::io;
@@ -23,14 +25,17 @@ use hawser_model::{CopyId, Instant, Now};
 
 use self::checkpointer::Checkpointer;
 use self::compaction::Compactor;
+use self::deferral::{Deferral, Load, Stance};
 pub use self::flush::Flusher;
 use self::retention::Retainer;
 use self::room::Room;
 use self::scrub::Scrub;
 pub use self::scrub::check_whole_segment;
+use self::sorter::Sorter;
+use crate::catalog::{Survey, Volume};
 use crate::checkpoint::Twins;
-use crate::fs::is_full;
-use crate::journal::JournalFile;
+use crate::fs::{Space, is_full};
+use crate::journal::{Blocks, JournalFile};
 use crate::name::FileId;
 use crate::record::{Entry, Record};
 use crate::shared::{Purpose, Shared};
@@ -44,16 +49,18 @@ enum Job {
     Checkpoint,
     Fill,
     Compact,
+    Sort,
     Scrub,
 }
 
-const JOBS: [Job; 7] = [
+const JOBS: [Job; 8] = [
     Job::Remove,
     Job::GrowJournal,
     Job::Flush,
     Job::Checkpoint,
     Job::Fill,
     Job::Compact,
+    Job::Sort,
     Job::Scrub,
 ];
 
@@ -65,6 +72,10 @@ pub struct Upkeep {
     is_flush_due: bool,
     checkpointer: Checkpointer,
     compactor: Compactor,
+    deferral: Deferral,
+    /// False spares the ticks a survey.
+    may_have_pointers: bool,
+    sorter: Sorter,
     retainer: Retainer,
     room: Room,
     scrub: Scrub,
@@ -74,19 +85,29 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(shared: &Shared, flusher: Flusher, twins: Twins, now: Now) -> Self {
+    pub fn new(
+        shared: &Shared,
+        flusher: Flusher,
+        twins: Twins,
+        oldest_needed: Volume,
+        now: Now,
+    ) -> Self {
+        let first_file = shared.folder.new_file_id();
         Self {
             next_tick: now.instant,
             next_job: 0,
             flusher,
             is_flush_due: false,
-            checkpointer: Checkpointer::new(twins, now.instant),
+            checkpointer: Checkpointer::new(twins, oldest_needed, now.instant),
             compactor: Compactor::default(),
+            deferral: Deferral::default(),
+            may_have_pointers: true,
+            sorter: Sorter::new(first_file),
             retainer: Retainer::default(),
             room: Room::default(),
             scrub: Scrub::new(now.instant + shared.options.tick),
-            first_file: shared.folder.new_file_id(),
-            journaled_bytes_at_last_tick: 0,
+            first_file,
+            journaled_bytes_at_last_tick: shared.pool.lock().written_bytes,
         }
     }
 
@@ -136,6 +157,7 @@ impl Upkeep {
             _ if self.room.must_wait(shared) => Ok(false),
             Job::GrowJournal => self.grow_journal(shared),
             Job::Flush => self.flush(shared),
+            Job::Sort => self.sort(shared),
             Job::Checkpoint => self.checkpointer.work(shared, now, &mut self.flusher),
         }
     }
@@ -148,7 +170,13 @@ impl Upkeep {
         self.room.report_usage(sizes, space, out);
         self.is_flush_due = true;
         self.scrub.earn(&shared.options);
-        self.seal_if_idle(shared);
+        let written_bytes = shared.pool.lock().written_bytes;
+        let journaled_bytes = written_bytes - self.journaled_bytes_at_last_tick;
+        self.journaled_bytes_at_last_tick = written_bytes;
+        self.review_deferral(shared, journaled_bytes, space, now);
+        if journaled_bytes == 0 {
+            self.rest(shared);
+        }
         Ok(())
     }
 
@@ -165,15 +193,53 @@ impl Upkeep {
     }
 
     /// Rot in the last round looks like a torn write, so an idle journal ends in an empty round.
-    fn seal_if_idle(&mut self, shared: &Shared) {
-        let journaled_bytes = shared.pool.lock().written_bytes;
-        if journaled_bytes == self.journaled_bytes_at_last_tick {
-            self.flusher.rest();
-            if take(&mut shared.inbox.lock().journal.needs_seal) {
-                shared.note(vec![Record::bare(Entry::Seal)], Purpose::Seal);
-            }
+    fn rest(&mut self, shared: &Shared) {
+        self.flusher.rest();
+        if take(&mut shared.inbox.lock().journal.needs_seal) {
+            shared.note(vec![Record::bare(Entry::Seal)], Purpose::Seal);
         }
-        self.journaled_bytes_at_last_tick = journaled_bytes;
+    }
+
+    fn review_deferral(&mut self, shared: &Shared, journaled_bytes: u64, space: Space, now: Now) {
+        let survey = self.may_have_pointers.then(|| Survey::of(&shared.catalog.lock()));
+        let survey = survey.unwrap_or_default();
+        let load = Load {
+            journaled_bytes,
+            sorted_bytes: take(&mut self.sorter.sorted_bytes),
+            was_strained: take(&mut shared.inbox.lock().journal.was_strained),
+            kept_bytes: survey.kept_bytes(),
+            wasted_bytes: survey.wasted_bytes(),
+            free_bytes: space.free_bytes,
+        };
+        self.deferral.review(load, &shared.options);
+        let is_deferring = self.deferral.stance == Stance::Deferring;
+        self.may_have_pointers = is_deferring || !survey.is_empty();
+        self.flusher.is_deferring = is_deferring;
+        shared.pool.lock().is_deferring = is_deferring;
+        self.sorter.aim_at(match self.deferral.stance {
+            Stance::Reclaiming => survey.most_wasteful(),
+            _ => survey
+                .oldest()
+                .filter(|it| now.wall - it.last_appended_at >= shared.options.sort_delay),
+        });
+        // To recycle these files would take a checkpoint, for which there may be no room or cause.
+        if !is_deferring {
+            let mut catalog = shared.catalog.lock();
+            let released =
+                catalog.shelf.release(self.checkpointer.oldest_needed, |it| survey.needs(it));
+            catalog.garbage.extend(released.into_iter().map(JournalFile::name));
+        }
+    }
+
+    /// Sorting yields to strain until the next tick, and to repairs.
+    fn sort(&mut self, shared: &Shared) -> io::Result<bool> {
+        let inbox = shared.inbox.lock();
+        let has_time = !inbox.journal.was_strained && inbox.fills.is_empty();
+        drop(inbox);
+        if !has_time && self.deferral.stance != Stance::Reclaiming {
+            return Ok(false);
+        }
+        self.sorter.work(shared, &mut self.flusher.encoder)
     }
 
     fn grow_journal(&mut self, shared: &Shared) -> io::Result<bool> {
@@ -186,7 +252,8 @@ impl Upkeep {
             shared.folder.remove(file.name())?;
         }
         if let Some(bytes) = growth {
-            let file = JournalFile::create(&shared.folder, bytes)?;
+            let blocks = if self.flusher.is_deferring { Blocks::Reserved } else { Blocks::Written };
+            let file = JournalFile::create(&shared.folder, bytes, blocks)?;
             shared.pool.lock().add(file);
             shared.wake(Lane::Journal);
         }

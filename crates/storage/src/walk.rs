@@ -121,7 +121,7 @@ impl<'a> Walk<'a> {
         Ok(Flow::Continue(()))
     }
 
-    fn open(&self, segment: Segment) -> io::Result<Scanner> {
+    fn open(&self, segment: Segment) -> io::Result<Scanner<'a>> {
         let folder = &self.shared.folder;
         let mut scanner = Scanner::open(folder, self.copy, segment, self.access)?;
         scanner.read_ahead_bytes = self.read_ahead_bytes();

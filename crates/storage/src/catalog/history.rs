@@ -13,7 +13,7 @@ use hawser_model::Offset;
 use serde::{Deserialize, Serialize};
 
 use crate::name::FileId;
-use crate::segment::Segment;
+use crate::segment::{Origin, Segment};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct History {
@@ -39,6 +39,10 @@ impl History {
 
     pub fn segments(&self) -> &BTreeMap<FileId, Segment> {
         &self.segments
+    }
+
+    pub fn pointer_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.values().filter(|it| matches!(it.origin, Origin::Pointers(_)))
     }
 
     /// The whole of each extent that overlaps the range, in order.
@@ -72,7 +76,7 @@ impl History {
     pub fn store(&mut self, segment: Segment, range: Range<Offset>) {
         self.cut(range.clone(), |_| true);
         let earlier = self.segments.insert(segment.id, segment);
-        self.bytes = self.bytes + segment.bytes - earlier.map_or(0, |earlier| earlier.bytes);
+        self.bytes = self.bytes + segment.size() - earlier.map_or(0, |earlier| earlier.size());
         match self.extents.range_mut(..range.start).next_back() {
             Some((_, last)) if last.end == range.start && last.segment == segment.id => {
                 last.end = range.end;
@@ -119,7 +123,7 @@ impl History {
                 self.doubted.push(id);
             } else if self.extents(segment.range()).all(|(_, holder)| holder.id != id) {
                 self.segments.remove(&id);
-                self.bytes -= segment.bytes;
+                self.bytes -= segment.size();
                 released.push(segment);
             }
         }

@@ -20,7 +20,7 @@ use super::history::History;
 use super::uncommitted::{Body, Uncommitted};
 use crate::name::{FileId, Name};
 use crate::record::{Edition, Life, LogEntry};
-use crate::segment::{Origin, Segment};
+use crate::segment::{Origin, Segment, Spot};
 
 #[derive(Serialize, Deserialize)]
 pub struct Log {
@@ -30,16 +30,25 @@ pub struct Log {
     pub committed: Offset,
     pub adopted: Option<LeaderEpoch>,
     pub marks: CompactionMarks,
-    /// The disk's position when the marks were last set.
+    /// The disk's position when the marks were last set, or history was forgotten.
     pub marked_at: u64,
     pub saved: Saved,
     pub history: History,
-    unwritten: VecDeque<Batch>,
+    unwritten: VecDeque<Unwritten>,
     unwritten_bytes: u64,
     uncommitted: VecDeque<Uncommitted>,
     /// The segment that batches are being placed in.
     #[serde(skip)]
     pub placing: Option<FileId>,
+}
+
+/// A committed batch that is yet to be given to a segment.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unwritten {
+    pub batch: Batch,
+    /// `None` if it came from a checkpoint.
+    #[serde(skip)]
+    pub spot: Option<Spot>,
 }
 
 /// Where to read from some offset on.
@@ -87,7 +96,7 @@ impl Log {
         self.unwritten_bytes + if self.saved.is_large() { self.saved.unwritten_bytes } else { 0 }
     }
 
-    pub fn unwritten(&self) -> &VecDeque<Batch> {
+    pub fn unwritten(&self) -> &VecDeque<Unwritten> {
         &self.unwritten
     }
 
@@ -111,11 +120,17 @@ impl Log {
         segments.chain(self.saved.file.map(|file| Name::State(copy, file.id)))
     }
 
-    pub fn apply(&mut self, entry: LogEntry, payload: Option<Bytes>) -> Result<(), String> {
+    pub fn apply(
+        &mut self,
+        entry: LogEntry,
+        payload: Option<Bytes>,
+        spot: Option<Spot>,
+    ) -> Result<(), String> {
         let (committed, end) = (self.committed, self.end());
         match entry {
             LogEntry::Batch(header) if header.base == end => {
-                self.uncommitted.push_back(Uncommitted { header, body: Body::Journaled(payload) });
+                let body = Body::Journaled(payload, spot);
+                self.uncommitted.push_back(Uncommitted { header, body });
             }
             LogEntry::Placed(header, placement) if header.base == end => {
                 self.history.expect(Segment::empty(placement.segment, Origin::Bypass, header.base));
@@ -163,12 +178,12 @@ impl Log {
                     segment.note(&header, placement.end);
                     self.history.store(segment, header.base..header.end());
                 }
-                Body::Journaled(Some(body)) => {
+                Body::Journaled(Some(body), spot) => {
                     let batch = Batch { header, body };
                     self.unwritten_bytes += batch.size() as u64;
-                    self.unwritten.push_back(batch);
+                    self.unwritten.push_back(Unwritten { batch, spot });
                 }
-                Body::Journaled(None) => {}
+                Body::Journaled(None, _) => {}
             }
         }
     }
@@ -179,9 +194,9 @@ impl Log {
 
     /// Notes that a segment holds the range, which therefore leaves memory.
     pub fn store(&mut self, segment: Segment, range: Range<Offset>) {
-        let first = self.unwritten.partition_point(|batch| batch.header.base < range.start);
-        let after = self.unwritten.partition_point(|batch| batch.header.end() <= range.end);
-        for batch in self.unwritten.drain(first..after.max(first)) {
+        let first = self.unwritten.partition_point(|it| it.batch.header.base < range.start);
+        let after = self.unwritten.partition_point(|it| it.batch.header.end() <= range.end);
+        for Unwritten { batch, .. } in self.unwritten.drain(first..after.max(first)) {
             self.unwritten_bytes -= batch.size() as u64;
         }
         if self.unwritten.is_empty() {
@@ -207,8 +222,8 @@ impl Log {
     }
 
     fn drop_unwritten_before(&mut self, end: Offset) {
-        while let Some(batch) = self.unwritten.pop_front_if(|batch| batch.header.end() <= end) {
-            self.unwritten_bytes -= batch.size() as u64;
+        while let Some(first) = self.unwritten.pop_front_if(|it| it.batch.header.end() <= end) {
+            self.unwritten_bytes -= first.batch.size() as u64;
         }
     }
 
@@ -216,7 +231,7 @@ impl Log {
     pub fn missing(&self, range: Range<Offset>) -> Vec<Range<Offset>> {
         let range = range.start.max(self.start)..range.end.min(self.committed);
         let mut held: Vec<_> = self.history.extents(range.clone()).map(|it| it.0).collect();
-        let in_memory = self.unwritten.iter().map(|batch| batch.header.base..batch.header.end());
+        let in_memory = self.unwritten.iter().map(|it| it.batch.header.base..it.batch.header.end());
         held.extend(in_memory.take_while(|batch| batch.start < range.end));
         held.sort_by_key(|part| part.start);
         held.push(range.end..range.end);
@@ -251,11 +266,11 @@ impl Log {
         if let Some((extent, &segment)) = self.history.extents(offset..offset + 1).next() {
             return Some(Location::Segment { segment, end: extent.end });
         }
-        let unwritten = self.unwritten.partition_point(|batch| batch.header.end() <= offset);
+        let unwritten = self.unwritten.partition_point(|it| it.batch.header.end() <= offset);
         let uncommitted = self.uncommitted.partition_point(|it| it.header.end() <= offset);
         let mut batches = Vec::new();
         let (mut next, mut bytes) = (offset, 0);
-        let in_memory = self.unwritten.range(unwritten..).cloned();
+        let in_memory = self.unwritten.range(unwritten..).map(|it| it.batch.clone());
         for batch in in_memory.chain(self.uncommitted_from(uncommitted)) {
             if batch.header.base > next || bytes > max_bytes {
                 break;

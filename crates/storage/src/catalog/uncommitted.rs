@@ -5,6 +5,7 @@ use hawser_protocol::batch::{Batch, BatchHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Placement;
+use crate::segment::Spot;
 
 #[derive(Serialize, Deserialize)]
 pub struct Uncommitted {
@@ -16,13 +17,13 @@ pub struct Uncommitted {
 #[derive(Serialize, Deserialize)]
 pub enum Body {
     /// A checkpoint has to carry it, since it frees the journal.
-    Journaled(Option<Bytes>),
+    Journaled(Option<Bytes>, #[serde(skip)] Option<Spot>),
     Placed(Placement, #[serde(skip)] Option<Bytes>),
 }
 
 impl Uncommitted {
     pub fn batch(&self) -> Option<Batch> {
-        let (Body::Journaled(body) | Body::Placed(_, body)) = &self.body;
+        let (Body::Journaled(body, _) | Body::Placed(_, body)) = &self.body;
         Some(Batch { header: self.header, body: body.clone()? })
     }
 

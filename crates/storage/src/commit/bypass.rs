@@ -53,7 +53,7 @@ impl Bypass {
         &mut self,
         shared: &Shared,
         records: Vec<Record>,
-        has_room: bool,
+        is_open: bool,
     ) -> io::Result<Vec<Record>> {
         let threshold = shared.options.skip_journal_bytes;
         let bytes: usize = records.iter().map(|record| record.payload().len()).sum();
@@ -66,7 +66,7 @@ impl Bypass {
         {
             let mut placed = 0;
             match batch_owner(&run[0]) {
-                Some(copy) if self.weigh(copy, run, threshold, &mut out) && has_room => {
+                Some(copy) if self.weigh(copy, run, threshold, &mut out) && is_open => {
                     placed = self.place(shared, copy, run, &mut out)?;
                 }
                 Some(_) => {}
@@ -199,7 +199,7 @@ impl Bypass {
         for (batch, frame) in batches.iter().zip(self.encoder.frames()) {
             let placement = Placement { segment: segment.id, start: frame.start, end: frame.end };
             let entry = Entry::Log(copy, LogEntry::Placed(batch.header, placement));
-            out.push(Record { entry, payload: Some(batch.body.clone()) });
+            out.push(Record::with(entry, batch.body.clone()));
         }
         Ok(true)
     }

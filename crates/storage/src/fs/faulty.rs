@@ -255,6 +255,13 @@ impl File for FaultyFile {
         self.inner.resize(size)
     }
 
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        if self.fs.admit()? == Fault::Full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.inner.allocate(size)
+    }
+
     fn sync(&self) -> io::Result<()> {
         // Forgotten first, so that whatever is lost from here on makes this sync fail.
         self.fs.0.synced_sizes.lock().remove(&self.name);
@@ -264,5 +271,9 @@ impl File for FaultyFile {
 
     fn release(&self, range: Range<u64>) {
         self.inner.release(range);
+    }
+
+    fn prefetch(&self, range: Range<u64>) {
+        self.inner.prefetch(range);
     }
 }

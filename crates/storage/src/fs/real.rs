@@ -141,16 +141,33 @@ impl File for RealFile {
         self.0.set_len(size)
     }
 
+    #[cfg(target_os = "linux")]
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.0, rustix::fs::FallocateFlags::empty(), 0, size) {
+            Err(rustix::io::Errno::OPNOTSUPP) => self.resize(size),
+            allocated => Ok(allocated?),
+        }
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data().map_err(sync_failure)
     }
 
     /// Linux starts to write the dirty pages, without waiting, and drops the clean ones.
-    fn release(&self, _range: Range<u64>) {
-        #[cfg(target_os = "linux")]
-        if let Some(length) = std::num::NonZeroU64::new(_range.end - _range.start) {
-            let advice = rustix::fs::Advice::DontNeed;
-            let _ = rustix::fs::fadvise(&self.0, _range.start, Some(length), advice);
-        }
+    #[cfg(target_os = "linux")]
+    fn release(&self, range: Range<u64>) {
+        advise(&self.0, range, rustix::fs::Advice::DontNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, range: Range<u64>) {
+        advise(&self.0, range, rustix::fs::Advice::WillNeed);
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn advise(file: &fs::File, range: Range<u64>, advice: rustix::fs::Advice) {
+    if let Some(length) = std::num::NonZeroU64::new(range.end.saturating_sub(range.start)) {
+        let _ = rustix::fs::fadvise(file, range.start, Some(length), advice);
     }
 }

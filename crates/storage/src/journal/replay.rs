@@ -6,7 +6,7 @@
 //! no later round can be found; otherwise it was durable, and has rotted. A journal that ends in a
 //! file which is gone, or is not as it was created, has lost rounds too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -46,10 +46,12 @@ pub enum Ending {
 
 impl<'a> Replay<'a> {
     /// Syncs the journal first, so that nothing is replayed which a power loss could take back.
-    pub fn open(folder: &'a Folder, place: Place) -> io::Result<Self> {
+    /// The files that the checkpoint has on its shelf are from before it, and are not looked at.
+    pub fn open(folder: &'a Folder, place: Place, shelved: &BTreeSet<FileId>) -> io::Result<Self> {
         let mut files = BTreeMap::new();
         for name in folder.list()? {
             if let Name::Journal(id) = name
+                && !shelved.contains(&id)
                 && let Some(file) = folder.open(name, Access::Direct)?
             {
                 file.sync()?;
@@ -70,7 +72,7 @@ impl<'a> Replay<'a> {
         let Some(header) = header.filter(|it| it.round == self.place.round) else {
             return Ok(None);
         };
-        let records = header.records(&self.contents[self.place.position as usize..]);
+        let records = header.records(&self.contents, self.place.position);
         let Some(records) = records else { return Ok(None) };
         if records.iter().any(|record| record.payload.is_none()) && !self.has_later_round() {
             return Ok(None);

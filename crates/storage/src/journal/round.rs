@@ -14,7 +14,7 @@ use super::{BLOCK, JournalFile, Place};
 use crate::checksum::{SEAL_BYTES, Salt, checksum};
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, File};
-use crate::record::{Entry, Record};
+use crate::record::{Entry, Journaled, Record};
 
 const MAGIC: &[u8; 4] = b"HWJ1";
 pub const ROUND_HEADER_BYTES: usize = 40;
@@ -57,9 +57,9 @@ impl Header {
         salt.seal(position, &mut out[..ROUND_HEADER_BYTES]);
     }
 
-    /// The records of the round that begins these bytes. `None` if its entries are damaged.
-    pub fn records(&self, bytes: &[u8]) -> Option<Vec<Record>> {
-        let rest = bytes.get(ROUND_HEADER_BYTES..)?;
+    /// The records of the round at this position of a file. `None` if its entries are damaged.
+    pub fn records(&self, file: &[u8], position: u64) -> Option<Vec<Record>> {
+        let rest = file.get(position as usize + ROUND_HEADER_BYTES..)?;
         let (mut entries, mut payloads) = rest.split_at_checked(self.entry_bytes as usize)?;
         if checksum(entries) != self.entry_checksum {
             return None;
@@ -68,10 +68,12 @@ impl Header {
         while !entries.is_empty() {
             let ((entry, size, sum), rest) =
                 postcard::take_from_bytes::<Framed<_>>(entries).ok()?;
+            let position = (file.len() - payloads.len()) as u64;
             let payload = payloads.split_off(..size as usize)?;
             let is_sound = payload.is_empty() || checksum(payload) == sum;
-            records
-                .push(Record { entry, payload: is_sound.then(|| Bytes::copy_from_slice(payload)) });
+            let payload = is_sound.then(|| Bytes::copy_from_slice(payload));
+            let journaled = Some(Journaled { position, checksum: sum });
+            records.push(Record { entry, payload, journaled });
             entries = rest;
         }
         Some(records)
@@ -82,17 +84,25 @@ pub struct RoundWriter {
     file: Arc<dyn File>,
     place: Place,
     entries: Vec<u8>,
+    /// Of the last round's records.
+    payloads: Vec<Journaled>,
     buffer: AlignedBuffer,
 }
 
 impl RoundWriter {
     pub fn open(folder: &Folder, place: Place) -> io::Result<Self> {
-        let file = open(folder, place.file)?;
-        Ok(Self { file, place, entries: Vec::new(), buffer: AlignedBuffer::default() })
+        let file = open(folder, place.file, Access::Direct)?;
+        let (entries, payloads, buffer) = Default::default();
+        Ok(Self { file, place, entries, payloads, buffer })
     }
 
     pub fn place(&self) -> Place {
         self.place
+    }
+
+    /// Where each payload of the last round went.
+    pub fn payloads(&self) -> &[Journaled] {
+        &self.payloads
     }
 
     /// One write and one sync. Returns the room that the round took.
@@ -115,8 +125,13 @@ impl RoundWriter {
         Ok(header.round_bytes())
     }
 
-    pub fn continue_in(&mut self, folder: &Folder, next: JournalFile) -> io::Result<()> {
-        let file = open(folder, next)?;
+    pub fn continue_in(
+        &mut self,
+        folder: &Folder,
+        next: JournalFile,
+        access: Access,
+    ) -> io::Result<()> {
+        let file = open(folder, next, access)?;
         self.write(folder, [Record::bare(Entry::Continue(next))].iter())?;
         (self.file, self.place) = (file, Place::at_start(next, self.place.round));
         Ok(())
@@ -124,19 +139,23 @@ impl RoundWriter {
 
     /// Gives back the memory that busier times needed.
     pub fn rest(&mut self) {
-        (self.entries, self.buffer) = Default::default();
+        (self.entries, self.payloads, self.buffer) = Default::default();
     }
 
     fn encode_entries<'a>(&mut self, records: impl Iterator<Item = &'a Record>) -> Header {
         self.entries.clear();
+        self.payloads.clear();
         let mut payload_bytes = 0;
         for record in records {
             let payload = record.payload();
             let sum = if payload.is_empty() { 0 } else { checksum(payload) };
             let framed: Framed<_> = (&record.entry, payload.len() as u64, sum);
             postcard::to_io(&framed, &mut self.entries).expect("it is memory");
+            self.payloads.push(Journaled { position: payload_bytes, checksum: sum });
             payload_bytes += payload.len() as u64;
         }
+        let first = self.place.position + (ROUND_HEADER_BYTES + self.entries.len()) as u64;
+        self.payloads.iter_mut().for_each(|payload| payload.position += first);
         Header {
             round: self.place.round,
             entry_bytes: self.entries.len() as u64,
@@ -146,7 +165,7 @@ impl RoundWriter {
     }
 }
 
-fn open(folder: &Folder, file: JournalFile) -> io::Result<Arc<dyn File>> {
-    let opened = folder.open(file.name(), Access::Direct)?;
+fn open(folder: &Folder, file: JournalFile, access: Access) -> io::Result<Arc<dyn File>> {
+    let opened = folder.open(file.name(), access)?;
     opened.ok_or_else(|| io::Error::other(format!("{} has been deleted", file.name())))
 }

@@ -7,7 +7,7 @@ use hawser_model::CopyId;
 use hawser_protocol::batch::Batch;
 
 use super::frame::{self, MOST_HEADER_BYTES};
-use super::{Cursor, Origin, Segment, Slots};
+use super::{Cursor, Origin, Segment, Slots, Spot};
 use crate::folder::Folder;
 use crate::fs::{BLOCK_BYTES, File};
 
@@ -24,18 +24,32 @@ impl Encoder {
         &mut self,
         folder: &Folder,
         copy: CopyId,
-        mut segment: Segment,
+        segment: Segment,
         file: &dyn File,
         batches: &[Batch],
     ) -> io::Result<Segment> {
+        self.append_or_point(folder, copy, segment, file, batches.iter().map(|it| (it, None)))
+    }
+
+    /// The same, but of a batch that comes with its spot it writes only a pointer.
+    pub fn append_or_point<'a>(
+        &mut self,
+        folder: &Folder,
+        copy: CopyId,
+        mut segment: Segment,
+        file: &dyn File,
+        batches: impl ExactSizeIterator<Item = (&'a Batch, Option<Spot>)> + Clone,
+    ) -> io::Result<Segment> {
         let (salt, position) = (folder.salt(segment.id), segment.bytes);
         let mut slots = Slots::new(folder, segment.id, position);
-        let skip = self.align(batches);
+        let body_bytes = |(batch, spot): (&Batch, Option<_>)| spot.map_or(batch.body.len(), |_| 0);
+        let skip = self.align(batches.clone().map(|it| MOST_HEADER_BYTES + body_bytes(it)).sum());
         self.frames.clear();
-        for (count, batch) in (1..).zip(batches) {
+        for (left, (batch, spot)) in (0..batches.len()).rev().zip(batches) {
             let cursor = Cursor::at_batch(segment.bytes, &batch.header, segment.greatest_time);
-            let ends_block = segment.origin == Origin::Bypass && count == batches.len();
-            frame::encode(salt, segment.bytes, batch, ends_block, &mut self.buffer);
+            let ends_block = segment.origin == Origin::Bypass && left == 0;
+            frame::encode(salt, segment.bytes, batch, spot, ends_block, &mut self.buffer);
+            segment.pointed_bytes += spot.map_or(0, |_| batch.body.len() as u64);
             segment.note(&batch.header, position + (self.buffer.len() - skip) as u64);
             slots.add(cursor, segment.bytes);
             self.frames.push(cursor.position..segment.bytes);
@@ -50,9 +64,8 @@ impl Encoder {
         &self.frames
     }
 
-    /// Makes room for the batches, beginning on a block boundary in memory, and says where.
-    fn align(&mut self, batches: &[Batch]) -> usize {
-        let bytes: usize = batches.iter().map(|batch| MOST_HEADER_BYTES + batch.body.len()).sum();
+    /// Makes room for this much, beginning on a block boundary in memory, and says where.
+    fn align(&mut self, bytes: usize) -> usize {
         self.buffer.clear();
         self.buffer.reserve(bytes + 2 * BLOCK_BYTES);
         self.buffer.resize(self.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES, 0);

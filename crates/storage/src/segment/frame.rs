@@ -1,4 +1,5 @@
 //! One batch in a segment: a sealed header, the body, and perhaps padding to the end of a block.
+//! In place of the body, the header may have a pointer to it.
 //!
 //! # Invariant
 //!
@@ -10,6 +11,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use hawser_protocol::batch::{Batch, BatchHeader};
 
+use super::{Pointer, Spot};
 use crate::checksum::{SEAL_BYTES, Salt, checksum};
 use crate::fs::BLOCK_BYTES;
 
@@ -17,20 +19,23 @@ use crate::fs::BLOCK_BYTES;
 const MARKER: [u8; 2] = [0xb5, 1];
 /// The seal, the marker, the header's size, the body's size and checksum, and the padding's size.
 const FIXED_BYTES: usize = 17;
-pub const MOST_HEADER_BYTES: usize = 128;
+pub const MOST_HEADER_BYTES: usize = 160;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Frame {
     pub header: BatchHeader,
-    pub body_position: u64,
+    pub pointer: Option<Pointer>,
+    body_position: u64,
     pub body_bytes: u32,
     pub body_checksum: u32,
     padding_bytes: u16,
 }
 
 impl Frame {
+    /// Empty if the body is in the journal.
     pub fn body_positions(&self) -> Range<u64> {
-        self.body_position..self.body_position + u64::from(self.body_bytes)
+        let bytes = if self.pointer.is_some() { 0 } else { self.body_bytes };
+        self.body_position..self.body_position + u64::from(bytes)
     }
 
     pub fn end_position(&self) -> u64 {
@@ -38,21 +43,30 @@ impl Frame {
     }
 }
 
-pub fn encode(salt: Salt, position: u64, batch: &Batch, ends_block: bool, out: &mut Vec<u8>) {
+pub fn encode(
+    salt: Salt,
+    position: u64,
+    batch: &Batch,
+    spot: Option<Spot>,
+    ends_block: bool,
+    out: &mut Vec<u8>,
+) {
     let mut header = [0; MOST_HEADER_BYTES];
-    let variable = postcard::to_slice(&batch.header, &mut header[FIXED_BYTES..]);
+    let body = if spot.is_some() { &[] } else { &batch.body[..] };
+    let contents = (&batch.header, spot.map(|it| it.pointer));
+    let variable = postcard::to_slice(&contents, &mut header[FIXED_BYTES..]);
     let size = FIXED_BYTES + variable.expect("a batch's header is small").len();
-    let end = position + (size + batch.body.len()) as u64;
+    let end = position + (size + body.len()) as u64;
     let padding = if ends_block { end.wrapping_neg() % BLOCK_BYTES as u64 } else { 0 };
     let mut fields = &mut header[SEAL_BYTES..];
     fields.put_slice(&MARKER);
     fields.put_u8(size as u8);
     fields.put_u32_le(batch.body.len().try_into().expect("a batch is under 4 GiB"));
-    fields.put_u32_le(checksum(&batch.body));
+    fields.put_u32_le(spot.map_or_else(|| checksum(body), |it| it.checksum));
     fields.put_u16_le(padding as u16);
     salt.seal(position, &mut header[..size]);
     out.extend_from_slice(&header[..size]);
-    out.extend_from_slice(&batch.body);
+    out.extend_from_slice(body);
     out.put_bytes(0, padding as usize);
 }
 
@@ -61,8 +75,10 @@ pub fn decode(salt: Salt, position: u64, bytes: &[u8]) -> Option<Frame> {
     let mut fields = bytes.get(SEAL_BYTES..FIXED_BYTES)?.strip_prefix(&MARKER)?;
     let header = bytes.get(..usize::from(fields.get_u8()))?;
     salt.unseal(position, header)?;
+    let (batch_header, pointer) = postcard::from_bytes(header.get(FIXED_BYTES..)?).ok()?;
     Some(Frame {
-        header: postcard::from_bytes(header.get(FIXED_BYTES..)?).ok()?,
+        header: batch_header,
+        pointer,
         body_position: position + header.len() as u64,
         body_bytes: fields.get_u32_le(),
         body_checksum: fields.get_u32_le(),

@@ -15,10 +15,14 @@ use hawser_model::{CopyId, Offset, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 
 use super::frame::{self, Frame, MOST_HEADER_BYTES};
+use super::pointer::Follower;
 use super::{BEFORE_ALL_TIME, Index, Segment};
 use crate::checksum::{Salt, checksum};
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
+
+/// How many bodies in the journal are asked for at once, at most.
+const PREFETCHED_BODIES: usize = 256;
 
 /// A place between two frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,21 +51,24 @@ pub enum Step {
     End,
 }
 
-pub struct Scanner {
+pub struct Scanner<'a> {
     file: Option<Arc<dyn File>>,
     salt: Salt,
     segment: Segment,
     pub cursor: Cursor,
-    /// The least that is read at a time.
+    /// How much of the log to read at a time, at least.
     pub read_ahead_bytes: u64,
     window: Bytes,
     /// What the window stands for. It holds less if the file is short.
     window_positions: Range<u64>,
+    follower: Follower<'a>,
+    /// The bodies of the frames before this position have been asked for.
+    prefetched_to: u64,
 }
 
-impl Scanner {
+impl<'a> Scanner<'a> {
     pub fn open(
-        folder: &Folder,
+        folder: &'a Folder,
         copy: CopyId,
         segment: Segment,
         access: Access,
@@ -74,6 +81,8 @@ impl Scanner {
             read_ahead_bytes: 0,
             window: Bytes::new(),
             window_positions: 0..0,
+            follower: Follower::new(folder),
+            prefetched_to: 0,
         })
     }
 
@@ -107,10 +116,32 @@ impl Scanner {
 
     /// `None` if it has rotted.
     pub fn body(&mut self, frame: &Frame) -> io::Result<Option<Bytes>> {
-        let within = self.load(frame.body_positions())?;
-        let body = self.window.slice(within);
+        let body = match frame.pointer {
+            Some(pointer) => {
+                self.prefetch_after(frame)?;
+                self.follower.read(pointer, frame.body_bytes)?
+            }
+            None => self.load(frame.body_positions()).map(|within| self.window.slice(within))?,
+        };
         let is_whole = body.len() == frame.body_bytes as usize;
         Ok((is_whole && checksum(&body) == frame.body_checksum).then_some(body))
+    }
+
+    fn prefetch_after(&mut self, frame: &Frame) -> io::Result<()> {
+        if frame.end_position() <= self.prefetched_to {
+            return Ok(());
+        }
+        let (mut position, mut bodies, mut bytes) = (frame.end_position(), Vec::new(), 0);
+        while bodies.len() < PREFETCHED_BODIES
+            && bytes < self.read_ahead_bytes
+            && let Some(next) = self.frame_at(position)?
+            && let Some(pointer) = next.pointer
+        {
+            bodies.push((pointer, next.body_bytes));
+            (position, bytes) = (next.end_position(), bytes + u64::from(next.body_bytes));
+        }
+        self.prefetched_to = position;
+        self.follower.prefetch(&bodies)
     }
 
     fn skip_damage(&mut self) -> io::Result<Step> {
@@ -135,7 +166,8 @@ impl Scanner {
     fn load(&mut self, positions: Range<u64>) -> io::Result<Range<usize>> {
         let end = positions.end.min(self.segment.bytes).max(positions.start);
         if positions.start < self.window_positions.start || end > self.window_positions.end {
-            let ahead = positions.start.saturating_add(self.read_ahead_bytes);
+            let density = self.segment.size() / self.segment.bytes.max(1);
+            let ahead = positions.start.saturating_add(self.read_ahead_bytes / density.max(1));
             self.read_window(positions.start, end.max(ahead.min(self.segment.bytes)))?;
         }
         let within =

@@ -11,6 +11,7 @@ use hawser_model::{Instant, Now};
 
 use super::Flusher;
 use crate::Lane;
+use crate::catalog::{Survey, Volume};
 use crate::checkpoint::Twins;
 use crate::journal::JournalFile;
 use crate::name::Name;
@@ -23,22 +24,27 @@ pub struct Checkpointer {
     underway: Option<Underway>,
     /// Set to have one taken although nothing has been journaled.
     pub is_wanted: bool,
+    /// Recovery needs no journal before this.
+    pub oldest_needed: Volume,
     last_ended_at: Instant,
     journaled_bytes_at_last: u64,
 }
 
 struct Underway {
     encoded: Vec<u8>,
-    oldest_needed: JournalFile,
+    oldest_needed: (Volume, JournalFile),
+    /// What only earlier checkpoints need.
+    released: Vec<JournalFile>,
     to_sync: Vec<Name>,
 }
 
 impl Checkpointer {
-    pub fn new(twins: Twins, now: Instant) -> Self {
+    pub fn new(twins: Twins, oldest_needed: Volume, now: Instant) -> Self {
         Self {
             twins,
             underway: None,
             is_wanted: false,
+            oldest_needed,
             last_ended_at: now,
             journaled_bytes_at_last: 0,
         }
@@ -49,7 +55,8 @@ impl Checkpointer {
             Some(underway) if underway.to_sync.is_empty() => {
                 shared.folder.fs.sync_folder()?;
                 self.twins.write(&*shared.folder.fs, &underway.encoded)?;
-                shared.pool.lock().free_before(underway.oldest_needed);
+                recycle(shared, &underway.released, underway.oldest_needed.1)?;
+                self.oldest_needed = underway.oldest_needed.0;
                 shared.wake(Lane::Journal);
                 self.underway = None;
                 self.last_ended_at = now.instant;
@@ -85,8 +92,30 @@ impl Checkpointer {
     fn begin(&mut self, shared: &Shared, to_sync: Vec<Name>) {
         self.journaled_bytes_at_last = shared.pool.lock().written_bytes;
         self.is_wanted = false;
-        let catalog = shared.catalog.lock();
+        let mut catalog = shared.catalog.lock();
+        let (survey, volume) = (Survey::of(&catalog), catalog.shelf.current());
+        let released = catalog.shelf.release(volume, |it| survey.needs(it));
         let encoded = self.twins.encode(&shared.folder.label, &catalog);
-        self.underway = Some(Underway { encoded, oldest_needed: catalog.journal.file, to_sync });
+        let oldest_needed = (volume, catalog.journal().file);
+        self.underway = Some(Underway { encoded, oldest_needed, released, to_sync });
     }
+}
+
+/// A file may have been on the shelf for long, and a crash may have interrupted its removal.
+fn recycle(
+    shared: &Shared,
+    released: &[JournalFile],
+    oldest_needed: JournalFile,
+) -> io::Result<()> {
+    let mut sound = Vec::new();
+    for &file in released {
+        match file.is_sound(&shared.folder)? {
+            true => sound.push(file),
+            false => shared.catalog.lock().garbage.push(file.name()),
+        }
+    }
+    let mut pool = shared.pool.lock();
+    pool.shorten_chain(oldest_needed);
+    sound.into_iter().for_each(|file| pool.add(file));
+    Ok(())
 }

@@ -3,16 +3,16 @@
 //! # Invariant
 //!
 //! Data leaves memory only once it can be read from its file. Nothing is synced here: until the
-//! next checkpoint, it is the journal that makes the data durable.
+//! next checkpoint, it is the journal that makes the data durable. While the disk defers, the
+//! bodies stay in the journal after that too, and the files get only pointers.
 
 use std::io;
 
 use hawser_model::{CopyId, Offset};
-use hawser_protocol::batch::Batch;
 
 use super::unsynced::Unsynced;
 use crate::Lane;
-use crate::catalog::{Log, StateFile};
+use crate::catalog::{Log, Shelf, StateFile, Unwritten};
 use crate::name::Name;
 use crate::policy::SegmentLimits;
 use crate::record::Life;
@@ -26,13 +26,16 @@ const WRITE_BYTES: u64 = 512 << 10;
 pub struct Flusher {
     pub unsynced: Unsynced,
     pub encoder: Encoder,
+    pub is_deferring: bool,
 }
 
 /// Consecutive batches, and the segment that they continue unless they begin one.
 struct Run {
     life: Life,
+    origin: Origin,
     segment: Option<Segment>,
-    batches: Vec<Batch>,
+    /// Those that keep their spot get a pointer.
+    batches: Vec<Unwritten>,
 }
 
 impl Flusher {
@@ -40,7 +43,7 @@ impl Flusher {
     pub fn flush(&mut self, shared: &Shared) -> io::Result<()> {
         let mut copies = std::mem::take(&mut shared.catalog.lock().unflushed);
         let flushed = copies.iter().try_for_each(|&copy| {
-            self.flush_batches(shared, copy, shared.policy(copy).limits(&shared.options))?;
+            self.flush_batches(shared, copy)?;
             self.flush_state(shared, copy)
         });
         if flushed.is_err() {
@@ -55,34 +58,34 @@ impl Flusher {
         self.encoder = Encoder::default();
     }
 
-    fn flush_batches(
-        &mut self,
-        shared: &Shared,
-        copy: CopyId,
-        limits: SegmentLimits,
-    ) -> io::Result<()> {
+    fn flush_batches(&mut self, shared: &Shared, copy: CopyId) -> io::Result<()> {
+        let policy = shared.policy(copy);
+        let limits = policy.limits(&shared.options);
+        // Compaction would soon have to gather them again.
+        let may_point = self.is_deferring && policy.compaction.is_none();
         let mut goal: Option<Offset> = None;
         loop {
-            let run = shared
-                .catalog
-                .lock()
-                .logs()
-                .get(&copy)
-                .and_then(|log| Run::next(log, *goal.get_or_insert(log.committed), limits));
+            let catalog = shared.catalog.lock();
+            let shelf = may_point.then_some(&catalog.shelf);
+            let log = catalog.logs().get(&copy);
+            let run = log
+                .and_then(|log| Run::next(log, *goal.get_or_insert(log.committed), limits, shelf));
+            drop(catalog);
             let Some(run) = run else { return Ok(()) };
             self.write_run(shared, run)?;
         }
     }
 
     fn write_run(&mut self, shared: &Shared, run: Run) -> io::Result<()> {
-        let (copy, start) = (run.life.copy, run.batches[0].header.base);
-        let fresh = || Segment::empty(shared.folder.new_file_id(), Origin::Journal, start);
+        let (copy, start) = (run.life.copy, run.batches[0].batch.header.base);
+        let fresh = || Segment::empty(shared.folder.new_file_id(), run.origin, start);
         let segment = run.segment.unwrap_or_else(fresh);
         let Some(file) = self.unsynced.open(shared, segment.name(copy), segment.bytes)? else {
             shared.report_damage(copy, segment.id, segment.range());
             return Ok(());
         };
-        let grown = self.encoder.append(&shared.folder, copy, segment, &*file, &run.batches);
+        let batches = run.batches.iter().map(|it| (&it.batch, it.spot));
+        let grown = self.encoder.append_or_point(&shared.folder, copy, segment, &*file, batches);
         let mut catalog = shared.catalog.lock();
         let stored = grown.as_ref().ok().and_then(|&grown| {
             catalog.update_life(run.life, |log| log.store(grown, start..grown.end))
@@ -123,25 +126,31 @@ impl Flusher {
 }
 
 impl Run {
-    fn next(log: &Log, goal: Offset, limits: SegmentLimits) -> Option<Self> {
-        let first = log.unwritten().front().filter(|first| first.header.base < goal)?;
+    /// Given a shelf, it points to what lies there.
+    fn next(log: &Log, goal: Offset, limits: SegmentLimits, shelf: Option<&Shelf>) -> Option<Self> {
+        let first = log.unwritten().front().filter(|first| first.batch.header.base < goal)?;
+        let spot_of =
+            |it: &Unwritten| it.spot.filter(|it| shelf.is_some_and(|s| s.holds(it.volume)));
+        let origin_of = |it| spot_of(it).map(|spot| Origin::Pointers(spot.volume.generation()));
+        let origin = shelf.and_then(|_| log.unwritten().iter().find_map(origin_of));
+        let origin = origin.unwrap_or(Origin::Journal);
         // A segment that is partly trimmed or compacted is ended, so that it can go once all is.
-        let segment = log.history.ending_at(first.header.base).copied().filter(|segment| {
-            segment.origin == Origin::Journal
+        let segment = log.history.ending_at(first.batch.header.base).copied().filter(|segment| {
+            segment.origin == origin
                 && segment.start >= log.start.max(log.marks.clean)
-                && limits.count_admitted(Some(segment), [first]) > 0
+                && limits.count_admitted(Some(segment), [&first.batch]) > 0
         });
-        let (mut next, mut bytes) = (first.header.base, 0);
-        let consecutive = log.unwritten().iter().take_while(|batch| {
-            let is_taken = batch.header.base == next && bytes < WRITE_BYTES;
-            (next, bytes) = (batch.header.end(), bytes + batch.size() as u64);
+        let (mut next, mut bytes) = (first.batch.header.base, 0);
+        let consecutive = log.unwritten().iter().take_while(|&it| {
+            let is_taken = it.batch.header.base == next
+                && bytes < WRITE_BYTES
+                && origin_of(it).is_none_or(|own| own == origin);
+            (next, bytes) = (it.batch.header.end(), bytes + it.batch.size() as u64);
             is_taken
         });
-        let count = limits.count_admitted(segment.as_ref(), consecutive);
-        Some(Self {
-            life: log.life,
-            segment,
-            batches: log.unwritten().range(..count).cloned().collect(),
-        })
+        let count = limits.count_admitted(segment.as_ref(), consecutive.map(|it| &it.batch));
+        let taken = log.unwritten().range(..count);
+        let batches = taken.map(|it| Unwritten { batch: it.batch.clone(), spot: spot_of(it) });
+        Some(Self { life: log.life, origin, segment, batches: batches.collect() })
     }
 }

@@ -88,7 +88,7 @@ fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
     let mut expired = BTreeSet::new();
     for (extent, segment) in log.history.extents(Offset::ZERO..log.committed) {
         if expired.insert(segment.id) {
-            remaining_bytes -= segment.bytes;
+            remaining_bytes -= segment.size();
         }
         // The records of a gap would go with it, and may bear later times than its own.
         let follows_gap = extent.start > before;
@@ -120,13 +120,13 @@ fn judge_dirt(
     let (mut ripe_at, mut overdue_at) = (None, NEVER);
     let mut extents = log.history.extents(from..log.committed).peekable();
     while let Some((extent, segment)) = extents.next() {
-        let is_open =
-            matches!(segment.origin, Origin::Journal | Origin::Bypass) && extents.peek().is_none();
+        let is_open = !matches!(segment.origin, Origin::Fill | Origin::Compaction)
+            && extents.peek().is_none();
         let ends_at = if is_open { after(segment.first_appended_at, segment_age) } else { AT_ONCE };
         let may_begin_at = ends_at.max(after(segment.last_appended_at, compaction.min_age));
-        clean_bytes = clean_bytes.saturating_sub(segment.bytes);
+        clean_bytes = clean_bytes.saturating_sub(segment.size());
         if ripe_at.is_none() && may_begin_at <= now {
-            (before, dirty_bytes) = (extent.end, dirty_bytes + segment.bytes);
+            (before, dirty_bytes) = (extent.end, dirty_bytes + segment.size());
             overdue_at = overdue_at.min(after(segment.first_appended_at, compaction.max_age));
         } else {
             ripe_at.get_or_insert(may_begin_at);

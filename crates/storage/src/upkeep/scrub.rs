@@ -98,7 +98,8 @@ impl Scrub {
         let mut logs = catalog.logs().range((after, Bound::Unbounded));
         let (&copy, log) =
             logs.find(|(_, log)| log.files().next().is_some() || log.saved.damaged)?;
-        let segments = log.history.segments().values().rev();
+        // What is still in the journal is checked when it is sorted, which is as soon as there is time.
+        let segments = log.history.segments().values().rev().filter(|it| it.pointed_bytes == 0);
         self.segments = segments.map(|&segment| Check::new(copy, segment)).collect();
         self.copy = Some(copy);
         self.copy

@@ -56,7 +56,7 @@ impl Output {
         let (segment, file) = self.open(shared)?;
         file.sync()?;
         shared.folder.fs.sync_folder()?;
-        let entry = Entry::Rewritten(self.edition, Segment { end, ..segment });
+        let entry = Entry::Rewritten(self.edition, Segment { end, ..segment }, self.start..end);
         shared.note(vec![Record::bare(entry)], Purpose::Compaction(self.edition.life.copy, None));
         (self.start, self.open) = (end, None);
         Ok(())

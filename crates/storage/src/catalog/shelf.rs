@@ -1,0 +1,63 @@
+//! The journal files that have been left, and that segments of pointers may lead into.
+//!
+//! # Invariant
+//!
+//! A file stays here, unchanged, while any segment points into its generation. Pointers are made
+//! only into files that are here or are being written.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::journal::{FILES_WHEN_GROWN, JournalFile};
+
+/// One filling of a journal file. They are numbered in order, which recycled files are not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Volume(u64);
+
+/// Consecutive volumes, which are kept and let go together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(u64);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Shelf {
+    /// The one being written.
+    current: Volume,
+    files: BTreeMap<Volume, JournalFile>,
+}
+
+impl Volume {
+    pub fn generation(self) -> Generation {
+        Generation(self.0 / FILES_WHEN_GROWN)
+    }
+}
+
+impl Shelf {
+    pub fn current(&self) -> Volume {
+        self.current
+    }
+
+    pub fn files(&self) -> &BTreeMap<Volume, JournalFile> {
+        &self.files
+    }
+
+    pub fn holds(&self, volume: Volume) -> bool {
+        volume == self.current || self.files.contains_key(&volume)
+    }
+
+    /// The journal has moved on from this file.
+    pub fn add(&mut self, file: JournalFile) {
+        self.files.insert(self.current, file);
+        self.current.0 += 1;
+    }
+
+    /// Gives up the files before a volume, except those of the generations that are needed.
+    pub fn release(
+        &mut self,
+        before: Volume,
+        is_needed: impl Fn(Generation) -> bool,
+    ) -> Vec<JournalFile> {
+        let released = self.files.extract_if(..before, |volume, _| !is_needed(volume.generation()));
+        released.map(|(_, file)| file).collect()
+    }
+}

@@ -1,0 +1,78 @@
+//! Who points into the journal, and how much of what it keeps for them is waste.
+
+use std::collections::BTreeMap;
+
+use hawser_model::{CopyId, Timestamp};
+
+use super::{Catalog, Generation};
+use crate::name::FileId;
+use crate::segment::{BEFORE_ALL_TIME, Origin};
+
+#[derive(Default)]
+pub struct Survey {
+    generations: BTreeMap<Generation, Tenancy>,
+}
+
+/// The use that is made of one generation.
+pub struct Tenancy {
+    pub segments: Vec<(CopyId, FileId)>,
+    pub last_appended_at: Timestamp,
+    pointed_bytes: u64,
+    kept_bytes: u64,
+}
+
+impl Survey {
+    pub fn of(catalog: &Catalog) -> Self {
+        let mut generations = BTreeMap::<_, Tenancy>::new();
+        for (&copy, log) in catalog.logs() {
+            for segment in log.history.pointer_segments() {
+                let Origin::Pointers(generation) = segment.origin else { continue };
+                let tenancy = generations.entry(generation).or_default();
+                tenancy.segments.push((copy, segment.id));
+                tenancy.last_appended_at = tenancy.last_appended_at.max(segment.last_appended_at);
+                tenancy.pointed_bytes += segment.pointed_bytes;
+            }
+        }
+        for (volume, file) in catalog.shelf.files() {
+            generations.entry(volume.generation()).and_modify(|it| it.kept_bytes += file.bytes);
+        }
+        Self { generations }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.generations.is_empty()
+    }
+
+    pub fn needs(&self, generation: Generation) -> bool {
+        self.generations.contains_key(&generation)
+    }
+
+    pub fn kept_bytes(&self) -> u64 {
+        self.generations.values().map(|it| it.kept_bytes).sum()
+    }
+
+    pub fn wasted_bytes(&self) -> u64 {
+        self.generations.values().map(Tenancy::wasted_bytes).sum()
+    }
+
+    pub fn oldest(&self) -> Option<&Tenancy> {
+        self.generations.values().next()
+    }
+
+    pub fn most_wasteful(&self) -> Option<&Tenancy> {
+        self.generations.values().rev().max_by_key(|it| it.wasted_bytes())
+    }
+}
+
+impl Tenancy {
+    fn wasted_bytes(&self) -> u64 {
+        self.kept_bytes.saturating_sub(self.pointed_bytes)
+    }
+}
+
+impl Default for Tenancy {
+    fn default() -> Self {
+        let last_appended_at = BEFORE_ALL_TIME;
+        Self { segments: Vec::new(), last_appended_at, pointed_bytes: 0, kept_bytes: 0 }
+    }
+}
