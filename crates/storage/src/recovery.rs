@@ -22,6 +22,7 @@ use crate::folder::{Folder, if_found};
 use crate::fs::{Access, Claim, FileSystem, is_full};
 use crate::journal::{Blocks, Ending, JournalFile, Place, Pool, Replay, RoundWriter};
 use crate::name::{FileId, Name};
+use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::upkeep::{Flusher, Upkeep, check_whole_segment};
 use crate::{OpenError, Options, Owner, Recovered};
@@ -77,6 +78,7 @@ pub fn open(
         abandon_journal(&shared, &mut flusher, &mut twins)?;
     }
     audit(&shared)?;
+    audit_shelf(&shared)?;
     sweep_up(&shared)?;
     tails::load_placed_tails(&shared)?;
     tails::cut_lost_tails(&shared);
@@ -149,6 +151,27 @@ fn audit(shared: &Shared) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Stops believing pointers into journal files that are gone or too short.
+fn audit_shelf(shared: &Shared) -> io::Result<()> {
+    let shelved = shared.catalog.lock().shelf.files().clone();
+    let mut broken = BTreeSet::new();
+    for (volume, file) in shelved {
+        let found = shared.folder.open(file.name(), Access::Buffered)?;
+        if found.map(|it| it.size()).transpose()? != Some(file.bytes) {
+            broken.insert(volume.generation());
+        }
+    }
+    let mut suspects = Vec::new();
+    for (&copy, log) in shared.catalog.lock().logs() {
+        let segments = log.history.pointer_segments();
+        let is_suspect = |(generation, segment): &(_, &Segment)| {
+            broken.contains(generation) && segment.end > log.floor()
+        };
+        suspects.extend(segments.filter(is_suspect).map(|(_, &segment)| (copy, segment)));
+    }
+    suspects.into_iter().try_for_each(|(copy, segment)| check_whole_segment(shared, copy, segment))
 }
 
 fn files(catalog: &Catalog) -> impl Iterator<Item = Name> {

@@ -12,6 +12,7 @@ use std::ops::Range;
 use hawser_model::Offset;
 use serde::{Deserialize, Serialize};
 
+use super::Generation;
 use crate::name::FileId;
 use crate::segment::{Origin, Segment};
 
@@ -41,8 +42,11 @@ impl History {
         &self.segments
     }
 
-    pub fn pointer_segments(&self) -> impl Iterator<Item = &Segment> {
-        self.segments.values().filter(|it| matches!(it.origin, Origin::Pointers(_)))
+    pub fn pointer_segments(&self) -> impl Iterator<Item = (Generation, &Segment)> {
+        self.segments.values().filter_map(|segment| match segment.origin {
+            Origin::Pointers(generation) => Some((generation, segment)),
+            _ => None,
+        })
     }
 
     /// The whole of each extent that overlaps the range, in order.

@@ -6,7 +6,7 @@ use hawser_model::{CopyId, Timestamp};
 
 use super::{Catalog, Generation};
 use crate::name::FileId;
-use crate::segment::{BEFORE_ALL_TIME, Origin};
+use crate::segment::BEFORE_ALL_TIME;
 
 #[derive(Default)]
 pub struct Survey {
@@ -25,8 +25,7 @@ impl Survey {
     pub fn of(catalog: &Catalog) -> Self {
         let mut generations = BTreeMap::<_, Tenancy>::new();
         for (&copy, log) in catalog.logs() {
-            for segment in log.history.pointer_segments() {
-                let Origin::Pointers(generation) = segment.origin else { continue };
+            for (generation, segment) in log.history.pointer_segments() {
                 let tenancy = generations.entry(generation).or_default();
                 tenancy.segments.push((copy, segment.id));
                 tenancy.last_appended_at = tenancy.last_appended_at.max(segment.last_appended_at);

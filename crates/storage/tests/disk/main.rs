@@ -1,6 +1,7 @@
 //! A disk, driven from outside: stories, and a seeded comparison with a model.
 
 mod compaction;
+mod deferral;
 mod faults;
 mod journal;
 mod large;

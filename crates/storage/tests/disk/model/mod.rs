@@ -25,7 +25,7 @@ use self::changes::between;
 use self::interleaved::{Interleaved, Interlude};
 use self::lanes::Lanes;
 use self::reference::{Log, Reference};
-use crate::rig::{owner, until_idle, witness};
+use crate::rig::{deferring, owner, until_idle, witness};
 
 const OPENINGS: usize = 6;
 
@@ -52,10 +52,23 @@ fn rot_is_never_served_and_never_hidden() {
     run_seeds(Trouble::Rot);
 }
 
+#[test]
+fn all_of_that_holds_while_the_disk_defers_whenever_it_may() {
+    for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Rot] {
+        for sort_delay in [Duration::ZERO, Duration::from_secs(3600)] {
+            run_seeds_with(trouble, &Options { sort_delay, ..deferring() });
+        }
+    }
+}
+
 fn run_seeds(trouble: Trouble) {
+    run_seeds_with(trouble, &Options::tiny());
+}
+
+fn run_seeds_with(trouble: Trouble, options: &Options) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     for seed in number("SEED").map_or(0..number("SEEDS").unwrap_or(300), |seed| seed..seed + 1) {
-        let outcome = std::panic::catch_unwind(|| World::new(seed, trouble).run());
+        let outcome = std::panic::catch_unwind(|| World::new(seed, trouble, options.clone()).run());
         assert!(outcome.is_ok(), "SEED={seed} failed");
     }
 }
@@ -63,6 +76,7 @@ fn run_seeds(trouble: Trouble) {
 struct World {
     random: SmallRng,
     trouble: Trouble,
+    options: Options,
     fs: MemoryFileSystem,
     now: Now,
     /// The reference after each write, so by the disk's position.
@@ -82,10 +96,11 @@ struct World {
 }
 
 impl World {
-    fn new(seed: u64, trouble: Trouble) -> Self {
+    fn new(seed: u64, trouble: Trouble, options: Options) -> Self {
         Self {
             random: SmallRng::seed_from_u64(seed),
             trouble,
+            options,
             fs: MemoryFileSystem::new(),
             now: Now::default(),
             references: vec![Reference::default()],
@@ -133,7 +148,7 @@ impl World {
                 fs,
                 &owner(),
                 DiskId::new(self.random.random()),
-                Options { skip_page_cache: self.random.random(), ..Options::tiny() },
+                Options { skip_page_cache: self.random.random(), ..self.options.clone() },
                 self.now,
             ) {
                 Ok((disk, recovered)) => {

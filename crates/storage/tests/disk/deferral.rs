@@ -1,0 +1,84 @@
+//! A strained disk leaves batches in the journal.
+
+use std::time::Duration;
+
+use hawser_model::{CopyId, Offset};
+use hawser_storage::{Change, Options, ReadError};
+
+use crate::rig::{COPY, Rig, batches, deferring, offsets, partition};
+
+const NEIGHBOUR: CopyId = CopyId::new(18);
+const A_WHILE: Duration = Duration::from_secs(10);
+
+/// It defers from the first record on, and sorts only after this delay.
+fn strained(sort_delay: Duration) -> Rig {
+    let mut rig = Rig::with(Options { sort_delay, skip_journal_bytes: u64::MAX, ..deferring() });
+    rig.pass(rig.options.tick);
+    rig
+}
+
+fn append_slowly(rig: &mut Rig, copy: CopyId, end: u64, at_a_time: u64) {
+    for start in (0..end).step_by(at_a_time as usize) {
+        let (batches, committed) =
+            (batches(start..start + at_a_time), Offset::new(start + at_a_time));
+        rig.write(Change::Append { copy, batches, committed });
+    }
+}
+
+#[test]
+fn what_was_written_once_outlasts_checkpoints_and_a_power_loss() {
+    let mut rig = strained(Duration::MAX);
+    append_slowly(&mut rig, COPY, 2000, 20);
+    rig.checkpoint();
+    assert_eq!(rig.try_find(".segment", 1000), None);
+
+    assert_eq!(rig.restart().copies[0].missing, []);
+    assert_eq!(rig.read(0..2000), Ok(batches(0..2000)));
+}
+
+#[test]
+fn once_there_is_time_it_is_sorted_and_the_journal_shrinks_back() {
+    let mut rig = strained(Duration::from_secs(1));
+    rig.now.wall = hawser_model::Timestamp::new(10_000);
+    append_slowly(&mut rig, COPY, 4000, 20);
+    assert!(rig.bytes_in(".journal") > 3 * rig.options.journal_bytes);
+
+    rig.options.defer_bytes = 0;
+    rig.restart();
+    rig.pass(A_WHILE);
+    assert!((0..4000).step_by(97).all(|offset| rig.try_find(".segment", offset).is_some()));
+    assert!(rig.bytes_in(".journal") <= rig.options.journal_bytes);
+    rig.restart();
+    assert_eq!(rig.read(0..4000), Ok(batches(0..4000)));
+}
+
+#[test]
+fn rot_in_a_batch_left_in_the_journal_costs_only_that_batch() {
+    let mut rig = strained(Duration::MAX);
+    append_slowly(&mut rig, COPY, 400, 20);
+    rig.checkpoint();
+    rig.rot_record(".journal", 130);
+
+    assert_eq!(rig.read(100..200), Err(ReadError::Missing));
+    assert_eq!(rig.take_damage(), [offsets(130..131)]);
+    rig.fill(130..131);
+    assert_eq!(rig.read(0..400), Ok(batches(0..400)));
+}
+
+#[test]
+fn a_quiet_copy_cannot_pin_the_room_of_a_deleted_one() {
+    let mut rig = strained(Duration::MAX);
+    rig.write(Change::Create { copy: NEIGHBOUR, partition: partition(NEIGHBOUR) });
+    for turn in 0..200 {
+        rig.append(turn..turn + 1);
+        let (batches, committed) =
+            (batches(turn * 50..turn * 50 + 50), Offset::new(turn * 50 + 50));
+        rig.write(Change::Append { copy: NEIGHBOUR, batches, committed });
+    }
+    let before = rig.bytes_in(".journal");
+
+    rig.write(Change::Delete { copy: NEIGHBOUR });
+    rig.pass(A_WHILE);
+    assert!(rig.bytes_in(".journal") < before * 2 / 3, "{} of {before}", rig.bytes_in(".journal"));
+    assert_eq!(rig.read(0..200), Ok(batches(0..200)));
+}
