@@ -94,7 +94,7 @@ impl Options {
             checkpoint_interval: Duration::from_secs(3),
             skip_journal_bytes: 2 * KIB,
             skip_page_cache: false,
-            defer_bytes_per_second: 200 * KIB,
+            defer_bytes_per_second: 32 * KIB,
             defer_bytes: 4 * MIB,
             defer_room_bytes: 64 * KIB,
             sort_delay: Duration::from_secs(1),

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ProducerEpoch, ProducerId, Timestamp};
 use hawser_protocol::batch::{Batch, Builder, Compression, Kind, Outcome, Stamp, Submitted};
-use hawser_storage::{Change, Command, Compacted, CompactionOrder, Completion, Lane, ReadError};
+use hawser_storage::{
+    Change, Command, Compacted, CompactionOrder, Completion, Lane, Options, ReadError,
+};
 
-use crate::rig::{COPY, Rig, offsets};
+use crate::rig::{COPY, Rig, deferring, offsets};
 
 const TRUCK: ProducerId = ProducerId::new(5);
 const EPOCH: ProducerEpoch = ProducerEpoch::new(0);
@@ -45,7 +47,11 @@ fn show(batch: &Batch) -> String {
 
 /// Returns the end of the log too. The state is saved there.
 fn holding<T: AsRef<str>>(log: &[T]) -> (Rig, u64) {
-    let (mut rig, mut committed) = (Rig::new(), Offset::ZERO);
+    holding_in(Rig::new(), log)
+}
+
+fn holding_in<T: AsRef<str>>(mut rig: Rig, log: &[T]) -> (Rig, u64) {
+    let mut committed = Offset::ZERO;
     for text in log {
         let batch = parse(text.as_ref()).place(committed, LeaderEpoch::new(1), TIME);
         committed = batch.header.end();
@@ -186,4 +192,26 @@ fn a_pass_is_given_up_if_history_is_missing_or_the_marks_change() {
     assert_eq!(compact(&mut rig, order(0..end, 0)), None);
     assert_eq!(rig.read(0..end), Err(ReadError::Missing));
     assert_eq!(rig.restart().copies[0].missing, [offsets(0..10)]);
+}
+
+#[test]
+fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
+    let log: Vec<_> = (0..60).map(|scan| format!("parcel={scan}")).collect();
+    for upkeep_turns_per_round in 1..12 {
+        let mut rig = Rig::with(Options { sort_delay: Duration::from_secs(1), ..deferring() });
+        rig.pass(rig.options.tick);
+        let (mut rig, end) = holding_in(rig, &log);
+        rig.pass(rig.options.tick);
+
+        // Both become due at once.
+        rig.now.instant = rig.now.instant + Duration::from_secs(1);
+        rig.now.wall = Timestamp::new(5000);
+        rig.submit(Command::Compact { copy: COPY, order: order(0..end, 0) });
+        for _ in 0..40 {
+            (0..upkeep_turns_per_round).for_each(|_| _ = rig.work(Lane::Upkeep));
+            rig.work(Lane::Journal);
+        }
+        assert!(outcome(&mut rig).is_some());
+        assert_eq!(contents(&mut rig, end), ["parcel=59"]);
+    }
 }
