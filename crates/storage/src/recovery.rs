@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Recovery overwrites nothing that a second recovery would need, so a crash during it is safe.
+//! Recovery changes nothing that a second recovery would need, so a crash during it is safe.
 //! Its work is bounded by the journal's size and by what each copy has logged since its last save,
 //! whatever the logs' size. It needs no room, unless the disk is new or has lost rounds.
 
@@ -200,6 +200,7 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
             }
         }
     }
+    replay.settle()?;
     *shared.pool.lock() = Pool::new(replay.chain.clone(), replay.spare(), replay.replayed_bytes);
     Ok(replay.ending())
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use super::round::Header;
 use super::{BLOCK, JournalFile, Place};
 use crate::folder::Folder;
-use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, is_full};
 use crate::name::{FileId, Name};
 use crate::record::{Entry, Record};
 
@@ -29,6 +29,8 @@ pub struct Replay<'a> {
     pub replayed_bytes: u64,
     /// All of the present file.
     contents: Bytes,
+    /// The last round, if it went through the page cache.
+    in_doubt: Option<(Place, Bytes)>,
 }
 
 struct Found {
@@ -61,7 +63,8 @@ impl<'a> Replay<'a> {
             }
         }
         let (chain, contents) = Default::default();
-        let mut replay = Self { folder, files, place, chain, replayed_bytes: 0, contents };
+        let mut replay =
+            Self { folder, files, place, chain, replayed_bytes: 0, contents, in_doubt: None };
         replay.enter(place)?;
         Ok(replay)
     }
@@ -77,12 +80,27 @@ impl<'a> Replay<'a> {
         if records.iter().any(|record| record.payload.is_none()) && !self.has_later_round() {
             return Ok(None);
         }
+        let start = self.place.position as usize;
+        let end = self.contents.len().min(start + header.round_bytes() as usize);
+        self.in_doubt = header.was_cached.then(|| (self.place, self.contents.slice(start..end)));
         self.replayed_bytes += header.round_bytes();
         self.place = self.place.after(header.round_bytes());
         if let [Record { entry: Entry::Continue(next), .. }] = records[..] {
             self.enter(Place::at_start(next, self.place.round))?;
         }
         Ok(Some(records))
+    }
+
+    /// If the last round's sync failed, the page cache may show it although the device lacks it,
+    /// and no sync would mend that. So the same bytes are written again.
+    pub fn settle(&self) -> io::Result<()> {
+        let whole = self.in_doubt.as_ref().filter(|(_, round)| round.len() % BLOCK_BYTES == 0);
+        let Some((place, round)) = whole else { return Ok(()) };
+        let file = &self.files[&place.file.id].file;
+        match file.write_at(place.position, round) {
+            Err(error) if is_full(&error) => Ok(()),
+            written => written.and_then(|()| file.sync()),
+        }
     }
 
     pub fn ending(&self) -> Ending {

@@ -16,12 +16,14 @@ use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, File};
 use crate::record::{Entry, Journaled, Record};
 
-const MAGIC: &[u8; 4] = b"HWJ1";
+const MAGIC: &[u8; 3] = b"HWJ";
 pub const ROUND_HEADER_BYTES: usize = 40;
 
 #[derive(Clone, Copy)]
 pub struct Header {
     pub round: u64,
+    /// It was written through the page cache.
+    pub was_cached: bool,
     entry_bytes: u64,
     payload_bytes: u64,
     entry_checksum: u32,
@@ -40,6 +42,7 @@ impl Header {
         let sealed = salt.unseal(position, bytes.get(..ROUND_HEADER_BYTES)?)?;
         let mut fields = sealed.strip_prefix(MAGIC)?;
         Some(Self {
+            was_cached: fields.get_u8() != 0,
             round: fields.get_u64_le(),
             entry_bytes: fields.get_u64_le(),
             payload_bytes: fields.get_u64_le(),
@@ -50,6 +53,7 @@ impl Header {
     fn encode(&self, salt: Salt, position: u64, out: &mut [u8]) {
         let mut fields = &mut out[SEAL_BYTES..];
         fields.put_slice(MAGIC);
+        fields.put_u8(self.was_cached.into());
         fields.put_u64_le(self.round);
         fields.put_u64_le(self.entry_bytes);
         fields.put_u64_le(self.payload_bytes);
@@ -82,6 +86,7 @@ impl Header {
 
 pub struct RoundWriter {
     file: Arc<dyn File>,
+    access: Access,
     place: Place,
     entries: Vec<u8>,
     /// Of the last round's records.
@@ -93,7 +98,7 @@ impl RoundWriter {
     pub fn open(folder: &Folder, place: Place) -> io::Result<Self> {
         let file = open(folder, place.file, Access::Direct)?;
         let (entries, payloads, buffer) = Default::default();
-        Ok(Self { file, place, entries, payloads, buffer })
+        Ok(Self { file, access: Access::Direct, place, entries, payloads, buffer })
     }
 
     pub fn place(&self) -> Place {
@@ -133,7 +138,8 @@ impl RoundWriter {
     ) -> io::Result<()> {
         let file = open(folder, next, access)?;
         self.write(folder, [Record::bare(Entry::Continue(next))].iter())?;
-        (self.file, self.place) = (file, Place::at_start(next, self.place.round));
+        (self.file, self.access) = (file, access);
+        self.place = Place::at_start(next, self.place.round);
         Ok(())
     }
 
@@ -158,6 +164,7 @@ impl RoundWriter {
         self.payloads.iter_mut().for_each(|payload| payload.position += first);
         Header {
             round: self.place.round,
+            was_cached: self.access == Access::Buffered,
             entry_bytes: self.entries.len() as u64,
             payload_bytes,
             entry_checksum: checksum(&self.entries),
