@@ -4,13 +4,14 @@
 //!
 //! The catalog is the result of applying every durable record of the journal, in order, up to
 //! [`Catalog::journal`]. Besides that only data's whereabouts change: it moves from memory into
-//! files, is found damaged, or is let go. A checkpoint is the catalog, written out.
+//! files, is found damaged, or is let go. A checkpoint is the catalog and its [`Tails`], written out.
 
 mod history;
 mod log;
 mod saved;
 mod shelf;
 mod survey;
+mod tails;
 mod uncommitted;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ pub use self::log::{Location, Log, Unwritten};
 pub use self::saved::{Saved, StateFile};
 pub use self::shelf::{Generation, Shelf, Volume};
 pub use self::survey::{Survey, Tenancy};
+pub use self::tails::Tails;
 pub use self::uncommitted::Body;
 use crate::journal::Place;
 use crate::name::Name;

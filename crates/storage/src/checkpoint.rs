@@ -11,7 +11,7 @@ use bytes::{Buf, BufMut};
 use hawser_model::DiskId;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Tails};
 use crate::checksum::checksum;
 use crate::folder::if_found;
 use crate::fs::{Access, FileSystem, is_full};
@@ -44,7 +44,8 @@ pub struct Twins {
 /// The newer of the twins, as read.
 pub struct Loaded {
     pub label: Label,
-    pub catalog: Catalog,
+    catalog: Catalog,
+    tails: Tails,
     twins: Twins,
     bytes: Vec<u8>,
 }
@@ -53,7 +54,8 @@ impl Twins {
     /// Labels an empty disk, wholly or not at all.
     pub fn create(fs: &dyn FileSystem, label: &Label, catalog: &Catalog) -> io::Result<()> {
         let draft = fs.create(DRAFT, Access::Buffered)?;
-        draft.write_at(0, &Self { sound: 0, serial: 0 }.encode(label, catalog))?;
+        draft
+            .write_at(0, &Self { sound: 0, serial: 0 }.encode(label, catalog, &Tails::default()))?;
         draft.sync()?;
         fs.sync_folder()?;
         fs.rename(DRAFT, TWINS[0])
@@ -83,9 +85,9 @@ impl Twins {
         Ok(true)
     }
 
-    pub fn encode(&mut self, label: &Label, catalog: &Catalog) -> Vec<u8> {
+    pub fn encode(&mut self, label: &Label, catalog: &Catalog, tails: &Tails) -> Vec<u8> {
         self.serial += 1;
-        let contents = (self.serial, label, catalog);
+        let contents = (self.serial, label, catalog, tails);
         let mut bytes = postcard::to_io(&contents, vec![0; ENVELOPE_BYTES]).expect("it is memory");
         let size = bytes.len() - ENVELOPE_BYTES;
         let mut checked = &mut bytes[CHECKED_FROM..];
@@ -110,7 +112,7 @@ impl Twins {
 impl Loaded {
     /// Makes both twins equal and durable. What was read may have been only in the page cache,
     /// and after a failed sync not even on its way to the device, so it is written again.
-    pub fn settle(self, fs: &dyn FileSystem) -> io::Result<(Twins, Catalog)> {
+    pub fn settle(self, fs: &dyn FileSystem) -> io::Result<(Twins, Catalog, Tails)> {
         fs.sync_folder()?;
         for twin in [self.twins.sound, 1 - self.twins.sound] {
             match overwrite(fs, twin, &self.bytes) {
@@ -118,7 +120,7 @@ impl Loaded {
                 written => written?,
             }
         }
-        Ok((self.twins, self.catalog.restored()))
+        Ok((self.twins, self.catalog.restored(), self.tails))
     }
 }
 
@@ -154,9 +156,10 @@ fn decode(twin: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> {
         )));
     }
     let decoded = postcard::from_bytes(&whole[ENVELOPE_BYTES..]).ok();
-    Ok(decoded.map(|(serial, label, catalog)| Loaded {
+    Ok(decoded.map(|(serial, label, catalog, tails)| Loaded {
         label,
         catalog,
+        tails,
         twins: Twins { sound: twin, serial },
         bytes: whole.to_vec(),
     }))

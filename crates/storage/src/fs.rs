@@ -45,6 +45,11 @@ pub trait FileSystem: Send + Sync {
     /// Makes earlier creations, renames and removals durable.
     fn sync_folder(&self) -> io::Result<()>;
 
+    /// Syncs each of these. Where that is done at once, they share one flush of the device.
+    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
+        files.iter().try_for_each(|file| file.sync())
+    }
+
     /// Fails if the folder is gone, or may no longer be read and written.
     fn space(&self) -> io::Result<Space>;
 

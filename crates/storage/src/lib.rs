@@ -1,6 +1,6 @@
 //! One disk: a journal that makes writes durable, and segments that keep each copy's history.
 //!
-//! This is plain blocking code over [`fs::FileSystem`]. It starts no thread and reads no clock:
+//! This is plain blocking code over [`fs::FileSystem`]. It keeps no thread and reads no clock:
 //! the node gives each [`Lane`] a thread, and the simulator runs the lanes in any order it likes.
 //!
 //! From the top down: `disk` is the interface, and `recovery` opens it. The lanes are `commit`,

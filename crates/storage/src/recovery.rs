@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use hawser_model::{DiskId, Now};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Tails};
 use crate::checkpoint::{Label, Loaded, Twins};
 use crate::commit::Committer;
 use crate::folder::{Folder, if_found};
@@ -68,8 +68,9 @@ pub fn open(
         None => label(&fs, owner, fresh_id, &options)?,
     };
     let folder = Folder::new(fs, loaded.label.clone());
-    let (mut twins, catalog) = loaded.settle(&*folder.fs)?;
-    let oldest_needed = catalog.shelf.current();
+    let (mut twins, mut catalog, tails) = loaded.settle(&*folder.fs)?;
+    let oldest_needed = tails.oldest_needed(&catalog);
+    tails::restore(&folder, tails, &mut catalog)?;
     let shared = Shared::new(folder, options, catalog);
     let mut flusher = Flusher::default();
 
@@ -214,7 +215,7 @@ fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) ->
     *shared.pool.lock() = Pool::new(vec![file], Vec::new(), 0);
     let mut names = flusher.unsynced.names();
     while !names.is_empty() {
-        flusher.unsynced.sync_some(&mut names, usize::MAX)?;
+        flusher.unsynced.sync_some(shared, &mut names, usize::MAX)?;
     }
     folder.fs.sync_folder()?;
     let mut catalog = shared.catalog.lock();
@@ -223,7 +224,7 @@ fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) ->
     catalog.position += LEAP;
     catalog.closed_by = None;
     catalog.lossy = true;
-    let encoded = twins.encode(&folder.label, &catalog);
+    let encoded = twins.encode(&folder.label, &catalog, &Tails::of(&catalog, None));
     drop(catalog);
     twins.write(&*folder.fs, &encoded)
 }

@@ -34,8 +34,11 @@ pub struct Log {
     pub marked_at: u64,
     pub saved: Saved,
     pub history: History,
+    #[serde(skip)]
     unwritten: VecDeque<Unwritten>,
+    #[serde(skip)]
     unwritten_bytes: u64,
+    #[serde(skip)]
     uncommitted: VecDeque<Uncommitted>,
     /// The segment that batches are being placed in.
     #[serde(skip)]
@@ -43,11 +46,9 @@ pub struct Log {
 }
 
 /// A committed batch that is yet to be given to a segment.
-#[derive(Clone, Serialize, Deserialize)]
 pub struct Unwritten {
     pub batch: Batch,
     /// `None` if it came from a checkpoint.
-    #[serde(skip)]
     pub spot: Option<Spot>,
 }
 
@@ -108,6 +109,19 @@ impl Log {
     fn uncommitted_from(&self, index: usize) -> impl Iterator<Item = Batch> {
         let batches = self.uncommitted.range(index..);
         batches.map_while(Uncommitted::batch)
+    }
+
+    pub fn uncommitted_entries(&self) -> impl Iterator<Item = &Uncommitted> {
+        self.uncommitted.iter()
+    }
+
+    pub fn push_uncommitted(&mut self, batch: Uncommitted) {
+        self.uncommitted.push_back(batch);
+    }
+
+    pub fn push_unwritten(&mut self, batch: Batch, spot: Option<Spot>) {
+        self.unwritten_bytes += batch.size() as u64;
+        self.unwritten.push_back(Unwritten { batch, spot });
     }
 
     pub fn uncommitted_mut(&mut self) -> impl Iterator<Item = &mut Uncommitted> {
@@ -179,9 +193,7 @@ impl Log {
                     self.history.store(segment, header.base..header.end());
                 }
                 Body::Journaled(Some(body), spot) => {
-                    let batch = Batch { header, body };
-                    self.unwritten_bytes += batch.size() as u64;
-                    self.unwritten.push_back(Unwritten { batch, spot });
+                    self.push_unwritten(Batch { header, body }, spot)
                 }
                 Body::Journaled(None, _) => {}
             }

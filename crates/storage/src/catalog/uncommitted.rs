@@ -2,23 +2,19 @@
 
 use bytes::Bytes;
 use hawser_protocol::batch::{Batch, BatchHeader};
-use serde::{Deserialize, Serialize};
 
 use crate::record::Placement;
 use crate::segment::Spot;
 
-#[derive(Serialize, Deserialize)]
 pub struct Uncommitted {
     pub header: BatchHeader,
     pub body: Body,
 }
 
 /// The bytes are `None` only during recovery: they have rotted, or have yet to be read.
-#[derive(Serialize, Deserialize)]
 pub enum Body {
-    /// A checkpoint has to carry it, since it frees the journal.
-    Journaled(Option<Bytes>, #[serde(skip)] Option<Spot>),
-    Placed(Placement, #[serde(skip)] Option<Bytes>),
+    Journaled(Option<Bytes>, Option<Spot>),
+    Placed(Placement, Option<Bytes>),
 }
 
 impl Uncommitted {

@@ -82,7 +82,8 @@ impl Bypass {
 
     pub fn sync(&mut self, shared: &Shared) -> io::Result<()> {
         self.unsynced_bytes = 0;
-        std::mem::take(&mut self.unsynced).values().try_for_each(|file| file.sync())?;
+        let files = Vec::from_iter(std::mem::take(&mut self.unsynced).into_values());
+        shared.folder.fs.sync_together(&files)?;
         if std::mem::take(&mut self.has_created) {
             shared.folder.fs.sync_folder()?;
         }

@@ -193,6 +193,10 @@ impl FileSystem for FaultyFileSystem {
         self.0.inner.sync_folder()
     }
 
+    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
+        self.0.inner.sync_together(files)
+    }
+
     fn space(&self) -> io::Result<Space> {
         let full = self.admit()? == Fault::Full;
         let space = self.0.inner.space()?;

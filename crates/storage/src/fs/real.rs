@@ -8,10 +8,14 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread;
+
+use parking_lot::Mutex;
 
 use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space};
 
 const OWNER_AND_GROUP_MAY_WRITE: u32 = 0o220;
+const SYNCS_AT_ONCE: usize = 16;
 
 pub struct RealFileSystem {
     folder: PathBuf,
@@ -81,6 +85,19 @@ impl FileSystem for RealFileSystem {
 
     fn sync_folder(&self) -> io::Result<()> {
         fs::File::open(&self.folder)?.sync_all().map_err(sync_failure)
+    }
+
+    /// Short-lived threads take the files in turn. If none can be started, this one does it all.
+    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
+        let waiting = Mutex::new(files.iter());
+        let next = || waiting.lock().next();
+        let sync_some = || std::iter::from_fn(next).try_for_each(|file| file.sync());
+        thread::scope(|scope| {
+            let spawn = |_| thread::Builder::new().spawn_scoped(scope, sync_some).ok();
+            let helpers = Vec::from_iter((1..files.len().min(SYNCS_AT_ONCE)).map_while(spawn));
+            let outcomes = helpers.into_iter().map(|it| it.join().expect("a sync does not panic"));
+            outcomes.fold(sync_some(), Result::and)
+        })
     }
 
     fn space(&self) -> io::Result<Space> {

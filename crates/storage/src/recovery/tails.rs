@@ -6,11 +6,22 @@ use bytes::Bytes;
 use hawser_model::CopyId;
 use hawser_protocol::batch::BatchHeader;
 
-use crate::catalog::Body;
+use crate::catalog::{Body, Catalog, Tails};
+use crate::checksum::checksum;
+use crate::folder::Folder;
 use crate::fs::Access;
 use crate::record::{Entry, Placement, Record};
-use crate::segment::{Origin, Scanner, Segment, Step};
+use crate::segment::{Follower, Origin, Scanner, Segment, Step};
 use crate::shared::{Purpose, Shared};
+
+/// Reads the batches that a checkpoint left in the journal.
+pub fn restore(folder: &Folder, tails: Tails, catalog: &mut Catalog) -> io::Result<()> {
+    let mut follower = Follower::new(folder);
+    tails.restore(catalog, |spot, bytes| {
+        let body = follower.read(spot.pointer, bytes)?;
+        Ok((body.len() == bytes as usize && checksum(&body) == spot.checksum).then_some(body))
+    })
+}
 
 /// Reads the uncommitted batches that skipped the journal. Their segments are not continued.
 pub fn load_placed_tails(shared: &Shared) -> io::Result<()> {

@@ -24,7 +24,7 @@ pub struct Pointer {
 }
 
 /// Where the journal put a body.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Spot {
     pub volume: Volume,
     pub pointer: Pointer,

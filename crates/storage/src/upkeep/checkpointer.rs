@@ -11,7 +11,7 @@ use hawser_model::{Instant, Now};
 
 use super::Flusher;
 use crate::Lane;
-use crate::catalog::{Survey, Volume};
+use crate::catalog::{Survey, Tails, Volume};
 use crate::checkpoint::Twins;
 use crate::journal::JournalFile;
 use crate::name::Name;
@@ -26,6 +26,8 @@ pub struct Checkpointer {
     pub is_wanted: bool,
     /// Recovery needs no journal before this.
     pub oldest_needed: Volume,
+    /// A batch that has been in memory since before this is carried, so as to pin no journal.
+    last_begun_in: Volume,
     last_ended_at: Instant,
     journaled_bytes_at_last: u64,
 }
@@ -45,6 +47,7 @@ impl Checkpointer {
             underway: None,
             is_wanted: false,
             oldest_needed,
+            last_begun_in: oldest_needed,
             last_ended_at: now,
             journaled_bytes_at_last: 0,
         }
@@ -65,7 +68,7 @@ impl Checkpointer {
                 // A fill gets one sync in its turn. Where syncs are slow, long turns here would
                 // leave a repair almost none of them.
                 let most = if shared.inbox.lock().fills.is_empty() { FILES_PER_TURN } else { 1 };
-                flusher.unsynced.sync_some(&mut underway.to_sync, most)?;
+                flusher.unsynced.sync_some(shared, &mut underway.to_sync, most)?;
             }
             None => {
                 if !self.is_due(shared, now.instant) {
@@ -73,7 +76,7 @@ impl Checkpointer {
                 }
                 // Whatever is still in memory would have to go into the checkpoint itself.
                 flusher.flush(shared)?;
-                self.begin(shared, flusher.unsynced.names());
+                self.begin(shared, flusher);
             }
         }
         Ok(true)
@@ -89,14 +92,17 @@ impl Checkpointer {
             || journaled_bytes > 0 && now - self.last_ended_at >= interval
     }
 
-    fn begin(&mut self, shared: &Shared, to_sync: Vec<Name>) {
+    fn begin(&mut self, shared: &Shared, flusher: &Flusher) {
         self.journaled_bytes_at_last = shared.pool.lock().written_bytes;
         self.is_wanted = false;
         let mut catalog = shared.catalog.lock();
-        let (survey, volume) = (Survey::of(&catalog), catalog.shelf.current());
+        let tails = Tails::of(&catalog, flusher.is_deferring.then_some(self.last_begun_in));
+        self.last_begun_in = catalog.shelf.current();
+        let (survey, volume) = (Survey::of(&catalog), tails.oldest_needed(&catalog));
         let released = catalog.shelf.release(volume, |it| survey.needs(it));
-        let encoded = self.twins.encode(&shared.folder.label, &catalog);
+        let encoded = self.twins.encode(&shared.folder.label, &catalog, &tails);
         let oldest_needed = (volume, catalog.journal().file);
+        let to_sync = flusher.unsynced.names();
         self.underway = Some(Underway { encoded, oldest_needed, released, to_sync });
     }
 }

@@ -75,7 +75,12 @@ impl Unsynced {
 
     /// Syncs a few of these, and takes them off the list. All of their data is sent first, so
     /// that one commit of the file system's own journal serves for them all.
-    pub fn sync_some(&mut self, names: &mut Vec<Name>, most: usize) -> io::Result<()> {
+    pub fn sync_some(
+        &mut self,
+        shared: &Shared,
+        names: &mut Vec<Name>,
+        most: usize,
+    ) -> io::Result<()> {
         let (mut group, mut bytes) = (Vec::new(), 0);
         while bytes < BYTES_PER_TURN && group.len() < most {
             let Some(name) = names.pop() else { break };
@@ -85,6 +90,6 @@ impl Unsynced {
                 group.push(dirty.file);
             }
         }
-        group.iter().try_for_each(|file| file.sync())
+        shared.folder.fs.sync_together(&group)
     }
 }

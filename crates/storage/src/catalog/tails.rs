@@ -1,0 +1,91 @@
+//! The batches that no segment holds yet, as a checkpoint records them.
+//!
+//! # Invariant
+//!
+//! A checkpoint frees the journal, so it either carries each such batch or keeps the file that has
+//! it. Under heavy load they are many megabytes, and carrying them would be writing them again.
+
+use bytes::Bytes;
+use hawser_model::CopyId;
+use hawser_protocol::batch::{Batch, BatchHeader};
+use serde::{Deserialize, Serialize};
+
+use super::uncommitted::Uncommitted;
+use super::{Body, Catalog, Log, Volume};
+use crate::record::Placement;
+use crate::segment::Spot;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Tails(Vec<(CopyId, BatchHeader, Whereabouts)>);
+
+#[derive(Serialize, Deserialize)]
+enum Whereabouts {
+    /// `None` if it has rotted.
+    Carried(Option<Bytes>),
+    Journal {
+        spot: Spot,
+        bytes: u32,
+    },
+    Placed(Placement),
+}
+
+impl Tails {
+    /// Carries all but those that lie in this volume or a later one.
+    pub fn of(catalog: &Catalog, left_from: Option<Volume>) -> Self {
+        let locate = |body: Option<&Bytes>, spot: Option<Spot>| {
+            let left = spot.filter(|it| left_from.is_some_and(|from| it.volume >= from));
+            match left.zip(body) {
+                Some((spot, body)) => Whereabouts::Journal { spot, bytes: body.len() as u32 },
+                None => Whereabouts::Carried(body.cloned()),
+            }
+        };
+        let mut tails = Vec::new();
+        for (&copy, log) in catalog.logs() {
+            for it in log.unwritten() {
+                tails.push((copy, it.batch.header, locate(Some(&it.batch.body), it.spot)));
+            }
+            for it in log.uncommitted_entries() {
+                let whereabouts = match &it.body {
+                    Body::Journaled(body, spot) => locate(body.as_ref(), *spot),
+                    Body::Placed(placement, _) => Whereabouts::Placed(*placement),
+                };
+                tails.push((copy, it.header, whereabouts));
+            }
+        }
+        Self(tails)
+    }
+
+    /// The first volume that recovery from this checkpoint reads.
+    pub fn oldest_needed(&self, catalog: &Catalog) -> Volume {
+        let volumes = self.0.iter().filter_map(|(.., whereabouts)| match whereabouts {
+            Whereabouts::Journal { spot, .. } => Some(spot.volume),
+            _ => None,
+        });
+        volumes.fold(catalog.shelf.current(), Volume::min)
+    }
+
+    /// Gives the batches back to their logs. `read` yields `None` for one that has rotted.
+    pub fn restore<E>(
+        self,
+        catalog: &mut Catalog,
+        mut read: impl FnMut(Spot, u32) -> Result<Option<Bytes>, E>,
+    ) -> Result<(), E> {
+        for (copy, header, whereabouts) in self.0 {
+            let body = match whereabouts {
+                Whereabouts::Carried(body) => Body::Journaled(body, None),
+                Whereabouts::Journal { spot, bytes } => Body::Journaled(read(spot, bytes)?, None),
+                Whereabouts::Placed(placement) => Body::Placed(placement, None),
+            };
+            catalog.update(copy, |log| put_back(log, header, body));
+        }
+        Ok(())
+    }
+}
+
+fn put_back(log: &mut Log, header: BatchHeader, body: Body) {
+    match body {
+        _ if header.base >= log.committed => log.push_uncommitted(Uncommitted { header, body }),
+        Body::Journaled(Some(body), spot) => log.push_unwritten(Batch { header, body }, spot),
+        Body::Journaled(None, _) | Body::Placed(..) => {}
+    }
+}
