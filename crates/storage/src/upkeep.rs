@@ -15,6 +15,7 @@ mod removal;
 mod retention;
 mod room;
 mod scrub;
+mod shelving;
 mod sorter;
 mod unsynced;
 
@@ -25,16 +26,15 @@ use hawser_model::{CopyId, Instant, Now};
 
 use self::checkpointer::Checkpointer;
 use self::compaction::Compactor;
-use self::deferral::{Deferral, Load, Stance};
 pub use self::flush::Flusher;
 use self::retention::Retainer;
 use self::room::Room;
 use self::scrub::Scrub;
 pub use self::scrub::check_whole_segment;
-use self::sorter::Sorter;
-use crate::catalog::{Survey, Volume};
+use self::shelving::Shelving;
+use crate::catalog::Volume;
 use crate::checkpoint::Twins;
-use crate::fs::{Space, is_full};
+use crate::fs::is_full;
 use crate::journal::{Blocks, JournalFile};
 use crate::name::FileId;
 use crate::record::{Entry, Record};
@@ -72,10 +72,7 @@ pub struct Upkeep {
     is_flush_due: bool,
     checkpointer: Checkpointer,
     compactor: Compactor,
-    deferral: Deferral,
-    /// False spares the ticks a survey.
-    may_have_pointers: bool,
-    sorter: Sorter,
+    shelving: Shelving,
     retainer: Retainer,
     room: Room,
     scrub: Scrub,
@@ -100,9 +97,7 @@ impl Upkeep {
             is_flush_due: false,
             checkpointer: Checkpointer::new(twins, oldest_needed, now.instant),
             compactor: Compactor::default(),
-            deferral: Deferral::default(),
-            may_have_pointers: true,
-            sorter: Sorter::new(first_file),
+            shelving: Shelving::new(first_file),
             retainer: Retainer::default(),
             room: Room::default(),
             scrub: Scrub::new(now.instant + shared.options.tick),
@@ -157,7 +152,7 @@ impl Upkeep {
             _ if self.room.must_wait(shared) => Ok(false),
             Job::GrowJournal => self.grow_journal(shared),
             Job::Flush => self.flush(shared),
-            Job::Sort => self.sort(shared),
+            Job::Sort => self.shelving.sort(shared, &mut self.flusher.encoder),
             Job::Checkpoint => self.checkpointer.work(shared, now, &mut self.flusher),
         }
     }
@@ -173,7 +168,9 @@ impl Upkeep {
         let written_bytes = shared.pool.lock().written_bytes;
         let journaled_bytes = written_bytes - self.journaled_bytes_at_last_tick;
         self.journaled_bytes_at_last_tick = written_bytes;
-        self.review_deferral(shared, journaled_bytes, space, now);
+        self.shelving.review(shared, journaled_bytes, space, now.instant);
+        self.shelving.clear(shared, self.checkpointer.oldest_needed);
+        self.flusher.is_deferring = self.shelving.is_deferring();
         if journaled_bytes == 0 {
             self.rest(shared);
         }
@@ -198,48 +195,6 @@ impl Upkeep {
         if take(&mut shared.inbox.lock().journal.needs_seal) {
             shared.note(vec![Record::bare(Entry::Seal)], Purpose::Seal);
         }
-    }
-
-    fn review_deferral(&mut self, shared: &Shared, journaled_bytes: u64, space: Space, now: Now) {
-        let survey = self.may_have_pointers.then(|| Survey::of(&shared.catalog.lock()));
-        let survey = survey.unwrap_or_default();
-        let load = Load {
-            journaled_bytes,
-            sorted_bytes: take(&mut self.sorter.sorted_bytes),
-            was_strained: take(&mut shared.inbox.lock().journal.was_strained),
-            kept_bytes: survey.kept_bytes(),
-            wasted_bytes: survey.wasted_bytes(),
-            free_bytes: space.free_bytes,
-        };
-        self.deferral.review(load, &shared.options);
-        let is_deferring = self.deferral.stance == Stance::Deferring;
-        self.may_have_pointers = is_deferring || !survey.is_empty();
-        self.flusher.is_deferring = is_deferring;
-        shared.pool.lock().is_deferring = is_deferring;
-        self.sorter.aim_at(match self.deferral.stance {
-            Stance::Reclaiming => survey.most_wasteful(),
-            _ => survey
-                .oldest()
-                .filter(|it| now.wall - it.last_appended_at >= shared.options.sort_delay),
-        });
-        // To recycle these files would take a checkpoint, for which there may be no room or cause.
-        if !is_deferring {
-            let mut catalog = shared.catalog.lock();
-            let released =
-                catalog.shelf.release(self.checkpointer.oldest_needed, |it| survey.needs(it));
-            catalog.garbage.extend(released.into_iter().map(JournalFile::name));
-        }
-    }
-
-    /// Sorting yields to strain until the next tick, and to repairs.
-    fn sort(&mut self, shared: &Shared) -> io::Result<bool> {
-        let inbox = shared.inbox.lock();
-        let has_time = !inbox.journal.was_strained && inbox.fills.is_empty();
-        drop(inbox);
-        if !has_time && self.deferral.stance != Stance::Reclaiming {
-            return Ok(false);
-        }
-        self.sorter.work(shared, &mut self.flusher.encoder)
     }
 
     fn grow_journal(&mut self, shared: &Shared) -> io::Result<bool> {

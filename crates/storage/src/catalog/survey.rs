@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{CopyId, Timestamp};
+use hawser_model::CopyId;
 
 use super::{Catalog, Generation};
 use crate::name::FileId;
-use crate::segment::BEFORE_ALL_TIME;
 
 #[derive(Default)]
 pub struct Survey {
@@ -14,9 +13,9 @@ pub struct Survey {
 }
 
 /// The use that is made of one generation.
+#[derive(Default)]
 pub struct Tenancy {
     pub segments: Vec<(CopyId, FileId)>,
-    pub last_appended_at: Timestamp,
     pointed_bytes: u64,
     kept_bytes: u64,
 }
@@ -28,7 +27,6 @@ impl Survey {
             for (generation, segment) in log.history.pointer_segments() {
                 let tenancy = generations.entry(generation).or_default();
                 tenancy.segments.push((copy, segment.id));
-                tenancy.last_appended_at = tenancy.last_appended_at.max(segment.last_appended_at);
                 tenancy.pointed_bytes += segment.pointed_bytes;
             }
         }
@@ -54,8 +52,9 @@ impl Survey {
         self.generations.values().map(Tenancy::wasted_bytes).sum()
     }
 
-    pub fn oldest(&self) -> Option<&Tenancy> {
-        self.generations.values().next()
+    /// Oldest first.
+    pub fn generations(&self) -> &BTreeMap<Generation, Tenancy> {
+        &self.generations
     }
 
     pub fn most_wasteful(&self) -> Option<&Tenancy> {
@@ -66,12 +65,5 @@ impl Survey {
 impl Tenancy {
     fn wasted_bytes(&self) -> u64 {
         self.kept_bytes.saturating_sub(self.pointed_bytes)
-    }
-}
-
-impl Default for Tenancy {
-    fn default() -> Self {
-        let last_appended_at = BEFORE_ALL_TIME;
-        Self { segments: Vec::new(), last_appended_at, pointed_bytes: 0, kept_bytes: 0 }
     }
 }

@@ -201,11 +201,13 @@ fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
         let mut rig = Rig::with(Options { sort_delay: Duration::from_secs(1), ..deferring() });
         rig.pass(rig.options.tick);
         let (mut rig, end) = holding_in(rig, &log);
-        rig.pass(rig.options.tick);
+        rig.checkpoint();
+        rig.options.defer_bytes = 0;
+        rig.restart();
+        rig.run();
 
         // Both become due at once.
         rig.now.instant = rig.now.instant + Duration::from_secs(1);
-        rig.now.wall = Timestamp::new(5000);
         rig.submit(Command::Compact { copy: COPY, order: order(0..end, 0) });
         for _ in 0..40 {
             (0..upkeep_turns_per_round).for_each(|_| _ = rig.work(Lane::Upkeep));

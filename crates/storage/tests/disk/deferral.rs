@@ -39,7 +39,6 @@ fn what_was_written_once_outlasts_checkpoints_and_a_power_loss() {
 #[test]
 fn once_there_is_time_it_is_sorted_and_the_journal_shrinks_back() {
     let mut rig = strained(Duration::from_secs(1));
-    rig.now.wall = hawser_model::Timestamp::new(10_000);
     append_slowly(&mut rig, COPY, 4000, 20);
     assert!(rig.bytes_in(".journal") > 3 * rig.options.journal_bytes);
 

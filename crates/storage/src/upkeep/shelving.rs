@@ -1,0 +1,99 @@
+//! Looks after what a deferring disk has left in the journal: has it sorted, and frees its room.
+//!
+//! # Invariant
+//!
+//! Everything is sorted in the end, once the disk has time. Age goes by our own steady clock, so
+//! that no wrong timestamp can put that off.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::mem::take;
+
+use hawser_model::Instant;
+
+use super::deferral::{Deferral, Load, Stance};
+use super::sorter::Sorter;
+use crate::catalog::{Generation, Survey, Volume};
+use crate::fs::Space;
+use crate::journal::JournalFile;
+use crate::name::FileId;
+use crate::segment::Encoder;
+use crate::shared::Shared;
+
+pub struct Shelving {
+    deferral: Deferral,
+    sorter: Sorter,
+    /// As of the last tick. `None` before the first.
+    survey: Option<Survey>,
+    /// Since when each generation in use has taken no more pointers.
+    ended_at: BTreeMap<Generation, Instant>,
+}
+
+impl Shelving {
+    pub fn new(first_file: FileId) -> Self {
+        let (deferral, survey, ended_at) = Default::default();
+        Self { deferral, sorter: Sorter::new(first_file), survey, ended_at }
+    }
+
+    pub fn is_deferring(&self) -> bool {
+        self.deferral.stance == Stance::Deferring
+    }
+
+    /// Once a tick.
+    pub fn review(&mut self, shared: &Shared, journaled_bytes: u64, space: Space, now: Instant) {
+        let survey = self.take_survey(shared, now);
+        let load = Load {
+            journaled_bytes,
+            sorted_bytes: take(&mut self.sorter.sorted_bytes),
+            was_strained: take(&mut shared.inbox.lock().journal.was_strained),
+            kept_bytes: survey.kept_bytes(),
+            wasted_bytes: survey.wasted_bytes(),
+            free_bytes: space.free_bytes,
+        };
+        self.deferral.review(load, &shared.options);
+        shared.pool.lock().is_deferring = self.is_deferring();
+        let is_ripe = |generation| now - self.ended_at[generation] >= shared.options.sort_delay;
+        self.sorter.aim_at(match self.deferral.stance {
+            Stance::Reclaiming => survey.most_wasteful(),
+            _ => survey.generations().first_key_value().filter(|it| is_ripe(it.0)).map(|it| it.1),
+        });
+        self.survey = Some(survey);
+    }
+
+    /// Right after a review, removes the files that nothing needs. To recycle them would take a
+    /// checkpoint, for which only a deferring disk is sure to have room and cause.
+    pub fn clear(&self, shared: &Shared, oldest_needed: Volume) {
+        if let Some(survey) = self.survey.as_ref().filter(|_| !self.is_deferring()) {
+            let mut catalog = shared.catalog.lock();
+            let released = catalog.shelf.release(oldest_needed, |it| survey.needs(it));
+            catalog.garbage.extend(released.into_iter().map(JournalFile::name));
+        }
+    }
+
+    /// Unless room is at stake, this yields to repairs, and to strain until the next tick.
+    pub fn sort(&mut self, shared: &Shared, encoder: &mut Encoder) -> io::Result<bool> {
+        let inbox = shared.inbox.lock();
+        let has_time = !inbox.journal.was_strained && inbox.fills.is_empty();
+        drop(inbox);
+        if !has_time && self.deferral.stance != Stance::Reclaiming {
+            return Ok(false);
+        }
+        self.sorter.work(shared, encoder)
+    }
+
+    /// Walks the catalog only if there may be pointers in it.
+    fn take_survey(&mut self, shared: &Shared, now: Instant) -> Survey {
+        if !self.is_deferring() && self.survey.as_ref().is_some_and(Survey::is_empty) {
+            return Survey::default();
+        }
+        let catalog = shared.catalog.lock();
+        let (survey, current) = (Survey::of(&catalog), catalog.shelf.current().generation());
+        drop(catalog);
+        let ended_at = |generation: &Generation| {
+            let is_open = self.is_deferring() && *generation == current;
+            (*generation, *self.ended_at.get(generation).filter(|_| !is_open).unwrap_or(&now))
+        };
+        self.ended_at = survey.generations().keys().map(ended_at).collect();
+        survey
+    }
+}
