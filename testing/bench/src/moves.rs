@@ -57,7 +57,9 @@ pub struct Move {
 
 /// What all the traffic into the new copy's broker must pass.
 trait Bottleneck {
-    fn bytes_carried(&self) -> Result<f64>;
+    /// Watches for a while. Returns the bytes a second that it will carry once the new copy takes
+    /// its live stream.
+    fn live_need(&self, watch: Duration, stream_bytes_per_second: f64) -> Result<f64>;
     fn cap(&self, bytes_per_second: f64) -> Result<()>;
 }
 
@@ -133,11 +135,13 @@ impl Move {
             page_cache::evict(dir.path())?;
         }
         traffic::warm_up(&rig, &mut fleet, Pace::PerSecond(self.rate))?;
-        let holders = with_a_follower_replaced(busy.shared())?;
+        let (holders, leaver) = with_a_follower_replaced(busy.shared())?;
         let target = holders[MOVED].0.cast_unsigned();
         let bottleneck: Option<Box<dyn Bottleneck>> = match (sandbox, self.disk_spare) {
             (Some(sandbox), _) => Some(Box::new(Link::to(&sandbox, rig.peer_port(target)?)?)),
-            (None, Some(_)) => Some(Box::new(Device::under(dir.path(), rig.pid(target)?)?)),
+            (None, Some(_)) => {
+                Some(Box::new(Device::under(dir.path(), rig.pid(target)?, rig.pid(leaver)?)?))
+            }
             (None, None) => None,
         };
         let outcome = self.measure(&rig, &mut fleet, &mut busy, &holders, bottleneck.as_deref())?;
@@ -183,13 +187,12 @@ impl Move {
 
     /// Lets the calm pass, and then narrows the bottleneck to fit what it carried meanwhile.
     fn bide(&self, bottleneck: Option<&dyn Bottleneck>) -> Result<()> {
-        let before = bottleneck.map_or(Ok(0.0), Bottleneck::bytes_carried)?;
-        thread::sleep(Duration::from_secs(CALM_SECONDS));
+        let calm = Duration::from_secs(CALM_SECONDS);
         let Some((bottleneck, spare)) = bottleneck.zip(self.link_spare.or(self.disk_spare)) else {
+            thread::sleep(calm);
             return Ok(());
         };
-        let fleet = (bottleneck.bytes_carried()? - before) / CALM_SECONDS as f64;
-        let live = fleet + self.megabytes_per_second * 1e6;
+        let live = bottleneck.live_need(calm, self.megabytes_per_second * 1e6)?;
         eprintln!("there is {:.1} MB/s to spare beyond {:.1}", live * spare / 1e6, live / 1e6);
         bottleneck.cap(live * (1.0 + spare))
     }
@@ -207,10 +210,12 @@ impl Move {
     }
 }
 
-fn with_a_follower_replaced(shared: &Shared) -> Result<Vec<BrokerId>> {
+/// Returns the new holders, and the broker that leaves.
+fn with_a_follower_replaced(shared: &Shared) -> Result<(Vec<BrokerId>, u32)> {
     let mut layout = shared.admin.layout(&shared.topic)?;
     let mut holders = layout.partitions.remove(0).replica_nodes;
     let target = layout.brokers.into_keys().find(|broker| !holders.contains(broker));
+    let leaver = holders[MOVED].0.cast_unsigned();
     holders[MOVED] = target.context("every broker holds the copy")?;
-    Ok(holders)
+    Ok((holders, leaver))
 }

@@ -4,6 +4,8 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::fs::{major, minor};
@@ -15,30 +17,40 @@ const ROOT: &str = "/sys/fs/cgroup/blkio";
 pub struct Device {
     group: PathBuf,
     pid: u32,
+    /// The node that has the copy now. It shows what a stream costs, which may be written twice.
+    leaver: u32,
     number: u64,
 }
 
 impl Device {
-    pub fn under(folder: &Path, pid: u32) -> Result<Self> {
+    pub fn under(folder: &Path, pid: u32, leaver: u32) -> Result<Self> {
         let group = Path::new(ROOT).join(format!("hawser-bench-{pid}"));
         fs::create_dir(&group).with_context(|| format!("this needs root, and {ROOT}"))?;
-        let device = Self { group, pid, number: fs::metadata(folder)?.dev() };
+        let device = Self { group, pid, leaver, number: fs::metadata(folder)?.dev() };
         fs::write(device.group.join("cgroup.procs"), pid.to_string())?;
         Ok(device)
     }
 }
 
 impl Bottleneck for Device {
-    fn bytes_carried(&self) -> Result<f64> {
-        let counts = fs::read_to_string(format!("/proc/{}/io", self.pid))?;
-        let written = counts.lines().find_map(|line| line.strip_prefix("write_bytes: "));
-        Ok(written.context("the kernel does not count a process's writes")?.parse()?)
+    fn live_need(&self, watch: Duration, stream_bytes_per_second: f64) -> Result<f64> {
+        let before = (bytes_written(self.pid)?, bytes_written(self.leaver)?);
+        sleep(watch);
+        let own = (bytes_written(self.pid)? - before.0) / watch.as_secs_f64();
+        let leavers = (bytes_written(self.leaver)? - before.1) / watch.as_secs_f64();
+        Ok(leavers.max(own + stream_bytes_per_second))
     }
 
     fn cap(&self, bytes_per_second: f64) -> Result<()> {
         let rule = format!("{}:{} {bytes_per_second:.0}", major(self.number), minor(self.number));
         Ok(fs::write(self.group.join("blkio.throttle.write_bps_device"), rule)?)
     }
+}
+
+fn bytes_written(pid: u32) -> Result<f64> {
+    let counts = fs::read_to_string(format!("/proc/{pid}/io"))?;
+    let written = counts.lines().find_map(|line| line.strip_prefix("write_bytes: "));
+    Ok(written.context("the kernel does not count a process's writes")?.parse()?)
 }
 
 impl Drop for Device {

@@ -1,6 +1,8 @@
 //! Narrows the link by which one Hawser node hears from the others. It needs a sandbox.
 
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_harness::{Sandbox, run};
@@ -20,13 +22,19 @@ impl Link {
         tc(&format!("filter add dev lo parent 1: u32 match ip dport {port} 0xffff flowid 1:1"))?;
         Ok(link)
     }
-}
 
-impl Bottleneck for Link {
     fn bytes_carried(&self) -> Result<f64> {
         let statistics = tc("-statistics class show dev lo classid 1:1")?;
         let bytes = statistics.split_whitespace().skip_while(|&word| word != "Sent").nth(1);
         Ok(bytes.context("tc gave no statistics")?.parse()?)
+    }
+}
+
+impl Bottleneck for Link {
+    fn live_need(&self, watch: Duration, stream_bytes_per_second: f64) -> Result<f64> {
+        let before = self.bytes_carried()?;
+        sleep(watch);
+        Ok((self.bytes_carried()? - before) / watch.as_secs_f64() + stream_bytes_per_second)
     }
 
     fn cap(&self, bytes_per_second: f64) -> Result<()> {
