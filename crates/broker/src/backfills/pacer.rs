@@ -5,8 +5,9 @@
 //! The rate never falls below a floor, and live traffic is no part of it. So every backfill ends,
 //! however busy its partition is.
 //!
-//! It starts slowly and doubles until live writes feel it. From then on it creeps up and backs
-//! off sharply. Chunks shrink with the rate, since on a narrow link one large chunk is a stall.
+//! It starts slowly and doubles until live writes feel it. From then on it creeps up, and backs
+//! off while they wait too long, gently at first. When that passes it doubles again, to a little less than
+//! it had: most trouble is not of its making. Chunks shrink with the rate, since on a narrow link one large chunk is a stall.
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ const URGENT_FLOOR_BYTES_PER_S: f64 = 16e6;
 const FIRST_BYTES_PER_S: f64 = 32e6;
 const WARM_UP: f64 = 2.0;
 const SPEED_UP: f64 = 1.06;
+/// The most that one spell cuts the rate, and what it returns to after several.
 const SLOW_DOWN: f64 = 0.7;
 /// The rate is kept within this many times what is really being copied, so a cut takes effect.
 const HEADROOM: f64 = 3.0;
@@ -33,6 +35,8 @@ const CHUNK_TIME: Duration = Duration::from_millis(20);
 const TOLERANCE: f64 = 1.15;
 const SWINGS: f64 = 2.0;
 const SLACK_S: f64 = 0.002;
+/// Beyond this rate a move is in no hurry, and the slack dwindles.
+const AMPLE_BYTES_PER_S: f64 = 250e6;
 /// The share of a spell that goes into the calm wait: with no copying, and at the floor, where a
 /// long wait must be due to something else.
 const CALM_WEIGHT: f64 = 0.05;
@@ -46,7 +50,9 @@ pub enum Way {
 
 pub struct Pacer {
     bytes_per_s: f64,
-    has_hurt: bool,
+    /// Up to here it doubles.
+    safe_bytes_per_s: f64,
+    is_hurting: bool,
     /// For each way, when all that was copied will have been paid for.
     paid_until: [Instant; 2],
     copied_per_s: f64,
@@ -74,7 +80,8 @@ impl Default for Pacer {
     fn default() -> Self {
         Self {
             bytes_per_s: FIRST_BYTES_PER_S,
-            has_hurt: false,
+            safe_bytes_per_s: f64::INFINITY,
+            is_hurting: false,
             paid_until: Default::default(),
             copied_per_s: 0.0,
             store_time: Duration::ZERO,
@@ -131,7 +138,7 @@ impl Pacer {
             return self.adjust(wait, now);
         }
         if idle_for > FORGET_AFTER {
-            (self.bytes_per_s, self.has_hurt) = (FIRST_BYTES_PER_S, false);
+            (self.bytes_per_s, self.safe_bytes_per_s) = (FIRST_BYTES_PER_S, f64::INFINITY);
             self.store_time = Duration::ZERO;
         }
         wait.into_iter().for_each(|wait| self.learn(wait, CALM_WEIGHT));
@@ -140,16 +147,28 @@ impl Pacer {
     fn adjust(&mut self, wait: Option<f64>, now: Instant) {
         let is_urgent = now < self.urgent_until;
         let floor = if is_urgent { URGENT_FLOOR_BYTES_PER_S } else { FLOOR_BYTES_PER_S };
-        let limit = |calm: &Calm| calm.mean * TOLERANCE + calm.swing * SWINGS + SLACK_S;
-        let hurts = wait.zip(self.calm.as_ref()).is_some_and(|(wait, calm)| wait > limit(calm));
-        self.has_hurt |= hurts;
-        let rise = if self.has_hurt { SPEED_UP } else { WARM_UP };
-        let wanted = self.bytes_per_s * if hurts { SLOW_DOWN } else { rise };
+        let wanted = self.wanted_after(wait);
         let useful = (self.copied_per_s * HEADROOM).max(FIRST_BYTES_PER_S);
         self.bytes_per_s = wanted.min(useful).max(floor);
         if let Some(wait) = wait.filter(|_| wanted < floor || self.calm.is_none()) {
             self.learn(wait, FLOOR_WEIGHT);
         }
+    }
+
+    fn wanted_after(&mut self, wait: Option<f64>) -> f64 {
+        let rate = self.bytes_per_s;
+        let slack = SLACK_S * (AMPLE_BYTES_PER_S / rate).min(1.0).powi(2);
+        let limit = |calm: &Calm| calm.mean * TOLERANCE + calm.swing * SWINGS + slack;
+        let excess = wait.zip(self.calm.as_ref()).map_or(0.0, |(wait, calm)| wait / limit(calm));
+        let was_hurting = std::mem::replace(&mut self.is_hurting, excess > 1.0);
+        if !self.is_hurting {
+            return (rate * WARM_UP).min(self.safe_bytes_per_s).max(rate * SPEED_UP);
+        }
+        if was_hurting {
+            return rate * SLOW_DOWN;
+        }
+        self.safe_bytes_per_s = rate.min(self.copied_per_s) * SLOW_DOWN;
+        rate * excess.recip().max(SLOW_DOWN)
     }
 
     fn learn(&mut self, wait: f64, weight: f64) {
@@ -169,6 +188,11 @@ mod tests {
     /// After a calm second, copies flat out over a link with this much to spare, on which live
     /// writes queue behind the history. Returns the rate reached and their mean wait.
     fn copy_with(spare_bytes_per_s: f64) -> (f64, Duration) {
+        copy_amid(spare_bytes_per_s, |_| Duration::ZERO)
+    }
+
+    /// `noise` is how much longer writes wait at a given millisecond, for other reasons.
+    fn copy_amid(spare_bytes_per_s: f64, noise: impl Fn(u32) -> Duration) -> (f64, Duration) {
         let (mut pacer, mut now) = (Pacer::default(), Instant::default());
         let (mut queued, mut copied, mut waited) = (0.0, 0.0, Duration::ZERO);
         let capacity = spare_bytes_per_s + 80e6;
@@ -180,7 +204,7 @@ mod tests {
                 (queued, copied) = (queued + f64::from(bytes), copied + f64::from(bytes));
             }
             queued = (queued - spare_bytes_per_s * STEP.as_secs_f64()).max(0.0);
-            let wait = CALM + Duration::from_secs_f64(queued / capacity);
+            let wait = CALM + noise(step) + Duration::from_secs_f64(queued / capacity);
             waited += wait;
             pacer.observe(wait);
             pacer.tick(now);
@@ -191,6 +215,17 @@ mod tests {
     #[test]
     fn backfill_takes_what_is_spare() {
         assert!(copy_with(5e9).0 > 500e6);
+    }
+
+    #[test]
+    fn trouble_that_is_not_of_its_making_costs_backfill_little_more_than_its_length() {
+        let noise = |ms| match ms {
+            3000..5000 => Duration::from_millis(100),
+            1000.. if ms % 500 < 100 => Duration::from_millis(6),
+            _ => Duration::ZERO,
+        };
+        let (rate, _) = copy_amid(400e6, noise);
+        assert!(rate > 200e6, "{rate}");
     }
 
     #[test]
