@@ -1,7 +1,7 @@
 //! How soon a large consumer group settles, timed by Apache Kafka's own client.
 
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -56,14 +56,13 @@ impl Group {
     }
 
     fn time_crowd(&self, rig: &Rig) -> Result<String> {
-        let class_path = [hawser_stock::kafka_class_path()?, hawser_stock::java_programs()?];
+        let mut java = hawser_stock::java()?;
         eprintln!(
             "{}: timing {} members on {} partitions",
             rig.system, self.members, self.partitions
         );
-        let output = Command::new("java")
-            .args(["-Dorg.slf4j.simpleLogger.defaultLogLevel=error", "-cp"])
-            .arg(std::env::join_paths(class_path)?)
+        let output = java
+            .arg("-Dorg.slf4j.simpleLogger.defaultLogLevel=error")
             .args([
                 "Crowd".into(),
                 rig.bootstrap(),

@@ -73,7 +73,7 @@ struct Waits {
 impl Stalls {
     pub fn run(&self, out: &Path) -> Result<()> {
         self.rig.prepare_for_sandbox()?;
-        Probe::class_path()?;
+        hawser_stock::java()?;
         let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
         let mut outcomes = Vec::new();
         for &fault in faults {

@@ -76,7 +76,7 @@ impl Client {
 
 /// A Java class of Kafka's or of ours, in a small JVM that starts quickly.
 pub fn tool(class: &str) -> Result<Command> {
-    let mut java = stock::java_with(&[stock::java_programs()?])?;
+    let mut java = stock::java()?;
     java.args(["-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", class]);
     Ok(java)
 }

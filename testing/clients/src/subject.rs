@@ -93,11 +93,7 @@ impl Subject {
     }
 
     pub fn peak_memory_bytes(&self, id: u32) -> Result<usize> {
-        let cluster = self.as_hawser()?;
-        let status = fs::read_to_string(format!("/proc/{}/status", cluster.node(id).pid))?;
-        let line =
-            status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no peak")?;
-        Ok(line.trim_end_matches("kB").trim().parse::<usize>()? << 10)
+        self.as_hawser()?.node(id).memory_bytes("VmHWM")
     }
 
     /// Fails if a node ever panicked, or made an answer that its version could not hold.

@@ -51,6 +51,14 @@ impl Node {
         body.with_context(|| format!("POST {url}"))
     }
 
+    /// One of the kernel's figures for its process, such as `VmHWM` or `RssAnon`.
+    pub fn memory_bytes(&self, figure: &str) -> Result<usize> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid))?;
+        let line = status.lines().find_map(|line| line.strip_prefix(figure)?.strip_prefix(':'));
+        let kibibytes = line.context("no such figure")?.trim_end_matches("kB").trim();
+        Ok(kibibytes.parse::<usize>()? << 10)
+    }
+
     /// All that it has logged, over all its starts.
     pub fn log_text(&self) -> String {
         String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()

@@ -53,22 +53,17 @@ pub fn kafka_class_path() -> Result<PathBuf> {
     Ok(folder.join("*"))
 }
 
-/// `java` with all of Kafka on its class path, logging warnings to standard error. Add a class,
-/// such as `org.apache.kafka.tools.TopicCommand`, or a source file.
+/// `java` with all of Kafka and our own programs on its class path, logging warnings to standard
+/// error. Add a class, such as `org.apache.kafka.tools.TopicCommand`.
 pub fn java() -> Result<Command> {
-    java_with(&[])
-}
-
-/// [`java`], with more on the class path.
-pub fn java_with(folders: &[PathBuf]) -> Result<Command> {
-    let class_path = std::env::join_paths(folders.iter().chain([&kafka_class_path()?]))?;
+    let class_path = std::env::join_paths([java_programs()?, kafka_class_path()?])?;
     let mut java = Command::new("java");
     java.arg("-cp").arg(class_path).arg("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
     Ok(java)
 }
 
 /// A folder with our Java programs, compiled.
-pub fn java_programs() -> Result<PathBuf> {
+fn java_programs() -> Result<PathBuf> {
     let class_path = kafka_class_path()?;
     let files = files_under(&sources("java"))?;
     install_once("java-programs", &files, |folder| {

@@ -1,10 +1,9 @@
 //! Many clients, and bad ones.
 
-use std::fs;
 use std::io::{Read, Write};
 
 use anyhow::Result;
-use hawser_harness::{Node, wait_until};
+use hawser_harness::wait_until;
 use hawser_protocol::kafka::messages::ApiVersionsRequest;
 
 use crate::client::{self, Connection};
@@ -13,17 +12,11 @@ use crate::one_broker;
 /// Under the usual limit of 1,024 open files.
 const CONNECTIONS: usize = 700;
 
-fn private_bytes(node: &Node) -> usize {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
-    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
-}
-
 #[test]
 fn idle_connections_and_false_lengths_take_next_to_no_memory() -> Result<()> {
     let cluster = one_broker().start()?;
     let node = cluster.node(1);
-    let before = private_bytes(node);
+    let before = node.memory_bytes("RssAnon")?;
     let mut connections = Vec::new();
     for _ in 0..CONNECTIONS {
         let mut connection = Connection::to(cluster.bootstrap())?;
@@ -31,7 +24,7 @@ fn idle_connections_and_false_lengths_take_next_to_no_memory() -> Result<()> {
         connection.0.write_all(&[0x01, 0, 0, 0, 0, 0])?;
         connections.push(connection);
     }
-    let each = private_bytes(node).saturating_sub(before) / CONNECTIONS;
+    let each = node.memory_bytes("RssAnon")?.saturating_sub(before) / CONNECTIONS;
     assert!(each < 8 << 10, "a connection takes {each} bytes");
     client::write(cluster.bootstrap(), "parcel-17")?;
 

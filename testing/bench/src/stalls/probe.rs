@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdout, Stdio};
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
@@ -24,15 +24,9 @@ struct Answer {
 }
 
 impl Probe {
-    /// Installs what it needs on first use.
-    pub fn class_path() -> Result<String> {
-        let (jars, programs) = (hawser_stock::kafka_class_path()?, hawser_stock::java_programs()?);
-        Ok(format!("{}:{}", jars.display(), programs.display()))
-    }
-
     pub fn start(bootstrap: &str, shared: &Shared, settings: &[&str], log: &Path) -> Result<Self> {
-        let mut child = Command::new("java")
-            .args(["-cp", &Self::class_path()?, "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"])
+        let mut child = hawser_stock::java()?
+            .arg("-Dorg.slf4j.simpleLogger.defaultLogLevel=error")
             .args(["StallProbe", bootstrap, &shared.topic, &shared.load.partitions.to_string()])
             .args(settings)
             .stdin(Stdio::piped())
