@@ -109,14 +109,19 @@ fn copies_go_to_different_racks_evenly_and_to_few_peers() {
 fn large_topics_are_created_one_after_another_as_the_brokers_take_them_up() {
     let mut world = World::with_brokers(3);
     let active = world.active().unwrap();
+    world.paused.extend([B, C]);
     for serial in 0..4 {
         let id = AskId { boot: Nonce::default(), serial };
         let request = creation(&format!("scans-{serial}"), counts(1000, 3));
         let message = Message::ToController(FromBroker::Ask { id, request });
         world.tell(active, Event::Message { from: A, message });
     }
+    let created = |world: &World| world.cluster().partitions().count();
 
-    world.wait_for(seconds(1), |world| world.cluster().partitions().count() == 4000).unwrap();
-    let largest = world.history.values().map(|change| change.records.len()).max().unwrap();
-    assert!(largest < 2000, "{largest} records went out in one change");
+    world.run_for(seconds(1));
+    assert_eq!(created(&world), 1000, "most brokers have not applied the first");
+    world.run_for(millis(1500));
+    assert_eq!(created(&world), 2000, "but they are not awaited for ever");
+    world.paused.clear();
+    world.wait_for(seconds(1), |world| created(world) == 4000).unwrap();
 }
