@@ -29,7 +29,7 @@ the first row with the last. Figures are milliseconds a second, and predate comp
 | one, on the lag of two groups with 18,000 partitions each | 19.0 | 55 | 0.34 | 21.2 |
 | nobody again | 4.5 | 52 | 0.15 | 21.7 |
 
-A report took 14 ms and was 490 kB, every second. `gzip -1` made it 92 kB, so it is now compressed, once for all who ask.
+A report took 14 ms and was 490 kB, every second. It is now compressed, once for all who ask, to about 115 kB.
 
 Lag is summed by group and topic at the coordinator. Exporting both offsets of each partition and subtracting in
 Prometheus would need no messages, but those two groups alone would be 54,000 series.

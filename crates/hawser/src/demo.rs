@@ -13,13 +13,13 @@ mod troubles;
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
+use anyhow::{Context, Result};
+use hawser_protocol::peer::admin::{Layout, NewTopic, Request};
 use indicatif::HumanCount;
 
 use self::fleet::{Fleet, SCANS_PER_SECOND, TRUCKS};
 use self::reader::{Billing, Reader};
-use self::scan::{PARTITIONS, TOPIC};
+use self::scan::{COPIES, PARTITIONS, TOPIC};
 use self::stage::{BROKERS, DISKS, Stage};
 use crate::remote::Target;
 use crate::verify;
@@ -39,7 +39,7 @@ pub fn run(&Arguments { pause, base_port }: &Arguments) -> Result<()> {
         "Starting {BROKERS} brokers with {DISKS} disks each, and 3 controllers, as 9 processes."
     );
     let mut stage = Stage::set_up(base_port, pause)?;
-    create_topic(&stage.target)?;
+    stage.persist("the topic", || create_topic(&stage.target).map(Some))?;
     let (fleet, billing) = (Fleet::start(&stage.target), Billing::start(&stage.target));
     stage.invite();
 
@@ -59,12 +59,11 @@ pub fn run(&Arguments { pause, base_port }: &Arguments) -> Result<()> {
 }
 
 fn create_topic(target: &Target) -> Result<()> {
-    let layout = Layout::Counts { partitions: Some(PARTITIONS), copies: None };
+    let layout = Layout::Counts { partitions: Some(PARTITIONS), copies: Some(COPIES) };
     let topics = vec![NewTopic { name: TOPIC.to_owned(), layout, settings: [].into() }];
     let reply = target.ask(&Request::CreateTopics { topics, validate_only: false })?;
-    let is_created = matches!(&reply, Reply::Created(all) if all.iter().all(Result::is_ok));
-    ensure!(is_created, "cannot create the topic: {reply:?}");
-    Ok(())
+    // An earlier try may have made it.
+    target.topic(TOPIC).map(drop).with_context(|| format!("the controller said {reply:?}"))
 }
 
 fn prove(stage: &Stage, fleet: Fleet, billing: Billing) -> Result<()> {
@@ -79,7 +78,8 @@ fn prove(stage: &Stage, fleet: Fleet, billing: Billing) -> Result<()> {
     ));
     Reader::read_all(&stage.target)?.check_against(&sent)?;
     stage.say(&format!("A new reader found the same {total}, from the start, byte for byte."));
-    stage.say(&verify::insist(&stage.target, TOPIC)?);
+    let verdict = stage.persist("every copy to be read", || verify::judge(&stage.target, TOPIC))?;
+    stage.say(&verdict?);
     println!("\nEvery scan arrived exactly once.");
     Ok(())
 }

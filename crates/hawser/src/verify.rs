@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
@@ -51,6 +51,7 @@ struct Report {
     bytes: u64,
     /// What is wrong, by partition.
     problems: BTreeMap<String, String>,
+    any_differ: bool,
 }
 
 pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
@@ -59,11 +60,14 @@ pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
     Ok(ExitCode::from(if report.problems.is_empty() { 0 } else { 2 }))
 }
 
-/// Says what was compared, or fails if any copies differ.
-pub fn insist(target: &Target, topic: &str) -> Result<String> {
+/// The verdict in words, which is an error if any copies differ. There is none if those that were
+/// read agree, but some could not be read.
+pub fn judge(target: &Target, topic: &str) -> Result<Option<Result<String>>> {
     let report = compare_topics(target, &[topic.to_owned()])?;
-    anyhow::ensure!(report.problems.is_empty(), "copies differ:\n{}", report.describe());
-    Ok(report.describe())
+    if report.any_differ {
+        return Ok(Some(Err(anyhow!("copies differ:\n{}", report.describe()))));
+    }
+    Ok(report.problems.is_empty().then(|| Ok(report.describe())))
 }
 
 fn compare_topics(target: &Target, topics: &[String]) -> Result<Report> {
@@ -103,7 +107,10 @@ impl Report {
                 self.copies += partition.isr_nodes.len() as u64;
                 self.bytes += bytes;
             }
-            Ok(Finding::Differ(how)) => _ = self.problems.insert(name, how),
+            Ok(Finding::Differ(how)) => {
+                self.any_differ = true;
+                self.problems.insert(name, how);
+            }
             Err(error) => _ = self.problems.insert(name, format!("not compared: {error:#}")),
         }
     }

@@ -6,6 +6,7 @@ use super::fleet::TRUCKS;
 
 pub const TOPIC: &str = "scans";
 pub const PARTITIONS: u32 = 24;
+pub const COPIES: u16 = 3;
 const SCAN_BYTES: usize = 500;
 
 /// Its bytes follow from its two numbers, so a reader can tell if any has changed.

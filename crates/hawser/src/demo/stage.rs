@@ -12,7 +12,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use hawser_protocol::peer::admin::Status;
 use indicatif::HumanCount;
 use tempfile::TempDir;
@@ -106,16 +106,21 @@ impl Stage {
         Ok(())
     }
 
-    /// Returns the status in which it first held. `what` completes "gave up waiting for ...".
-    pub fn wait_for(&self, what: &str, mut holds: impl FnMut(&Status) -> bool) -> Result<Status> {
+    /// Returns the status in which it first held.
+    pub fn wait_for(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Result<Status> {
+        self.persist(what, || Ok(Some(self.target.status()?).filter(&holds)))
+    }
+
+    /// Tries until it yields something, since a busy machine can make any one try fail. `what`
+    /// completes "gave up waiting for ...".
+    pub fn persist<T>(&self, what: &str, attempt: impl Fn() -> Result<Option<T>>) -> Result<T> {
         let began = Instant::now();
         loop {
             self.launch.check_for_interruption()?;
-            if let Some(status) = self.target.status().ok().filter(&mut holds) {
-                return Ok(status);
+            match attempt().and_then(|found| found.context("it has not happened")) {
+                Err(_) if began.elapsed() < PATIENCE => std::thread::sleep(POLL_INTERVAL),
+                outcome => return outcome.with_context(|| format!("gave up waiting for {what}")),
             }
-            ensure!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
-            std::thread::sleep(POLL_INTERVAL);
         }
     }
 }

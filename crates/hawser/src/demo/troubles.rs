@@ -11,7 +11,7 @@ use hawser_protocol::peer::admin::{BrokerStatus, Operation, Plan, Reply, Request
 use hawser_storage::fs::Fault;
 
 use super::fleet::BUSY_PARTITION;
-use super::scan::TOPIC;
+use super::scan::{COPIES, TOPIC};
 use super::stage::{BROKERS, Stage};
 use crate::{http, show};
 
@@ -78,7 +78,8 @@ pub fn move_a_busy_copy(stage: &mut Stage) -> Result<()> {
     stage.say(&format!("Its leader's copy, of {size}, goes from broker {from} to broker {to}."));
     if let Some(cap) = bytes.checked_div(stage.pause.as_secs()).and_then(NonZeroU64::new) {
         let throttle = Throttle { broker: None, flow: Flow::In, bytes_per_second: Some(cap) };
-        stage.target.ask(&Request::SetThrottles(vec![throttle]))?;
+        let request = Request::SetThrottles(vec![throttle]);
+        stage.persist("the throttle", || stage.target.ask(&request).map(Some))?;
         stage.say(&format!(
             "It is held to {}/s, only so that you can watch.",
             show::bytes(cap.get())
@@ -93,19 +94,24 @@ pub fn move_a_busy_copy(stage: &mut Stage) -> Result<()> {
 
 /// The brokers that hold the busy partition, its leader first.
 fn busy_copies(stage: &Stage) -> Result<Vec<NodeId>> {
-    stage.wait_for("calm", is_whole)?;
-    let partitions = stage.target.topic(TOPIC)?.partitions;
-    let busy = partitions.into_iter().find(|it| it.partition_index == BUSY_PARTITION as i32);
-    let mut busy = busy.context("the busy partition has gone")?;
-    busy.replica_nodes.sort_by_key(|id| *id != busy.leader_id);
-    Ok(busy.replica_nodes.iter().filter_map(|id| NodeId::from_wire(id.0)).collect())
+    stage.persist("the busy partition to be at rest", || {
+        let partitions = stage.target.topic(TOPIC)?.partitions;
+        let busy = partitions.into_iter().find(|it| it.partition_index == BUSY_PARTITION as i32);
+        let mut busy = busy.context("it has gone")?;
+        busy.replica_nodes.sort_by_key(|id| *id != busy.leader_id);
+        let brokers = busy.replica_nodes.iter().filter_map(|id| NodeId::from_wire(id.0));
+        let is_at_rest =
+            [busy.replica_nodes.len(), busy.isr_nodes.len()] == [usize::from(COPIES); 2];
+        Ok(is_at_rest.then(|| brokers.collect()))
+    })
 }
 
 fn operate(stage: &Stage, operation: &Operation, dry_run: bool) -> Result<Plan> {
-    match stage.target.ask(&Request::Operate { operations: vec![operation.clone()], dry_run })? {
-        Reply::Plans(ref plans) if let [Ok(plan)] = &plans[..] => Ok(plan.clone()),
-        reply => bail!("the move was refused: {reply:?}"),
-    }
+    let request = Request::Operate { operations: vec![operation.clone()], dry_run };
+    stage.persist("the move to be accepted", || match stage.target.ask(&request)? {
+        Reply::Plans(ref plans) if let [Ok(plan)] = &plans[..] => Ok(Some(plan.clone())),
+        reply => bail!("the controller said {reply:?}"),
+    })
 }
 
 fn is_whole(status: &Status) -> bool {

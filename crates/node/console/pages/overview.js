@@ -64,7 +64,7 @@ export function view(state) {
     h(
       "div.split",
       h("div.column", map(state), lists && h("div.pair", lists)),
-      h("div.side", h("div.column", moves(cluster), endangered(cluster), timeline)),
+      h("div.side.column", moves(cluster), endangered(cluster), timeline),
     ),
   ];
 }
