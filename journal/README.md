@@ -44,6 +44,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 ## Seeing
 
 - [A console that asks only while somebody looks](console.md)
+
 ## Operating
 
 - [Quotas, and clients that mean harm](quotas.md)

@@ -21,5 +21,10 @@ dump runs the real recovery over a file system that opens files for reading and 
 - A rolling restart needs to know when to go on. `status --wait` was added, and a node tells systemd when it is ready.
 - A working disk cannot be unmounted until its broker restarts. We left that: a restart took a second.
 
+In the last trial a producer wrote 2,000 records a second while a disk died, another was retired, two brokers and all three
+controllers were replaced and every node was restarted. All 57,400 records were there once and in order, and a kcat group read each once.
+The trial before it tried to drain a broker in the moment after a new one had joined, and was refused for want of room. The runbook
+now starts the new one with a command that waits until it is ready.
+
 MirrorMaker 2 could not be had where this was written, so its runbook says that it is untried. Kafka Connect, on which it runs,
 could: 104,260 records arrived once each through `kill -9` of a broker and of the worker, and 1,380 aborted ones stayed hidden.

@@ -1,10 +1,10 @@
 //! A blocking connection to one broker, for one request at a time.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::messages::DescribeConfigsRequest;
@@ -90,7 +90,12 @@ impl Connection {
             if let Some(frame) = client::split_response(&mut buffer) {
                 return Ok(client::decode_response::<C>(frame, version)?.1);
             }
-            let length = self.socket.read(&mut piece)?;
+            let length = match self.socket.read(&mut piece) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    bail!("it was silent for {ANSWER_TIMEOUT:?}")
+                }
+                read => read?,
+            };
             ensure!(length > 0, "it closed the connection");
             buffer.extend_from_slice(&piece[..length]);
         }
