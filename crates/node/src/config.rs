@@ -111,7 +111,6 @@ pub struct ProcessSettings {
 
 #[derive(Clone, Debug, Default)]
 pub struct Testing {
-    pub always_engage: bool,
     pub fault_injection: bool,
     /// Disks are kept in memory, and each sync takes this long.
     pub memory_disks: Option<Duration>,

@@ -211,11 +211,7 @@ impl<'a> Node<'a> {
         };
         let shared = (Arc::clone(&broker.questions), Arc::clone(&broker.disks));
         crew.home().spawn(broker.run(broker_config(self.config)));
-        if self.config.testing.always_engage {
-            crew.engage(self.config.process.network_threads as usize);
-        } else {
-            crew.home().spawn(Arc::clone(crew).supervise(Arc::clone(&self.metrics)));
-        }
+        crew.home().spawn(Arc::clone(crew).supervise(Arc::clone(&self.metrics)));
         Ok(shared)
     }
 

@@ -57,7 +57,6 @@ keys! {
     process.round_interval,
     process.sync_interval,
     process.stop_timeout,
-    testing.always_engage,
     testing.fault_injection,
     testing.memory_disks,
     broker.auto_create_topics,
