@@ -39,6 +39,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Twenty-four million producer entries](many-producers.md)
 - [Pushing back on clients](pushing-back.md)
 - [How a broker's work is dealt to threads](threads.md)
+- [Network threads that come with the load](network-threads.md)
 - [Large appends skip the journal](writing-once.md)
 
 ## Seeing

@@ -35,7 +35,8 @@ the last feed. The fleet load on one 8-core VM, in turn, three runs each; acknow
 | 3,000 IOPS for all 24 | 6,000 | 79, 82, 76 | 342, 336, 295 | 167, 167, 173 | 651, 586, 623 |
 
 On a fast disk pipelining gains 1 to 3 ms at the median and nothing that we can see at p99, for about 5%
-more CPU: less than we expected. On a slow one it halves p99, for a quarter more CPU. We kept it.
+more CPU: less than we expected. On a slow one it halves p99, for a quarter more CPU. We kept it; commit
+ac5d4f9 removed the other.
 
 ## Memory only
 

@@ -30,7 +30,7 @@ A thread apart costs either a fifth more CPU or, once both threads rest, 3 ms mo
 thread. **The price is in the last column:** when that thread is saturated, here near 26,000 requests
 a second for each broker, network threads do give a shorter queue. Neither way kept p99 within
 100 ms there, and we did not search for the highest rate of each. If a broker must take more, this
-is the first thing to bring back.
+is the first thing to bring back. (It [came back](network-threads.md).)
 
 ## Resting between rounds
 
