@@ -7,6 +7,7 @@ mod connections;
 mod demo;
 mod disks;
 mod local_cluster;
+mod moves;
 mod node;
 mod security;
 mod tls;
