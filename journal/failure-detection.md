@@ -12,7 +12,7 @@ sync to eligible ([who may lead](who-may-lead.md)), so it costs a failover and n
 | a disk fails, fills or stalls | its broker, in a heartbeat sent at once | that disk's leaders move |
 | no heartbeat (they come every 200 ms) | controller | fenced after 1.2 s; up to 1.9 s if it is often late |
 | heartbeats that say "I hear no answer" | controller | after 0.6 s they no longer count as heartbeats |
-| a follower trails | its leader | proposed out of the in-sync set |
+| a follower trails, [with no backlog to excuse it](overload.md) | its leader | proposed out of the in-sync set |
 
 - **What is normal.** A broker is allowed twice its worst gap of the last minute, within those bounds. A
   phi-accrual detector was only reasoned about: pauses are rare outliers, which a mean and a variance hide.

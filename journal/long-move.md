@@ -27,5 +27,16 @@ process peaked at 16 MB in the first run. In the longer ones its list of waits d
   the price of a move that always ends.
 - With room to spare the moving partition's own p99 rose 1.28 times.
 
+**Again, with the pacer of [the full-size runs](moves.md).** Its floor is 2 MB/s, and its chunks up to 8 MB.
+
+| disk, link (MB/s) | took | backfilled | rate | ack p99 before, during |
+|---|---|---|---|---|
+| 1,000, 1,250 | 2.2 h | 2.0 TB | 249 MB/s | 6.0 ms, 8.5 ms |
+| 120, 1,250 | 27.8 h | 2.0 TB | 19 MB/s | 114 ms, 598 ms |
+| 1,000, 60 | 55.7 h | 2.0 TB | 9 MB/s | 6.0 ms, 6.0 ms |
+
+Nothing was refused or fell out of sync, and at most 7 MB was under way. On the narrow disk the move still takes all that is
+spare, and writes wait five times as long. The pacer before this one did the same over 30 GB (585 ms).
+
 A queue is not a disk or a TCP connection: there are no seeks, no page cache and no fair sharing. These figures show how
 the pacing behaves, and are not a benchmark.

@@ -46,6 +46,29 @@ waiting for a restarted broker's copies to catch up. At the floor a chunk was 40
 syncs, so on a disk that slow the real rate is far below the floor. A chunk now lasts as long as storing one
 takes. And while a partition is short of copies, not merely moving, the floor is 16 MB/s.
 
+## At full size
+
+Three full-size runs missed, with "needless elections" and a fleet p99 of up to a second. We suspected the large buffered writes
+and their syncs. Tracing the pacer on a quiet 32-core machine showed three other things.
+
+- **The elections were the balancer's.** A minute after the cluster started it found three brokers 5 GB heavier than the rest,
+  and began to move the fleet's partitions in the middle of the measured move. It now waits for more pressing moves.
+- **Backfill itself does little harm.** Held at 300 MB/s, it copied 271, and the target's mean wait went from about 4.5 ms to 6.5.
+  Held at 6 MB/s, the wait rose nearly as much, from the new copy's live stream alone.
+- **The pacer took the blame for noise.** One spell in five was over its limit whatever it did, and each cut it by 30%. The
+  device also had spells of 50 to 150 ms that lasted seconds, with nothing being copied, and creeping back from the floor took 8 s.
+
+Now one slow spell cuts the rate only by as much as it is over, and afterwards the rate doubles back to 70% of what it was.
+Replaying three recorded traces of waits through a model of each, with no feedback and a ceiling of 500 MB/s:
+
+| | MB/s |
+|---|---|
+| the second pacer | 325, 76, 85 |
+| this one | 361, 269, 305 |
+| this one, with 4 ms of slack for 2, and faster to rise | 449, 412, 401 |
+
+The last was dropped: over a narrow link it raised the mean wait from 5 ms to 9, against 7.3.
+
 ## Overlap
 
 In these runs a chunk was read, sent, written and synced before the next was asked for, and a single move

@@ -2,27 +2,52 @@
 
 ## The problem
 
-On a quiet 32-core machine whose 24 disks share one device, the fleet load at 260,000 events a second did
-not level off. It collapsed to about 65,000 for 15 s and more, on two cores, with over 500 elections and
-nearly every in-sync set shrunk. The logs showed disks turning stalled and well again by turns.
+Past its limit the cluster did not level off. On a machine whose 24 disks share one device, five minutes at 120,000
+events a second had 325 elections and 584 in-sync sets shrunk. The logs showed disks turning stalled and well again by
+turns. Each verdict adds load: leaders move, clients retry, dropped followers jump and backfill.
 
-A disk was called hung when its oldest write had waited 1.2 s and four times as long as on its *fastest*
-sibling. A follower was dropped when it trailed by 1.2 s. On a saturated device both happen all the time.
-Each verdict then adds load: leaders move, clients reconnect and retry, dropped followers jump and backfill.
+To make it repeatable, we put the fleet's cluster on a loop device over memory, capped at 150 MB/s by a control group.
+It takes about 18,000 events a second. Each row is 15 s at 20,000 and then 15 s at 50,000, one run, on a busy machine.
 
-The first guess was the kernel's disk scheduler starving one queue. Turning it off changed little.
+| how disks and followers are judged | new epochs | shrunk | refusals and timeouts |
+|---|---|---|---|
+| timeouts that stretch with the broker's own disks | 516 | 725 | 200,000 |
+| by what they finish, beside the *median* disk of the peers | 202 | 281 | 44,000 |
+| the same, beside the peers' *slowest* disks | 0 | 0 | 0 |
 
-## What we did
+## What we tried
 
-A hang and an overload differ in one thing: under overload, writes *finish*, late, on every disk.
+**Stretching the timeouts** came first: up to sixfold, by the longest recent wait of the broker's middling disk. It
+still judged by waiting, and a queue makes any wait as long as one likes. It also looked the wrong way. Whether to move
+a leader depends on how the *other brokers* are doing, not on the disk's siblings.
 
-- A disk hangs when it has finished *nothing* for the timeout, however old its backlog is.
-- Each disk remembers its longest recent wait. The median of those is the broker's strain, and the disk and
-  follower timeouts stretch to six times that, up to six times themselves. A calm broker's strain is a few
-  milliseconds, so a real fault is found as fast as before. One bad disk does not move a median.
-- The shell lets in 32 MiB of requests at a time instead of 128, which was 2 s of such a device.
+**What is built now** has four parts.
 
-The price: a fault that strikes while the cluster is overloaded can take up to 7 s to find. Only silent
-faults pay it. A dead process or a disk error is still acted on at once.
+- A disk is judged by what it finishes. Time spent on a write is a debt, and each sync pays some off. That one rule
+  finds both a hang and a crawl, and is blind to the length of the queue.
+- The debt is counted on a clock that slows as the peers' disks do: a disk always gets six of their syncs. A broker with
+  a backlog tells its peers ten times a second. One that keeps up sends nothing.
+- Only a disk's own broker judges it. A leader cannot tell a hung follower from one with a long queue, so it excuses a
+  follower whose broker reports a backlog and still acknowledges its feed. The leader's check of its own disk went.
+- Since a slow follower is no longer dropped, something else must bound a leader's memory. A partition takes no more
+  records while one whose request has timed out is uncommitted.
 
-[Performance](../docs/performance.md) has what twice the highest rate does now.
+Letting the controller compare all disks was only reasoned about. It sees everything, but a heartbeat later.
+
+## Wrong guesses
+
+- **The median.** A saturated file system does not slow evenly. Four disks on four brokers stood still together for 1.5 s
+  while the other twenty went on; we think that they were the ones waiting for ext4's own journal. Now each peer reports its slowest
+  disk, and it is enough that two peers, and a third of them, are slow.
+- **That a silent journal means a silent disk.** The journal may be waiting for upkeep, which is hard at work. Storage now
+  says so. Looking into this, the simulator also showed that on a slow enough disk upkeep did nothing but its ticks.
+- **That peers are slow steadily.** They catch up in waves, and a disk was convicted in the lull. Their slowness is now
+  remembered with a half-life of a second.
+
+## The price
+
+Disks that hang on three brokers at once look like one stalled device, and are waited for, by arithmetic for about 30 s.
+A disk that hangs while its peers take over 200 ms for a sync is found after six such syncs, not after 1.2 s. A pause or a cut
+is found as fast as ever. The simulator's overload stories cover each case.
+
+Who waits, once nothing fails over, is the matter of [pushing back](pushing-back.md).

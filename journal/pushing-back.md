@@ -30,6 +30,26 @@ a client may be as slow as it likes.
   bounds memory, but was not the cure; see `overload.md`. The default is now 32 MiB, which we did not
   compare with the others on a quiet machine.
 
+## Who waits
+
+Once [overload](overload.md) no longer caused failovers, it showed that the queue was in the wrong place. On a device capped
+at 150 MB/s and offered twice what it takes, 32 MiB on each broker was ten seconds of writes in front of the disks. A modest
+producer beside the flood waited with all the rest. One run each, on a busy machine; throughput was 18,000 to 19,000 in all.
+
+| | modest producer's p50, p99 | a broker's MB |
+|---|---|---|
+| a fixed 32 MiB, first come first served | 10.1 s, 24 s | 534 |
+| a window of 250 ms' worth; equal bytes for each connection | 4.2 s, 13 s | 282 |
+| the same window; half to the neediest, half to the oldest | 1.1 s, 4.8 s | 245 |
+
+The rows are not quite alike: in the first two the "modest" producers asked for 21 events a second each, which turned out to be
+twice their fair share, and in the last for two. The window cannot go below 4 MiB, which on so slow a device is over a second.
+
+- Strict equality starved large batches: at a fair share of 10 KB/s a 1 MB request waits longer than its client does, and 34
+  batches timed out. With half of the bytes going by age, none did.
+- The window narrows only when *answered* writes are late. Sizing it by the rate alone was only reasoned about: a small window
+  would fill at once with the writes stuck behind one hung disk, and stop all the others.
+
 ## Links between nodes
 
 They push back on nobody: the protocols above them carry their own credit, and a link that cannot
