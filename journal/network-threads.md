@@ -12,7 +12,7 @@ generator. Cores are summed over the cluster, and waits are in ms.
 
 ## Three ways to deal out the sockets
 
-Commit bc4a042 has all three; the commit "Remove the network threads that always work" took out the
+Commit bc4a042 has all three; commit 45f04ef took out the
 second. The first is still there as `process.network_threads = 0`. One sitting, real disks:
 
 | network threads | fleet 60,000/s: cores, p50 | depot 100,000/s: cores, p50 | depot 200,000/s: p50, p99 | depot 280,000/s: p50, p99 |
@@ -34,7 +34,7 @@ stories and the tests of real processes. It caused no failure.
 **Shards** (several state machines in one broker) were only reasoned about. A request, a fetch session
 and a stream between two brokers each span partitions, so all three would have to be split and joined
 again. With the sockets gone from it, the state machine took 0.6 of a core on the fleet at 450,000/s and
-0.8 on the depot at 380,000/s, with disks in memory. It is the next limit on the depot; the device comes
+0.8 on the depot at 320,000/s, with disks in memory. It is the next limit on the depot; the device comes
 first on the fleet.
 
 ## Journals rest too
@@ -51,7 +51,7 @@ broker's thread from waking it. The fleet at 60,000/s; two runs on each cluster:
 | 0.5 ms, 2 ms | 5.9, 5.8 | 9.7, 9.9 | 19, 21 |
 
 We expected to pay for the CPU at p99. It got better instead, presumably because the one device has
-fewer flushes to do. With disks in memory p99 is 12 ms, so the rest is the disks'.
+fewer flushes to do. With disks in memory and no such rest, p99 was 12 ms.
 
 ## Smaller things, not measured apart
 
@@ -76,6 +76,6 @@ take an idle broker to its limit of 50 MB and a busy one past 150.
 ## A wrong guess
 
 The firehose made only 400 MB/s with disks in memory, and we blamed our copies. They were 14% of the
-broker's thread. 68% was the kernel clearing fresh pages for sockets: files in memory had taken all the
-pages that the VM had used before, and its host was slow to back new ones. With the VM's memory touched
+broker's thread. 68% was the kernel clearing fresh pages (on a busy machine). We take it that files in
+memory had used up the pages that the VM's host had backed, and that it was slow to back new ones. With the VM's memory touched
 beforehand, and network threads, it made 1,690 MB/s.

@@ -70,3 +70,23 @@ impl Tail {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{LeaderEpoch, Timestamp};
+    use hawser_protocol::batch::Builder;
+
+    use super::*;
+
+    #[test]
+    fn every_offset_is_found_in_a_tail_of_any_length() {
+        let (mut tail, time) = (Tail::empty_at(Offset::ZERO), Timestamp::new(0));
+        let pair = Builder::new().record(time, None, None).record(time, None, None).finish();
+        for _ in 0..70 {
+            tail.push(pair.clone().place(tail.end(), LeaderEpoch::default(), time));
+            for offset in 0..=tail.end().get() {
+                assert_eq!(tail.place_of(Offset::new(offset)) as u64, offset / 2);
+            }
+        }
+    }
+}
