@@ -7,11 +7,11 @@
 
 use hawser_model::NodeId;
 use ring::hmac;
-use subtle::ConstantTimeEq;
 
 use crate::{Random, Secret};
 
-pub struct NodeSecret(hmac::Key);
+/// It proves with its first key and accepts any, so that nodes can change over one by one.
+pub struct NodeSecret(Vec<hmac::Key>);
 
 pub struct Meeting {
     pub called: NodeId,
@@ -29,19 +29,29 @@ impl NodeSecret {
     /// A shorter one might be guessed from an overheard proof.
     pub const LEAST_BYTES: usize = 16;
 
-    pub fn new(secret: &Secret) -> Option<Self> {
-        let key = || Self(hmac::Key::new(hmac::HMAC_SHA256, secret.expose()));
-        (secret.expose().len() >= Self::LEAST_BYTES).then(key)
+    /// Each line is a key.
+    pub fn new(lines: &Secret) -> Option<Self> {
+        let key = |line: &[u8]| {
+            (line.len() >= Self::LEAST_BYTES).then(|| hmac::Key::new(hmac::HMAC_SHA256, line))
+        };
+        let lines = lines.expose().split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii);
+        lines.map(key).collect::<Option<_>>().map(Self)
     }
 
     pub fn prove(&self, side: Side, meeting: &Meeting) -> [u8; 32] {
-        let Meeting { called, callers_nonce, called_nonce } = meeting;
-        let text = [&[side as u8][..], &called.get().to_be_bytes(), callers_nonce, called_nonce];
-        hmac::sign(&self.0, &text.concat()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+        let proof = hmac::sign(&self.0[0], &meeting.statement(side));
+        proof.as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 
     pub fn is_proof(&self, side: Side, meeting: &Meeting, proof: &[u8; 32]) -> bool {
-        self.prove(side, meeting).ct_eq(proof).into()
+        self.0.iter().any(|key| hmac::verify(key, &meeting.statement(side), proof).is_ok())
+    }
+}
+
+impl Meeting {
+    fn statement(&self, side: Side) -> Vec<u8> {
+        let Self { called, callers_nonce, called_nonce } = self;
+        [&[side as u8][..], &called.get().to_be_bytes(), callers_nonce, called_nonce].concat()
     }
 }
 
@@ -64,5 +74,7 @@ mod tests {
         assert!(!ours.is_proof(Side::Caller, &meeting(2, 1), &proof));
         assert!(!ours.is_proof(Side::Caller, &meeting(1, 2), &proof));
         assert!(!secret("sixteen other bytes").is_proof(Side::Caller, &meeting(1, 1), &proof));
+        let changing_over = secret("sixteen other bytes\nsixteen or more bytes");
+        assert!(changing_over.is_proof(Side::Caller, &meeting(1, 1), &proof));
     }
 }

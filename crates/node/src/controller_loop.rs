@@ -92,10 +92,13 @@ impl ControllerLoop {
                 stop_by = Some(now.instant + HAND_OVER_TIMEOUT);
             }
             let next = controller.step(now, events.drain(..), &mut effects);
-            self.gate.iter().for_each(|gate| gate.learn(controller.cluster().access()));
             effects.drain(..).for_each(|effect| self.carry_out(effect, writes));
             if controller.has_caught_up() && !std::mem::replace(&mut is_ready, true) {
                 self.lifecycle.advance(Role::Controller, Phase::Running);
+            }
+            // Until it has caught up, its log may still let in a user who has since been deleted.
+            if let Some(gate) = self.gate.as_ref().filter(|_| is_ready) {
+                gate.learn(controller.cluster().access());
             }
             self.metrics.active_controller.set(controller.is_active().into());
             self.inspector.admit(&controller);

@@ -122,7 +122,7 @@ pub fn node_secret(config: &Config) -> Result<Option<NodeSecret>> {
     let Some(path) = &config.security.node_secret_file else { return Ok(None) };
     let (setting, least) = ("security.node_secret_file", NodeSecret::LEAST_BYTES);
     let secret = NodeSecret::new(&read_secret(setting, path)?);
-    secret
-        .map(Some)
-        .with_context(|| format!("setting `{setting}`: give at least {least} random bytes"))
+    secret.map(Some).with_context(|| {
+        format!("setting `{setting}`: give at least {least} random characters on each line")
+    })
 }

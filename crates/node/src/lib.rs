@@ -5,7 +5,8 @@
 //!
 //! | thread | runs |
 //! |---|---|
-//! | main | signals, HTTP, and the control links, which so never wait behind data |
+//! | main | signals and the control links, which so never wait behind data |
+//! | `http` | the HTTP port, where a stranger's flood holds up nothing else |
 //! | `broker` | the broker's state machine, its clients' connections and the live links |
 //! | `bulk` | the backfill links |
 //! | `survey`, `log` | questions between nodes for the console and metrics; the text log |

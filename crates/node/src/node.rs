@@ -106,7 +106,11 @@ impl<'a> Node<'a> {
             surveyor,
         };
         let routes = Guard::new(config, node.gate.clone()).around(http.routes().merge(console));
-        tokio::spawn(http::serve(http_listener, routes, node.tls.clone()));
+        threads::spawn_event_loop("http")?.spawn(http::serve(
+            http_listener,
+            routes,
+            node.tls.clone(),
+        ));
         Ok(node)
     }
 

@@ -1,12 +1,14 @@
 //! Kafka's own tools manage users and ACLs; Java and librdkafka clients are held to them.
 
-use std::io::{Seek, Write};
+use std::io::{Read, Seek, Write};
 use std::process::Command;
 
 use anyhow::Result;
 use hawser_harness::run;
+use hawser_protocol::kafka::messages::{MetadataRequest, SaslHandshakeRequest};
 
 use super::{Locked, password};
+use crate::client::Connection;
 use crate::one_broker;
 
 /// Runs one of Kafka's tools, or kcat, with a record on its input. Returns all that it printed.
@@ -105,6 +107,21 @@ fn java_and_librdkafka_get_only_what_kafkas_tools_have_granted() -> Result<()> {
     assert!(listed.contains("operation=READ") && !listed.contains("WRITE"), "{listed}");
     operate(&format!("{user} --alter --delete-config SCRAM-SHA-512"), "Completed");
     check(sha512, "TopicCommand --list", "SaslAuthenticationException");
+    locked.finish()
+}
+
+/// As sarama and old clients do, when they are told to.
+#[test]
+fn after_the_oldest_handshake_messages_come_without_headers() -> Result<()> {
+    let locked = Locked::start(one_broker())?;
+    for (password, is_right) in [(&*password("admin"), true), ("hush-guess", false)] {
+        let mut client = Connection::to(locked.cluster.bootstrap())?;
+        client.call(&SaslHandshakeRequest::default().with_mechanism("PLAIN".into()), 0)?;
+        let login = format!("\0admin\0{password}");
+        client.0.write_all(&[&(login.len() as u32).to_be_bytes(), login.as_bytes()].concat())?;
+        assert_eq!(client.0.read_exact(&mut [0; 4]).is_ok(), is_right);
+        assert_eq!(client.call(&MetadataRequest::default(), 1).is_ok(), is_right);
+    }
     locked.finish()
 }
 
