@@ -5,6 +5,8 @@
 //! A request is judged by the ACLs that this broker has when it arrives. A connection keeps its
 //! rights until any user or ACL changes, so a request costs no search through the users.
 
+use std::sync::Arc;
+
 use hawser_access::Operation::{self, Alter, AlterConfigs, Create, Delete, Describe};
 use hawser_access::{Resource, Rights, User};
 use hawser_model::TopicId;
@@ -47,6 +49,12 @@ impl Broker {
     pub(crate) fn rights(&self, id: RequestId) -> Rights {
         let reviewed = self.connections.get(id.connection).and_then(|it| it.caller.rights.as_ref());
         reviewed.expect("they were reviewed when the request arrived").1.clone()
+    }
+
+    /// Like [`Self::rights`], to be taken at once.
+    pub(crate) fn author(&self, id: RequestId) -> Arc<str> {
+        let connection = self.connections.get(id.connection).expect("its request has just come");
+        Arc::clone(&connection.caller.user.name)
     }
 
     /// An id that names no topic has no ACLs, and is refused as unknown.

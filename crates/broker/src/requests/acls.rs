@@ -18,7 +18,7 @@ use hawser_protocol::kafka::messages::{
     CreateAclsRequest, CreateAclsResponse, DeleteAclsRequest, DeleteAclsResponse,
     DescribeAclsRequest, DescribeAclsResponse,
 };
-use hawser_protocol::peer::admin::{Rejection, Request};
+use hawser_protocol::peer::admin::Rejection;
 
 use self::filter::Fields;
 use super::admin::{self, Checked};
@@ -88,8 +88,8 @@ pub fn create(broker: &mut Broker, id: RequestId, request: CreateAclsRequest) {
         permitted.clone()?;
         Ok(vec![AccessChange::AddAcl(fields_of(asked).acl()?)])
     });
-    admin::forward(broker, changes.collect(), 0, Request::ChangeAccess, move |broker, results| {
-        let rows = results.iter().map(admin::on_the_wire::<()>).map(|(code, message)| {
+    admin::change_access(broker, &broker.author(id), changes.collect(), move |broker, results| {
+        let rows = results.iter().map(admin::on_the_wire).map(|(code, message)| {
             AclCreationResult::default().with_error_code(code).with_error_message(message)
         });
         broker.respond(id, CreateAclsResponse::default().with_results(rows.collect()));
@@ -109,12 +109,13 @@ fn fields_of(asked: &AclCreation) -> Fields<'_> {
 }
 
 pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteAclsRequest) {
+    let author = broker.author(id);
     admin::if_up_to_date(broker, authorize(broker, id, Alter), move |broker, outcome| {
         let find = |asked: &_| outcome.clone().map(|()| matching(broker, asked));
         let found: Vec<_> = request.filters.iter().map(|asked| find(&filter!(asked))).collect();
         let removals = |acls: Vec<Acl>| acls.into_iter().map(AccessChange::RemoveAcl).collect();
         let changes = found.iter().map(|acls| acls.clone().map(removals)).collect();
-        admin::forward(broker, changes, 0, Request::ChangeAccess, move |broker, results| {
+        admin::change_access(broker, &author, changes, move |broker, results| {
             let rows = found.into_iter().zip(results).map(|(acls, done)| deleted(acls, done));
             broker.respond(id, DeleteAclsResponse::default().with_filter_results(rows.collect()));
         });

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use hawser_model::metadata::AccessChange;
 use hawser_model::{NodeId, PartitionId, TopicId};
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
@@ -45,6 +46,20 @@ pub fn operate(
 ) {
     let request = |operations| Request::Operate { operations, dry_run: false };
     forward(broker, operations, timeout_ms, request, then);
+}
+
+/// Each list takes effect whole or not at all. The log says who asked for what.
+pub fn change_access(
+    broker: &mut Broker,
+    author: &str,
+    lists: Vec<Checked<Vec<AccessChange>>>,
+    then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
+) {
+    let changes: Vec<_> = lists.iter().flatten().flatten().map(AccessChange::to_string).collect();
+    if !changes.is_empty() {
+        tracing::info!("{author:?} asks to {}", changes.join("; "));
+    }
+    forward(broker, lists, 0, Request::ChangeAccess, then);
 }
 
 pub fn forward<Item, T: Outcome>(

@@ -18,7 +18,7 @@ use hawser_protocol::kafka::messages::{
     DescribeUserScramCredentialsRequest, DescribeUserScramCredentialsResponse,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
-use hawser_protocol::peer::admin::{Rejection, Request};
+use hawser_protocol::peer::admin::Rejection;
 
 use super::admin::{self, Checked};
 use super::{distinct, text};
@@ -66,9 +66,9 @@ pub fn alter(broker: &mut Broker, id: RequestId, request: AlterUserScramCredenti
     let lists =
         users.iter().map(|(user, it)| permitted.clone().and_then(|()| changes(broker, user, it)));
     let (lists, names): (Vec<_>, Vec<_>) = (lists.collect(), users.into_keys().collect());
-    admin::forward(broker, lists, 0, Request::ChangeAccess, move |broker, results| {
+    admin::change_access(broker, &broker.author(id), lists, move |broker, results| {
         let rows = names.into_iter().zip(results).map(|(user, result)| {
-            let (code, message) = admin::on_the_wire::<()>(&result);
+            let (code, message) = admin::on_the_wire(&result);
             Altered::default().with_user(user).with_error_code(code).with_error_message(message)
         });
         broker

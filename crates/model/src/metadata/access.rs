@@ -133,3 +133,16 @@ impl fmt::Debug for Credential {
         f.debug_struct("Credential").field("iterations", &self.iterations).finish_non_exhaustive()
     }
 }
+
+impl fmt::Display for AccessChange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::AddAcl(acl) => write!(f, "add the ACL {acl}"),
+            Self::RemoveAcl(acl) => write!(f, "remove the ACL {acl}"),
+            Self::Credential { user, hash, credential } => {
+                let verb = if credential.is_some() { "set" } else { "remove" };
+                write!(f, "{verb} the {hash:?} password of {user:?}")
+            }
+        }
+    }
+}

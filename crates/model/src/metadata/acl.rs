@@ -1,6 +1,7 @@
 //! Access control lists, in Kafka's terms and with its numbers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,15 @@ impl Acl {
     pub const WILDCARD: &str = "*";
     /// The name of the one resource of kind [`ResourceKind::Cluster`].
     pub const CLUSTER: &str = "kafka-cluster";
+}
+
+impl fmt::Display for Acl {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { user, pattern: Pattern { kind, matching, name }, rule } = self;
+        let Rule { permission, operation, host } = rule;
+        write!(f, "{permission:?} {user:?} {operation:?} on {matching:?} {kind:?} {name:?}")?;
+        host.iter().try_for_each(|host| write!(f, " from {host}"))
+    }
 }
 
 macro_rules! numbered {

@@ -42,6 +42,8 @@ fn an_open_connection_loses_a_right_at_once_and_ends_with_its_user() -> Result<(
     admin.add_user("truck")?;
     assert!(write(&mut truck).is_err(), "a new user of the same name inherits no connection");
     assert!(admin.add_user("admin").is_err(), "its password is the file's");
+    let record = r#""admin" asks to remove the Sha512 password of "truck""#;
+    wait_until("the log to say who did it", || locked.cluster.node(1).log_text().contains(record))?;
     locked.finish()
 }
 
