@@ -31,6 +31,10 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Markers that may be late, lost or repeated](transaction-markers.md)
 - [Compaction on which copies cannot disagree](compaction.md)
 
+## Security
+
+- [Logins, rights, and what TLS costs](security.md)
+
 ## Speed and scale
 
 - [The baseline](baseline.md)
