@@ -3,6 +3,7 @@
 use std::backtrace::Backtrace;
 use std::time::Duration;
 
+use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{self, SignalKind};
@@ -15,6 +16,11 @@ pub fn prepare(log_level: tracing::Level) -> u64 {
     log::start(log_level);
     abort_on_panic();
     raise_open_file_limit()
+}
+
+/// What ACLs guard must not be open to every user of the machine.
+pub fn keep_files_private() {
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
 }
 
 /// A panic is a bug of ours, and the other threads must not carry on with what it left behind.

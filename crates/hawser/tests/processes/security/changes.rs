@@ -1,5 +1,7 @@
 //! Users and ACLs as they change, and as nodes die.
 
+use std::os::unix::fs::MetadataExt;
+
 use anyhow::Result;
 use hawser_harness::{Cluster, run, wait_until};
 use hawser_model::metadata::Operation::*;
@@ -7,9 +9,9 @@ use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic
 use hawser_protocol::kafka::messages::{FetchRequest, MetadataRequest};
 
 use super::every_request::with;
-use super::{Locked, name, on_topic, scan};
+use super::{Locked, name, on_topic, one_broker, scan};
 use crate::client::Connection;
-use crate::{complaint_of, one_broker};
+use crate::complaint_of;
 
 /// TOPIC_AUTHORIZATION_FAILED.
 const DENIED: i16 = 29;
@@ -71,6 +73,8 @@ fn a_broker_that_was_away_and_a_cluster_that_was_killed_let_in_nobody_who_was_sh
     ids.iter().filter(|id| **id != 3).try_for_each(|id| locked.cluster.kill(*id))?;
     locked.cluster.up()?;
 
+    let store = locked.cluster.node(1001).disks[0].join("metadata.log");
+    assert_eq!(store.metadata()?.mode() & 0o077, 0, "the hashes are for the node's own user");
     for broker in 1..=3 {
         assert!(locked.log_in_at(broker, "van").is_err());
         assert_eq!(topics_seen(&locked, broker)?, 1);

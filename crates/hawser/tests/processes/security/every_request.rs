@@ -14,9 +14,10 @@ use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::*;
 use hawser_protocol::kafka::{ErrorCode, SERVED};
 
-use super::{Locked, Right, acl, name, on_cluster, on_group, on_topic, on_transaction, scan};
+use super::{
+    Locked, Right, acl, name, on_cluster, on_group, on_topic, on_transaction, one_broker, scan,
+};
 use crate::client::Connection;
-use crate::one_broker;
 
 /// These tell nothing that a user may not know, or else only what `listings.rs` allows.
 const NEED_NO_RIGHT: [ApiKey; 6] = [
@@ -42,7 +43,7 @@ macro_rules! with {
 pub(super) use with;
 
 #[test]
-fn every_request_takes_exactly_the_rights_that_it_does_in_kafka() -> Result<()> {
+fn every_request_takes_just_the_rights_that_are_named_here() -> Result<()> {
     let locked = Locked::with_truck(one_broker())?;
     let (mut admin, truck) = (locked.log_in("admin")?, locked.log_in("truck")?);
     let scans = admin.call(&with!(MetadataRequest { topics: None }), 12)?.topics.remove(0);

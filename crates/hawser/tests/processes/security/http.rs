@@ -8,8 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hawser_harness::{Node, wait_until};
 use hawser_model::metadata::Operation::*;
 
-use super::{Locked, on_cluster, password};
-use crate::one_broker;
+use super::{Locked, on_cluster, one_broker, password};
 
 /// `line` is a method, a path and perhaps a body.
 fn answer(node: &Node, line: &str, headers: &[&str]) -> String {

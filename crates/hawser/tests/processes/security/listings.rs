@@ -6,9 +6,8 @@ use hawser_model::metadata::Operation::*;
 use hawser_protocol::kafka::messages::*;
 
 use super::every_request::with;
-use super::{Locked, name, on_cluster, on_group, on_topic, on_transaction};
+use super::{Locked, name, on_cluster, on_group, on_topic, on_transaction, one_broker};
 use crate::client::Connection;
-use crate::one_broker;
 
 /// All that the listing requests say.
 fn listings(user: &mut Connection) -> Result<String> {

@@ -7,9 +7,8 @@ use anyhow::Result;
 use hawser_harness::run;
 use hawser_protocol::kafka::messages::{MetadataRequest, SaslHandshakeRequest};
 
-use super::{Locked, password};
+use super::{Locked, one_broker, password};
 use crate::client::Connection;
-use crate::one_broker;
 
 /// Runs one of Kafka's tools, or kcat, with a record on its input. Returns all that it printed.
 fn shell(locked: &Locked, login: Login, line: &str) -> Result<String> {
