@@ -36,7 +36,8 @@ authorizer. Of 608 answers 575 agreed. The rest:
 By hand, confluent-kafka, kafka-python and KafkaJS logged in with all three mechanisms, franz-go passed its own two
 SCRAM tests, and Chromium showed the console behind a login. Two idempotent producers wrote 376,200 records over
 SASL through 17 kills, one round of them of every node. Each was read once, and none of 1,349 writes with a wrong
-password or without the right got in.
+password or without the right got in. The fifteen torture stories of killed, paused and cut-off nodes passed with a
+node secret on every link. None of them has been run with TLS.
 
 ## Holes found by reading
 
