@@ -110,6 +110,7 @@ impl Clients {
         self.pipelines.write().insert(id, Arc::clone(&pipeline));
 
         Connection { id, client, pipeline: &pipeline, clients: &self }.serve(stream).await;
+        pipeline.abandon();
         drop(seat);
 
         self.events.send(Event::Disconnected(id));

@@ -57,8 +57,11 @@ impl Inspection {
                 visit(&batch);
                 ControlFlow::Continue(())
             })?;
-            let gaps = self.shared.catalog.lock().logs()[&copy.copy].missing(walk.range);
-            let Some(gap) = gaps.into_iter().next() else { break };
+            let gaps = self.shared.catalog.lock().logs()[&copy.copy].missing(walk.range.clone());
+            let gap = gaps.into_iter().next().unwrap_or(walk.range);
+            if gap.is_empty() {
+                break;
+            }
             rest.start = gap.end;
             lacking.push(gap);
         }

@@ -80,8 +80,12 @@ fn lines_land_once_and_in_order_although_the_leader_dies() -> Result<()> {
 
     assert!(producer.wait()?.success());
     assert!(consumer.join().unwrap()? == numbers(0..2 * HALF));
-    assert_eq!(ask(&cluster, "topic describe scans")?[0]["end"], 2 * HALF);
-    assert_eq!(command(&cluster, "status").output()?.status.code(), Some(2));
+    wait_until("the end to be where the last line is", || {
+        ask(&cluster, "topic describe scans").is_ok_and(|it| it[0]["end"] == 2 * HALF)
+    })?;
+    wait_until("the status to be degraded", || {
+        command(&cluster, "status").output().is_ok_and(|it| it.status.code() == Some(2))
+    })?;
     cluster.finish()
 }
 

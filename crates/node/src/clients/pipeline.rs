@@ -29,6 +29,7 @@ struct State {
     /// The connection's task, which both reads and writes. It changes when it changes threads.
     task: Option<Waker>,
     wants_room: bool,
+    is_abandoned: bool,
 }
 
 struct Slot {
@@ -64,6 +65,8 @@ impl Pipeline {
 
     pub fn answer(&self, serial: u64, response: Response, held: Option<Held>) {
         let mut state = self.0.lock();
+        let (response, held) =
+            if state.is_abandoned { (Response::Silence, None) } else { (response, held) };
         let index = (serial - state.first) as usize;
         let stage = &mut state.slots[index].stage;
         assert!(matches!(stage, Stage::Asked { .. }), "a request is answered once");
@@ -71,6 +74,18 @@ impl Pipeline {
         state.large.extend(held.map(|held| (serial, held)));
         if index == 0 || !state.large.is_empty() {
             state.wake();
+        }
+    }
+
+    /// Lets go of the answers, now and as they come: nobody is left to read them.
+    pub fn abandon(&self) {
+        let mut state = self.0.lock();
+        state.is_abandoned = true;
+        state.large.clear();
+        for slot in &mut state.slots {
+            if let Stage::Answered(response) = &mut slot.stage {
+                *response = Response::Silence;
+            }
         }
     }
 

@@ -143,6 +143,15 @@ async fn readers_that_do_not_read_are_given_ever_less_and_then_dropped() {
     assert!((32 << 10..MIB).contains(&given), "{given}");
     rig.next(|event| matches!(event, Event::Disconnected(_)).then_some(())).await;
     assert!(rig.metrics.client_connections_evicted.get() > 0);
+
+    // Their memory comes back although the broker still owes each of them an answer.
+    drop(hoarders);
+    while rig.metrics.client_connections.get() > 1 {
+        rig.expect_no_request().await;
+    }
+    reader.write_all(&fetch()).await.unwrap();
+    let RequestBody::Fetch(again) = rig.request().await.1.body else { panic!() };
+    assert!(again.max_bytes as usize > MIB / 2);
 }
 
 #[tokio::test]
