@@ -7,6 +7,7 @@ mod disks;
 mod loss;
 mod moves;
 mod network;
+mod piles;
 mod processes;
 mod seeds;
 
