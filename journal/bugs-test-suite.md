@@ -19,3 +19,9 @@ another block. The failed test also expected its own listener to be gone once dr
 
 A test took a node's last line of log for proof of a clean stop. In 2 runs of about 20 on a busy machine, another
 thread logged a peer's end just after it.
+
+## Without root, a skipped story failed
+
+The stories that cut networks or mount file systems say that they are skipped, and were then judged on their empty
+history: "no copy was read". Nobody had run the suite as an ordinary user. kcat and the browser also needed root to
+install; they are now unpacked under `target/`.

@@ -10,6 +10,6 @@ fn fifty_brokers_lose_nothing_through_faults_and_moves() {
     let out = tempfile::tempdir().unwrap();
     let mut scale = Command::new(env!("CARGO_BIN_EXE_hawser-bench"));
     scale.args(["scale", "--brokers", &brokers, "--rate-per-broker", "100", "--seconds", "5"]);
-    scale.args(["--data", env!("CARGO_TARGET_TMPDIR")]);
+    scale.current_dir(env!("CARGO_TARGET_TMPDIR"));
     assert!(scale.arg("--out").arg(out.path()).status().unwrap().success());
 }

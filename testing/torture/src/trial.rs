@@ -42,6 +42,13 @@ pub struct Trial {
     rotten: Vec<DiskAt>,
 }
 
+#[derive(PartialEq)]
+enum Story {
+    Told,
+    /// It needs root, and leaves no history to judge.
+    Skipped,
+}
+
 /// Runs the faults that `seed` draws.
 pub fn random(seed: u64, rounds: u32) -> Result<Summary> {
     let outcome = run(Setup::from_seed(seed), |trial| {
@@ -68,13 +75,13 @@ pub fn run(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) ->
     let entries = history::load(&[history_path(&dir)])?;
     let verdict = check(&entries);
     let told = told.unwrap_or_else(|_| Err(anyhow!("the harness panicked")));
-    if told.is_ok() && verdict.broken.is_empty() {
+    if told.as_ref().is_ok_and(|told| *told == Story::Skipped || verdict.broken.is_empty()) {
         fs::remove_dir_all(&dir)?;
         return Ok(verdict.summary);
     }
     let timeline = history::timeline(&entries);
     let report = match told {
-        Ok(()) => format!("{setup:?}\n{timeline}{verdict}"),
+        Ok(_) => format!("{setup:?}\n{timeline}{verdict}"),
         Err(error) => format!("{setup:?}\n{timeline}{verdict}\nCUT SHORT: {error:#}"),
     };
     fs::write(dir.join("report.txt"), &report)?;
@@ -93,11 +100,11 @@ fn tell(
     pen: &Pen,
     dir: &Path,
     story: impl FnOnce(&mut Trial) -> Result<()>,
-) -> Result<()> {
+) -> Result<Story> {
     let sandbox = Sandbox::enter()?;
     if setup.needs_root && sandbox.is_none() {
         eprintln!("SKIPPED: only root can cut networks and mount file systems");
-        return Ok(());
+        return Ok(Story::Skipped);
     }
     let mut trial = Trial::start(setup, clients, pen, dir, sandbox.as_ref())?;
     let outcome = story(&mut trial).and_then(|()| trial.conclude());
@@ -105,7 +112,7 @@ fn tell(
         let _ = trial.keep_status(dir);
     }
     trial.note_crashes();
-    outcome
+    outcome.map(|()| Story::Told)
 }
 
 impl Trial {
