@@ -45,6 +45,7 @@ struct Disk {
     position: u64,
     total_bytes: u64,
     free_bytes: u64,
+    deferred_bytes: u64,
 }
 
 enum Stage {
@@ -173,6 +174,7 @@ impl Disks {
             position: 0,
             total_bytes: 0,
             free_bytes: 0,
+            deferred_bytes: 0,
         };
         self.disks.insert(slot, disk);
     }
@@ -280,7 +282,8 @@ impl Broker {
             }
             Completion::Compactable { copy, before } => self.suggest_compaction(copy, before),
             Completion::Compacted { copy, done } => self.finish_compaction(copy, done),
-            Completion::Usage { copies, total_bytes, free_bytes } => {
+            Completion::Usage { copies, total_bytes, free_bytes, deferred_bytes } => {
+                disk.deferred_bytes = deferred_bytes;
                 (disk.total_bytes, disk.free_bytes) = (total_bytes, free_bytes);
                 copies.into_iter().for_each(|(copy, bytes)| self.take_size(copy, bytes));
             }

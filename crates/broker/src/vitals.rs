@@ -33,6 +33,7 @@ pub struct DiskVitals {
     pub report: Option<DiskReport>,
     /// How long the oldest write that is not durable has waited.
     pub backlog: Duration,
+    pub deferred_bytes: u64,
     pub sync_waits: Waits,
 }
 

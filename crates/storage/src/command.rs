@@ -208,6 +208,8 @@ pub enum Completion {
         copies: Vec<(CopyId, u64)>,
         total_bytes: u64,
         free_bytes: u64,
+        /// Journal that is kept because its batches have not been sorted into segments.
+        deferred_bytes: u64,
     },
     /// Writes are waiting for upkeep, which has just done a piece of its work.
     CatchingUp,

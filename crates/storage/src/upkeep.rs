@@ -162,7 +162,7 @@ impl Upkeep {
         self.room.review(shared, space, out);
         let sizes = self.prune(shared);
         self.retainer.review(shared, sizes.iter().map(|(copy, _)| *copy), now.wall, out);
-        self.room.report_usage(sizes, space, out);
+        self.room.report_usage(sizes, space, self.shelving.kept_bytes(), out);
         self.is_flush_due = true;
         self.scrub.earn(&shared.options);
         let written_bytes = shared.pool.lock().written_bytes;

@@ -54,6 +54,7 @@ impl Disks {
             path: disk.path.clone(),
             report: disk.report(),
             backlog: disk.writes.backlog(now),
+            deferred_bytes: disk.deferred_bytes,
             sync_waits: disk.writes.sync_waits.clone(),
         });
         vitals.collect()

@@ -59,12 +59,15 @@ impl Reading {
 
     fn encode_disks(&self, out: &mut DescriptorEncoder) -> fmt::Result {
         type Figure = fn(&DiskVitals) -> Option<f64>;
-        let gauges: [(_, _, Figure); 4] = [
+        let gauges: [(_, _, Figure); 5] = [
             ("disk_online", "1 unless it is opening, stalled, full or failed.", |disk| {
                 Some(disk.report.is_some_and(|report| report.state == DiskState::Online).into())
             }),
             ("disk_size_bytes", "Its size.", |disk| Some(disk.report?.total_bytes as f64)),
             ("disk_free_bytes", "Its room.", |disk| Some(disk.report?.free_bytes as f64)),
+            ("disk_deferred_bytes", "Journal that waits to be sorted into segments.", |disk| {
+                Some(disk.deferred_bytes as f64)
+            }),
             ("disk_backlog_seconds", "The age of its oldest write that is not durable.", |disk| {
                 Some(disk.backlog.as_secs_f64())
             }),

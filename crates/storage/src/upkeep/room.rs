@@ -21,6 +21,7 @@ pub struct Room {
     is_starved: bool,
     was_refused: bool,
     reported: Option<Space>,
+    reported_deferred_bytes: u64,
 }
 
 impl Room {
@@ -56,14 +57,17 @@ impl Room {
         &mut self,
         copies: Vec<(CopyId, u64)>,
         space: Space,
+        deferred_bytes: u64,
         out: &mut Vec<Completion>,
     ) {
         const NOTABLE_SHARE: u64 = 1000;
         let Space { total_bytes, free_bytes } = space;
         let change = self.reported.map_or(u64::MAX, |last| last.free_bytes.abs_diff(free_bytes));
-        if !copies.is_empty() || change > total_bytes / NOTABLE_SHARE {
-            self.reported = Some(space);
-            out.push(Completion::Usage { copies, total_bytes, free_bytes });
+        let is_notable =
+            change > total_bytes / NOTABLE_SHARE || deferred_bytes != self.reported_deferred_bytes;
+        if !copies.is_empty() || is_notable {
+            (self.reported, self.reported_deferred_bytes) = (Some(space), deferred_bytes);
+            out.push(Completion::Usage { copies, total_bytes, free_bytes, deferred_bytes });
         }
     }
 

@@ -39,6 +39,10 @@ impl Shelving {
         self.deferral.stance == Stance::Deferring
     }
 
+    pub fn kept_bytes(&self) -> u64 {
+        self.survey.as_ref().map_or(0, Survey::kept_bytes)
+    }
+
     /// Once a tick.
     pub fn review(&mut self, shared: &Shared, journaled_bytes: u64, space: Space, now: Instant) {
         let survey = self.take_survey(shared, now);
