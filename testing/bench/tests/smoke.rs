@@ -9,6 +9,7 @@ use hawser_harness::{Cluster, run};
 fn a_gentle_load_is_measured_checked_and_plotted() -> Result<()> {
     let (cluster, out) = (Cluster::builder().start()?, tempfile::tempdir()?);
     let mut bench = Command::new(env!("CARGO_BIN_EXE_hawser-bench"));
+    bench.current_dir(out.path());
     bench.args(["speed", "firehose", "--rate=500", "--seconds=1", "--warm-up=0"]);
     let printed = run(bench.args(["--bootstrap", cluster.bootstrap(), "--out"]).arg(out.path()))?;
 
