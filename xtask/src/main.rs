@@ -63,7 +63,9 @@ fn tests_without_a_cluster() -> Result<()> {
 
 /// Every step selects the whole workspace, so that it is compiled only once.
 fn all_tests() -> Result<()> {
-    let binaries = env::current_exe()?.ancestors().nth(2).context("no target")?.join("release");
+    // As cargo named it, since our own folder may be a link to elsewhere.
+    let program = std::path::absolute(env::args_os().next().context("no name")?)?;
+    let binaries = program.ancestors().nth(2).context("no target")?.join("release");
     run(&mut cargo("build --release --workspace --all-targets"))?;
     run(Command::new(binaries.join("hawser-sim")).args(["run", "--seeds", SIMULATOR_SEEDS]))?;
     let mut tests = cargo("test --release --workspace --no-fail-fast");
