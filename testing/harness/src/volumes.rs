@@ -18,6 +18,7 @@ use crate::{Sandbox, run};
 
 /// The images are sparse.
 const IMAGE_BYTES: u64 = 2 << 30;
+const ROOMY_IMAGE_BYTES: u64 = 16 << 30;
 const THAW_SCRIPT: &str = r#"read -r _; for disk; do fsfreeze --unfreeze "$disk"; done"#;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,16 +38,21 @@ pub struct Volumes {
 
 impl Volumes {
     pub fn mount(_: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
-        Self::mount_with(disks, "loop,noinit_itable")
+        Self::mount_with(disks, "loop,noinit_itable", IMAGE_BYTES)
+    }
+
+    /// What is freed on them is given back to the file system that holds their images.
+    pub fn mount_roomy(_: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
+        Self::mount_with(disks, "loop,noinit_itable,discard", ROOMY_IMAGE_BYTES)
     }
 
     /// A direct write survives a shutdown even if it was never synced, since a loop device has no
     /// cache to lose. When ext4 journals data it buffers every write, so a missing sync shows.
     pub fn mount_without_direct_io(_: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
-        Self::mount_with(disks, "loop,noinit_itable,data=journal")
+        Self::mount_with(disks, "loop,noinit_itable,data=journal", IMAGE_BYTES)
     }
 
-    fn mount_with(disks: Vec<PathBuf>, options: &'static str) -> Result<Self> {
+    fn mount_with(disks: Vec<PathBuf>, options: &'static str, bytes: u64) -> Result<Self> {
         let mut shell = Command::new("sh");
         shell.args(["-c", THAW_SCRIPT, "sh"]).args(&disks).process_group(0);
         let thawer =
@@ -54,7 +60,7 @@ impl Volumes {
         let volumes = Self { disks, thawer, options };
         for disk in &volumes.disks {
             fs::create_dir_all(disk)?;
-            File::create(image_of(disk))?.set_len(IMAGE_BYTES)?;
+            File::create(image_of(disk))?.set_len(bytes)?;
             let options = ["-q", "-m0", "-Elazy_journal_init=1,lazy_itable_init=1"];
             run(Command::new("mkfs.ext4").args(options).arg(image_of(disk)))?;
             volumes.attach(disk)?;
@@ -87,7 +93,11 @@ impl Volumes {
     }
 
     pub fn make_room(&self, disk: &Path) -> Result<()> {
-        Ok(fs::remove_dir_all(ballast_of(disk))?)
+        // A power loss may have taken it.
+        if ballast_of(disk).try_exists()? {
+            fs::remove_dir_all(ballast_of(disk))?;
+        }
+        Ok(())
     }
 
     /// Its node must not be running.

@@ -30,9 +30,10 @@ public class Worker {
         for (int i = 0; i < PRODUCERS; i++) writers.add(start("java-" + i, Worker::produce));
         for (int i = 0; i < TRANSACTORS; i++) writers.add(start("java-clerk-" + i, id -> new Clerk(id).run()));
         for (String topic : List.of(SCANS, LEDGER)) start("java-reader-" + topic, name -> readAlone(name, topic));
+        boolean mixesProtocols = Boolean.parseBoolean(arguments[1]);
         for (String protocol : List.of("classic", "consumer")) {
-            String group = "java-group-" + protocol;
-            for (int i = 0; i < MEMBERS; i++) start(group + "-" + i, name -> readInGroup(name, group, protocol));
+            String group = "java-group-" + (mixesProtocols ? "mixed" : protocol);
+            for (int i = 0; i < MEMBERS; i++) start("java-group-" + protocol + "-" + i, name -> readInGroup(name, group, protocol));
         }
 
         System.in.read();

@@ -12,7 +12,7 @@ use hawser_torture::check::{Summary, check};
 use hawser_torture::history::{self, Moment};
 use hawser_torture::nemesis::operator::{Desk, Operator};
 use hawser_torture::record::{Clients, Load, Pen, Recorder, copies, history_path};
-use hawser_torture::trial;
+use hawser_torture::trial::{self, Variety};
 
 const ROUNDS: u32 = 12;
 
@@ -26,6 +26,8 @@ enum Command {
         seed: u64,
         #[arg(long, default_value_t = ROUNDS)]
         rounds: u32,
+        #[arg(long, value_enum, default_value_t)]
+        variety: Variety,
     },
     /// Run one fresh seed after another
     Soak(Soak),
@@ -60,6 +62,14 @@ struct Soak {
     first_seed: Option<u64>,
     #[arg(long, default_value_t = ROUNDS)]
     rounds: u32,
+    /// Seeds take turns at these
+    #[arg(
+        long,
+        value_enum,
+        value_delimiter = ',',
+        default_value = "usual,sorting,deferring,crowded"
+    )]
+    varieties: Vec<Variety>,
     /// Clusters at once, if there are three cores for each
     #[arg(long, default_value_t = 8)]
     jobs: usize,
@@ -85,8 +95,8 @@ struct Record {
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Run { seed, rounds } => {
-            trial::random(seed, rounds).map(|it| println!("passed: {it}"))
+        Command::Run { seed, rounds, variety } => {
+            trial::random(seed, rounds, variety).map(|it| println!("passed: {it}"))
         }
         Command::Soak(soak) => soak.run(),
         Command::Record(record) => record.run(),
@@ -109,9 +119,11 @@ impl Soak {
         let job = || {
             while Instant::now() < end && failed.lock().unwrap().len() < trial::FAILURES_KEPT {
                 let seed = next.fetch_add(1, Ordering::Relaxed);
-                match trial::random(seed, self.rounds) {
+                // The seed's lowest digits choose the cluster's shape, so each variety meets all.
+                let variety = self.varieties[(seed + seed / 4) as usize % self.varieties.len()];
+                match trial::random(seed, self.rounds, variety) {
                     Ok(summary) => {
-                        println!("seed {seed} passed: {summary}");
+                        println!("seed {seed} ({variety:?}) passed: {summary}");
                         total.lock().unwrap().add(&summary);
                     }
                     Err(error) => {

@@ -11,6 +11,7 @@ mod folder;
 mod network;
 pub mod operator;
 pub mod plan;
+mod pointers;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -33,6 +34,8 @@ pub enum Disks {
     Ext4,
     /// The same without direct I/O, so that a power loss takes every write that was not synced.
     BufferedExt4,
+    /// Large enough that a disk may defer on its default settings.
+    RoomyExt4,
 }
 
 pub struct Nemesis {
@@ -57,6 +60,7 @@ impl Nemesis {
         let volumes = match (sandbox, scope.disks) {
             (None, _) | (_, Disks::Folders) => None,
             (Some(sandbox), Disks::Ext4) => Some(Volumes::mount(sandbox, disks)?),
+            (Some(sandbox), Disks::RoomyExt4) => Some(Volumes::mount_roomy(sandbox, disks)?),
             (Some(sandbox), Disks::BufferedExt4) => {
                 Some(Volumes::mount_without_direct_io(sandbox, disks)?)
             }
@@ -139,6 +143,11 @@ impl Nemesis {
                 wait_until("a drain to be called off", || self.drain(node, disk, "--undo").is_ok())
             }
         }
+    }
+
+    /// How many of a broker's segments are seen to point into its journals.
+    pub fn pointer_segments(&self, broker: u32) -> usize {
+        self.cluster.node(broker).disks.iter().map(|disk| pointers::count(disk)).sum()
     }
 
     /// A node that has died by itself.

@@ -50,11 +50,26 @@ pub struct Load {
     /// What those producers send in all
     #[arg(long, default_value_t = Load::default().rounds_per_second)]
     pub rounds_per_second: u32,
+    /// The most that their usual value holds
+    #[arg(long, default_value_t = Load::default().value_bytes)]
+    pub value_bytes: usize,
+    /// The Java client's groups have members of both protocols
+    #[arg(long)]
+    pub mixes_protocols: bool,
+    /// The compacted topic keeps everything until [`Recorder::begin_compaction`].
+    #[arg(skip)]
+    pub compacts_late: bool,
 }
 
 impl Default for Load {
     fn default() -> Self {
-        Self { producers: 100, rounds_per_second: 150 }
+        Self {
+            producers: 100,
+            rounds_per_second: 150,
+            value_bytes: 500,
+            mixes_protocols: false,
+            compacts_late: false,
+        }
     }
 }
 
@@ -70,6 +85,7 @@ pub struct Recorder {
 struct Site {
     pen: Pen,
     survey: Survey,
+    load: Load,
     is_stopping: Arc<AtomicBool>,
 }
 
@@ -92,11 +108,16 @@ impl Recorder {
         setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let site = Site { pen, survey: Survey::of(brokers), is_stopping: Arc::default() };
+        let site = Site {
+            pen,
+            survey: Survey::of(brokers),
+            load: load.clone(),
+            is_stopping: Arc::default(),
+        };
         runtime.block_on(topics::create(&site))?;
         let mut recorder = Self { site, runtime, writers: Vec::new(), stock: Vec::new() };
         recorder.start_own_clients(load)?;
-        recorder.stock = clients.start(&brokers.join(","), &recorder.site.pen, dir)?;
+        recorder.stock = clients.start(&brokers.join(","), load, &recorder.site.pen, dir)?;
         recorder.wait("the stock clients to write", || recorder.stock_clients_are_silent())?;
         Ok(recorder)
     }
@@ -153,6 +174,16 @@ impl Recorder {
             .block_on(topics::create_spare(&self.site))
             .err()
             .map(|error| format!("{error:#}"))
+    }
+
+    /// Keeps asking until the topic that was kept whole is compacted.
+    pub fn begin_compaction(&mut self) {
+        let site = self.site.clone();
+        self.writers.push(self.runtime.spawn(async move {
+            while topics::begin_compaction(&site).await.is_err() {
+                tokio::time::sleep(BACKOFF).await;
+            }
+        }));
     }
 
     /// Polls until nothing is `lacking`, or notes in the history that the cluster is stuck.

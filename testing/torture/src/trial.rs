@@ -5,6 +5,7 @@
 
 mod setup;
 mod slots;
+mod variety;
 
 use std::fs;
 use std::path::Path;
@@ -18,6 +19,7 @@ use tokio::sync::OwnedMutexGuard;
 
 pub use setup::Setup;
 use slots::Slot;
+pub use variety::Variety;
 
 use crate::check::{Summary, check};
 use crate::history::{self, Event, Moment, Partition};
@@ -50,12 +52,20 @@ enum Story {
 }
 
 /// Runs the faults that `seed` draws.
-pub fn random(seed: u64, rounds: u32) -> Result<Summary> {
-    let outcome = run(Setup::from_seed(seed), |trial| {
-        plan::draw(seed, trial.scope, rounds).iter().try_for_each(|step| trial.take(step))
+pub fn random(seed: u64, rounds: u32, variety: Variety) -> Result<Summary> {
+    let outcome = run(Setup::from_seed(seed).varied(variety), |trial| {
+        let steps = plan::draw(seed, trial.scope, rounds);
+        let (early, late) = steps.split_at(steps.len() / 2);
+        early.iter().try_for_each(|step| trial.take(step))?;
+        if variety != Variety::Usual {
+            trial.begin_compaction();
+        }
+        late.iter().try_for_each(|step| trial.take(step))
     });
     outcome.with_context(|| {
-        format!("seed {seed} failed; to run it again: torture run --seed {seed} --rounds {rounds}")
+        let variety = format!("{variety:?}").to_lowercase();
+        let command = format!("torture run --seed {seed} --rounds {rounds} --variety {variety}");
+        format!("seed {seed} failed; to run it again: {command}")
     })
 }
 
@@ -125,7 +135,8 @@ impl Trial {
     ) -> Result<Self> {
         let network = sandbox.is_some();
         let disks = if network { setup.disks } else { Disks::Folders };
-        let scope = Scope { brokers: setup.brokers, network, disks };
+        let stacks = setup.variety != Variety::Usual;
+        let scope = Scope { brokers: setup.brokers, network, disks, stacks };
         let nemesis = Nemesis::start(setup.shape(), dir, scope, sandbox)?;
         let brokers: Vec<_> =
             nemesis.cluster().brokers().filter_map(|it| it.kafka.clone()).collect();
@@ -138,7 +149,19 @@ impl Trial {
         }
         let trial = Self { recorder, nemesis, pen: pen.clone(), scope, desk, rotten: Vec::new() };
         trial.progress()?;
+        trial.set_quotas(setup.variety.quotas())?;
+        if setup.variety.defers() {
+            trial.deferred()?;
+        }
         Ok(trial)
+    }
+
+    fn set_quotas(&self, quotas: &[&str]) -> Result<()> {
+        let cluster = self.nemesis.cluster();
+        let command = ["quota", "set", "--bootstrap", cluster.bootstrap(), "--for-user", "*"];
+        quotas
+            .iter()
+            .try_for_each(|quota| cluster.hawser(&[&command[..], &[quota]].concat()).map(drop))
     }
 
     fn take(&mut self, step: &Step) -> Result<()> {
@@ -211,6 +234,21 @@ impl Trial {
             self.wait(&format!("the rot on {disk:?} to be repaired"), || self.rot_on(disk))?;
         }
         Ok(())
+    }
+
+    /// Every broker's files must show that it has left batches in a journal.
+    pub fn deferred(&self) -> Result<()> {
+        let mut awaited: Vec<u32> = (1..=self.scope.brokers).collect();
+        self.wait("segments of pointers", || {
+            awaited.retain(|&broker| self.nemesis.pointer_segments(broker) == 0);
+            awaited.first().map(|broker| format!("broker {broker} has none"))
+        })
+    }
+
+    /// It takes effect as soon as the cluster can make the change.
+    pub fn begin_compaction(&mut self) {
+        self.pen.note("compaction is turned on");
+        self.recorder.begin_compaction();
     }
 
     /// A story about rot proves nothing if there was no such file to spoil.

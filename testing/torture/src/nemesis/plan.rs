@@ -5,6 +5,8 @@
 //! No schedule exceeds the promises. Data is destroyed on one node at a time, only once the
 //! cluster has healed, and while no other disk is failing. All else may happen together.
 
+mod stacks;
+
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -32,6 +34,8 @@ pub struct Scope {
     pub brokers: u32,
     pub network: bool,
     pub disks: Disks,
+    /// Whether every round is followed by one of faults that are stacked on one another.
+    pub stacks: bool,
 }
 
 struct Planner {
@@ -52,6 +56,9 @@ pub fn draw(seed: u64, scope: Scope, rounds: u32) -> Vec<Step> {
             _ => planner.blackout(),
         }
         planner.sleep();
+        if scope.stacks {
+            planner.stack();
+        }
         planner.steps.extend(drain.map(Step::Lift));
     }
     planner.steps
@@ -192,7 +199,7 @@ fn is_broker(node: u32) -> bool {
 mod tests {
     use super::*;
 
-    const SCOPE: Scope = Scope { brokers: 5, network: true, disks: Disks::Ext4 };
+    const SCOPE: Scope = Scope { brokers: 5, network: true, disks: Disks::Ext4, stacks: false };
 
     #[test]
     fn a_seed_always_gives_the_same_schedule() {
@@ -203,7 +210,8 @@ mod tests {
     #[test]
     fn the_cluster_heals_between_any_two_destructive_faults_and_every_fault_is_lifted() {
         let (mut active, mut is_damaged) = (Vec::new(), false);
-        for step in draw(1, SCOPE, 2000) {
+        let stacked = [vec![Step::Heal], draw(1, Scope { stacks: true, ..SCOPE }, 2000)].concat();
+        for step in draw(1, SCOPE, 2000).into_iter().chain(stacked) {
             match step {
                 Step::Inject(fault) => {
                     assert!(!(is_damaged && fault.destroys_data()));

@@ -72,7 +72,8 @@ impl Channel {
         self.records_made += 1;
         let is_keyed = self.partition.topic == topics::LATEST;
         // Now and then one is large enough to take another path to the disk.
-        let most_bytes = if rng.random_ratio(1, 1000) { 300_000 } else { 500 };
+        let most_bytes =
+            if rng.random_ratio(1, 1000) { 300_000 } else { self.site.load.value_bytes };
         let mut value = vec![0; rng.random_range(1..most_bytes)];
         rng.fill(&mut value[..]);
         let tag = Tag::new(writer, self.records_made);

@@ -12,7 +12,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result};
 
-use super::Pen;
+use super::{Load, Pen};
 use crate::history::{Entry, Event};
 
 const JAVA_PROGRAM: &str = include_str!("../../clients/Worker.java");
@@ -48,11 +48,18 @@ impl Clients {
         })
     }
 
-    pub(super) fn start(&self, bootstrap: &str, pen: &Pen, dir: &Path) -> Result<Vec<StockClient>> {
+    pub(super) fn start(
+        &self,
+        bootstrap: &str,
+        load: &Load,
+        pen: &Pen,
+        dir: &Path,
+    ) -> Result<Vec<StockClient>> {
         std::fs::write(dir.join("Worker.java"), JAVA_PROGRAM)?;
         let mut java = Command::new("java");
         java.args(["-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp"]);
         java.arg(&self.class_path).arg(dir.join("Worker.java")).arg(bootstrap);
+        java.arg(load.mixes_protocols.to_string());
         let mut python = Command::new("python3");
         python.env("PYTHONPATH", &self.python_path).args(["-c", PYTHON_PROGRAM, bootstrap]);
         let programs = [("java", java), ("rdkafka", python)];

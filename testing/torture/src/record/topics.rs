@@ -4,8 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::CreateTopicsRequest;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
+use kafka_protocol::messages::{CreateTopicsRequest, IncrementalAlterConfigsRequest};
 
 use super::{BACKOFF, PATIENCE, Site};
 use crate::history::{Cleanup, Event, Moment, Partition};
@@ -20,6 +23,9 @@ pub const LATEST: &str = "latest";
 
 const COPIES: i16 = 3;
 const CREATE_TOPICS_VERSION: i16 = 5;
+const ALTER_CONFIGS_VERSION: i16 = 1;
+const TOPIC_RESOURCE: i8 = 2;
+const COMPACT: (&str, &str) = ("cleanup.policy", "compact");
 
 struct Topic {
     name: &'static str,
@@ -52,7 +58,7 @@ pub(super) async fn create(site: &Site) -> Result<()> {
     let start = Instant::now();
     for topic in TOPICS {
         let number = loop {
-            match topic.create(site.survey.any_address()).await {
+            match topic.create(site).await {
                 Ok(number) => break number,
                 Err(error) if start.elapsed() > PATIENCE => return Err(error),
                 Err(_) => tokio::time::sleep(BACKOFF).await,
@@ -60,6 +66,21 @@ pub(super) async fn create(site: &Site) -> Result<()> {
         };
         site.pen.write(Event::Topic { name: topic.name.into(), number, cleanup: topic.cleanup });
     }
+    Ok(())
+}
+
+pub(super) async fn begin_compaction(site: &Site) -> Result<()> {
+    let (name, value) = COMPACT;
+    let config = AlterableConfig::default().with_name(text(name)).with_value(Some(text(value)));
+    let topic = AlterConfigsResource::default()
+        .with_resource_type(TOPIC_RESOURCE)
+        .with_resource_name(text(LATEST))
+        .with_configs(vec![config]);
+    let request = IncrementalAlterConfigsRequest::default().with_resources(vec![topic]);
+    let mut connection = Connection::to(site.survey.any_address());
+    let response = connection.call(ALTER_CONFIGS_VERSION, request).await?;
+    let result = response.responses.first().context("the answer names no topic")?;
+    ensure!(result.error_code == 0, "cannot alter {LATEST}: {:?}", result.error_message);
     Ok(())
 }
 
@@ -83,7 +104,10 @@ async fn create_one(connection: &mut Connection, topic: CreatableTopic) -> Resul
 }
 
 impl Topic {
-    async fn create(&self, address: &str) -> Result<u32> {
+    async fn create(&self, site: &Site) -> Result<u32> {
+        let address = site.survey.any_address();
+        let settings =
+            self.settings().iter().filter(|&&it| it != COMPACT || !site.load.compacts_late);
         let mut connection = Connection::to(address).with_patience(Duration::from_secs(10));
         let config = |&(name, value): &(&str, &str)| {
             CreatableTopicConfig::default().with_name(text(name)).with_value(Some(text(value)))
@@ -92,7 +116,7 @@ impl Topic {
             .with_name(topic_name(self.name))
             .with_num_partitions(self.partitions)
             .with_replication_factor(COPIES)
-            .with_configs(self.settings().iter().map(config).collect());
+            .with_configs(settings.map(config).collect());
         create_one(&mut connection, topic).await?;
         let view = View::ask(&mut connection).await?;
         view.topic_numbers.get(self.name).copied().context("the new topic is not listed")
@@ -104,7 +128,7 @@ impl Topic {
             Cleanup::Expire => &[("segment.ms", "1000"), ("retention.ms", "3000")],
             Cleanup::Compact => &[
                 ("segment.ms", "1000"),
-                ("cleanup.policy", "compact"),
+                COMPACT,
                 ("delete.retention.ms", "1000"),
                 ("min.cleanable.dirty.ratio", "0.1"),
             ],

@@ -2,6 +2,7 @@
 
 use hawser_harness::{Builder, Cluster};
 
+use super::Variety;
 use crate::nemesis::Disks;
 use crate::record::Load;
 
@@ -39,6 +40,7 @@ pub struct Setup {
     /// The seed of an operator who keeps moving copies.
     pub moves: Option<u64>,
     pub load: Load,
+    pub variety: Variety,
 }
 
 impl Default for Setup {
@@ -52,6 +54,7 @@ impl Default for Setup {
             needs_root: false,
             moves: None,
             load,
+            variety: Variety::Usual,
         }
     }
 }
@@ -68,6 +71,16 @@ impl Setup {
         }
     }
 
+    pub fn varied(self, variety: Variety) -> Self {
+        let varied = Self { variety, load: variety.load(), ..self };
+        match variety {
+            Variety::Heavy => {
+                Self { brokers: 3, cramped: false, disks: Disks::RoomyExt4, ..varied }
+            }
+            _ => varied,
+        }
+    }
+
     pub fn as_root() -> Self {
         Self { needs_root: true, ..Self::default() }
     }
@@ -78,6 +91,7 @@ impl Setup {
 
     pub(super) fn shape(&self) -> Builder {
         let settings = ALWAYS.iter().chain(if self.cramped { CRAMPED } else { &[] });
+        let settings = settings.copied().chain(self.variety.settings());
         settings.fold(Cluster::builder(), |shape, (key, value)| shape.set(key, value))
     }
 }

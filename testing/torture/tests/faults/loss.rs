@@ -133,7 +133,7 @@ fn rot(kind: FileKind) -> Result<()> {
         Fault::RotWhileDown { disk: disk(3), kind, seed: 3 },
     ];
     // Only a large state gets a file of its own.
-    let load = Load { producers: 2500, rounds_per_second: 500 };
+    let load = Load { producers: 2500, rounds_per_second: 500, ..Load::default() };
     tell(Setup { load, ..Setup::default() }, |trial| {
         // Lets segments roll and states be saved.
         trial.sleep(seconds(12))?;

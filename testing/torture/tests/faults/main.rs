@@ -3,6 +3,7 @@
 //! A story only breaks things and says what must hold meanwhile. Every promise is checked after it.
 
 mod controllers;
+mod deferral;
 mod disks;
 mod loss;
 mod moves;

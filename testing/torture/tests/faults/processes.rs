@@ -65,7 +65,7 @@ fn the_copies_of_a_broker_that_stays_away_are_rebuilt_elsewhere() -> Result<()> 
 
 #[test]
 fn thousands_of_producers_retry_and_none_is_wrongly_rejected() -> Result<()> {
-    let load = Load { producers: 3000, rounds_per_second: 1000 };
+    let load = Load { producers: 3000, rounds_per_second: 1000, ..Load::default() };
     let faults = [Fault::Kill(1), Fault::Pause(2), Fault::PowerLoss(vec![1, 2, 3]), Fault::Wipe(3)];
     tell(Setup { load, ..Setup::default() }, |trial| {
         faults.iter().try_for_each(|fault| {

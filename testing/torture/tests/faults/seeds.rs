@@ -6,7 +6,7 @@ macro_rules! seeds {
     ($($name:ident = $seed:literal,)*) => {$(
         #[test]
         fn $name() -> anyhow::Result<()> {
-            hawser_torture::trial::random($seed, ROUNDS).map(|summary| println!("{summary}"))
+            hawser_torture::trial::random($seed, ROUNDS, Default::default()).map(|summary| println!("{summary}"))
         }
     )*};
 }

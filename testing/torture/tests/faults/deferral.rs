@@ -1,0 +1,62 @@
+//! Disks that leave batches in the journal. Each trial first sees pointers in every broker's files.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use hawser_torture::nemesis::{CONTROLLERS, DiskAt, Disks, Fault, FileKind, Mishap};
+use hawser_torture::trial::{Setup, Variety};
+
+use crate::{seconds, tell};
+
+fn blackout() -> Fault {
+    Fault::PowerLoss([1, 2, 3].into_iter().chain(CONTROLLERS).collect())
+}
+
+#[test]
+fn the_power_fails_while_batches_are_deferred_sorted_moved_and_compacted() -> Result<()> {
+    let setup = Setup { disks: Disks::BufferedExt4, moves: Some(1), ..Setup::default() };
+    tell(setup.varied(Variety::Sorting), |trial| {
+        for (turn, after_ms) in [3000, 100, 4000, 2500].into_iter().enumerate() {
+            trial.sleep(Duration::from_millis(after_ms))?;
+            trial.inject(&blackout())?;
+            trial.lift(&blackout())?;
+            if turn == 2 {
+                trial.begin_compaction();
+            }
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn deferring_disks_fill_up_and_then_lose_power() -> Result<()> {
+    let disks = (1..=3).flat_map(|node| [0, 1].map(|index| DiskAt { node, index }));
+    let fills: Vec<_> = disks.map(|disk| Fault::Mishap(disk, Mishap::Fill)).collect();
+    tell(Setup::on_real_disks().varied(Variety::Deferring), |trial| {
+        fills.iter().try_for_each(|fill| trial.inject(fill))?;
+        trial.sleep(seconds(4))?;
+        trial.inject(&blackout())?;
+        trial.lift(&blackout())?;
+        trial.sleep(seconds(2))?;
+        fills.iter().try_for_each(|fill| trial.lift(fill))
+    })
+}
+
+#[test]
+fn pointers_rot_and_so_do_the_batches_that_they_lead_to() -> Result<()> {
+    let disk = |node| DiskAt { node, index: 0 };
+    let faults = [
+        Fault::Rot { disk: disk(1), kind: FileKind::Segment, seed: 1 },
+        Fault::RotWhileDown { disk: disk(2), kind: FileKind::Journal, seed: 2 },
+        Fault::Rot { disk: disk(3), kind: FileKind::Journal, seed: 3 },
+    ];
+    tell(Setup::default().varied(Variety::Deferring), |trial| {
+        trial.sleep(seconds(5))?;
+        for fault in &faults {
+            trial.inject(fault)?;
+            trial.lift(fault)?;
+            trial.heal()?;
+        }
+        trial.expect_rots(faults.len())
+    })
+}
