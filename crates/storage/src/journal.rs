@@ -7,6 +7,7 @@
 //! checkpoint has freed its file. What is left in a recycled file has lower numbers than any
 //! round that recovery looks for.
 
+mod audit;
 mod pool;
 mod replay;
 mod round;
@@ -15,6 +16,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::audit::{Audit, Finding};
 pub use self::pool::{FILES_WHEN_GROWN, Pool};
 pub use self::replay::{Ending, Replay};
 pub use self::round::{ROUND_HEADER_BYTES, RoundWriter};

@@ -139,7 +139,7 @@ impl<'a> Replay<'a> {
     }
 }
 
-fn read(file: &dyn File, position: u64, bytes: u64) -> io::Result<Bytes> {
+pub(super) fn read(file: &dyn File, position: u64, bytes: u64) -> io::Result<Bytes> {
     let mut buffer = AlignedBuffer::default();
     let read = file.read_at(position, buffer.get(bytes as usize))?;
     Ok(buffer.freeze(read))

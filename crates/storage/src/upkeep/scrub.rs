@@ -4,6 +4,9 @@
 //!
 //! A pass covers the checkpoints and all that each copy held when the pass came to it, so it ends
 //! however fast the logs grow. Indexes and checkpoints are mended here; the rest is reported.
+//!
+//! It reads in order. So it does not follow pointers, but goes through the journal files that they
+//! lead to. Only where one of those is flawed are they followed, to learn whose batches have rotted.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -12,8 +15,10 @@ use std::ops::Bound;
 use hawser_model::{CopyId, Instant, Now};
 
 use super::checkpointer::Checkpointer;
+use crate::catalog::{Generation, Survey};
 use crate::checkpoint::Twins;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
+use crate::journal::{Audit, Finding};
 use crate::name::FileId;
 use crate::segment::{Cursor, Scanner, Segment, Slots, Step};
 use crate::shared::Shared;
@@ -29,6 +34,9 @@ pub struct Scrub {
     /// The last copy that this pass has come to, and its segments that are still to be checked.
     copy: Option<CopyId>,
     segments: Vec<Check>,
+    /// The journal files that were pointed into when the pass began, and are still to be checked.
+    shelved: Vec<(Generation, Audit)>,
+    is_underway: bool,
     /// A segment whose index a reader found damaged. It does not wait for credit.
     urgent: Option<Check>,
     /// Not hurried twice in one pass, since damage to the segment may leave gaps in its index.
@@ -40,12 +48,22 @@ struct Check {
     copy: CopyId,
     segment: Segment,
     cursor: Cursor,
+    follows_pointers: bool,
 }
 
 impl Scrub {
     pub fn new(resting_until: Instant) -> Self {
-        let (copy, segments, urgent, hurried) = Default::default();
-        Self { credit_bytes: 0, resting_until, copy, segments, urgent, hurried }
+        let (copy, segments, shelved, is_underway, urgent, hurried) = Default::default();
+        Self {
+            credit_bytes: 0,
+            resting_until,
+            copy,
+            segments,
+            shelved,
+            is_underway,
+            urgent,
+            hurried,
+        }
     }
 
     pub fn earn(&mut self, options: &Options) {
@@ -68,19 +86,46 @@ impl Scrub {
         if self.credit_bytes == 0 || now.instant < self.resting_until {
             return Ok(false);
         }
+        if !std::mem::replace(&mut self.is_underway, true) {
+            self.shelved = files_pointed_into(shared);
+        }
         let mut spent_bytes = BYTES_PER_FILE;
         if let Some(check) = self.segments.last_mut() {
             spent_bytes += check.advance(shared, self.credit_bytes.min(BYTES_PER_TURN))?;
             self.segments.pop_if(|check| check.is_done());
+        } else if let Some((generation, audit)) = self.shelved.pop() {
+            spent_bytes += self.check_shelved(shared, generation, audit)?;
         } else if let Some(copy) = self.enter_next_copy(shared) {
             spent_bytes += check_state(shared, copy, out)?;
         } else {
             checkpointer.is_wanted |= !Twins::are_sound(&*shared.folder.fs)?;
             self.resting_until = now.instant + shared.options.scrub_pause;
+            self.is_underway = false;
             self.hurried.clear();
         }
         self.credit_bytes = self.credit_bytes.saturating_sub(spent_bytes);
         Ok(true)
+    }
+
+    /// Returns how much it checked.
+    fn check_shelved(
+        &mut self,
+        shared: &Shared,
+        generation: Generation,
+        mut audit: Audit,
+    ) -> io::Result<u64> {
+        let from = audit.position;
+        let finding = audit.advance(&shared.folder, self.credit_bytes.min(BYTES_PER_TURN))?;
+        let checked_bytes = audit.position - from;
+        match finding {
+            Finding::SoundSoFar => self.shelved.push((generation, audit)),
+            Finding::Sound => {}
+            Finding::Flawed => {
+                self.shelved.retain(|(its_generation, _)| *its_generation != generation);
+                self.segments = segments_pointing_into(shared, generation);
+            }
+        }
+        Ok(checked_bytes)
     }
 
     fn next_urgent(&mut self, shared: &Shared) -> Option<Check> {
@@ -98,12 +143,28 @@ impl Scrub {
         let mut logs = catalog.logs().range((after, Bound::Unbounded));
         let (&copy, log) =
             logs.find(|(_, log)| log.files().next().is_some() || log.saved.damaged)?;
-        // What is still in the journal is checked when it is sorted, which is as soon as there is time.
-        let segments = log.history.segments().values().rev().filter(|it| it.pointed_bytes == 0);
+        let segments = log.history.segments().values().rev();
         self.segments = segments.map(|&segment| Check::new(copy, segment)).collect();
         self.copy = Some(copy);
         self.copy
     }
+}
+
+fn files_pointed_into(shared: &Shared) -> Vec<(Generation, Audit)> {
+    let catalog = shared.catalog.lock();
+    let survey = Survey::of(&catalog);
+    let files = catalog.shelf.files().iter().map(|(volume, &file)| (volume.generation(), file));
+    let needed = files.filter(|&(generation, _)| survey.needs(generation));
+    needed.map(|(generation, file)| (generation, Audit::of(file))).collect()
+}
+
+fn segments_pointing_into(shared: &Shared, generation: Generation) -> Vec<Check> {
+    let mut checks = Vec::new();
+    for (&copy, log) in shared.catalog.lock().logs() {
+        let segments = log.history.pointer_segments().filter(|it| it.0 == generation);
+        checks.extend(segments.map(|(_, &segment)| Check::following_pointers(copy, segment)));
+    }
+    checks
 }
 
 fn find(shared: &Shared, copy: CopyId, segment: FileId) -> Option<Segment> {
@@ -126,7 +187,7 @@ fn check_state(shared: &Shared, copy: CopyId, out: &mut Vec<Completion>) -> io::
 }
 
 pub fn check_whole_segment(shared: &Shared, copy: CopyId, segment: Segment) -> io::Result<()> {
-    let mut check = Check::new(copy, segment);
+    let mut check = Check::following_pointers(copy, segment);
     while !check.is_done() {
         check.advance(shared, BYTES_PER_TURN)?;
     }
@@ -135,7 +196,11 @@ pub fn check_whole_segment(shared: &Shared, copy: CopyId, segment: Segment) -> i
 
 impl Check {
     fn new(copy: CopyId, segment: Segment) -> Self {
-        Self { copy, segment, cursor: Cursor::at_start(&segment) }
+        Self { copy, segment, cursor: Cursor::at_start(&segment), follows_pointers: false }
+    }
+
+    fn following_pointers(copy: CopyId, segment: Segment) -> Self {
+        Self { follows_pointers: true, ..Self::new(copy, segment) }
     }
 
     fn is_done(&self) -> bool {
@@ -152,8 +217,12 @@ impl Check {
         let mut scanner = Scanner::open(folder, self.copy, self.segment, Access::Direct)?;
         scanner.cursor = self.cursor;
         let mut slots = Slots::new(folder, self.segment.id, from);
-        while self.cursor.position < self.segment.bytes.min(from + bytes) {
-            scanner.read_ahead_bytes = from + bytes - self.cursor.position;
+        // How much of the log a byte of the file stands for.
+        let density = (self.segment.size() / self.segment.bytes.max(1)).max(1);
+        let cost_per_byte = if self.follows_pointers { density } else { 1 };
+        let end = from + bytes.div_ceil(cost_per_byte);
+        while self.cursor.position < self.segment.bytes.min(end) {
+            scanner.read_ahead_bytes = (end - self.cursor.position) * density;
             self.check_frame(shared, &mut scanner, &mut slots)?;
             self.cursor = scanner.cursor;
         }
@@ -162,7 +231,7 @@ impl Check {
                 .write(folder, self.copy)
                 .or_else(|it| if is_full(&it) { Ok(()) } else { Err(it) })?;
         }
-        Ok(self.cursor.position - from)
+        Ok((self.cursor.position - from) * cost_per_byte)
     }
 
     fn check_frame(
@@ -178,7 +247,9 @@ impl Check {
                     Cursor::at_batch(position, &frame.header, greatest_time),
                     frame.end_position(),
                 );
-                scanner.body(&frame)?.is_none().then(|| frame.header.base..frame.header.end())
+                let is_read = frame.pointer.is_none() || self.follows_pointers;
+                (is_read && scanner.body(&frame)?.is_none())
+                    .then(|| frame.header.base..frame.header.end())
             }
             Step::Damage(range) => Some(range),
             Step::End => None,

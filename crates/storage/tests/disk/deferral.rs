@@ -65,6 +65,21 @@ fn rot_in_a_batch_left_in_the_journal_costs_only_that_batch() {
 }
 
 #[test]
+fn the_scrub_finds_rot_in_the_journal_and_in_pointers_with_no_reader_to_help() {
+    let mut rig = strained(Duration::MAX);
+    append_slowly(&mut rig, COPY, 1000, 20);
+    rig.checkpoint();
+    rig.rot_record(".journal", 130);
+    rig.pass(6 * A_WHILE);
+    assert_eq!(rig.take_damage(), [offsets(130..131)]);
+
+    let last = rig.files(".segment").pop().unwrap();
+    rig.overwrite(&last, 0, &[0; 8]);
+    rig.pass(6 * A_WHILE);
+    assert_eq!(rig.take_damage().len(), 1);
+}
+
+#[test]
 fn a_quiet_copy_cannot_pin_the_room_of_a_deleted_one() {
     let mut rig = strained(Duration::MAX);
     rig.write(Change::Create { copy: NEIGHBOUR, partition: partition(NEIGHBOUR) });

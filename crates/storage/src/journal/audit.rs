@@ -1,0 +1,62 @@
+//! Reads a file that the journal has left, from front to back, in search of rot.
+//!
+//! # Invariant
+//!
+//! A sound file is an unbroken run of rounds, of which the last names its successor. Its rounds'
+//! checksums cover every body that a pointer can lead to.
+
+use std::io;
+
+use super::replay::read;
+use super::round::Header;
+use super::{BLOCK, JournalFile};
+use crate::folder::Folder;
+use crate::fs::Access;
+use crate::record::{Entry, Record};
+
+pub struct Audit {
+    file: JournalFile,
+    /// Of the next round.
+    pub position: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Finding {
+    SoundSoFar,
+    Sound,
+    Flawed,
+}
+
+impl Audit {
+    pub fn of(file: JournalFile) -> Self {
+        Self { file, position: BLOCK }
+    }
+
+    /// Checks about this much more, and at least one round.
+    pub fn advance(&mut self, folder: &Folder, bytes: u64) -> io::Result<Finding> {
+        let Some(file) = folder.open(self.file.name(), Access::Direct)? else {
+            return Ok(Finding::Flawed);
+        };
+        let (start, salt) = (self.position, folder.salt(self.file.id));
+        let mut window = read(&*file, start, bytes.max(1).next_multiple_of(BLOCK))?;
+        loop {
+            let within = self.position - start;
+            let rest = window.get(within as usize..).unwrap_or_default();
+            let Some(header) = Header::decode(salt, self.position, rest) else {
+                let is_used_up = rest.is_empty() && within > 0;
+                return Ok(if is_used_up { Finding::SoundSoFar } else { Finding::Flawed });
+            };
+            match (header.round_bytes() > rest.len() as u64, within) {
+                (true, 0) => window = read(&*file, start, header.round_bytes())?,
+                (true, _) => return Ok(Finding::SoundSoFar),
+                (false, _) => {}
+            }
+            self.position += header.round_bytes();
+            match header.records(&window, within).as_deref() {
+                Some([Record { entry: Entry::Continue(_), .. }]) => return Ok(Finding::Sound),
+                Some(records) if records.iter().all(|record| record.payload.is_some()) => {}
+                _ => return Ok(Finding::Flawed),
+            }
+        }
+    }
+}
