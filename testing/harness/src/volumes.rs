@@ -97,7 +97,8 @@ impl Volumes {
         if ballast_of(disk).try_exists()? {
             fs::remove_dir_all(ballast_of(disk))?;
         }
-        Ok(())
+        // And one must not bring it back.
+        Ok(File::open(disk)?.sync_all()?)
     }
 
     /// Its node must not be running.
