@@ -15,6 +15,7 @@ mod real;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use aligned::{AlignedBuffer, BLOCK_BYTES};
 pub use faulty::{Fault, FaultyFileSystem};
@@ -52,6 +53,11 @@ pub trait FileSystem: Send + Sync {
 
     /// Fails if the folder is gone, or may no longer be read and written.
     fn space(&self) -> io::Result<Space>;
+
+    /// A steady clock, to tell how long some I/O has taken. A simulated disk's stands still.
+    fn stopwatch(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// A whole file.
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {

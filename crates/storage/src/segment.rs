@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::encoder::Encoder;
 pub use self::index::{Index, Slots};
-pub use self::pointer::{Follower, Pointer, Spot};
+pub use self::pointer::{Follower, LONGEST_FOLLOWING, Pointer, Spot};
 pub use self::scanner::{Cursor, Scanner, Step};
 use crate::catalog::Generation;
 use crate::name::{FileId, Name};

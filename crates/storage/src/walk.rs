@@ -8,13 +8,14 @@
 
 use std::io;
 use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
 use hawser_model::{CopyId, Offset, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
 
 use crate::catalog::Location;
 use crate::fs::Access;
-use crate::segment::{BEFORE_ALL_TIME, Index, Scanner, Segment, Step};
+use crate::segment::{BEFORE_ALL_TIME, Index, LONGEST_FOLLOWING, Scanner, Segment, Step};
 use crate::shared::Shared;
 use crate::{Lane, ReadError};
 
@@ -26,13 +27,15 @@ pub struct Walk<'a> {
     /// What is left to go through.
     pub range: Range<Offset>,
     pub access: Access,
-    /// It stops before exceeding this, but hands over at least one batch.
+    /// It stops before exceeding this, but hands over at least one batch. A walk with such a limit
+    /// also stops once it has followed pointers for long.
     pub max_bytes: u64,
     /// Batches with no record this late are passed over.
     pub earliest: Timestamp,
     /// Whether to go by what is still there, rather than by the log's start.
     pub includes_trimmed: bool,
     bytes: u64,
+    first_followed_at: Option<Duration>,
 }
 
 /// Breaks when the walk is over.
@@ -49,6 +52,7 @@ impl<'a> Walk<'a> {
             earliest: BEFORE_ALL_TIME,
             includes_trimmed: false,
             bytes: 0,
+            first_followed_at: None,
         }
     }
 
@@ -161,10 +165,19 @@ impl<'a> Walk<'a> {
         if wanted != ControlFlow::Continue(true) {
             return Ok(Stride::Taken(wanted.map_continue(drop)));
         }
+        if frame.pointer.is_some() && self.has_followed_for_long() {
+            return Ok(Stride::Taken(Flow::Break(())));
+        }
         Ok(match scanner.body(&frame)? {
             Some(body) => Stride::Taken(self.hand_over(Batch { header, body }, visit)),
             None => Stride::Damage(header.base..header.end()),
         })
+    }
+
+    fn has_followed_for_long(&mut self) -> bool {
+        let now = self.shared.folder.fs.stopwatch();
+        let spent = now - *self.first_followed_at.get_or_insert(now);
+        spent > LONGEST_FOLLOWING && self.bytes > 0 && self.max_bytes < u64::MAX
     }
 
     /// Whether to hand over the next batch, to pass over it, or to stop before it.

@@ -197,6 +197,10 @@ impl FileSystem for FaultyFileSystem {
         self.0.inner.sync_together(files)
     }
 
+    fn stopwatch(&self) -> Duration {
+        self.0.inner.stopwatch()
+    }
+
     fn space(&self) -> io::Result<Space> {
         let full = self.admit()? == Fault::Full;
         let space = self.0.inner.space()?;

@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -19,12 +20,13 @@ const SYNCS_AT_ONCE: usize = 16;
 
 pub struct RealFileSystem {
     folder: PathBuf,
+    made_at: Instant,
 }
 
 impl RealFileSystem {
     /// Touches nothing. The folder is created, if need be, when it is locked.
     pub fn new(folder: impl Into<PathBuf>) -> Self {
-        Self { folder: folder.into() }
+        Self { folder: folder.into(), made_at: Instant::now() }
     }
 
     fn open_file(&self, name: &str, access: Access, create: bool) -> io::Result<Arc<dyn File>> {
@@ -98,6 +100,10 @@ impl FileSystem for RealFileSystem {
             let outcomes = helpers.into_iter().map(|it| it.join().expect("a sync does not panic"));
             outcomes.fold(sync_some(), Result::and)
         })
+    }
+
+    fn stopwatch(&self) -> Duration {
+        self.made_at.elapsed()
     }
 
     fn space(&self) -> io::Result<Space> {
