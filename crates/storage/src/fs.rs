@@ -54,7 +54,7 @@ pub trait FileSystem: Send + Sync {
     /// Fails if the folder is gone, or may no longer be read and written.
     fn space(&self) -> io::Result<Space>;
 
-    /// A steady clock, to tell how long some I/O has taken. A simulated disk's stands still.
+    /// A steady clock, to tell how long some I/O has taken. By default it stands still.
     fn stopwatch(&self) -> Duration {
         Duration::ZERO
     }

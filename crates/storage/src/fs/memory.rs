@@ -9,6 +9,7 @@ mod content;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
@@ -40,6 +41,7 @@ struct Folder {
     life: u64,
     claimed: bool,
     operations: u64,
+    time_per_operation: Duration,
     dies_after: Option<u64>,
     capacity_bytes: Option<u64>,
 }
@@ -90,6 +92,11 @@ impl MemoryFileSystem {
     pub fn has_died(&self) -> bool {
         let folder = self.folder.lock();
         folder.dies_after.is_some_and(|last| folder.operations > last)
+    }
+
+    /// Makes its stopwatch run. Nothing really waits.
+    pub fn set_time_per_operation(&self, time: Duration) {
+        self.folder.lock().time_per_operation = time;
     }
 
     /// How many operations have been tried.
@@ -252,6 +259,11 @@ impl FileSystem for MemoryFileSystem {
     fn sync_folder(&self) -> io::Result<()> {
         self.operate()?.settle(|| true);
         Ok(())
+    }
+
+    fn stopwatch(&self) -> Duration {
+        let folder = self.folder.lock();
+        folder.time_per_operation.mul_f64(folder.operations as f64)
     }
 
     fn space(&self) -> io::Result<Space> {

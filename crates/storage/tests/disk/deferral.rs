@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::{CopyId, Offset};
-use hawser_storage::{Change, Options, ReadError};
+use hawser_storage::{Change, Command, Lane, Options, Priority, ReadError, ReadId};
 
 use crate::rig::{COPY, Rig, batches, deferring, offsets, partition};
 
@@ -77,6 +77,26 @@ fn the_scrub_finds_rot_in_the_journal_and_in_pointers_with_no_reader_to_help() {
     rig.overwrite(&last, 0, &[0; 8]);
     rig.pass(6 * A_WHILE);
     assert_eq!(rig.take_damage().len(), 1);
+}
+
+#[test]
+fn where_each_pointer_costs_a_seek_no_piece_of_work_follows_many() {
+    let mut rig = strained(Duration::MAX);
+    append_slowly(&mut rig, COPY, 1000, 20);
+    (rig.options.defer_bytes, rig.options.sort_delay) = (0, Duration::from_secs(1));
+    rig.checkpoint();
+    rig.restart();
+    rig.memory.set_time_per_operation(Duration::from_millis(10));
+
+    let (id, range, priority) = (ReadId(0), offsets(0..1000), Priority::Bulk);
+    rig.submit(Command::Read { id, copy: COPY, range, max_bytes: 8 << 20, priority });
+    let before = rig.memory.operations();
+    rig.work(Lane::Reads);
+    assert!(rig.memory.operations() - before < 50);
+
+    rig.pass(A_WHILE);
+    assert!(rig.try_find(".segment", 999).is_some(), "sorting ends all the same");
+    assert_eq!(rig.read(0..1000), Ok(batches(0..1000)));
 }
 
 #[test]

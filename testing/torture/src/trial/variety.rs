@@ -14,7 +14,6 @@ const SORTING: &[(&str, &str)] =
 const DEFERRING: &[(&str, &str)] =
     &[("storage.journal_bytes", "16 MiB"), ("storage.sort_delay", "1h")];
 const CROWDED: &[(&str, &str)] = &[
-    ("testing.always_engage", "true"),
     ("clients.request_memory_bytes", "2 MiB"),
     ("clients.max_request_bytes", "2 MiB"),
     ("clients.answer_memory_bytes", "8 MiB"),
@@ -32,7 +31,7 @@ pub enum Variety {
     Sorting,
     /// Disks leave batches in the journal, and sort them only to win back room
     Deferring,
-    /// Network threads, little memory for clients, and quotas
+    /// Little memory for clients, and quotas
     Crowded,
     /// Default settings, and enough bytes that a slow disk defers by itself. Takes gigabytes
     Heavy,
