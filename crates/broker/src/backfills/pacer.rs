@@ -32,10 +32,10 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 const CHUNK_TIME: Duration = Duration::from_millis(20);
 
 /// Live writes may wait this much longer than when nothing is copied, besides their usual swings.
-const TOLERANCE: f64 = 1.15;
+const TOLERANCE: f64 = 0.15;
 const SWINGS: f64 = 2.0;
 const SLACK_S: f64 = 0.002;
-/// Beyond this rate a move is in no hurry, and the slack dwindles.
+/// Beyond this rate a move is in no hurry, and that allowance dwindles.
 const AMPLE_BYTES_PER_S: f64 = 250e6;
 /// The share of a spell that goes into the calm wait: with no copying, and at the floor, where a
 /// long wait must be due to something else.
@@ -149,16 +149,26 @@ impl Pacer {
         let floor = if is_urgent { URGENT_FLOOR_BYTES_PER_S } else { FLOOR_BYTES_PER_S };
         let wanted = self.wanted_after(wait);
         let useful = (self.copied_per_s * HEADROOM).max(FIRST_BYTES_PER_S);
-        self.bytes_per_s = wanted.min(useful).max(floor);
+        self.set_rate(wanted.min(useful).max(floor), now);
         if let Some(wait) = wait.filter(|_| wanted < floor || self.calm.is_none()) {
             self.learn(wait, FLOOR_WEIGHT);
         }
     }
 
+    /// What is still owed is paid at the new rate, or one large chunk at the floor would be a stall.
+    fn set_rate(&mut self, bytes_per_s: f64, now: Instant) {
+        let change = std::mem::replace(&mut self.bytes_per_s, bytes_per_s) / bytes_per_s;
+        for paid_until in self.paid_until.iter_mut().filter(|until| **until > now) {
+            *paid_until = now + (*paid_until - now).mul_f64(change);
+        }
+    }
+
     fn wanted_after(&mut self, wait: Option<f64>) -> f64 {
         let rate = self.bytes_per_s;
-        let slack = SLACK_S * (AMPLE_BYTES_PER_S / rate).min(1.0).powi(2);
-        let limit = |calm: &Calm| calm.mean * TOLERANCE + calm.swing * SWINGS + slack;
+        let haste = (AMPLE_BYTES_PER_S / rate).min(1.0).powi(2);
+        let limit = |calm: &Calm| {
+            calm.mean + calm.swing * SWINGS + (calm.mean * TOLERANCE + SLACK_S) * haste
+        };
         let excess = wait.zip(self.calm.as_ref()).map_or(0.0, |(wait, calm)| wait / limit(calm));
         let was_hurting = std::mem::replace(&mut self.is_hurting, excess > 1.0);
         if !self.is_hurting {

@@ -47,7 +47,7 @@ impl Encoder {
         self.frames.clear();
         for (left, (batch, spot)) in (0..batches.len()).rev().zip(batches) {
             let cursor = Cursor::at_batch(segment.bytes, &batch.header, segment.greatest_time);
-            let ends_block = segment.origin == Origin::Bypass && left == 0;
+            let ends_block = matches!(segment.origin, Origin::Bypass | Origin::Fill) && left == 0;
             frame::encode(salt, segment.bytes, batch, spot, ends_block, &mut self.buffer);
             segment.pointed_bytes += spot.map_or(0, |_| batch.body.len() as u64);
             segment.note(&batch.header, position + (self.buffer.len() - skip) as u64);

@@ -4,6 +4,7 @@
 //!
 //! The segment and its name are synced before the journal is told of it, and the catalog learns
 //! of it only from the journal. One fill is on its way at a time, so each sees the last one's work.
+//! Each ends on a block boundary, so that it can pass by the page cache.
 
 use std::io;
 use std::ops::Range;
@@ -97,14 +98,14 @@ fn write(
     begun: &mut Vec<Segment>,
 ) -> io::Result<Segment> {
     let (folder, copy) = (&shared.folder, part.life.copy);
-    let existing = part.segment.map(|segment| folder.open(segment.name(copy), Access::Buffered));
+    let existing = part.segment.map(|segment| folder.open(segment.name(copy), Access::Direct));
     let (segment, file) = match part.segment.zip(existing.transpose()?.flatten()) {
         Some(continued) => continued,
         None => {
             let segment =
                 Segment::empty(folder.new_journaled_file_id(), Origin::Fill, part.range.start);
             begun.push(segment);
-            (segment, folder.create(segment.name(copy), Access::Buffered)?)
+            (segment, folder.create(segment.name(copy), Access::Direct)?)
         }
     };
     let batches = batches_within(chunk, &part.range);
