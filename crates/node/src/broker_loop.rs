@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::api::Phase;
+use crate::authenticator::Authenticator;
 use crate::clients::Outbox;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
 use crate::disks::Disks;
-use crate::gate::Gate;
 use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
@@ -31,7 +31,7 @@ pub struct BrokerLoop {
     pub inspector: Inspector<Broker>,
     pub disks: Arc<Disks>,
     pub peers: Arc<Peers>,
-    pub gate: Option<Arc<Gate>>,
+    pub authenticator: Option<Arc<Authenticator>>,
     /// Told when clients may be let in.
     pub ready: Arc<Notify>,
     pub lifecycle: Lifecycle,
@@ -60,7 +60,7 @@ impl BrokerLoop {
             self.metrics.broker_step_microseconds.inc_by(took.as_micros() as u64);
 
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
-            self.gate.iter().for_each(|gate| gate.learn(broker.access()));
+            self.authenticator.iter().for_each(|it| it.learn(broker.access()));
             effects.drain(..).for_each(|effect| self.carry_out(effect));
             self.answers.end_step(took);
             self.inspector.admit(&broker);

@@ -5,20 +5,18 @@
 //! A connection's requests reach the broker in order, overlap there, and are answered in order.
 //! Whatever one client sends, or fails to send or to read, the others are served.
 
-mod accounts;
 mod admission;
+mod allowances;
 mod answers;
 mod budget;
 mod connection;
 mod decode;
 mod frames;
-mod gate;
 mod lane;
 mod login;
 mod newcomers;
 mod pipeline;
 mod quotas;
-mod turns;
 mod unread;
 
 use std::sync::Arc;
@@ -38,10 +36,10 @@ use self::newcomers::Newcomers;
 use self::pipeline::Pipeline;
 use self::quotas::Limiter;
 use self::unread::Unread;
+use crate::authenticator::Authenticator;
 use crate::config::ClientLimits;
 use crate::crew::Crew;
-use crate::gate::Gate;
-use crate::log_throttle::LogThrottle;
+use crate::log::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::socket::{self, Socket};
@@ -58,7 +56,7 @@ pub struct Clients {
     unread: Unread,
     decoder: Decoder,
     tls: Option<Arc<Tls>>,
-    gate: Option<Arc<Gate>>,
+    authenticator: Option<Arc<Authenticator>>,
     events: Mailbox<Event>,
     /// A closed connection stays until the broker has answered all its requests.
     pipelines: RwLock<Map<ConnectionId, Arc<Pipeline>>>,
@@ -72,7 +70,7 @@ impl Clients {
         crew: Arc<Crew>,
         events: Mailbox<Event>,
         tls: Option<Arc<Tls>>,
-        gate: Option<Arc<Gate>>,
+        authenticator: Option<Arc<Authenticator>>,
         metrics: Arc<Metrics>,
     ) -> anyhow::Result<Arc<Self>> {
         let (budget, decoder) = (Budget::new(&limits), Decoder::new()?);
@@ -87,7 +85,7 @@ impl Clients {
             limiter: Limiter::default(),
             decoder,
             tls,
-            gate,
+            authenticator,
             events,
             pipelines,
             metrics,

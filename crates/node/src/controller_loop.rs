@@ -14,10 +14,10 @@ use hawser_storage::{OpenError, Owner};
 use tokio::sync::oneshot;
 
 use crate::api::Phase;
+use crate::authenticator::Authenticator;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
 use crate::disks::folders::Folders;
-use crate::gate::Gate;
 use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
@@ -36,7 +36,7 @@ pub struct ControllerLoop {
     pub events: Mailbox<Event>,
     pub inspector: Inspector<Controller>,
     pub peers: Arc<Peers>,
-    pub gate: Option<Arc<Gate>>,
+    pub authenticator: Option<Arc<Authenticator>>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
 }
@@ -97,8 +97,8 @@ impl ControllerLoop {
                 self.lifecycle.advance(Role::Controller, Phase::Running);
             }
             // Until it has caught up, its log may still let in a user who has since been deleted.
-            if let Some(gate) = self.gate.as_ref().filter(|_| is_ready) {
-                gate.learn(controller.cluster().access());
+            if let Some(authenticator) = self.authenticator.as_ref().filter(|_| is_ready) {
+                authenticator.learn(controller.cluster().access());
             }
             self.metrics.active_controller.set(controller.is_active().into());
             self.inspector.admit(&controller);

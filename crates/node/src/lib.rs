@@ -8,6 +8,7 @@
 //! | main | signals and the control links, which so never wait behind data |
 //! | `http` | the HTTP port, where a stranger's flood holds up nothing else |
 //! | `broker` | the broker's state machine, its clients' connections and the live links |
+//! | `network-N` | those connections and links instead, while the broker's thread is full |
 //! | `bulk` | the backfill links |
 //! | `survey`, `log` | questions between nodes for the console and metrics; the text log |
 //! | `decode` | requests that are too costly to check among other clients' |
@@ -17,6 +18,7 @@
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
 
 pub mod api;
+mod authenticator;
 mod broker_loop;
 mod clients;
 mod clock;
@@ -25,18 +27,17 @@ mod console;
 mod controller_loop;
 mod crew;
 mod disks;
-mod gate;
 mod http;
 mod inspector;
 mod lifecycle;
 mod log;
-mod log_throttle;
 mod mailbox;
 mod metrics;
 mod node;
 mod pace;
 mod peers;
 mod process;
+mod secrets;
 mod socket;
 mod survey;
 mod threads;

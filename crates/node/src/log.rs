@@ -5,10 +5,14 @@
 //! Logging never waits. Lines go through a queue to a thread of their own, and are dropped if it
 //! falls behind, so a stalled disk under the log does not stall the node.
 
+mod throttle;
+
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
+
+pub use self::throttle::LogThrottle;
 
 const QUEUE_LINES: usize = 4096;
 

@@ -5,42 +5,35 @@
 //! No disk is written and no peer is spoken to until the ports are ours and no disk has been
 //! refused. The process exits when asked, whatever has hung.
 
+mod broker_role;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use hawser_model::Nonce;
-use hawser_storage::{OpenError, Owner};
+use hawser_storage::Owner;
 use tokio::runtime::Handle;
 
-use tokio::sync::Notify;
-
+use self::broker_role::BrokerThreads;
 use crate::api::Phase;
-use crate::broker_loop::{BrokerLoop, Questions};
-use crate::clients::{Clients, Outbox};
-use crate::config::{Config, ProcessSettings, Role};
+use crate::authenticator::Authenticator;
+use crate::config::{Config, Role};
 use crate::console::Console;
 use crate::controller_loop::ControllerLoop;
 use crate::crew::Crew;
-use crate::disks::Disks;
-use crate::disks::folders::{self, Folders};
-use crate::gate::{self, Gate};
+use crate::disks::folders::Folders;
 use crate::http::{self, Guard, Http};
 use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::pace::{Crowd, Pace, Rest};
 use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
 use crate::socket::Port;
 use crate::survey::{Machines, Surveyor};
 use crate::tls::Tls;
-use crate::{log, process, threads};
+use crate::{log, process, secrets, threads};
 
-/// Open files that clients may not take: for links, and for each disk.
-const RESERVED_FILES: u64 = 1024;
-const RESERVED_FILES_PER_DISK: u64 = 256;
 /// Time for the last answers and messages to leave.
 const LAST_WORDS: Duration = Duration::from_millis(30);
 
@@ -71,15 +64,9 @@ struct Node<'a> {
     folders: Arc<Folders>,
     peers: Arc<Peers>,
     tls: Option<Arc<Tls>>,
-    gate: Option<Arc<Gate>>,
+    authenticator: Option<Arc<Authenticator>>,
     lifecycle: Lifecycle,
     metrics: Arc<Metrics>,
-}
-
-struct BrokerThreads {
-    broker: Arc<Crew>,
-    bulk: Handle,
-    crowd: Crowd,
 }
 
 impl<'a> Node<'a> {
@@ -108,7 +95,8 @@ impl<'a> Node<'a> {
             broker: broker.transpose()?,
             surveyor,
         };
-        let routes = Guard::new(config, node.gate.clone()).around(http.routes().merge(console));
+        let routes =
+            Guard::new(config, node.authenticator.clone()).around(http.routes().merge(console));
         threads::spawn_event_loop("http")?.spawn(http::serve(
             http_listener,
             routes,
@@ -150,10 +138,10 @@ impl<'a> Node<'a> {
                 roles.clone(),
                 links,
                 tls.clone(),
-                gate::node_secret(config)?,
+                secrets::node_secret(config)?,
                 Arc::clone(&metrics),
             ),
-            gate: Gate::start(config, Arc::clone(&metrics))?,
+            authenticator: Authenticator::start(config, Arc::clone(&metrics))?,
             lifecycle: Lifecycle::new(config),
             roles,
             machines,
@@ -177,95 +165,12 @@ impl<'a> Node<'a> {
             events,
             inspector: self.machines.controller.clone().context("the node is not a controller")?,
             peers: Arc::clone(&self.peers),
-            gate: self.gate.clone(),
+            authenticator: self.authenticator.clone(),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
         };
         threads::spawn_event_loop("controller")?.spawn(controller.run(Arc::clone(&self.folders)));
         Ok(())
-    }
-
-    fn start_broker(
-        &self,
-        threads: &BrokerThreads,
-        port: Port,
-        open_files: u64,
-    ) -> Result<(Arc<Questions>, Arc<Disks>)> {
-        let events = self.roles.broker.clone().context("the node is not a broker")?;
-        let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
-        let crew = &threads.broker;
-        let clients = Clients::new(
-            limits,
-            Arc::clone(crew),
-            events.clone(),
-            self.tls.clone(),
-            self.gate.clone(),
-            metrics,
-        )?;
-        let ProcessSettings { round_interval, sync_interval, .. } = self.config.process;
-        let broker = BrokerLoop {
-            answers: Outbox::new(Arc::clone(&clients)),
-            questions: Questions::new(events.clone()),
-            inspector: self.machines.broker.clone().context("the node is not a broker")?,
-            disks: self.open_disks(&events, threads.crowd.rest_of(sync_interval))?,
-            pace: Pace::new(threads.crowd.rest_of(round_interval)),
-            peers: Arc::clone(&self.peers),
-            gate: self.gate.clone(),
-            ready: self.admit_when_ready(clients, port, open_files),
-            lifecycle: self.lifecycle.clone(),
-            metrics: Arc::clone(&self.metrics),
-            events,
-        };
-        let shared = (Arc::clone(&broker.questions), Arc::clone(&broker.disks));
-        crew.home().spawn(broker.run(broker_config(self.config)));
-        crew.home().spawn(Arc::clone(crew).supervise(Arc::clone(&self.metrics)));
-        Ok(shared)
-    }
-
-    fn open_disks(
-        &self,
-        events: &Mailbox<hawser_broker::Event>,
-        between_syncs: Rest,
-    ) -> Result<Arc<Disks>> {
-        let (folders, metrics) = (Arc::clone(&self.folders), Arc::clone(&self.metrics));
-        let disks = Disks::new(
-            self.owner.clone(),
-            self.config,
-            between_syncs,
-            folders,
-            events.clone(),
-            metrics,
-        );
-        for path in self.config.disks.clone() {
-            let (outcome, lifecycle) = (disks.open(&path)?, self.lifecycle.clone());
-            tokio::spawn(async move {
-                if let Ok(Err(OpenError::Refused(reason))) = outcome.await {
-                    lifecycle.fail(folders::refusal(&path, &reason));
-                }
-            });
-        }
-        Ok(disks)
-    }
-
-    /// Until then clients are refused, so that they try another broker at once.
-    fn admit_when_ready(&self, clients: Arc<Clients>, port: Port, open_files: u64) -> Arc<Notify> {
-        let reserved = RESERVED_FILES + RESERVED_FILES_PER_DISK * self.config.disks.len() as u64;
-        let spare_files = open_files - reserved.min(open_files / 2);
-        let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());
-        let ready = Arc::new(Notify::new());
-        let told = Arc::clone(&ready);
-        tokio::spawn(async move {
-            told.notified().await;
-            match port.open() {
-                Ok(listener) => {
-                    tracing::info!(%address, "serving clients");
-                    lifecycle.advance(Role::Broker, Phase::Running);
-                    clients.accept(listener, spare_files).await;
-                }
-                Err(error) => lifecycle.fail(format!("{error:#}")),
-            }
-        });
-        ready
     }
 
     async fn run(&self, mut signals: StopSignals) -> Result<()> {
@@ -308,33 +213,5 @@ impl<'a> Node<'a> {
     async fn await_stop(&self, role: Role) {
         self.lifecycle.advance(role, Phase::Stopping);
         self.lifecycle.until(|state| state.phase(role) >= Some(Phase::Stopped)).await;
-    }
-}
-
-impl BrokerThreads {
-    fn start(settings: &ProcessSettings) -> Result<Self> {
-        let (home, crowd) = (threads::spawn_event_loop("broker")?, Crowd::default());
-        // A write passes a network thread more often than it passes the state machine.
-        let rest = crowd.rest_of(settings.round_interval / 2);
-        Ok(Self {
-            broker: Crew::new(home, settings.network_threads as usize, rest),
-            bulk: threads::spawn_event_loop("bulk")?,
-            crowd,
-        })
-    }
-}
-
-fn broker_config(config: &Config) -> hawser_broker::Config {
-    hawser_broker::Config {
-        cluster: config.cluster.clone(),
-        id: config.id,
-        boot: Nonce::new(rand::random()),
-        rack: config.rack.clone(),
-        kafka: config.advertised_kafka().clone(),
-        peer: config.advertised_peer().clone(),
-        http_port: config.listen.http.port,
-        controllers: config.voters(),
-        security: config.broker_security(),
-        settings: config.broker.clone(),
     }
 }

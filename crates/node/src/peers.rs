@@ -27,7 +27,7 @@ use self::outbound::Link;
 use self::unsent::Broadcasts;
 use crate::config::Config;
 use crate::crew::Crew;
-use crate::log_throttle::LogThrottle;
+use crate::log::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::tls::Tls;

@@ -1,4 +1,4 @@
-//! What concerns the whole process: its log, its limits, and how it dies.
+//! What concerns the whole process: its limits, its signals, and how it dies.
 
 use std::backtrace::Backtrace;
 use std::time::Duration;

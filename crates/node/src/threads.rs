@@ -40,6 +40,11 @@ pub fn spawn_resting_event_loop(name: &str, rest: Rest) -> Result<Handle> {
     run_apart(name, build(&mut builder)?)
 }
 
+/// For work that clients can cause at will: it gets half of the processors, and `most` at most.
+pub fn pool_size(most: usize) -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2).min(most)
+}
+
 /// How long the calling thread has had a processor.
 pub fn processor_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::config::ClientLimits;
-use crate::log_throttle::LogThrottle;
+use crate::log::LogThrottle;
 use crate::metrics::Metrics;
 
 /// One connection in this many is kept for addresses that have few.

@@ -2,19 +2,22 @@
 //!
 //! # Invariant
 //!
-//! There are three pools. Writes have [one](super::gate), and all other requests another, so that readers and
-//! groups never queue behind producers that are being held back. Both always drain, because the
+//! There are three pools. Writes have [one](gate), and all other requests another, so that readers
+//! and groups never queue behind producers that are being held back. Both always drain, because the
 //! broker answers everything. The third is for large frames that are still arriving. It is charged
 //! for what was sent and not for what was claimed, and when it is empty one frame at a time may
 //! finish on an overdraft, so frames that each hold a part cannot wait for one another for ever.
+
+mod gate;
+mod turns;
 
 use std::sync::Arc;
 
 use hawser_protocol::kafka::messages::ApiKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-use super::gate::{Gate, Pass};
-use super::turns::Account;
+use self::gate::{Gate, Pass};
+pub use self::turns::Account;
 use crate::config::ClientLimits;
 
 /// What even the smallest request costs, once decoded and waiting.

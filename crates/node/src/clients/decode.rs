@@ -10,6 +10,7 @@ use hawser_protocol::kafka::{Malformed, Request, RequestBody};
 use tokio::runtime::{Builder, Handle};
 
 use crate::metrics::Metrics;
+use crate::threads;
 
 /// Larger frames are never decoded in place.
 const CHEAP_FRAME_BYTES: usize = 256 << 10;
@@ -21,9 +22,8 @@ pub struct Decoder(Handle);
 
 impl Decoder {
     pub fn new() -> anyhow::Result<Self> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut pool = Builder::new_current_thread();
-        pool.thread_name("decode").max_blocking_threads(cores.div_ceil(2).min(MAX_THREADS));
+        pool.thread_name("decode").max_blocking_threads(threads::pool_size(MAX_THREADS));
         // Its threads come and go with the work. The pool itself lasts as long as the process.
         Ok(Self(Box::leak(Box::new(pool.build()?)).handle().clone()))
     }

@@ -16,8 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep_until};
 
 use super::Clients;
-use super::budget::{Advance, Charge};
-use super::turns::Account;
+use super::budget::{Account, Advance, Charge};
 use crate::socket;
 
 const LENGTH_BYTES: usize = 4;

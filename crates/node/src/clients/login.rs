@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::connection::Connection;
-use crate::gate::Gate;
+use crate::authenticator::Authenticator;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_FRAME_BYTES: u32 = 8 << 10;
@@ -34,11 +34,13 @@ impl Connection<'_> {
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         certificate: Option<Vec<u8>>,
     ) -> Option<User> {
-        let Some(gate) = &self.clients.gate else { return Some(User::anonymous()) };
+        let Some(authenticator) = &self.clients.authenticator else {
+            return Some(User::anonymous());
+        };
         let outcome = match certificate {
-            Some(certificate) => gate.certified(&certificate).ok_or(Failure::Nameless),
+            Some(certificate) => authenticator.certified(&certificate).ok_or(Failure::Nameless),
             None => {
-                let login = Login { stream, gate, client: self.client, is_bare: false };
+                let login = Login { stream, authenticator, client: self.client, is_bare: false };
                 Box::pin(timeout(TIMEOUT, login.run())).await.unwrap_or(Err(Failure::TooSlow))
             }
         };
@@ -71,7 +73,7 @@ enum Failure {
 
 struct Login<'a, S> {
     stream: &'a mut S,
-    gate: &'a Arc<Gate>,
+    authenticator: &'a Arc<Authenticator>,
     client: IpAddr,
     /// After a SaslHandshake of version 0, messages have a length and no header.
     is_bare: bool,
@@ -87,14 +89,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
     async fn run(mut self) -> Result<User, Failure> {
         let mechanism = self.agree_on_mechanism().await?;
         let mut message = self.receive().await?;
-        let outcome = match self.gate.begin_login(mechanism, &message.bytes) {
+        let outcome = match self.authenticator.begin_login(mechanism, &message.bytes) {
             Ok(Step::Challenge(challenge, proving)) => {
                 self.reply(&message, challenge).await?;
                 message = self.receive().await?;
                 proving.finish(&message.bytes)
             }
             Ok(Step::Check { name, password }) => {
-                self.gate.check_password(name, password).await.map(|user| (user, String::new()))
+                let checked = self.authenticator.check_password(name, password).await;
+                checked.map(|user| (user, String::new()))
             }
             Err(why) => Err(why),
         };
@@ -115,7 +118,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
                 }
                 _ => return Err(Failure::OutOfTurn),
             };
-            let offered = &self.gate.mechanisms;
+            let offered = &self.authenticator.mechanisms;
             let chosen = Mechanism::named(&asked.mechanism).filter(|it| offered.contains(it));
             let code = chosen.map_or(ErrorCode::UnsupportedSaslMechanism.code(), |_| 0);
             let names = offered.iter().map(|mechanism| mechanism.name().into()).collect();
@@ -149,7 +152,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
     }
 
     async fn refuse(&mut self, to: &Message, why: &Refused) -> Result<(), Failure> {
-        self.gate.note_refusal(self.client, why).await;
+        self.authenticator.note_refusal(self.client, why).await;
         let Some(header) = &to.header else { return Ok(()) };
         let response = SaslAuthenticateResponse::default()
             .with_error_code(ErrorCode::SaslAuthenticationFailed.code())

@@ -17,7 +17,7 @@ use hawser_protocol::kafka::{Request, RequestBody};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::accounts::Accounts;
+use super::allowances::Allowances;
 
 /// An address that has been quiet may bring this much time's worth at once.
 const BURST: Duration = Duration::from_secs(300);
@@ -31,7 +31,7 @@ pub struct Newcomers {
 }
 
 struct State {
-    accounts: Accounts<IpAddr>,
+    allowances: Allowances<IpAddr>,
     seen: HashSet<u64>,
     seen_before: HashSet<u64>,
 }
@@ -39,7 +39,7 @@ struct State {
 impl Newcomers {
     pub fn new(per_second: Option<u32>) -> Self {
         let (hasher, seen, seen_before) = Default::default();
-        let state = Mutex::new(State { accounts: Accounts::new(BURST), seen, seen_before });
+        let state = Mutex::new(State { allowances: Allowances::new(BURST), seen, seen_before });
         Self { per_second: per_second.and_then(|it| NonZeroU64::new(it.into())), hasher, state }
     }
 
@@ -63,10 +63,10 @@ impl Newcomers {
         let Some(per_second) = self.per_second else { return true };
         let (name, mut state) = (self.hasher.hash_one(name), self.state.lock());
         if !state.seen.contains(&name) && !state.seen_before.contains(&name) {
-            if !state.accounts.debt(&client, now).is_zero() {
+            if !state.allowances.debt(&client, now).is_zero() {
                 return false;
             }
-            state.accounts.spend(client, 1, per_second, now);
+            state.allowances.spend(client, 1, per_second, now);
         }
         if state.seen.insert(name) && state.seen.len() == GENERATION {
             state.seen_before = std::mem::take(&mut state.seen);

@@ -19,11 +19,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::accounts::Accounts;
+use super::allowances::Allowances;
 
 /// A client that has been quiet may spend this much time's worth at once.
 const BURST: Duration = Duration::from_secs(1);
-/// A new connection waits for its account's debt, so that reconnecting gains little. But it has
+/// A new connection waits for its allowance's debt, so that reconnecting gains little. But it has
 /// not been told to wait, so it must be served well before its request times out.
 const LONGEST_FIRST_WAIT: Duration = Duration::from_secs(5);
 
@@ -31,13 +31,13 @@ const LONGEST_FIRST_WAIT: Duration = Duration::from_secs(5);
 pub struct Limiter {
     is_on: AtomicBool,
     quotas: watch::Sender<Quotas>,
-    accounts: Mutex<Accounts<Account>>,
+    allowances: Mutex<Allowances<AllowanceKey>>,
     hasher: RandomState,
 }
 
 /// A hash of who shares an allowance, of what, and at what rate. So a client cannot fill memory
 /// with long names, and a quota that is changed starts without debt.
-type Account = u64;
+type AllowanceKey = u64;
 
 /// One connection's standing.
 pub struct Meter<'a> {
@@ -55,7 +55,7 @@ struct Standing {
 
 #[derive(Clone, Copy)]
 struct Tab {
-    account: Account,
+    allowance: AllowanceKey,
     per_second: NonZeroU64,
     muted_until: Instant,
 }
@@ -63,7 +63,7 @@ struct Tab {
 impl Default for Limiter {
     fn default() -> Self {
         let (is_on, quotas, hasher) = Default::default();
-        Self { is_on, quotas, hasher, accounts: Mutex::new(Accounts::new(BURST)) }
+        Self { is_on, quotas, hasher, allowances: Mutex::new(Allowances::new(BURST)) }
     }
 }
 
@@ -81,9 +81,9 @@ impl Limiter {
         let (entity, per_second) = quotas.in_force(user, client, measure)?;
         let names =
             (entity.user.as_ref().and(Some(user)), entity.client_id.as_ref().and(Some(client)));
-        let (account, now) = (self.hasher.hash_one((names, measure, per_second)), Instant::now());
-        let debt = self.accounts.lock().debt(&account, now);
-        Some(Tab { account, per_second, muted_until: now + debt.min(LONGEST_FIRST_WAIT) })
+        let (allowance, now) = (self.hasher.hash_one((names, measure, per_second)), Instant::now());
+        let debt = self.allowances.lock().debt(&allowance, now);
+        Some(Tab { allowance, per_second, muted_until: now + debt.min(LONGEST_FIRST_WAIT) })
     }
 }
 
@@ -156,7 +156,7 @@ impl Meter<'_> {
         let tabs = Measure::ALL.map(|measure| {
             let new = self.limiter.open_tab(&current, &self.user, &name, measure)?;
             let old = before.and_then(|before| before.tabs[measure as usize]);
-            Some(old.filter(|old| old.account == new.account).unwrap_or(new))
+            Some(old.filter(|old| old.allowance == new.allowance).unwrap_or(new))
         });
         Box::new(Standing { quotas, client_id: client_id.to_vec(), tabs })
     }
@@ -168,8 +168,8 @@ impl Meter<'_> {
     fn spend(&self, measure: Measure, amount: usize) -> Option<Tab> {
         let mut standing = self.standing.lock();
         let tab = standing.as_mut()?.tabs[measure as usize].as_mut()?;
-        let (mut accounts, now) = (self.limiter.accounts.lock(), Instant::now());
-        tab.muted_until = now + accounts.spend(tab.account, amount as u64, tab.per_second, now);
+        let (mut allowances, now) = (self.limiter.allowances.lock(), Instant::now());
+        tab.muted_until = now + allowances.spend(tab.allowance, amount as u64, tab.per_second, now);
         Some(*tab)
     }
 }

@@ -20,23 +20,23 @@ use hawser_access::{Operation, Resource, Rights, Secret, User};
 use super::listener::Visitor;
 use super::{Refusal, browsers};
 use crate::api;
+use crate::authenticator::Authenticator;
 use crate::config::Config;
-use crate::gate::Gate;
 
 const CHALLENGE: &str = "Basic realm=\"Hawser\", charset=\"UTF-8\"";
 
 pub struct Guard {
-    gate: Option<Arc<Gate>>,
+    authenticator: Option<Arc<Authenticator>>,
     own_names: BTreeSet<String>,
     has_tls: bool,
 }
 
 impl Guard {
-    pub fn new(config: &Config, gate: Option<Arc<Gate>>) -> Self {
+    pub fn new(config: &Config, authenticator: Option<Arc<Authenticator>>) -> Self {
         let addresses = [&config.listen.http, config.advertised_kafka(), config.advertised_peer()];
         let names = addresses.iter().map(|it| &it.host).chain(&config.security.http_hosts);
         let own_names = names.map(|name| name.to_ascii_lowercase()).collect();
-        Self { gate, own_names, has_tls: config.tls.certificate.is_some() }
+        Self { authenticator, own_names, has_tls: config.tls.certificate.is_some() }
     }
 
     /// Handlers find the visitor's [`Rights`] among the request's extensions.
@@ -50,7 +50,7 @@ impl Guard {
             return Err(forbid("this request comes from another web page"));
         }
         let is_probe = only_reads && [api::HEALTH, api::READY].contains(&path);
-        let Some(gate) = self.gate.as_ref().filter(|_| !is_probe) else {
+        let Some(authenticator) = self.authenticator.as_ref().filter(|_| !is_probe) else {
             // A browser keeps a password for one name only, so with a login this is needless.
             let is_ours = browsers::is_addressed_to_us(&request.headers, &self.own_names);
             let advice = "this node is not known by that name; add it to security.http_hosts";
@@ -59,7 +59,8 @@ impl Guard {
         if self.has_tls && !visitor.is_encrypted && !visitor.address.is_loopback() {
             return Err(forbid("use https://, on this same port"));
         }
-        let rights = gate.rights(&identify(gate, visitor, request).await?, visitor.address);
+        let user = identify(authenticator, visitor, request).await?;
+        let rights = authenticator.rights(&user, visitor.address);
         // What this one takes depends on its body, so the broker judges it.
         if path != api::ADMIN {
             let operation = if only_reads { Operation::Describe } else { Operation::Alter };
@@ -92,18 +93,23 @@ async fn pass(
     response
 }
 
-async fn identify(gate: &Arc<Gate>, visitor: &Visitor, request: &Parts) -> Result<User, Refusal> {
+async fn identify(
+    authenticator: &Arc<Authenticator>,
+    visitor: &Visitor,
+    request: &Parts,
+) -> Result<User, Refusal> {
     if let Some(certificate) = &visitor.certificate {
-        return gate.certified(certificate).ok_or(forbid("that certificate has no subject"));
+        let user = authenticator.certified(certificate);
+        return user.ok_or(forbid("that certificate has no subject"));
     }
-    if gate.mechanisms.is_empty() {
+    if authenticator.mechanisms.is_empty() {
         return Err(forbid("use https://, with a client certificate"));
     }
     let ask = |what: &str| (StatusCode::UNAUTHORIZED, what.to_owned());
     let (name, password) = basic_login(request).ok_or(ask("give a user name and a password"))?;
-    let checked = gate.check_password(name, password).await;
+    let checked = authenticator.check_password(name, password).await;
     if let Err(why) = &checked {
-        gate.note_refusal(visitor.address, why).await;
+        authenticator.note_refusal(visitor.address, why).await;
     }
     checked.map_err(|_| ask("wrong user name or password"))
 }

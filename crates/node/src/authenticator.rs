@@ -1,4 +1,4 @@
-//! What the Kafka port and the HTTP port let users in by. It exists only with authentication on.
+//! Checks who users are, for the Kafka port and the HTTP port. It exists only with logins on.
 //!
 //! # Invariant
 //!
@@ -7,27 +7,27 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use hawser_access::sasl::{self, Mechanism, Step};
-use hawser_access::{Accounts, NodeSecret, Refused, Rights, Secret, User};
+use hawser_access::{Accounts, Refused, Rights, Secret, User};
 use hawser_model::metadata::Access;
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::config::Config;
-use crate::log_throttle::LogThrottle;
+use crate::log::LogThrottle;
 use crate::metrics::Metrics;
+use crate::{secrets, threads};
 
 /// As in Kafka. It slows a guesser, and a client that retries at once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 const MAX_HASHING_THREADS: usize = 4;
 
-pub struct Gate {
+pub struct Authenticator {
     /// Empty if only certificates are taken.
     pub mechanisms: BTreeSet<Mechanism>,
     accounts: Accounts,
@@ -38,7 +38,7 @@ pub struct Gate {
     complaints: LogThrottle,
 }
 
-impl Gate {
+impl Authenticator {
     pub fn start(config: &Config, metrics: Arc<Metrics>) -> Result<Option<Arc<Self>>> {
         if !config.authenticates_clients() {
             return Ok(None);
@@ -47,15 +47,14 @@ impl Gate {
         let names = security.super_users.iter().map(|it| it.strip_prefix("User:").unwrap_or(it));
         let mut accounts = Accounts::new(names.map(str::to_owned).collect(), rand::random());
         if let Some(path) = &security.admin_password_file {
-            let password = read_secret("security.admin_password_file", path)?;
+            let password = secrets::read("security.admin_password_file", path)?;
             accounts = accounts.with_admin(&security.admin_user, &password);
         }
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Some(Arc::new(Self {
             mechanisms: security.sasl.clone(),
             accounts,
             access: RwLock::default(),
-            hashing_turns: Arc::new(Semaphore::new(cores.div_ceil(2).min(MAX_HASHING_THREADS))),
+            hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
             hashers: Handle::current(),
             metrics,
             complaints: LogThrottle::default(),
@@ -91,10 +90,10 @@ impl Gate {
         password: Secret,
     ) -> Result<User, Refused> {
         let turn = Arc::clone(&self.hashing_turns).acquire_owned().await;
-        let (gate, access) = (Arc::clone(self), self.access.read().clone());
+        let (authenticator, access) = (Arc::clone(self), self.access.read().clone());
         let check = move || {
             let _turn = turn;
-            gate.accounts.check_password(&access, &name, &password)
+            authenticator.accounts.check_password(&access, &name, &password)
         };
         self.hashers.spawn_blocking(check).await.unwrap_or(Err(Refused::UnknownUser))
     }
@@ -107,22 +106,4 @@ impl Gate {
         }
         tokio::time::sleep(REFUSAL_DELAY).await;
     }
-}
-
-fn read_secret(setting: &str, path: &Path) -> Result<Secret> {
-    let complaint = |what| format!("setting `{setting}`: {what}");
-    // The path is left out, in case the secret itself was given in its place.
-    let contents = std::fs::read(path).with_context(|| complaint("cannot read that file"))?;
-    let secret = Secret::from_file_contents(contents);
-    ensure!(!secret.expose().is_empty(), complaint("that file is empty"));
-    Ok(secret)
-}
-
-pub fn node_secret(config: &Config) -> Result<Option<NodeSecret>> {
-    let Some(path) = &config.security.node_secret_file else { return Ok(None) };
-    let (setting, least) = ("security.node_secret_file", NodeSecret::LEAST_BYTES);
-    let secret = NodeSecret::new(&read_secret(setting, path)?);
-    secret.map(Some).with_context(|| {
-        format!("setting `{setting}`: give at least {least} random characters on each line")
-    })
 }

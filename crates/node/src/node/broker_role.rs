@@ -1,0 +1,144 @@
+//! Puts the broker's part of a node together: its threads, disks, loop and clients.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use hawser_model::Nonce;
+use hawser_storage::OpenError;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+
+use super::Node;
+use crate::api::Phase;
+use crate::broker_loop::{BrokerLoop, Questions};
+use crate::clients::{Clients, Outbox};
+use crate::config::{Config, ProcessSettings, Role};
+use crate::crew::Crew;
+use crate::disks::{Disks, folders};
+use crate::mailbox::Mailbox;
+use crate::pace::{Crowd, Pace, Rest};
+use crate::socket::Port;
+use crate::threads;
+
+/// Open files that clients may not take: for links, and for each disk.
+const RESERVED_FILES: u64 = 1024;
+const RESERVED_FILES_PER_DISK: u64 = 256;
+
+pub struct BrokerThreads {
+    pub broker: Arc<Crew>,
+    pub bulk: Handle,
+    crowd: Crowd,
+}
+
+impl BrokerThreads {
+    pub fn start(settings: &ProcessSettings) -> Result<Self> {
+        let (home, crowd) = (threads::spawn_event_loop("broker")?, Crowd::default());
+        // A write passes a network thread more often than it passes the state machine.
+        let rest = crowd.rest_of(settings.round_interval / 2);
+        Ok(Self {
+            broker: Crew::new(home, settings.network_threads as usize, rest),
+            bulk: threads::spawn_event_loop("bulk")?,
+            crowd,
+        })
+    }
+}
+
+impl Node<'_> {
+    pub(super) fn start_broker(
+        &self,
+        threads: &BrokerThreads,
+        port: Port,
+        open_files: u64,
+    ) -> Result<(Arc<Questions>, Arc<Disks>)> {
+        let events = self.roles.broker.clone().context("the node is not a broker")?;
+        let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
+        let crew = &threads.broker;
+        let clients = Clients::new(
+            limits,
+            Arc::clone(crew),
+            events.clone(),
+            self.tls.clone(),
+            self.authenticator.clone(),
+            metrics,
+        )?;
+        let ProcessSettings { round_interval, sync_interval, .. } = self.config.process;
+        let broker = BrokerLoop {
+            answers: Outbox::new(Arc::clone(&clients)),
+            questions: Questions::new(events.clone()),
+            inspector: self.machines.broker.clone().context("the node is not a broker")?,
+            disks: self.open_disks(&events, threads.crowd.rest_of(sync_interval))?,
+            pace: Pace::new(threads.crowd.rest_of(round_interval)),
+            peers: Arc::clone(&self.peers),
+            authenticator: self.authenticator.clone(),
+            ready: self.admit_when_ready(clients, port, open_files),
+            lifecycle: self.lifecycle.clone(),
+            metrics: Arc::clone(&self.metrics),
+            events,
+        };
+        let shared = (Arc::clone(&broker.questions), Arc::clone(&broker.disks));
+        crew.home().spawn(broker.run(broker_config(self.config)));
+        crew.home().spawn(Arc::clone(crew).supervise(Arc::clone(&self.metrics)));
+        Ok(shared)
+    }
+
+    fn open_disks(
+        &self,
+        events: &Mailbox<hawser_broker::Event>,
+        between_syncs: Rest,
+    ) -> Result<Arc<Disks>> {
+        let (folders, metrics) = (Arc::clone(&self.folders), Arc::clone(&self.metrics));
+        let disks = Disks::new(
+            self.owner.clone(),
+            self.config,
+            between_syncs,
+            folders,
+            events.clone(),
+            metrics,
+        );
+        for path in self.config.disks.clone() {
+            let (outcome, lifecycle) = (disks.open(&path)?, self.lifecycle.clone());
+            tokio::spawn(async move {
+                if let Ok(Err(OpenError::Refused(reason))) = outcome.await {
+                    lifecycle.fail(folders::refusal(&path, &reason));
+                }
+            });
+        }
+        Ok(disks)
+    }
+
+    /// Until then clients are refused, so that they try another broker at once.
+    fn admit_when_ready(&self, clients: Arc<Clients>, port: Port, open_files: u64) -> Arc<Notify> {
+        let reserved = RESERVED_FILES + RESERVED_FILES_PER_DISK * self.config.disks.len() as u64;
+        let spare_files = open_files - reserved.min(open_files / 2);
+        let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());
+        let ready = Arc::new(Notify::new());
+        let told = Arc::clone(&ready);
+        tokio::spawn(async move {
+            told.notified().await;
+            match port.open() {
+                Ok(listener) => {
+                    tracing::info!(%address, "serving clients");
+                    lifecycle.advance(Role::Broker, Phase::Running);
+                    clients.accept(listener, spare_files).await;
+                }
+                Err(error) => lifecycle.fail(format!("{error:#}")),
+            }
+        });
+        ready
+    }
+}
+
+fn broker_config(config: &Config) -> hawser_broker::Config {
+    hawser_broker::Config {
+        cluster: config.cluster.clone(),
+        id: config.id,
+        boot: Nonce::new(rand::random()),
+        rack: config.rack.clone(),
+        kafka: config.advertised_kafka().clone(),
+        peer: config.advertised_peer().clone(),
+        http_port: config.listen.http.port,
+        controllers: config.voters(),
+        security: config.broker_security(),
+        settings: config.broker.clone(),
+    }
+}

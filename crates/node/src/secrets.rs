@@ -1,0 +1,29 @@
+//! Reads the secrets whose files the settings name.
+//!
+//! # Invariant
+//!
+//! No complaint repeats a setting's value, in case the secret itself was given in place of a path.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use hawser_access::{NodeSecret, Secret};
+
+use crate::config::Config;
+
+pub fn read(setting: &str, path: &Path) -> Result<Secret> {
+    let complaint = |what| format!("setting `{setting}`: {what}");
+    let contents = std::fs::read(path).with_context(|| complaint("cannot read that file"))?;
+    let secret = Secret::from_file_contents(contents);
+    ensure!(!secret.expose().is_empty(), complaint("that file is empty"));
+    Ok(secret)
+}
+
+pub fn node_secret(config: &Config) -> Result<Option<NodeSecret>> {
+    let Some(path) = &config.security.node_secret_file else { return Ok(None) };
+    let (setting, least) = ("security.node_secret_file", NodeSecret::LEAST_BYTES);
+    let secret = NodeSecret::new(&read(setting, path)?);
+    secret.map(Some).with_context(|| {
+        format!("setting `{setting}`: give at least {least} random characters on each line")
+    })
+}
