@@ -1,103 +1,22 @@
 //! The `hawser` command.
 
-mod cluster;
-mod consume;
-mod demo;
-mod disk;
-mod fault;
-mod group;
-mod http;
-mod login;
-mod node;
-mod operate;
-mod produce;
-mod quota;
+mod commands;
 mod remote;
 mod show;
-mod status;
-mod topic;
-mod verify;
 
-use std::io::Write;
 use std::process::ExitCode;
-use std::sync::Arc;
 
-use clap::{CommandFactory, Parser};
-use signal_hook::consts::SIGPIPE;
+use clap::Parser;
+
+use crate::commands::Command;
 
 /// Much that one thread allocates another frees, which the system's allocator does slowly.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A message broker that speaks Kafka's protocol and keeps what it acknowledges.
-#[derive(Parser)]
-#[command(name = "hawser", version)]
-enum Command {
-    /// Watch a cluster lose a disk and a broker under load, and keep every message
-    Demo(demo::Arguments),
-    /// Run one node in the foreground
-    Node(node::Arguments),
-    /// Start or stop a cluster on this machine
-    #[command(subcommand)]
-    Cluster(cluster::Command),
-    /// Show brokers, disks, endangered partitions and moves
-    Status(status::Arguments),
-    /// Create, list, describe, change or delete topics
-    Topic(topic::Arguments),
-    /// Write each line of standard input to a topic, exactly once
-    Produce(produce::Arguments),
-    /// Print a topic's records
-    Consume(consume::Arguments),
-    /// Show consumer groups and their lag, or move their offsets
-    Group(group::Arguments),
-    /// Limit how fast a user or a client may write, read or ask
-    Quota(quota::Arguments),
-    #[command(flatten)]
-    Operate(operate::Command),
-    /// Compare the committed contents of every copy
-    Verify(verify::Arguments),
-    /// Open a disk on a running broker, or dump a stopped one's
-    #[command(subcommand)]
-    Disk(disk::Command),
-    /// Make a node's disks misbehave (needs testing.fault_injection = true)
-    Fault(fault::Arguments),
-    /// Print a script that completes this command in a shell
-    Completions { shell: clap_complete::Shell },
-}
-
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(|error| {
+    commands::run(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
-}
-
-fn run(command: Command) -> anyhow::Result<ExitCode> {
-    if !matches!(command, Command::Node(_) | Command::Demo(_)) {
-        // Piped into `head`, it ends quietly, as other commands do.
-        signal_hook::flag::register_conditional_default(SIGPIPE, Arc::new(true.into()))?;
-    }
-    match command {
-        Command::Demo(arguments) => demo::run(&arguments)?,
-        Command::Node(arguments) => node::run(&arguments)?,
-        Command::Cluster(command) => cluster::run(command)?,
-        Command::Status(arguments) => return status::run(&arguments),
-        Command::Topic(arguments) => topic::run(arguments)?,
-        Command::Produce(arguments) => produce::run(&arguments)?,
-        Command::Consume(arguments) => consume::run(&arguments)?,
-        Command::Group(arguments) => group::run(&arguments)?,
-        Command::Quota(arguments) => quota::run(arguments)?,
-        Command::Operate(command) => operate::run(command)?,
-        Command::Verify(arguments) => return verify::run(&arguments),
-        Command::Disk(command) => return disk::run(command),
-        Command::Fault(arguments) => fault::run(arguments)?,
-        Command::Completions { shell } => print_completions(shell)?,
-    }
-    Ok(ExitCode::SUCCESS)
-}
-
-fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
-    let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Command::command(), "hawser", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
 }

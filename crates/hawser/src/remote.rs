@@ -3,6 +3,9 @@
 mod brokers;
 mod connection;
 mod fetch;
+mod group;
+pub mod http;
+mod login;
 mod partitions;
 mod producer;
 mod sasl;
@@ -19,10 +22,10 @@ use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataRespon
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
 
-use crate::http;
-use crate::login::Login;
 pub use brokers::Brokers;
 pub use connection::{Connection, Resource};
+pub use group::{Group, Member, Membership};
+pub use login::Login;
 pub use partitions::{Isolation, Offsets, Position};
 pub use producer::Producer;
 

@@ -1,4 +1,6 @@
-//! Tables, sizes and lists, as people read them.
+//! Tables, sizes, lists and records, as people read them.
+
+mod record;
 
 use std::fmt::Display;
 use std::time::{Duration, UNIX_EPOCH};
@@ -7,6 +9,8 @@ use comfy_table::{Table, presets};
 use hawser_model::Timestamp;
 use hawser_protocol::peer::admin::{MoveStatus, Place, PlannedMove};
 use indicatif::{DecimalBytes, HumanDuration};
+
+pub use self::record::Format;
 
 pub fn table<const N: usize>(
     headings: [&str; N],

@@ -9,8 +9,7 @@ use anyhow::Result;
 use hawser_protocol::batch::Batch;
 
 use super::scan::{PARTITIONS, TOPIC, Tally};
-use crate::group::Group;
-use crate::remote::{self, Brokers, Isolation, Offsets, Position, Target};
+use crate::remote::{self, Brokers, Group, Isolation, Offsets, Position, Target};
 
 const GROUP: Group = Group("billing");
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -6,7 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hawser_protocol::batch::Record;
 use serde_json::{Value, json};
 
-use crate::show;
+use super::date;
 
 #[derive(Clone)]
 pub struct Format(Vec<Piece>);
@@ -57,7 +57,7 @@ impl Format {
                 Piece::Key => out.extend(record.key.unwrap_or_default()),
                 Piece::Partition => out.extend(partition.to_string().bytes()),
                 Piece::Offset => out.extend(record.offset.to_string().bytes()),
-                Piece::Date => out.extend(show::date(record.timestamp).bytes()),
+                Piece::Date => out.extend(date(record.timestamp).bytes()),
                 Piece::Headers => {
                     let pairs = record.headers().into_iter();
                     let pairs = pairs.map(|(name, it)| [name, it.unwrap_or_default()].join(&b'='));

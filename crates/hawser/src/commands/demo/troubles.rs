@@ -13,7 +13,8 @@ use hawser_storage::fs::Fault;
 use super::fleet::BUSY_PARTITION;
 use super::scan::{COPIES, TOPIC};
 use super::stage::{BROKERS, Stage};
-use crate::{http, show};
+use crate::remote::http;
+use crate::show;
 
 pub fn lose_a_disk(stage: &mut Stage) -> Result<()> {
     stage.scene("A disk dies");

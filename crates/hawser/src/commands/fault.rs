@@ -4,8 +4,8 @@ use anyhow::Result;
 use hawser_node::api::{self, Injection};
 use hawser_storage::fs::Fault;
 
-use crate::http::Client;
-use crate::login::Login;
+use crate::remote::Login;
+use crate::remote::http::Client;
 
 #[derive(clap::Args)]
 pub struct Arguments {

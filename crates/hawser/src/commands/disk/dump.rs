@@ -12,8 +12,7 @@ use hawser_storage::{Inspection, RecoveredCopy};
 use indicatif::ProgressBar;
 use serde::Serialize;
 
-use crate::consume::Format;
-use crate::show;
+use crate::show::{self, Format};
 
 #[derive(clap::Args)]
 #[command(after_help = "It changes nothing. Exit code: 0 all that was read is whole, 2 it is not.")]

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::Serialize;
 
-use super::coordinator::{Group, Member, Membership};
-use crate::remote::{Brokers, Offsets, Position};
+use crate::remote::{Brokers, Group, Member, Membership, Offsets, Position};
 use crate::show;
 
 #[derive(Serialize)]

@@ -6,7 +6,6 @@
 //! offsets are committed only after the records before them have been printed.
 
 mod aborted;
-mod format;
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -17,9 +16,8 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 
 use self::aborted::Aborted;
-pub use self::format::Format;
-use crate::group::Group;
-use crate::remote::{self, Brokers, Isolation, Offsets, Position, Target};
+use crate::remote::{self, Brokers, Group, Isolation, Offsets, Position, Target};
+use crate::show::Format;
 
 /// One thread asks every leader in turn, so it waits here and not at any of them.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -10,7 +10,7 @@ use ureq::RequestBuilder;
 use ureq::config::ConfigBuilder;
 use ureq::typestate::AgentScope;
 
-use crate::login::Login;
+use super::Login;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -18,7 +18,7 @@ use indicatif::HumanCount;
 use tempfile::TempDir;
 
 use super::fleet::Fleet;
-use crate::cluster::{Launch, Wishes, lay_out};
+use crate::commands::cluster::{Launch, Wishes, lay_out};
 use crate::remote::Target;
 
 pub const BROKERS: u32 = 6;

@@ -21,8 +21,8 @@ use self::fleet::{Fleet, SCANS_PER_SECOND, TRUCKS};
 use self::reader::{Billing, Reader};
 use self::scan::{COPIES, PARTITIONS, TOPIC};
 use self::stage::{BROKERS, DISKS, Stage};
+use super::verify;
 use crate::remote::Target;
-use crate::verify;
 
 #[derive(clap::Args)]
 pub struct Arguments {

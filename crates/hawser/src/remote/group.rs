@@ -15,7 +15,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use serde::Serialize;
 
-use crate::remote::{Brokers, Offsets, check};
+use super::{Brokers, Offsets, check};
 
 const FIND_COORDINATOR_VERSION: i16 = 3;
 const OFFSET_FETCH_VERSION: i16 = 7;

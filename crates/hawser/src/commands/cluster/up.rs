@@ -19,7 +19,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use super::layout::{self, Wishes};
 use super::manifest::{Manifest, Node};
 use super::{DEFAULT_DIR, down, processes};
-use crate::http::Client;
+use crate::remote::http::Client;
 
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(5);
 const START_TIMEOUT: Duration = Duration::from_secs(120);

@@ -1,6 +1,5 @@
 //! `hawser group`: lists, describes, rewinds and deletes consumer groups.
 
-mod coordinator;
 mod lag;
 
 use std::collections::BTreeSet;
@@ -10,9 +9,8 @@ use hawser_protocol::kafka::messages::ListGroupsRequest;
 use serde::Serialize;
 use serde_json::json;
 
-pub use self::coordinator::Group;
 use self::lag::Report;
-use crate::remote::{self, Brokers, Isolation, Position, Target};
+use crate::remote::{self, Brokers, Group, Isolation, Position, Target};
 use crate::show;
 
 const LIST_GROUPS_VERSION: i16 = 4;
