@@ -3,6 +3,16 @@
 //! It is one state machine, [`Broker::step`], and does no I/O. Each module here keeps one piece
 //! of its state, and adds the methods that work on that piece. A request that has to wait leaves
 //! a closure behind: for a commit, a confirmation, a read, a timer or the controller.
+//!
+//! | for | see |
+//! |---|---|
+//! | the step | `broker`, `event`, `clock`, `lifecycle` |
+//! | clients | `requests`, `connections`, `authorization`, `lookup`, `coordinators` |
+//! | waiting | `commit_waits`, `confirmation`, `timers`, `gather` |
+//! | copies | `copies`, `disks`, `compaction`, `tail_budget`, `ration` |
+//! | other brokers | `stream`, `backfills`, `jury` |
+//! | the controller | `controller_link`, `metadata` |
+//! | onlookers | `vitals`, `lag` |
 
 mod authorization;
 mod backfills;

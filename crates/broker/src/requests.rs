@@ -2,28 +2,13 @@
 //!
 //! Each checks the rights of whoever sent it, before it looks at anything else.
 
-mod acls;
 mod admin;
-mod alter_configs;
-mod alter_partition_reassignments;
-mod alter_replica_log_dirs;
-mod broker_settings;
-mod client_quotas;
-mod create_partitions;
-mod create_topics;
-mod delete_records;
-mod delete_topics;
-mod describe_cluster;
-mod describe_configs;
-mod describe_log_dirs;
 mod describe_producers;
-mod elect_leaders;
 mod fetch;
 mod find_coordinator;
 mod group_admin;
 mod init_producer_id;
 mod list_offsets;
-mod list_partition_reassignments;
 mod membership;
 mod metadata;
 mod offset_commit;
@@ -31,7 +16,6 @@ mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
 mod sasl;
-mod scram_credentials;
 mod setbacks;
 mod transaction_admin;
 mod transactions;
@@ -41,6 +25,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::kafka::{ErrorCode, Request, RequestBody, Response, StrBytes, api_versions};
 
+use self::admin::{
+    acls, alter_configs, alter_partition_reassignments, alter_replica_log_dirs, client_quotas,
+    create_partitions, create_topics, delete_records, delete_topics, describe_cluster,
+    describe_configs, describe_log_dirs, elect_leaders, list_partition_reassignments,
+    scram_credentials,
+};
 use crate::{Broker, RequestId};
 pub use fetch::Fetches;
 pub use init_producer_id::ProducerIds;

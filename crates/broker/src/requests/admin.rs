@@ -1,131 +1,19 @@
-//! What the requests that the controller decides have in common.
-//!
-//! Each is a list of items. Some are refused here; the rest go to the controller together; and
-//! each gets its own result, in the first order.
+//! The requests with which operators see and change the cluster: topics, settings, moves and access.
 
-use std::time::Duration;
-
-use hawser_model::metadata::AccessChange;
-use hawser_model::{NodeId, PartitionId, TopicId};
-use hawser_protocol::kafka::messages::BrokerId;
-use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
-use hawser_protocol::peer::admin::{Operation, Plan, Rejection, Reply, Request};
-
-use super::text;
-use crate::Broker;
-
-/// Some clients send a timeout of zero to mean "do not wait", which is no reason to fail.
-const LEAST_PATIENCE: Duration = Duration::from_secs(5);
-
-const WAIT_FOR_METADATA: Duration = Duration::from_secs(1);
-
-pub type Checked<T> = Result<T, Rejection>;
-
-/// What the controller says of one item.
-pub trait Outcome: Sized + Send + 'static {
-    fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>>;
-}
-
-impl Outcome for () {
-    fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>> {
-        if let Reply::Each(results) = reply { Some(results) } else { None }
-    }
-}
-
-impl Outcome for Plan {
-    fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>> {
-        if let Reply::Plans(results) = reply { Some(results) } else { None }
-    }
-}
-
-pub fn operate(
-    broker: &mut Broker,
-    operations: Vec<Checked<Operation>>,
-    timeout_ms: i32,
-    then: impl FnOnce(&mut Broker, Vec<Checked<Plan>>) + Send + 'static,
-) {
-    let request = |operations| Request::Operate { operations, dry_run: false };
-    forward(broker, operations, timeout_ms, request, then);
-}
-
-/// Each list takes effect whole or not at all. The log says who asked for what.
-pub fn change_access(
-    broker: &mut Broker,
-    author: &str,
-    lists: Vec<Checked<Vec<AccessChange>>>,
-    then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
-) {
-    let changes: Vec<_> = lists.iter().flatten().flatten().map(AccessChange::to_string).collect();
-    if !changes.is_empty() {
-        tracing::info!("{author:?} asks to {}", changes.join("; "));
-    }
-    forward(broker, lists, 0, Request::ChangeAccess, then);
-}
-
-pub fn forward<Item, T: Outcome>(
-    broker: &mut Broker,
-    items: Vec<Checked<Item>>,
-    timeout_ms: i32,
-    request: impl FnOnce(Vec<Item>) -> Request,
-    then: impl FnOnce(&mut Broker, Vec<Checked<T>>) + Send + 'static,
-) {
-    if items.iter().all(Result::is_err) {
-        return then(broker, items.into_iter().filter_map(Result::err).map(Err).collect());
-    }
-    let refused: Vec<_> = items.iter().map(|item| item.as_ref().err().cloned()).collect();
-    let patience = Duration::from_millis(timeout_ms.try_into().unwrap_or(0)).max(LEAST_PATIENCE);
-    broker.ask(request(items.into_iter().flatten().collect()), patience, |broker, reply| {
-        let mut decided = reply.and_then(T::list_in).unwrap_or_default().into_iter();
-        let results = refused.into_iter().map(|refusal| match refusal {
-            Some(refusal) => Err(refusal),
-            None => decided.next().unwrap_or_else(|| Err(unanswered())),
-        });
-        then(broker, results.collect());
-    });
-}
-
-fn unanswered() -> Rejection {
-    let advice = "no controller answered in time; the change may still take effect";
-    Rejection::new(ErrorCode::RequestTimedOut, advice)
-}
-
-/// The error code and message that stand for a result on the wire.
-pub fn on_the_wire<T>(result: &Checked<T>) -> (i16, Option<StrBytes>) {
-    result.as_ref().err().map_or((0, None), |it| (it.code, Some(text(&it.message))))
-}
-
-pub fn nodes(brokers: &[BrokerId]) -> Checked<Vec<NodeId>> {
-    let nodes: Option<_> = brokers.iter().map(|id| NodeId::from_wire(id.0)).collect();
-    nodes.ok_or(Rejection::new(ErrorCode::InvalidReplicaAssignment, "a broker id is negative"))
-}
-
-/// Catches up with the controller first, so that a topic just made through another broker is
-/// known here. If no controller answers, the request that follows will say so.
-pub fn with_fresh_metadata(broker: &mut Broker, then: impl FnOnce(&mut Broker) + Send + 'static) {
-    broker.ask(Request::Barrier, WAIT_FOR_METADATA, |broker, _| then(broker));
-}
-
-/// For what must never be answered from old metadata. `then` is told why it may not go on.
-pub fn if_up_to_date(
-    broker: &mut Broker,
-    permitted: Checked<()>,
-    then: impl FnOnce(&mut Broker, Checked<()>) + Send + 'static,
-) {
-    if permitted.is_err() {
-        return then(broker, permitted);
-    }
-    broker.ask(Request::Barrier, LEAST_PATIENCE, |broker, reply| {
-        let silence = || Rejection::new(ErrorCode::RequestTimedOut, "no controller answers");
-        then(broker, reply.map(drop).ok_or_else(silence));
-    });
-}
-
-pub fn topic_id(broker: &Broker, topic: &TopicRef) -> Checked<TopicId> {
-    let found = broker.find_topic(topic).map(|topic| topic.id);
-    found.map_err(|code| Rejection::new(code, "there is no such topic"))
-}
-
-pub fn partition_id(broker: &Broker, topic: &StrBytes, index: i32) -> Checked<PartitionId> {
-    let found = broker.find(&TopicRef::Name(topic.clone()), index).map(|named| named.id);
-    found.map_err(|code| Rejection::new(code, format!("there is no partition {topic}-{index}")))
-}
+pub mod acls;
+pub mod alter_configs;
+pub mod alter_partition_reassignments;
+pub mod alter_replica_log_dirs;
+mod broker_settings;
+pub mod client_quotas;
+mod controller;
+pub mod create_partitions;
+pub mod create_topics;
+pub mod delete_records;
+pub mod delete_topics;
+pub mod describe_cluster;
+pub mod describe_configs;
+pub mod describe_log_dirs;
+pub mod elect_leaders;
+pub mod list_partition_reassignments;
+pub mod scram_credentials;

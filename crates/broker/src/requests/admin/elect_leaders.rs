@@ -12,8 +12,8 @@ use hawser_protocol::kafka::messages::{ElectLeadersRequest, ElectLeadersResponse
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Operation, Rejection};
 
-use super::admin::{self, Checked};
-use super::text;
+use super::controller::{self, Checked};
+use crate::requests::{by_topic, text};
 use crate::{Broker, RequestId};
 
 const PREFERRED: i8 = 0;
@@ -28,24 +28,29 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: Ele
         request.topic_partitions.get_or_insert_default();
         response.error_code = if version >= ERROR_CODE_VERSION { rejection.code } else { 0 };
     }
-    admin::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker| {
         let asked = partitions(broker, &request);
         let operations = asked.iter().map(|(topic, index)| {
             permitted.clone()?;
-            operation(request.election_type, admin::partition_id(broker, topic, *index)?)
+            operation(request.election_type, controller::partition_id(broker, topic, *index)?)
         });
-        admin::operate(broker, operations.collect(), request.timeout_ms, move |broker, results| {
-            let rows = asked.into_iter().zip(results).map(|((topic, index), result)| {
-                let (code, message) = admin::on_the_wire(&result);
-                let row = PartitionResult::default().with_partition_id(index);
-                (topic, row.with_error_code(code).with_error_message(message))
-            });
-            let topics = super::by_topic(rows).map(|(name, rows)| {
-                let topic = ReplicaElectionResult::default().with_topic(TopicName(name));
-                topic.with_partition_result(rows)
-            });
-            broker.respond(id, response.with_replica_election_results(topics.collect()));
-        });
+        controller::operate(
+            broker,
+            operations.collect(),
+            request.timeout_ms,
+            move |broker, results| {
+                let rows = asked.into_iter().zip(results).map(|((topic, index), result)| {
+                    let (code, message) = controller::on_the_wire(&result);
+                    let row = PartitionResult::default().with_partition_id(index);
+                    (topic, row.with_error_code(code).with_error_message(message))
+                });
+                let topics = by_topic(rows).map(|(name, rows)| {
+                    let topic = ReplicaElectionResult::default().with_topic(TopicName(name));
+                    topic.with_partition_result(rows)
+                });
+                broker.respond(id, response.with_replica_election_results(topics.collect()));
+            },
+        );
     });
 }
 

@@ -8,7 +8,7 @@ use hawser_protocol::kafka::messages::{DeleteTopicsRequest, DeleteTopicsResponse
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::admin::{Rejection, Request};
 
-use super::admin::{self, Checked};
+use super::controller::{self, Checked};
 use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) {
@@ -24,15 +24,15 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) 
         }
     }
     let rights = broker.rights(id);
-    admin::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker| {
         let resolve = |topic| match mentions[topic] {
             1 => (broker.name_of(topic).into_iter())
                 .try_for_each(|name| rights.demand_of_topic_or_cluster(Delete, name))
-                .and_then(|()| admin::topic_id(broker, topic)),
+                .and_then(|()| controller::topic_id(broker, topic)),
             _ => Err(Rejection::new(ErrorCode::InvalidRequest, "name each topic only once")),
         };
         let topics = asked.iter().map(resolve).collect();
-        admin::forward(
+        controller::forward(
             broker,
             topics,
             request.timeout_ms,
@@ -47,7 +47,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) 
 }
 
 fn row(topic: TopicRef, result: &Checked<()>) -> DeletableTopicResult {
-    let (code, message) = admin::on_the_wire(result);
+    let (code, message) = controller::on_the_wire(result);
     let row = DeletableTopicResult::default().with_error_code(code).with_error_message(message);
     match topic {
         TopicRef::Name(name) => row.with_name(Some(TopicName(name))),

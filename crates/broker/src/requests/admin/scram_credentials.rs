@@ -20,14 +20,14 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::Rejection;
 
-use super::admin::{self, Checked};
-use super::{distinct, text};
+use super::controller::{self, Checked};
+use crate::requests::{distinct, text};
 use crate::{Broker, RequestId};
 
 pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeUserScramCredentialsRequest) {
     let permitted = broker.rights(id).demand(Describe, Resource::Cluster);
-    admin::if_up_to_date(broker, permitted, move |broker, outcome| {
-        let (code, message) = admin::on_the_wire(&outcome);
+    controller::if_up_to_date(broker, permitted, move |broker, outcome| {
+        let (code, message) = controller::on_the_wire(&outcome);
         let mut names: Vec<_> = request.users.into_iter().flatten().map(|it| it.name).collect();
         if names.is_empty() {
             names.extend(broker.access().accounts().map(|(name, _)| text(name)));
@@ -42,7 +42,7 @@ pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeUserScramCr
 fn row(access: &Access, name: StrBytes) -> Described {
     let found = access.account(&name);
     let found = found.ok_or_else(|| Rejection::new(ErrorCode::ResourceNotFound, "no such user"));
-    let (code, message) = admin::on_the_wire(&found);
+    let (code, message) = controller::on_the_wire(&found);
     let credentials = found.iter().flat_map(|account| &account.credentials).map(|(hash, it)| {
         let iterations = it.iterations.get().cast_signed();
         CredentialInfo::default().with_mechanism(*hash as i8).with_iterations(iterations)
@@ -66,9 +66,9 @@ pub fn alter(broker: &mut Broker, id: RequestId, request: AlterUserScramCredenti
     let lists =
         users.iter().map(|(user, it)| permitted.clone().and_then(|()| changes(broker, user, it)));
     let (lists, names): (Vec<_>, Vec<_>) = (lists.collect(), users.into_keys().collect());
-    admin::change_access(broker, &broker.author(id), lists, move |broker, results| {
+    controller::change_access(broker, &broker.author(id), lists, move |broker, results| {
         let rows = names.into_iter().zip(results).map(|(user, result)| {
-            let (code, message) = admin::on_the_wire(&result);
+            let (code, message) = controller::on_the_wire(&result);
             Altered::default().with_user(user).with_error_code(code).with_error_message(message)
         });
         broker

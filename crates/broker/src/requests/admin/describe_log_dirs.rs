@@ -15,7 +15,8 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::control::DiskReport;
 
-use super::{admin, text};
+use super::controller;
+use crate::requests::{by_topic, text};
 use crate::{Broker, RequestId};
 
 /// `None` asks for all.
@@ -28,7 +29,9 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeLogDirsReques
     let asked: Asked = request.topics.map(|topics| {
         let named =
             topics.iter().flat_map(|it| it.partitions.iter().map(move |&index| (it, index)));
-        named.filter_map(|(it, index)| admin::partition_id(broker, &it.topic, index).ok()).collect()
+        named
+            .filter_map(|(it, index)| controller::partition_id(broker, &it.topic, index).ok())
+            .collect()
     });
     let disks = broker.disks.by_path().map(|(path, report)| {
         let row = match report.filter(|report| report.state != DiskState::Failed) {
@@ -47,7 +50,7 @@ fn describe_disk(broker: &Broker, report: DiskReport, asked: &Asked) -> Describe
     copies.retain(|(id, _)| asked.as_ref().is_none_or(|asked| asked.contains(id)));
     copies.sort_unstable();
     let rows = copies.into_iter().filter_map(|(id, copy)| describe_copy(broker, id, copy));
-    let topics = super::by_topic(rows).map(|(name, rows)| {
+    let topics = by_topic(rows).map(|(name, rows)| {
         DescribeLogDirsTopic::default().with_name(TopicName(name)).with_partitions(rows)
     });
     DescribeLogDirsResult::default()

@@ -12,7 +12,7 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::peer::admin::{Operation, Plan};
 
-use super::admin::{self, Checked};
+use super::controller::{self, Checked};
 use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
@@ -20,14 +20,19 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
         let refusal = Response::default().with_error_message(Some(why.message.into()));
         return broker.respond(id, refusal.with_error_code(why.code));
     }
-    admin::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker| {
         let may_change_copies = request.allow_replication_factor_change;
         let asked = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |p| (it, p)));
         let operations =
             asked.map(|(topic, asked)| operation(broker, &topic.name, asked, may_change_copies));
-        admin::operate(broker, operations.collect(), request.timeout_ms, move |broker, results| {
-            broker.respond(id, response(request, results));
-        });
+        controller::operate(
+            broker,
+            operations.collect(),
+            request.timeout_ms,
+            move |broker, results| {
+                broker.respond(id, response(request, results));
+            },
+        );
     });
 }
 
@@ -37,13 +42,13 @@ fn operation(
     asked: &ReassignablePartition,
     may_change_copies: bool,
 ) -> Checked<Operation> {
-    let partition = admin::partition_id(broker, topic, asked.partition_index)?;
+    let partition = controller::partition_id(broker, topic, asked.partition_index)?;
     let Some(brokers) = &asked.replicas else { return Ok(Operation::Cancel(partition)) };
-    Ok(Operation::Reassign { partition, brokers: admin::nodes(brokers)?, may_change_copies })
+    Ok(Operation::Reassign { partition, brokers: controller::nodes(brokers)?, may_change_copies })
 }
 
 fn response(request: Request, results: Vec<Checked<Plan>>) -> Response {
-    let mut results = results.iter().map(admin::on_the_wire);
+    let mut results = results.iter().map(controller::on_the_wire);
     let topics = request.topics.into_iter().map(|topic| {
         let rows = topic.partitions.iter().zip(&mut results).map(|(asked, (code, message))| {
             ReassignablePartitionResponse::default()

@@ -8,16 +8,16 @@ use hawser_protocol::kafka::messages::create_partitions_response::CreatePartitio
 use hawser_protocol::kafka::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
 use hawser_protocol::peer::admin::{Growth, Request};
 
-use super::admin::{self, Checked};
+use super::controller::{self, Checked};
 use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsRequest) {
     let CreatePartitionsRequest { topics: asked, timeout_ms, validate_only, .. } = request;
     let rights = broker.rights(id);
-    admin::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker| {
         let topics = asked.iter().map(|topic| growth(broker, &rights, topic)).collect();
         let request = |topics| Request::CreatePartitions { topics, validate_only };
-        admin::forward(broker, topics, timeout_ms, request, move |broker, results| {
+        controller::forward(broker, topics, timeout_ms, request, move |broker, results| {
             let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
             broker.respond(id, CreatePartitionsResponse::default().with_results(rows.collect()));
         });
@@ -26,10 +26,12 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsReque
 
 fn growth(broker: &Broker, rights: &Rights, asked: &CreatePartitionsTopic) -> Checked<Growth> {
     rights.demand(Alter, Resource::Topic(&asked.name))?;
-    let topic = admin::topic_id(broker, &TopicRef::Name(asked.name.0.clone()))?;
+    let topic = controller::topic_id(broker, &TopicRef::Name(asked.name.0.clone()))?;
     // Some clients send an empty list for "no assignment".
     let assigned = asked.assignments.as_ref().filter(|list| !list.is_empty()).map(|list| {
-        list.iter().map(|assignment| admin::nodes(&assignment.broker_ids)).collect::<Checked<_>>()
+        list.iter()
+            .map(|assignment| controller::nodes(&assignment.broker_ids))
+            .collect::<Checked<_>>()
     });
     Ok(Growth {
         topic,
@@ -39,7 +41,7 @@ fn growth(broker: &Broker, rights: &Rights, asked: &CreatePartitionsTopic) -> Ch
 }
 
 fn row(topic: CreatePartitionsTopic, result: &Checked<()>) -> CreatePartitionsTopicResult {
-    let (code, message) = admin::on_the_wire(result);
+    let (code, message) = controller::on_the_wire(result);
     let row = CreatePartitionsTopicResult::default().with_name(topic.name);
     row.with_error_code(code).with_error_message(message)
 }

@@ -11,9 +11,9 @@ use hawser_protocol::kafka::messages::{DescribeConfigsRequest, DescribeConfigsRe
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::admin::Rejection;
 
-use super::admin::{self, Checked};
 use super::broker_settings::{self, HTTP_PORT, THROTTLES};
-use super::{distinct, text};
+use super::controller::{self, Checked};
+use crate::requests::{distinct, text};
 use crate::{Broker, RequestId};
 
 pub const TOPIC: i8 = 2;
@@ -33,7 +33,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, mut request: DescribeConfigsRe
     request.resources =
         distinct(request.resources, |it| (it.resource_type, it.resource_name.clone()));
     let rights = broker.rights(id);
-    admin::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker| {
         let results =
             request.resources.iter().map(|resource| row(broker, &rights, &request, resource));
         broker.respond(id, DescribeConfigsResponse::default().with_results(results.collect()));
@@ -47,7 +47,7 @@ fn row(
     resource: &DescribeConfigsResource,
 ) -> DescribeConfigsResult {
     let found = authorize(rights, resource).and_then(|()| settings_of(broker, resource));
-    let (code, message) = admin::on_the_wire(&found);
+    let (code, message) = controller::on_the_wire(&found);
     let mut settings = found.unwrap_or_default();
     if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {
         settings.retain(|setting| keys.contains(&setting.name));
@@ -83,7 +83,7 @@ pub fn owner(kind: i8, name: &str) -> Resource<'_> {
 fn settings_of(broker: &Broker, resource: &DescribeConfigsResource) -> Checked<Vec<Setting>> {
     match resource.resource_type {
         TOPIC => {
-            let id = admin::topic_id(broker, &TopicRef::Name(resource.resource_name.clone()))?;
+            let id = controller::topic_id(broker, &TopicRef::Name(resource.resource_name.clone()))?;
             Ok(broker.cluster.topic(id).into_iter().flat_map(|it| of_topic(&it.settings)).collect())
         }
         BROKER => of_broker(broker, broker_settings::broker_named(&resource.resource_name)?),

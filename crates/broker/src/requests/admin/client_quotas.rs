@@ -15,8 +15,8 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Rejection, Request};
 
-use super::admin::{self, Checked};
-use super::text;
+use super::controller::{self, Checked};
+use crate::requests::text;
 use crate::{Broker, RequestId};
 
 /// How a filter matches a name.
@@ -29,13 +29,13 @@ const ADDRESS: &str = "ip";
 
 pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeClientQuotasRequest) {
     let permitted = broker.rights(id).demand(DescribeConfigs, Resource::Cluster);
-    admin::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker| {
         let valid = permitted.and_then(|()| request.components.iter().try_for_each(check_filter));
         let entries = valid.map(|()| {
             let found = broker.cluster.quotas().iter().filter(|(it, _)| passes(it, &request));
             found.map(entry).collect()
         });
-        let (code, message) = admin::on_the_wire(&entries);
+        let (code, message) = controller::on_the_wire(&entries);
         let response = DescribeClientQuotasResponse::default().with_error_code(code);
         broker.respond(id, response.with_error_message(message).with_entries(entries.ok()));
     });
@@ -85,9 +85,9 @@ pub fn alter(broker: &mut Broker, id: RequestId, request: AlterClientQuotasReque
         Ok(quotas)
     });
     let changes = changes.collect();
-    admin::forward::<_, ()>(broker, changes, 0, Request::SetQuotas, move |broker, results| {
+    controller::forward::<_, ()>(broker, changes, 0, Request::SetQuotas, move |broker, results| {
         let entries = request.entries.into_iter().zip(results).map(|(asked, result)| {
-            let (code, message) = admin::on_the_wire(&result);
+            let (code, message) = controller::on_the_wire(&result);
             let parts = asked.entity.into_iter().map(|part| {
                 let echo = altered::EntityData::default().with_entity_type(part.entity_type);
                 echo.with_entity_name(part.entity_name)

@@ -6,8 +6,8 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_cluster_response::DescribeClusterBroker;
 use hawser_protocol::kafka::messages::{DescribeClusterRequest, DescribeClusterResponse};
 
-use super::metadata::broker_id;
-use super::text;
+use crate::requests::metadata::broker_id;
+use crate::requests::text;
 use crate::{Broker, RequestId};
 
 const BROKER_ENDPOINTS: i8 = 1;

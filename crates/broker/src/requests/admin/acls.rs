@@ -21,8 +21,8 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::peer::admin::Rejection;
 
 use self::filter::Fields;
-use super::admin::{self, Checked};
-use super::text;
+use super::controller::{self, Checked};
+use crate::requests::text;
 use crate::{Broker, RequestId};
 
 /// Two requests have the same fields, in different types.
@@ -55,9 +55,9 @@ fn matching(broker: &Broker, filter: &Fields) -> Vec<Acl> {
 }
 
 pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeAclsRequest) {
-    admin::if_up_to_date(broker, authorize(broker, id, Describe), move |broker, outcome| {
+    controller::if_up_to_date(broker, authorize(broker, id, Describe), move |broker, outcome| {
         let found = outcome.map(|()| matching(broker, &filter!(request)));
-        let (code, message) = admin::on_the_wire(&found);
+        let (code, message) = controller::on_the_wire(&found);
         let found = found.unwrap_or_default();
         let resources = found.chunk_by(|a, b| a.pattern == b.pattern).map(describe_resource);
         let response = DescribeAclsResponse::default().with_resources(resources.collect());
@@ -88,12 +88,17 @@ pub fn create(broker: &mut Broker, id: RequestId, request: CreateAclsRequest) {
         permitted.clone()?;
         Ok(vec![AccessChange::AddAcl(fields_of(asked).acl()?)])
     });
-    admin::change_access(broker, &broker.author(id), changes.collect(), move |broker, results| {
-        let rows = results.iter().map(admin::on_the_wire).map(|(code, message)| {
-            AclCreationResult::default().with_error_code(code).with_error_message(message)
-        });
-        broker.respond(id, CreateAclsResponse::default().with_results(rows.collect()));
-    });
+    controller::change_access(
+        broker,
+        &broker.author(id),
+        changes.collect(),
+        move |broker, results| {
+            let rows = results.iter().map(controller::on_the_wire).map(|(code, message)| {
+                AclCreationResult::default().with_error_code(code).with_error_message(message)
+            });
+            broker.respond(id, CreateAclsResponse::default().with_results(rows.collect()));
+        },
+    );
 }
 
 fn fields_of(asked: &AclCreation) -> Fields<'_> {
@@ -110,12 +115,12 @@ fn fields_of(asked: &AclCreation) -> Fields<'_> {
 
 pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteAclsRequest) {
     let author = broker.author(id);
-    admin::if_up_to_date(broker, authorize(broker, id, Alter), move |broker, outcome| {
+    controller::if_up_to_date(broker, authorize(broker, id, Alter), move |broker, outcome| {
         let find = |asked: &_| outcome.clone().map(|()| matching(broker, asked));
         let found: Vec<_> = request.filters.iter().map(|asked| find(&filter!(asked))).collect();
         let removals = |acls: Vec<Acl>| acls.into_iter().map(AccessChange::RemoveAcl).collect();
         let changes = found.iter().map(|acls| acls.clone().map(removals)).collect();
-        admin::change_access(broker, &author, changes, move |broker, results| {
+        controller::change_access(broker, &author, changes, move |broker, results| {
             let rows = found.into_iter().zip(results).map(|(acls, done)| deleted(acls, done));
             broker.respond(id, DeleteAclsResponse::default().with_filter_results(rows.collect()));
         });
@@ -123,7 +128,7 @@ pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteAclsRequest) {
 }
 
 fn deleted(acls: Checked<Vec<Acl>>, done: Checked<()>) -> DeleteAclsFilterResult {
-    let (code, message) = admin::on_the_wire(&done);
+    let (code, message) = controller::on_the_wire(&done);
     let rows = done.and(acls).into_iter().flatten().map(|acl| {
         let (principal, host) = filter::holder(&acl);
         DeleteAclsMatchingAcl::default()

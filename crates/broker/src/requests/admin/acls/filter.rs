@@ -6,7 +6,7 @@ use hawser_model::metadata::{Acl, Matching, Operation, Pattern, Permission, Reso
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Rejection;
 
-use crate::requests::admin::Checked;
+use crate::requests::admin::controller::Checked;
 
 const USER_PREFIX: &str = "User:";
 const ANY: i8 = 1;

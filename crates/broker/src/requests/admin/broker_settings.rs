@@ -7,7 +7,7 @@ use hawser_model::metadata::Flow;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Rejection;
 
-use super::admin::Checked;
+use super::controller::Checked;
 use crate::Broker;
 
 /// How the command line finds the HTTP interface. Any user may ask for it.

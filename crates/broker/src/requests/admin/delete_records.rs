@@ -16,6 +16,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
 use crate::clock::TICK;
 use crate::gather::Part;
+use crate::requests::by_topic;
 use crate::{Broker, RequestId};
 
 /// Asks to delete all that is committed.
@@ -43,7 +44,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteRecordsRequest)
             Deletion { topic, index, before, deadline, part }.begin(broker, &rights);
         },
         move |broker, rows| {
-            let topics = super::by_topic(rows.into_iter()).map(|(name, rows)| {
+            let topics = by_topic(rows.into_iter()).map(|(name, rows)| {
                 DeleteRecordsTopicResult::default().with_name(TopicName(name)).with_partitions(rows)
             });
             broker.respond(id, DeleteRecordsResponse::default().with_topics(topics.collect()));

@@ -11,7 +11,7 @@ use hawser_protocol::kafka::messages::create_topics_response::{
 use hawser_protocol::kafka::messages::{CreateTopicsRequest, CreateTopicsResponse};
 use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Reply, Request};
 
-use super::admin::{self, Checked, Outcome};
+use super::controller::{self, Checked, Outcome};
 use super::describe_configs;
 use crate::{Broker, RequestId};
 
@@ -26,7 +26,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: CreateTopicsRequest) 
     let rights = broker.rights(id);
     let topics = asked.iter().map(|asked| new_topic(&rights, asked)).collect();
     let request = |topics| Request::CreateTopics { topics, validate_only };
-    admin::forward(broker, topics, timeout_ms, request, move |broker, results| {
+    controller::forward(broker, topics, timeout_ms, request, move |broker, results| {
         let rows =
             asked.into_iter().zip(results).map(|(asked, it)| row(broker, &rights, asked, it));
         let response = CreateTopicsResponse::default().with_topics(rows.collect());
@@ -61,7 +61,7 @@ fn layout(asked: &CreatableTopic) -> Checked<Layout> {
         let advice = "partitions must be numbered from 0, each once";
         return Err(Rejection::new(ErrorCode::InvalidReplicaAssignment, advice));
     }
-    let assigned = assignments.iter().map(|assignment| admin::nodes(&assignment.broker_ids));
+    let assigned = assignments.iter().map(|assignment| controller::nodes(&assignment.broker_ids));
     assigned.collect::<Checked<_>>().map(Layout::Assigned)
 }
 
@@ -80,7 +80,7 @@ fn row(
     asked: CreatableTopic,
     result: Checked<CreatedTopic>,
 ) -> CreatableTopicResult {
-    let (code, message) = admin::on_the_wire(&result);
+    let (code, message) = controller::on_the_wire(&result);
     let row = CreatableTopicResult::default().with_name(asked.name);
     let row = row.with_error_code(code).with_error_message(message);
     let Ok(created) = result else { return row };

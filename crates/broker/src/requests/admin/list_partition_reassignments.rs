@@ -18,8 +18,8 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::peer::admin;
 
-use super::metadata::broker_ids;
-use super::text;
+use crate::requests::metadata::broker_ids;
+use crate::requests::text;
 use crate::{Broker, RequestId};
 
 const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(5);

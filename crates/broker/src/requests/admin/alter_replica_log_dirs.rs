@@ -12,12 +12,13 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Operation, Place, Rejection};
 
-use super::admin::{self, Checked};
+use super::controller::{self, Checked};
+use crate::requests::by_topic;
 use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: AlterReplicaLogDirsRequest) {
     let permitted = broker.rights(id).demand(Alter, Resource::Cluster);
-    admin::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker| {
         let (mut asked, mut operations) = (Vec::new(), Vec::new());
         for dir in &request.dirs {
             for topic in &dir.topics {
@@ -28,12 +29,12 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: AlterReplicaLogDirsRe
                 }
             }
         }
-        admin::operate(broker, operations, 0, move |broker, results| {
+        controller::operate(broker, operations, 0, move |broker, results| {
             let rows = asked.into_iter().zip(results).map(|((topic, index), result)| {
                 let row = AlterReplicaLogDirPartitionResult::default().with_partition_index(index);
-                (topic, row.with_error_code(admin::on_the_wire(&result).0))
+                (topic, row.with_error_code(controller::on_the_wire(&result).0))
             });
-            let topics = super::by_topic(rows).map(|(name, rows)| {
+            let topics = by_topic(rows).map(|(name, rows)| {
                 let topic = AlterReplicaLogDirTopicResult::default();
                 topic.with_topic_name(TopicName(name)).with_partitions(rows)
             });
@@ -49,7 +50,7 @@ fn operation(broker: &Broker, path: &str, topic: &StrBytes, index: i32) -> Check
         .ok_or_else(|| Rejection::new(ErrorCode::LogDirNotFound, "there is no such disk"))?;
     let report = (report.filter(|report| report.state != DiskState::Failed))
         .ok_or_else(|| Rejection::new(ErrorCode::KafkaStorageError, "the disk has failed"))?;
-    let partition = admin::partition_id(broker, topic, index)?;
+    let partition = controller::partition_id(broker, topic, index)?;
     Ok(Operation::MoveToDisk {
         partition,
         to: Place { broker: broker.config.id, disk: report.disk },

@@ -10,8 +10,8 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::{Alteration, Edit, Rejection, Request};
 
-use super::admin::{self, Checked};
 use super::broker_settings::{self, THROTTLES};
+use super::controller::{self, Checked};
 use super::describe_configs::{BROKER, TOPIC, owner, unknown_resource};
 use crate::gather::Part;
 use crate::{Broker, RequestId};
@@ -34,7 +34,7 @@ struct Wish {
 macro_rules! rows {
     ($module:ident, $request:expr, $results:expr) => {{
         let rows = $request.resources.into_iter().zip($results).map(|(resource, result)| {
-            let (code, message) = admin::on_the_wire(&result);
+            let (code, message) = controller::on_the_wire(&result);
             $module::AlterConfigsResourceResponse::default()
                 .with_resource_type(resource.resource_type)
                 .with_resource_name(resource.resource_name)
@@ -95,12 +95,12 @@ fn grant_all(
     then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
 ) {
     let begin = move |broker: &mut Broker, wish, part| grant(broker, &rights, wish, part);
-    admin::with_fresh_metadata(broker, |broker| broker.gather(wishes, begin, then));
+    controller::with_fresh_metadata(broker, |broker| broker.gather(wishes, begin, then));
 }
 
 fn grant(broker: &mut Broker, rights: &Rights, wish: Wish, part: Part<Checked<()>>) {
     match request_for(broker, rights, wish) {
-        Ok(request) => admin::forward(
+        Ok(request) => controller::forward(
             broker,
             vec![Ok(())],
             0,
@@ -118,7 +118,7 @@ fn request_for(broker: &Broker, rights: &Rights, wish: Wish) -> Checked<Request>
     rights.demand(AlterConfigs, owner(kind, &name))?;
     match kind {
         TOPIC => {
-            let topic = admin::topic_id(broker, &TopicRef::Name(name))?;
+            let topic = controller::topic_id(broker, &TopicRef::Name(name))?;
             let topics = vec![Alteration { topic, replace_all, edits: edits? }];
             Ok(Request::AlterTopics { topics, validate_only })
         }
