@@ -4,8 +4,9 @@
 //! the node gives each [`Lane`] a thread, and the simulator runs the lanes in any order it likes.
 //!
 //! From the top down: `disk` is the interface, and `recovery` opens it. The lanes are `commit`,
-//! `reads` and `upkeep`, and they meet in `shared`. The `catalog` says what the disk holds. The
-//! formats are in `journal`, `record`, `segment`, `state_file` and `checkpoint`.
+//! `reads` and `upkeep`, and they meet in `shared`. The `catalog` says what the disk holds, and a
+//! `walk` reads it back. The formats are in `journal`, `record`, `segment`, `state_file` and
+//! `checkpoint`. An `inspection` recovers a disk without touching it.
 
 mod catalog;
 mod checkpoint;
