@@ -137,7 +137,7 @@ impl Trial {
         let disks = if network { setup.disks } else { Disks::Folders };
         let stacks = setup.variety != Variety::Usual;
         let scope = Scope { brokers: setup.brokers, network, disks, stacks };
-        let nemesis = Nemesis::start(setup.shape(), dir, scope, sandbox)?;
+        let nemesis = Nemesis::start(setup.shape(dir)?, dir, scope, sandbox)?;
         let brokers: Vec<_> =
             nemesis.cluster().brokers().filter_map(|it| it.kafka.clone()).collect();
         pen.note(format!("the load starts at {:?} since 1970", std::time::UNIX_EPOCH.elapsed()?));

@@ -1,5 +1,8 @@
 //! The cluster and the load that a trial starts with.
 
+use std::path::Path;
+use std::{fs, io};
+
 use hawser_harness::{Builder, Cluster};
 
 use super::Variety;
@@ -89,9 +92,15 @@ impl Setup {
         Self { disks: Disks::Ext4, ..Self::as_root() }
     }
 
-    pub(super) fn shape(&self) -> Builder {
+    pub(super) fn shape(&self, dir: &Path) -> io::Result<Builder> {
         let settings = ALWAYS.iter().chain(if self.cramped { CRAMPED } else { &[] });
         let settings = settings.copied().chain(self.variety.settings());
-        settings.fold(Cluster::builder(), |shape, (key, value)| shape.set(key, value))
+        let shape = settings.fold(Cluster::builder(), |shape, (key, value)| shape.set(key, value));
+        if self.variety != Variety::Crowded {
+            return Ok(shape);
+        }
+        let secret = dir.join("node.secret");
+        fs::write(&secret, "only these nodes know this")?;
+        Ok(shape.set("security.node_secret_file", secret.display()))
     }
 }

@@ -31,7 +31,7 @@ pub enum Variety {
     Sorting,
     /// Disks leave batches in the journal, and sort them only to win back room
     Deferring,
-    /// Little memory for clients, and quotas
+    /// Little memory for clients, quotas, and links that need the node secret
     Crowded,
     /// Default settings, and enough bytes that a slow disk defers by itself. Takes gigabytes
     Heavy,
