@@ -3,8 +3,8 @@
 //! # Invariant
 //!
 //! Only this lane removes files, and it writes all that no acknowledgement is waiting for. Its
-//! jobs take turns, so none starves another. One that runs out of room is left as it was before,
-//! and tried again on the next tick.
+//! jobs take turns, so none starves another; only what gives the journal its next file goes out of
+//! turn. One that runs out of room is left as it was before, and tried again on the next tick.
 
 mod checkpointer;
 mod compaction;
@@ -53,16 +53,8 @@ enum Job {
     Scrub,
 }
 
-const JOBS: [Job; 8] = [
-    Job::Remove,
-    Job::GrowJournal,
-    Job::Flush,
-    Job::Checkpoint,
-    Job::Fill,
-    Job::Compact,
-    Job::Sort,
-    Job::Scrub,
-];
+const JOBS: [Job; 7] =
+    [Job::Remove, Job::Flush, Job::Checkpoint, Job::Fill, Job::Compact, Job::Sort, Job::Scrub];
 
 pub struct Upkeep {
     pub next_tick: Instant,
@@ -120,9 +112,10 @@ impl Upkeep {
             self.next_tick = now.instant + shared.options.tick;
             self.tick(shared, now, out)?;
         }
-        for _ in JOBS {
-            let job = JOBS[self.next_job];
-            self.next_job = (self.next_job + 1) % JOBS.len();
+        let awaited = shared.pool.lock().awaits_checkpoint().then_some(Job::Checkpoint);
+        let out_of_turn = [Job::GrowJournal].into_iter().chain(awaited).map(Some);
+        for job in out_of_turn.chain([None; JOBS.len()]) {
+            let job = job.unwrap_or_else(|| self.next_in_turn());
             match self.run(job, shared, now, out) {
                 Ok(false) => continue,
                 Ok(true) if shared.inbox.lock().journal.is_blocked => {
@@ -135,6 +128,12 @@ impl Upkeep {
             return Ok(true);
         }
         Ok(is_tick)
+    }
+
+    fn next_in_turn(&mut self) -> Job {
+        let job = JOBS[self.next_job];
+        self.next_job = (self.next_job + 1) % JOBS.len();
+        job
     }
 
     fn run(
