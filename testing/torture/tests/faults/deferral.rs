@@ -8,6 +8,13 @@ use hawser_torture::trial::{Setup, Variety};
 
 use crate::{seconds, tell};
 
+/// A mixed group would only add a session's length to each story.
+fn varied(setup: Setup, variety: Variety) -> Setup {
+    let mut setup = setup.varied(variety);
+    setup.load.mixes_protocols = false;
+    setup
+}
+
 fn blackout() -> Fault {
     Fault::PowerLoss([1, 2, 3].into_iter().chain(CONTROLLERS).collect())
 }
@@ -15,7 +22,7 @@ fn blackout() -> Fault {
 #[test]
 fn the_power_fails_while_batches_are_deferred_sorted_moved_and_compacted() -> Result<()> {
     let setup = Setup { disks: Disks::BufferedExt4, moves: Some(1), ..Setup::default() };
-    tell(setup.varied(Variety::Sorting), |trial| {
+    tell(varied(setup, Variety::Sorting), |trial| {
         for (turn, after_ms) in [3000, 100, 4000, 2500].into_iter().enumerate() {
             trial.sleep(Duration::from_millis(after_ms))?;
             trial.inject(&blackout())?;
@@ -32,7 +39,7 @@ fn the_power_fails_while_batches_are_deferred_sorted_moved_and_compacted() -> Re
 fn deferring_disks_fill_up_and_then_lose_power() -> Result<()> {
     let disks = (1..=3).flat_map(|node| [0, 1].map(|index| DiskAt { node, index }));
     let fills: Vec<_> = disks.map(|disk| Fault::Mishap(disk, Mishap::Fill)).collect();
-    tell(Setup::on_real_disks().varied(Variety::Deferring), |trial| {
+    tell(varied(Setup::on_real_disks(), Variety::Deferring), |trial| {
         fills.iter().try_for_each(|fill| trial.inject(fill))?;
         trial.sleep(seconds(4))?;
         trial.inject(&blackout())?;
@@ -50,7 +57,7 @@ fn pointers_rot_and_so_do_the_batches_that_they_lead_to() -> Result<()> {
         Fault::RotWhileDown { disk: disk(2), kind: FileKind::Journal, seed: 2 },
         Fault::Rot { disk: disk(3), kind: FileKind::Journal, seed: 3 },
     ];
-    tell(Setup::default().varied(Variety::Deferring), |trial| {
+    tell(varied(Setup::default(), Variety::Deferring), |trial| {
         trial.sleep(seconds(5))?;
         for fault in &faults {
             trial.inject(fault)?;
