@@ -56,6 +56,9 @@ pub struct Load {
     /// The Java client's groups have members of both protocols
     #[arg(long)]
     pub mixes_protocols: bool,
+    /// The partitions of transactions get a producer that retries too, as all others have
+    #[arg(long)]
+    pub retries_everywhere: bool,
     /// The compacted topic keeps everything until [`Recorder::begin_compaction`].
     #[arg(skip)]
     pub compacts_late: bool,
@@ -68,6 +71,7 @@ impl Default for Load {
             rounds_per_second: 150,
             value_bytes: 500,
             mixes_protocols: false,
+            retries_everywhere: false,
             compacts_late: false,
         }
     }
@@ -135,7 +139,10 @@ impl Recorder {
             self.runtime.spawn(offsets::question(site.clone(), broker, address));
         }
         let pause = Duration::from_secs(load.producers as u64) / load.rounds_per_second;
-        for (number, partition) in (0..load.producers).zip(topics::without_transactions().cycle()) {
+        let usual = topics::without_transactions().cycle().take(load.producers);
+        let others =
+            topics::all().filter(|it| load.retries_everywhere && it.topic == topics::LEDGER);
+        for (number, partition) in usual.chain(others).enumerate() {
             let producer = producer::run(site.clone(), number, partition, pause);
             self.writers.push(self.runtime.spawn(producer));
         }

@@ -57,7 +57,12 @@ impl Variety {
 
     pub(super) fn load(self) -> Load {
         let is_varied = self != Self::Usual;
-        let load = Load { compacts_late: is_varied, mixes_protocols: is_varied, ..Load::default() };
+        let load = Load {
+            compacts_late: is_varied,
+            mixes_protocols: is_varied,
+            retries_everywhere: is_varied,
+            ..Load::default()
+        };
         match self {
             Self::Heavy => {
                 Load { producers: 300, rounds_per_second: 600, value_bytes: 12_000, ..load }
