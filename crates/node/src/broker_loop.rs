@@ -1,14 +1,9 @@
 //! Steps the broker with whatever has arrived, and carries out its effects.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use hawser_access::Rights;
 use hawser_broker::{Broker, Effect, Event};
-use hawser_model::Map;
-use hawser_protocol::peer::admin;
-use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
 use crate::api::Phase;
 use crate::authenticator::Authenticator;
@@ -22,12 +17,13 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::pace::Pace;
 use crate::peers::Peers;
+use crate::relay::Relay;
 
 pub struct BrokerLoop {
     pub events: Mailbox<Event>,
     pub pace: Pace,
     pub answers: Outbox,
-    pub questions: Arc<Questions>,
+    pub relay: Arc<Relay>,
     pub inspector: Inspector<Broker>,
     pub disks: Arc<Disks>,
     pub peers: Arc<Peers>,
@@ -36,13 +32,6 @@ pub struct BrokerLoop {
     pub ready: Arc<Notify>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
-}
-
-/// Questions for the controller, put through the broker.
-pub struct Questions {
-    events: Mailbox<Event>,
-    next_id: AtomicU64,
-    waiting: Mutex<Map<u64, oneshot::Sender<admin::Reply>>>,
 }
 
 impl BrokerLoop {
@@ -79,7 +68,7 @@ impl BrokerLoop {
     fn carry_out(&mut self, effect: Effect) {
         match effect {
             Effect::Respond { id, response } => self.answers.put(id, response),
-            Effect::Answer { id, reply } => self.questions.answer(id, reply),
+            Effect::Answer { id, reply } => self.relay.answer(id, reply),
             Effect::Send { to, message } => self.peers.send(to, message),
             Effect::Locate { node, address } => self.peers.locate(node, &address),
             Effect::Disk { slot, command } => self.disks.submit(slot, command),
@@ -87,28 +76,6 @@ impl BrokerLoop {
             Effect::Ready => self.ready.notify_one(),
             Effect::Exit(Ok(())) => self.lifecycle.advance(Role::Broker, Phase::Stopped),
             Effect::Exit(Err(reason)) => self.lifecycle.fail(reason),
-        }
-    }
-}
-
-impl Questions {
-    pub fn new(events: Mailbox<Event>) -> Arc<Self> {
-        Arc::new(Self { events, next_id: AtomicU64::new(0), waiting: Mutex::default() })
-    }
-
-    /// `None` if no controller answered in time.
-    pub async fn ask(&self, rights: Rights, request: admin::Request) -> Option<admin::Reply> {
-        let (id, (sender, reply)) =
-            (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
-        self.waiting.lock().insert(id, sender);
-        self.events.send(Event::Ask { id, rights, request });
-        reply.await.ok()
-    }
-
-    fn answer(&self, id: u64, reply: Option<admin::Reply>) {
-        if let (Some(sender), Some(reply)) = (self.waiting.lock().remove(&id), reply) {
-            // Whoever asked may have gone.
-            let _ = sender.send(reply);
         }
     }
 }

@@ -20,12 +20,12 @@ use hawser_storage::fs::Fault;
 pub use self::guard::Guard;
 pub use self::listener::serve;
 use crate::api::{self, DiskToOpen, Health, Injection};
-use crate::broker_loop::Questions;
 use crate::disks::Disks;
 use crate::disks::folders::Folders;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::process;
+use crate::relay::Relay;
 use crate::survey::Surveyor;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -39,7 +39,7 @@ pub struct Http {
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
     pub folders: Arc<Folders>,
-    pub broker: Option<(Arc<Questions>, Arc<Disks>)>,
+    pub broker: Option<(Arc<Relay>, Arc<Disks>)>,
     pub surveyor: Arc<Surveyor>,
 }
 
@@ -60,7 +60,7 @@ impl Http {
             .with_state(Arc::new(self))
     }
 
-    fn broker(&self) -> Result<&(Arc<Questions>, Arc<Disks>), Refusal> {
+    fn broker(&self) -> Result<&(Arc<Relay>, Arc<Disks>), Refusal> {
         self.broker.as_ref().ok_or_else(|| refuse("this node is only a controller; ask a broker"))
     }
 }

@@ -37,6 +37,7 @@ mod node;
 mod pace;
 mod peers;
 mod process;
+mod relay;
 mod secrets;
 mod socket;
 mod survey;

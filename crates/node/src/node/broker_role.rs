@@ -10,13 +10,14 @@ use tokio::sync::Notify;
 
 use super::Node;
 use crate::api::Phase;
-use crate::broker_loop::{BrokerLoop, Questions};
+use crate::broker_loop::BrokerLoop;
 use crate::clients::{Clients, Outbox};
 use crate::config::{Config, ProcessSettings, Role};
 use crate::crew::Crew;
 use crate::disks::{Disks, folders};
 use crate::mailbox::Mailbox;
 use crate::pace::{Crowd, Pace, Rest};
+use crate::relay::Relay;
 use crate::socket::Port;
 use crate::threads;
 
@@ -49,7 +50,7 @@ impl Node<'_> {
         threads: &BrokerThreads,
         port: Port,
         open_files: u64,
-    ) -> Result<(Arc<Questions>, Arc<Disks>)> {
+    ) -> Result<(Arc<Relay>, Arc<Disks>)> {
         let events = self.roles.broker.clone().context("the node is not a broker")?;
         let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
         let crew = &threads.broker;
@@ -64,7 +65,7 @@ impl Node<'_> {
         let ProcessSettings { round_interval, sync_interval, .. } = self.config.process;
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
-            questions: Questions::new(events.clone()),
+            relay: Relay::new(events.clone()),
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
             disks: self.open_disks(&events, threads.crowd.rest_of(sync_interval))?,
             pace: Pace::new(threads.crowd.rest_of(round_interval)),
@@ -75,7 +76,7 @@ impl Node<'_> {
             metrics: Arc::clone(&self.metrics),
             events,
         };
-        let shared = (Arc::clone(&broker.questions), Arc::clone(&broker.disks));
+        let shared = (Arc::clone(&broker.relay), Arc::clone(&broker.disks));
         crew.home().spawn(broker.run(broker_config(self.config)));
         crew.home().spawn(Arc::clone(crew).supervise(Arc::clone(&self.metrics)));
         Ok(shared)

@@ -1,0 +1,128 @@
+//! Makes, from the PEM files, what each kind of connection shows and whom it trusts.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::config::TlsFiles;
+
+pub struct Credentials {
+    pub clients: TlsAcceptor,
+    /// Insists on no certificate, since some paths are open to all.
+    pub visitors: TlsAcceptor,
+    pub peers: Option<(TlsAcceptor, TlsConnector)>,
+}
+
+/// What the other ways of authenticating leave to certificates.
+#[derive(Clone, Copy)]
+pub struct Alternatives {
+    pub passwords: bool,
+    pub node_secret: bool,
+}
+
+/// What the files hold.
+#[derive(PartialEq)]
+pub struct Pems {
+    certificate: Vec<u8>,
+    key: Vec<u8>,
+    client_ca: Option<Vec<u8>>,
+    peer_ca: Option<Vec<u8>>,
+}
+
+impl Pems {
+    pub fn read(files: &TlsFiles) -> Result<Self> {
+        let read = |key: &str, path: &Option<PathBuf>| {
+            let complaint =
+                |path: &Path| format!("setting `{key}`: cannot read {}", path.display());
+            let read = |path| std::fs::read(path).with_context(|| complaint(path));
+            path.as_deref().map(read).transpose()
+        };
+        Ok(Self {
+            certificate: read("tls.certificate", &files.certificate)?.unwrap_or_default(),
+            key: read("tls.key", &files.key)?.unwrap_or_default(),
+            client_ca: read("tls.client_ca", &files.client_ca)?,
+            peer_ca: read("tls.peer_ca", &files.peer_ca)?,
+        })
+    }
+
+    pub fn credentials(&self, alternatives: Alternatives) -> Result<Credentials> {
+        let client_ca =
+            self.client_ca.as_deref().map(|pem| roots("tls.client_ca", pem)).transpose()?;
+        let peer_ca = self.peer_ca.as_deref().map(|pem| roots("tls.peer_ca", pem)).transpose()?;
+        if let Some((clients, peers)) = client_ca.as_ref().zip(peer_ca.as_ref()) {
+            ensure!(
+                alternatives.node_secret
+                    || !clients.roots.iter().any(|it| peers.roots.contains(it)),
+                "setting `tls.peer_ca`: clients could join as nodes, since it shares an authority with \
+                 tls.client_ca; give nodes their own, or set security.node_secret_file too"
+            );
+        }
+        let clients = self.acceptor(client_ca.clone(), !alternatives.passwords)?;
+        let peers = peer_ca.map(|roots| {
+            anyhow::Ok((self.acceptor(Some(Arc::clone(&roots)), true)?, self.connector(roots)?))
+        });
+        Ok(Credentials {
+            clients,
+            visitors: self.acceptor(client_ca, false)?,
+            peers: peers.transpose()?,
+        })
+    }
+
+    /// With `roots`, the other end is asked for a certificate, which one of them must have signed.
+    fn acceptor(&self, roots: Option<Arc<RootCertStore>>, insists: bool) -> Result<TlsAcceptor> {
+        let verifier = match roots
+            .map(|it| WebPkiClientVerifier::builder_with_provider(it, crypto_provider()))
+        {
+            Some(verifier) if insists => verifier.build()?,
+            Some(verifier) => verifier.allow_unauthenticated().build()?,
+            None => WebPkiClientVerifier::no_client_auth(),
+        };
+        let (chain, key) = self.identity()?;
+        let config = ServerConfig::builder_with_provider(crypto_provider())
+            .with_safe_default_protocol_versions()?;
+        let config = config.with_client_cert_verifier(verifier).with_single_cert(chain, key);
+        Ok(Arc::new(config.context("setting `tls.key`: give the key of tls.certificate")?).into())
+    }
+
+    fn connector(&self, roots: Arc<RootCertStore>) -> Result<TlsConnector> {
+        let (chain, key) = self.identity()?;
+        let config = ClientConfig::builder_with_provider(crypto_provider())
+            .with_safe_default_protocol_versions()?;
+        Ok(Arc::new(config.with_root_certificates(roots).with_client_auth_cert(chain, key)?).into())
+    }
+
+    fn identity(&self) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+        // The parser's own error might quote the key.
+        let key = PrivateKeyDer::from_pem_slice(&self.key).ok();
+        let key =
+            key.context("setting `tls.key`: give a PEM file with an unencrypted private key")?;
+        Ok((certificates("tls.certificate", &self.certificate)?, key))
+    }
+}
+
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but is far lighter to build")]
+pub fn crypto_provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
+fn certificates(setting: &str, pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
+    let found: Vec<_> =
+        CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().unwrap_or_default();
+    ensure!(!found.is_empty(), "setting `{setting}`: give a PEM file of certificates");
+    Ok(found)
+}
+
+fn roots(setting: &str, pem: &[u8]) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(setting, pem)? {
+        roots.add(certificate).with_context(|| format!("setting `{setting}`"))?;
+    }
+    Ok(Arc::new(roots))
+}
