@@ -27,7 +27,7 @@ pub use connection::{Connection, Resource};
 pub use group::{Group, Member, Membership};
 pub use login::Login;
 pub use partitions::{Isolation, Offsets, Position};
-pub use producer::Producer;
+pub use producer::{Producer, record_time};
 
 const METADATA_VERSION: i16 = 12;
 

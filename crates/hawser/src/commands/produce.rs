@@ -8,13 +8,11 @@
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, IsTerminal};
 use std::sync::mpsc::{self, Receiver};
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
-use hawser_model::Timestamp;
 use hawser_protocol::batch::{Builder, Compression};
 
-use crate::remote::{Brokers, Producer, Target};
+use crate::remote::{self, Brokers, Producer, Target};
 use crate::show;
 
 /// A round takes the lines that are waiting, as long as they fit in this.
@@ -112,7 +110,7 @@ impl Arguments {
 
 impl Dealer<'_> {
     fn batches(&mut self, lines: &[Vec<u8>]) -> Result<BTreeMap<i32, Builder>> {
-        let now = Timestamp::new(UNIX_EPOCH.elapsed()?.as_millis().try_into()?);
+        let now = remote::record_time()?;
         let headers = self.asked.headers.iter();
         let headers: Vec<_> = headers.map(|it| (it.0.as_bytes(), Some(it.1.as_bytes()))).collect();
         let mut builders = BTreeMap::<i32, Builder>::new();

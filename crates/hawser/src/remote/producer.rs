@@ -6,9 +6,10 @@
 //! through any failover each record lands once and in order.
 
 use std::collections::BTreeMap;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
-use hawser_model::{ProducerIdentity, Sequence};
+use hawser_model::{ProducerIdentity, Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Stamp, Submitted};
 use hawser_protocol::kafka::messages::InitProducerIdRequest;
 use hawser_protocol::kafka::{ErrorCode, client};
@@ -82,4 +83,9 @@ impl<'a> Producer<'a> {
         let sequence = Some(std::mem::replace(next, next.plus(batch.count())));
         batch.producer(Stamp { id, epoch, sequence }).finish()
     }
+}
+
+/// The timestamp of a record that is made now.
+pub fn record_time() -> Result<Timestamp> {
+    Ok(Timestamp::new(UNIX_EPOCH.elapsed()?.as_millis().try_into()?))
 }

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use hawser_model::Timestamp;
 use hawser_protocol::batch::Builder;
 
 use super::scan::{PARTITIONS, Scan, TOPIC};
-use crate::remote::{Brokers, Producer, Target};
+use crate::remote::{self, Brokers, Producer, Target};
 
 pub const TRUCKS: usize = 40;
 pub const SCANS_PER_SECOND: u64 = 4000;
@@ -85,7 +84,7 @@ fn partition_of(truck: usize) -> u32 {
 }
 
 fn batch_of(truck: usize, serials: std::ops::Range<u64>) -> Result<Builder> {
-    let now = Timestamp::new(UNIX_EPOCH.elapsed()?.as_millis().try_into()?);
+    let now = remote::record_time()?;
     let (mut batch, key) = (Builder::new(), format!("truck-{truck}"));
     for serial in serials {
         batch.push(now, Some(key.as_bytes()), Some(Scan { truck, serial }.text().as_bytes()));

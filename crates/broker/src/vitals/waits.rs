@@ -1,0 +1,53 @@
+//! A histogram of how long things have waited.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug, Default)]
+pub struct Waits {
+    counts: [u64; Self::BOUNDS_MICROS.len() + 1],
+    pub total: Duration,
+}
+
+impl Waits {
+    const BOUNDS_MICROS: [u64; 18] = [
+        250, 500, 1_000, 2_500, 5_000, 7_500, 10_000, 15_000, 25_000, 35_000, 50_000, 75_000,
+        100_000, 250_000, 500_000, 1_000_000, 2_500_000, 10_000_000,
+    ];
+
+    pub fn observe(&mut self, wait: Duration) {
+        let micros = wait.as_micros() as u64;
+        self.counts[Self::BOUNDS_MICROS.partition_point(|bound| *bound < micros)] += 1;
+        self.total += wait;
+    }
+
+    /// Those that have been observed since `earlier` was copied from this. A disk that fails
+    /// starts its count again, which shows as none.
+    pub fn since(&self, earlier: &Self) -> Self {
+        let counts = std::array::from_fn(|bucket| {
+            self.counts[bucket].saturating_sub(earlier.counts[bucket])
+        });
+        Self { counts, total: self.total.saturating_sub(earlier.total) }
+    }
+
+    pub fn mean(&self) -> Duration {
+        self.total.div_f64(self.counts.iter().sum::<u64>().max(1) as f64)
+    }
+
+    /// Each bucket's upper bound, which the last lacks, and how many waits fell in it alone.
+    pub fn buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
+        let bounds = Self::BOUNDS_MICROS.into_iter().map(Duration::from_micros);
+        bounds.map(Some).chain([None]).zip(self.counts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_count_that_has_started_again_shows_no_waits() {
+        let mut before = Waits::default();
+        before.observe(Duration::from_millis(3));
+        assert_eq!(Waits::default().since(&before).mean(), Duration::ZERO);
+    }
+}

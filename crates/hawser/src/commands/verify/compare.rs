@@ -1,0 +1,163 @@
+//! Reads one partition's in-sync copies side by side, batch by batch.
+//!
+//! Copies of a compacted topic may have dropped different records, but never differ in one.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use anyhow::{Context, Result};
+use hawser_model::Offset;
+use hawser_protocol::batch::Batch;
+use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
+use hawser_protocol::kafka::messages::fetch_response::PartitionData;
+use hawser_protocol::kafka::messages::list_offsets_request::{
+    ListOffsetsPartition, ListOffsetsTopic,
+};
+use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
+use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, ListOffsetsRequest, TopicName};
+
+use crate::remote::{self, Brokers, Connection, Resource};
+use crate::show;
+
+/// Asks a broker for its own copy, whether it leads or not.
+const INSPECTOR: BrokerId = BrokerId(-2);
+const LIST_OFFSETS_VERSION: i16 = 7;
+const FETCH_VERSION: i16 = 12;
+const FETCH_BYTES: i32 = 4 << 20;
+const FETCH_WAIT_MS: i32 = 2000;
+const EARLIEST: i64 = -2;
+const LATEST: i64 = -1;
+
+pub enum Finding {
+    Agree { bytes: u64 },
+    Differ(String),
+}
+
+/// One copy, read from start to end.
+struct Cursor {
+    broker: BrokerId,
+    next: Offset,
+    batches: VecDeque<Batch>,
+}
+
+pub fn compare(
+    brokers: &mut Brokers,
+    topic: &str,
+    partition: &MetadataResponsePartition,
+) -> Result<Finding> {
+    let (name, index) = (TopicName(topic.to_owned().into()), partition.partition_index);
+    let leader = brokers.connection(partition.leader_id)?;
+    let policy = leader.setting(Resource::Topic, topic, "cleanup.policy")?;
+    let is_compacted = policy.is_some_and(|policy| policy.contains("compact"));
+    let start = offset(leader, &name, index, EARLIEST)?;
+    let end = offset(leader, &name, index, LATEST)?;
+    let cursor = |&broker| Cursor { broker, next: start, batches: VecDeque::new() };
+    let mut cursors: Vec<_> = partition.isr_nodes.iter().map(cursor).collect();
+    let mut bytes = 0;
+    loop {
+        for cursor in cursors.iter_mut().filter(|it| it.batches.is_empty() && it.next < end) {
+            let fetched = fetch(brokers.connection(cursor.broker)?, &name, index, cursor.next)?;
+            cursor.batches = Batch::parse_all(fetched.records.unwrap_or_default())?.into();
+            let last = cursor.batches.back().context("a copy lags")?;
+            cursor.next = last.header.end();
+            cursor.batches.retain(|batch| batch.header.base < end);
+            bytes += cursor.batches.iter().map(Batch::size).sum::<usize>() as u64;
+        }
+        let fronts = cursors.iter().filter_map(|cursor| cursor.batches.front());
+        let Some(base) = fronts.map(|batch| batch.header.base).min() else {
+            return Ok(Finding::Agree { bytes });
+        };
+        let found = cursors.iter_mut().filter_map(|cursor| {
+            Some((cursor.broker, cursor.batches.pop_front_if(|it| it.header.base == base)?))
+        });
+        let found: Vec<_> = found.collect();
+        if let Some(how) = difference(&found, cursors.len(), is_compacted)? {
+            return Ok(Finding::Differ(format!("at offset {base}, {how}")));
+        }
+    }
+}
+
+/// How the copies' batches at one offset differ, if they do.
+fn difference(
+    found: &[(BrokerId, Batch)],
+    copies: usize,
+    compacted: bool,
+) -> Result<Option<String>> {
+    let (first_broker, first) = &found[0];
+    if !compacted && found.len() < copies {
+        let holders = show::list(found.iter().map(|(broker, _)| broker.0));
+        return Ok(Some(format!("only these brokers have a batch: {holders}")));
+    }
+    for (broker, batch) in &found[1..] {
+        if batch != first && !(compacted && agree_where_both_kept(first, batch)?) {
+            return Ok(Some(format!("brokers {} and {} differ", first_broker.0, broker.0)));
+        }
+    }
+    Ok(None)
+}
+
+fn agree_where_both_kept(one: &Batch, other: &Batch) -> Result<bool> {
+    let (one, other) = (one.records()?, other.records()?);
+    let kept: BTreeMap<_, _> = one.iter().map(|it| (it.offset, (it.key, it.value))).collect();
+    Ok(other.iter().all(|it| kept.get(&it.offset).is_none_or(|same| *same == (it.key, it.value))))
+}
+
+fn offset(leader: &mut Connection, topic: &TopicName, index: i32, which: i64) -> Result<Offset> {
+    let query = ListOffsetsPartition::default().with_partition_index(index).with_timestamp(which);
+    let topic = ListOffsetsTopic::default().with_name(topic.clone()).with_partitions(vec![query]);
+    let request = ListOffsetsRequest::default().with_replica_id(BrokerId(-1));
+    let answer = leader.call(&request.with_topics(vec![topic]), LIST_OFFSETS_VERSION)?;
+    let row = answer.topics.iter().flat_map(|it| &it.partitions).next().context("no answer")?;
+    remote::check(row.error_code)?;
+    Offset::from_wire(row.offset).context("no offset")
+}
+
+fn fetch(
+    broker: &mut Connection,
+    topic: &TopicName,
+    index: i32,
+    from: Offset,
+) -> Result<PartitionData> {
+    let wanted = FetchPartition::default()
+        .with_partition(index)
+        .with_fetch_offset(from.to_wire())
+        .with_partition_max_bytes(FETCH_BYTES);
+    let topic = FetchTopic::default().with_topic(topic.clone()).with_partitions(vec![wanted]);
+    let request = FetchRequest::default()
+        .with_replica_id(INSPECTOR)
+        .with_min_bytes(1)
+        .with_max_wait_ms(FETCH_WAIT_MS)
+        .with_topics(vec![topic]);
+    let answer = broker.call(&request, FETCH_VERSION)?;
+    let row =
+        answer.responses.into_iter().flat_map(|it| it.partitions).next().context("no answer")?;
+    remote::check(row.error_code)?;
+    Ok(row)
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{LeaderEpoch, Timestamp};
+    use hawser_protocol::batch::Builder;
+
+    use super::*;
+
+    fn on(broker: i32, value: &str) -> (BrokerId, Batch) {
+        let time = Timestamp::new(0);
+        let batch = Builder::new().record(time, None, Some(value.as_bytes())).finish();
+        (BrokerId(broker), batch.place(Offset::ZERO, LeaderEpoch::new(1), time))
+    }
+
+    #[test]
+    fn a_changed_record_is_a_difference_even_on_a_compacted_topic() {
+        for compacted in [false, true] {
+            assert_eq!(difference(&[on(1, "a"), on(2, "a")], 2, compacted).unwrap(), None);
+            assert!(difference(&[on(1, "a"), on(2, "b")], 2, compacted).unwrap().is_some());
+        }
+    }
+
+    #[test]
+    fn only_compaction_excuses_a_missing_batch() {
+        assert!(difference(&[on(1, "a")], 2, false).unwrap().is_some());
+        assert_eq!(difference(&[on(1, "a")], 2, true).unwrap(), None);
+    }
+}
