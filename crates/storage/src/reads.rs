@@ -62,11 +62,7 @@ fn read(
     let mut walk = Walk::new(shared, copy, range.start..range.end.max(range.start + 1));
     walk.max_bytes = max_bytes.into();
     walk.access = if priority == Priority::Bulk { Access::Direct } else { Access::Buffered };
-    let mut batches = Vec::new();
-    let walked = walk.run(|batch| {
-        batches.push(batch);
-        ControlFlow::Continue(())
-    })?;
+    let (batches, walked) = walk.collect()?;
     let start = batches.first().map_or(range.start, |first| first.header.base.min(range.start));
     Ok(match walked {
         Err(error) if walk.range.start == range.start => Err(error),

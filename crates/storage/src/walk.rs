@@ -56,6 +56,16 @@ impl<'a> Walk<'a> {
         }
     }
 
+    /// All that [`Self::run`] hands over, and how it ended.
+    pub fn collect(&mut self) -> io::Result<(Vec<Batch>, Result<(), ReadError>)> {
+        let mut batches = Vec::new();
+        let walked = self.run(|batch| {
+            batches.push(batch);
+            Flow::Continue(())
+        })?;
+        Ok((batches, walked))
+    }
+
     /// Afterwards, all before the start of `range` has been gone through, even on an error.
     pub fn run(
         &mut self,

@@ -14,7 +14,6 @@ mod output;
 mod sieve;
 
 use std::io;
-use std::ops::ControlFlow;
 
 use hawser_model::{CopyId, Offset};
 use hawser_protocol::batch::Batch;
@@ -125,11 +124,7 @@ impl Pass {
     fn read(&mut self, shared: &Shared) -> io::Result<Option<Vec<Batch>>> {
         let mut walk = Walk::new(shared, self.edition.life.copy, self.next..self.end);
         (walk.access, walk.max_bytes) = (Access::Direct, BYTES_PER_TURN);
-        let mut batches = Vec::new();
-        let walked = walk.run(|batch| {
-            batches.push(batch);
-            ControlFlow::Continue(())
-        })?;
+        let (batches, walked) = walk.collect()?;
         self.next = walk.range.start;
         Ok(walked.ok().map(|()| batches))
     }

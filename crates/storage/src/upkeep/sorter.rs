@@ -7,7 +7,7 @@
 //! never brings back what compaction dropped, or what was forgotten.
 
 use std::io;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
 use hawser_model::{CopyId, Offset};
@@ -134,11 +134,7 @@ impl Job {
         let Some(file) = self.open(shared)? else { return Ok(false) };
         let mut walk = Walk::new(shared, self.copy(), self.next..self.range.end);
         (walk.includes_trimmed, walk.max_bytes) = (true, BYTES_PER_TURN);
-        let mut batches = Vec::new();
-        let walked = walk.run(|batch| {
-            batches.push(batch);
-            ControlFlow::Continue(())
-        })?;
+        let (batches, walked) = walk.collect()?;
         let grown = encoder.append(&shared.folder, self.copy(), self.grown, &*file, &batches)?;
         file.release(self.grown.bytes..grown.bytes);
         (self.grown, self.next) = (grown, walk.range.start);
