@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! A lack of room is never a failure. The disk is full from when its reserve is touched, or a
-//! write is refused, until it has twice the reserve and has gone a whole tick without a refusal.
+//! write is refused, until it has twice the reserve, has gone a whole tick without a refusal, and
+//! has noted what it freed.
 
 use std::mem::take;
 
@@ -36,13 +37,15 @@ impl Room {
     }
 
     pub fn review(&mut self, shared: &Shared, space: Space, out: &mut Vec<Completion>) {
-        let (is_journal_starved, is_journal_blocked) = {
-            let status = &mut shared.inbox.lock().journal;
-            (take(&mut status.is_starved), status.is_blocked)
-        };
+        let mut inbox = shared.inbox.lock();
+        let is_journal_starved = take(&mut inbox.journal.is_starved);
+        let is_journal_blocked = inbox.journal.is_blocked;
+        // Until a release is noted, a crash may cost a copy its state, so it should not be made leader.
+        let is_recovering = self.is_full && !inbox.releases.is_empty();
+        drop(inbox);
         let was_refused = take(&mut self.was_refused) || is_journal_starved;
         let needed_bytes = shared.options.reserve_bytes * if self.is_full { 2 } else { 1 };
-        self.set_full(was_refused || space.free_bytes < needed_bytes, out);
+        self.set_full(was_refused || is_recovering || space.free_bytes < needed_bytes, out);
         self.is_starved = false;
         shared.inbox.lock().is_full = self.is_full;
         if is_journal_blocked {

@@ -133,7 +133,17 @@ fn a_power_cut_while_jammed_disks_are_making_room_needs_no_operator() {
         sim.kill(A, Blackout);
         start_all(&mut sim);
 
+        // With the journals used up, no end offset can be known. What was committed can be read.
+        sim.run_for(seconds(5));
+        let leader = sim.leader(scans).expect("no copy may lead");
+        assert!(!sim.fetch_at(leader, scans, 299).unwrap().is_empty());
+
+        for node in [A, B, C] {
+            let disk = sim.disk_holding(scans, node);
+            sim.drive(disk).files.set_capacity(None);
+        }
         let found = sim.consume(scans);
         assert!(history[290..].iter().all(|value| found.contains(value)));
+        sim.audit();
     }
 }
