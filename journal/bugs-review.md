@@ -65,7 +65,10 @@ segments before the saved state that replaces them can be written. A crash then 
 `DeleteRecords` reaches all three at once. We had thought the window a tick or two. With more writes stuck than the
 deletion made room for, every power cut from 0.4 s on (we tried to 1.2 s) left no leader. Not freeing such segments would leave
 the disks full for good, and punching holes in them needs more of the file system; both were only reasoned about.
-A leader now trims its own disk only after another holder has.
+A leader now trims its own disk only after another holder has. That passed its story, and was not enough: in 2 of 12
+other timings a disk that had freed its segments stopped calling itself full, was made leader, and so let the old leader
+trim too. A disk now stays full until it has noted what it freed, and 60 timings of 60 pass. The story had also asked for
+an end offset that jammed disks cannot give, and had passed by luck.
 Test: `a_power_cut_while_jammed_disks_are_making_room_needs_no_operator`.
 
 **A holder was let go on the word of a dead follower.** An idle follower says nothing, so one that had been cut off
