@@ -53,6 +53,23 @@ broker's thread from waking it. The fleet at 60,000/s; two runs on each cluster:
 We expected to pay for the CPU at p99. It got better instead, presumably because the one device has
 fewer flushes to do. With disks in memory and no such rest, p99 was 12 ms.
 
+## Before and after
+
+Commits 3f08b5d and 0c93033 in turn, three times each, with real disks and the same generator. The later
+one also has the disks' deferring, so this is not the threads' doing alone. The fleet ran twice each time.
+
+| | before: p50 | p99 | cores | after: p50 | p99 | cores |
+|---|---|---|---|---|---|---|
+| depot 100,000/s | 15 to 20 | 91 to 134 | 8.3 to 8.6 | 16 | 36 to 59 | 9.1 to 9.4 |
+| depot 200,000/s | 101 to 118 | 211 to 346 | 7.7 to 7.8 | 23 to 25 | 97 to 123 | 13.6 to 14.6 |
+| depot 290,000/s | 162 to 176 | 285 to 309 | 8.0 to 8.1 | 27 to 33 | 65 to 96 | 15.9 to 16.5 |
+| fleet 60,000/s | 10.4 to 11.2 | 18 to 52 | 5.6 to 6.0 | 11.6 to 12.3 | 16 to 47 | 5.5 to 6.1 |
+
+The depot meets 100 ms at 290,000 but not reliably at 200,000, so **no highest rate follows from this**.
+With disks in memory its p99 at 200,000 was 30 to 44, so the rest has to do with the disks. On the fleet,
+what resting journals saved does not show here. A profile on a busy machine found the journals writing
+through the page cache, as they do when they defer, at twice the CPU.
+
 ## Smaller things, not measured apart
 
 Followers no longer keep the producers of uncommitted batches, which was a second look into a table too
@@ -72,6 +89,13 @@ With disks in memory, in one sitting:
 The first row's depot run met a busy host. LTO gained nothing on the fleet, as code that waits for memory
 should not, and it would be paid for again by every test binary. Huge pages save about 7% of the CPU, but
 take an idle broker to its limit of 50 MB and a busy one past 150.
+
+## The generator
+
+It takes about 7 cores for the depot at 290,000/s and 6 for the fleet at 600,000/s. With 8 threads its p99
+lag on the depot passed 10 ms at 380,000/s, so it now has one for every three cores; its lag at 290,000/s
+is 6 to 7 ms. It has not been shown to keep up with a depot beyond 380,000/s. With `--eager-readers` it
+fetches as librdkafka does, with no session and no pause. That cost the fleet at 60,000/s 0.8 of a core.
 
 ## A wrong guess
 
