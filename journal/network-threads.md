@@ -103,3 +103,8 @@ The firehose made only 400 MB/s with disks in memory, and we blamed our copies. 
 broker's thread. 68% was the kernel clearing fresh pages (on a busy machine). We take it that files in
 memory had used up the pages that the VM's host had backed, and that it was slow to back new ones. With the VM's memory touched
 beforehand, and network threads, it made 1,690 MB/s.
+
+## Not measured
+
+A machine of two cores, and 150 brokers on one machine. A single stock producer was tried once, on a
+busy machine, and was no slower.
