@@ -80,9 +80,13 @@ fn lines_land_once_and_in_order_although_the_leader_dies() -> Result<()> {
 
     assert!(producer.wait()?.success());
     assert!(consumer.join().unwrap()? == numbers(0..2 * HALF));
-    wait_until("the end to be where the last line is", || {
-        ask(&cluster, "topic describe scans").is_ok_and(|it| it[0]["end"] == 2 * HALF)
+    // An answer may be slow in coming, but the first must be right.
+    let mut end = None;
+    wait_until("the end to be known", || {
+        end = ask(&cluster, "topic describe scans").ok().and_then(|it| it[0]["end"].as_u64());
+        end.is_some()
     })?;
+    assert_eq!(end, Some(2 * u64::from(HALF)));
     wait_until("the status to be degraded", || {
         command(&cluster, "status").output().is_ok_and(|it| it.status.code() == Some(2))
     })?;
