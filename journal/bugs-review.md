@@ -81,3 +81,21 @@ controllers came back empty on the other side, where most of the brokers were, n
 are needed because any disk *may* be old. An empty one is *known* to be, so it now waits for both other voters. That
 makes it matter when a controller has caught up, and `/ready` had said so as soon as its store was open.
 Test: `an_emptied_controller_waits_for_the_missing_one_though_most_brokers_saw_nothing`.
+
+## The limits, read by someone who had not written them
+
+All three were found by reading. The first two got tests that failed before the change; none was tried on a cluster.
+
+**Readers that were slow, but reading, were dropped.** Each Fetch takes a sixteenth of the free memory, so a dozen large
+ones take half, and then anyone under 4 MB/s lost its connection, only to fetch the same again. That is any few dozen
+consumers catching up over one link. A reader is now judged by whether it reads at all, until nothing is left to share.
+Test: `a_slow_reader_that_keeps_reading_outlasts_one_that_has_stopped`.
+
+**Requests that wait could shut out all others.** A long poll or a JoinGroup kept its share of the 32 MiB for requests
+until it was answered. Two Fetches of 16 MiB, which take no right at all, could stop every heartbeat and Metadata for a
+minute, and a group whose joins came to more than the pool would wait for members that could not get in. Joins and small
+polls now give their share back on reaching the broker, large polls are cut short, and a lone small request takes none.
+Tests: `requests_that_wait_for_others_do_not_use_up_the_memory_that_those_need`, `a_huge_long_poll_is_cut_short_and_ordinary_requests_pass_it`.
+
+**Fetch sessions had no bound in all.** Each connection could keep four, full of names that need not exist, and a name
+kept its whole request alive. They now share 256 MiB. Test: `sessions_share_a_bounded_memory_and_give_it_back`.

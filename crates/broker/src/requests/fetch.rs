@@ -14,6 +14,7 @@ use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef, fetch};
 use uuid::Uuid;
 
+use super::text;
 use crate::timers::Timer;
 use crate::{Broker, ConnectionId, RequestId};
 use look::Look;
@@ -49,7 +50,8 @@ struct Reader {
 }
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRequest) {
-    let key = match open_session(broker, id.connection, version, &request) {
+    let opened = open_session(broker, id.connection, version, &request);
+    let key = match opened.and_then(|key| update(&mut broker.fetches, key, version, &request)) {
         Ok(key) => key,
         Err(code) => {
             return broker.respond(id, fetch::Response { error: Some(code), ..Default::default() });
@@ -57,7 +59,6 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
     };
     let rights = broker.rights(id);
     let session = broker.fetches.session(key);
-    update(session, version, &request);
     let max_bytes = bytes(request.max_bytes).min(MOST_BYTES);
     session.open = Some(Open {
         id,
@@ -113,20 +114,36 @@ fn open_session(
     Ok(broker.fetches.open(connection, request.session_epoch == 0))
 }
 
-fn update(session: &mut Session, version: i16, request: &FetchRequest) {
+fn update(
+    fetches: &mut Fetches,
+    key: SessionKey,
+    version: i16,
+    request: &FetchRequest,
+) -> Result<SessionKey, ErrorCode> {
+    edit(fetches.session(key), version, request);
+    // A full request can be answered without a session. Any other must be made again in full.
+    if !fetches.grant_memory(key) && request.session_epoch > 0 {
+        fetches.close(key);
+        return Err(ErrorCode::FetchSessionIdNotFound);
+    }
+    Ok(key)
+}
+
+fn edit(session: &mut Session, version: i16, request: &FetchRequest) {
     let topic_ref = |name: &StrBytes, id: Uuid| match version {
         FIRST_VERSION_WITH_TOPIC_IDS.. => TopicRef::Id(id),
-        _ => TopicRef::Name(name.clone()),
+        // A copy, so that the session does not keep the whole request alive.
+        _ => TopicRef::Name(text(name.as_str())),
     };
     for topic in &request.forgotten_topics_data {
-        for &index in &topic.partitions {
-            session.forget(topic_ref(&topic.topic, topic.topic_id), index);
-        }
+        let named = topic_ref(&topic.topic, topic.topic_id);
+        topic.partitions.iter().for_each(|&index| session.forget(named.clone(), index));
     }
     for topic in &request.topics {
+        let named = topic_ref(&topic.topic, topic.topic_id);
         for partition in &topic.partitions {
             session.want(Wanted {
-                topic: topic_ref(&topic.topic, topic.topic_id),
+                topic: named.clone(),
                 index: partition.partition,
                 epoch: LeaderEpoch::from_wire(partition.current_leader_epoch),
                 offset: partition.fetch_offset,

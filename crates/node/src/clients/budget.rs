@@ -4,9 +4,10 @@
 //!
 //! There are three pools. Writes have [one](gate), and all other requests another, so that readers
 //! and groups never queue behind producers that are being held back. Both always drain, because the
-//! broker answers everything. The third is for large frames that are still arriving. It is charged
-//! for what was sent and not for what was claimed, and when it is empty one frame at a time may
-//! finish on an overdraft, so frames that each hold a part cannot wait for one another for ever.
+//! broker answers everything, and a request that waits for other clients is not charged for long.
+//! The third is for large frames that are still arriving. It is charged for what was sent and not
+//! for what was claimed, and when it is empty one frame at a time may finish on an overdraft, so
+//! frames that each hold a part cannot wait for one another for ever.
 
 mod gate;
 mod turns;
@@ -14,6 +15,7 @@ mod turns;
 use std::sync::Arc;
 
 use hawser_protocol::kafka::messages::ApiKey;
+use hawser_protocol::kafka::{Request, RequestBody};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use self::gate::{Gate, Pass};
@@ -22,6 +24,9 @@ use crate::config::ClientLimits;
 
 /// What even the smallest request costs, once decoded and waiting.
 const REQUEST_OVERHEAD_BYTES: u32 = 512;
+/// A larger Fetch stays charged while it waits for records, and so may wait only briefly.
+const LONG_POLL_BYTES: usize = 32 << 10;
+const SHORT_POLL_MS: i32 = 500;
 
 pub struct Budget {
     /// The size of each pool.
@@ -38,6 +43,7 @@ pub struct Budget {
 pub enum Charge {
     Write { _pass: Pass },
     Other { _permit: OwnedSemaphorePermit },
+    Nothing,
 }
 
 /// The memory of a frame that is arriving, returned when this is dropped.
@@ -107,6 +113,23 @@ impl Budget {
     /// Returns once some frame is waiting for the memory that others hold.
     pub async fn contended(&self) {
         self.waiting.subscribe().wait_for(|count| *count > 0).await.expect("we hold the sender");
+    }
+}
+
+impl Charge {
+    /// A group's members wait for one another, and a long poll for a writer. What they held
+    /// meanwhile could shut out the very requests that they wait for.
+    pub fn while_with_broker(self, request: &mut Request, frame_bytes: usize) -> Self {
+        match &mut request.body {
+            RequestBody::Fetch(fetch) if frame_bytes > LONG_POLL_BYTES => {
+                fetch.max_wait_ms = fetch.max_wait_ms.min(SHORT_POLL_MS);
+                self
+            }
+            RequestBody::Fetch(_) | RequestBody::JoinGroup(_) | RequestBody::SyncGroup(_) => {
+                Self::Nothing
+            }
+            _ => self,
+        }
     }
 }
 

@@ -14,8 +14,9 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use super::Clients;
+use super::budget::Charge;
 use super::frames::{End, Frames};
-use super::lane::Lane;
+use super::lane::Kind;
 use super::pipeline::Pipeline;
 use super::quotas::Meter;
 use crate::socket::Socket;
@@ -65,7 +66,7 @@ impl Connection<'_> {
         }
     }
 
-    async fn converse(
+    pub(super) async fn converse(
         &self,
         user: User,
         input: impl AsyncRead + Unpin,
@@ -118,7 +119,11 @@ impl Connection<'_> {
                 () = room => {}
                 error = frames.closed_for(LINGER) => return Err(error.into()),
             }
-            let (bytes, charge) = frames.charge(frame).await;
+            let kind = Kind::of(&frame, self.pipeline);
+            let (bytes, charge) = match kind {
+                Kind::Ordinary => (frame.bytes, Charge::Nothing),
+                Kind::Write | Kind::Bulky => frames.charge(frame).await,
+            };
             let frame_bytes = bytes.len();
             let mut request = decoder.decode(bytes, metrics).await?;
             if !newcomers.admit(self.client, &request, &mut usual_producer) {
@@ -128,9 +133,10 @@ impl Connection<'_> {
             if meter.is_on() {
                 meter.charge_request(&mut request, frame_bytes);
             }
-            if Lane::is_for(request.header.key, frame_bytes, self.pipeline) {
+            if kind == Kind::Bulky {
                 Box::pin(lane.enter(frame_bytes)).await;
             }
+            let charge = charge.while_with_broker(&mut request, frame_bytes);
             let serial = self.pipeline.ask(&request.header, charge);
             let id = RequestId { connection: self.id, serial };
             self.clients.events.send(Event::Request { id, request });
@@ -162,9 +168,15 @@ impl Connection<'_> {
         meter: &Meter<'_>,
     ) -> io::Result<()> {
         loop {
-            let (bytes, hangs_up) = self.gather(self.pipeline.next_answer().await, meter);
+            let (mut bytes, hangs_up) = self.gather(self.pipeline.next_answer().await, meter);
             self.clients.metrics.client_sent_bytes.inc_by(bytes.len() as u64);
-            output.write_all(&bytes).await?;
+            while !bytes.is_empty() {
+                match output.write_buf(&mut bytes).await? {
+                    0 => return Err(io::ErrorKind::WriteZero.into()),
+                    _ if bytes.is_empty() => {}
+                    _ => self.pipeline.note_piece_written(),
+                }
+            }
             output.flush().await?;
             if hangs_up {
                 return Ok(());

@@ -14,6 +14,7 @@ use std::time::Duration;
 use hawser_protocol::kafka::messages::ApiKey;
 use tokio::sync::Semaphore;
 
+use super::frames::Frame;
 use super::pipeline::Pipeline;
 
 /// A few milliseconds of work, at worst.
@@ -21,6 +22,15 @@ const BYTES_PER_STEP: usize = 256 << 10;
 /// Also the least that a request is counted as.
 const SMALL_BYTES: usize = 2 << 10;
 const REST_PER_WORK: u32 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Write,
+    /// Small, and its connection's only request. It waits neither for a turn nor for memory.
+    Ordinary,
+    /// Large, or one of several.
+    Bulky,
+}
 
 pub struct Lane {
     room: Arc<Semaphore>,
@@ -35,11 +45,17 @@ impl Default for Lane {
     }
 }
 
-impl Lane {
-    pub fn is_for(key: ApiKey, frame_bytes: usize, pipeline: &Pipeline) -> bool {
-        key != ApiKey::Produce && (frame_bytes > SMALL_BYTES || !pipeline.is_empty())
+impl Kind {
+    pub fn of(frame: &Frame, pipeline: &Pipeline) -> Self {
+        match frame.key() {
+            Some(ApiKey::Produce) => Self::Write,
+            _ if frame.bytes.len() <= SMALL_BYTES && pipeline.is_empty() => Self::Ordinary,
+            _ => Self::Bulky,
+        }
     }
+}
 
+impl Lane {
     /// Returns when the request's turn has come. It must then be sent at once.
     pub async fn enter(&self, frame_bytes: usize) {
         let cost = frame_bytes.clamp(SMALL_BYTES, BYTES_PER_STEP);

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Answers leave in the order of their requests. A request's memory is charged for exactly as long
+//! Answers leave in the order of their requests. A request's charge lasts for exactly as long
 //! as the broker has it, whether or not its connection is still open.
 
 use std::collections::VecDeque;
@@ -26,6 +26,7 @@ struct State {
     slots: VecDeque<Slot>,
     /// The large answers, by serial, until they have been written.
     large: Vec<(u64, Held)>,
+    pieces_written: u64,
     /// The connection's task, which both reads and writes. It changes when it changes threads.
     task: Option<Waker>,
     wants_room: bool,
@@ -98,9 +99,18 @@ impl Pipeline {
         .await
     }
 
-    /// Its serial and its size, once there is one.
-    pub async fn first_large_answer(&self) -> (u64, usize) {
-        self.when(|state| state.large.first().map(|(serial, held)| (*serial, held.bytes))).await
+    /// Its serial, once there is one.
+    pub async fn first_large_answer(&self) -> u64 {
+        self.when(|state| state.large.first().map(|(serial, _)| *serial)).await
+    }
+
+    /// The socket has taken some of an answer, and not all.
+    pub fn note_piece_written(&self) {
+        self.0.lock().pieces_written += 1;
+    }
+
+    pub fn pieces_written(&self) -> u64 {
+        self.0.lock().pieces_written
     }
 
     pub fn holds(&self, large_answer: u64) -> bool {
@@ -128,10 +138,10 @@ impl Pipeline {
         self.0.lock().slots.front().is_some_and(|slot| matches!(slot.stage, Stage::Asked { .. }))
     }
 
-    /// How many requests were ever asked, plus how many answers were taken.
+    /// How many requests were ever asked, plus how many answers and pieces of them were taken.
     pub fn progress(&self) -> u64 {
         let state = self.0.lock();
-        2 * state.first + state.slots.len() as u64
+        2 * state.first + state.slots.len() as u64 + state.pieces_written
     }
 
     fn when<T>(&self, mut ready: impl FnMut(&mut State) -> Option<T>) -> impl Future<Output = T> {

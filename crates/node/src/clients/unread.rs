@@ -4,7 +4,8 @@
 //!
 //! A Fetch gets at most a small share of what is free, so the more that some clients leave unread,
 //! the less each further one can take, and nobody ever waits. It always gets one batch. While over
-//! half is taken, a client that is slow to read a large answer loses its connection.
+//! half is taken, a client that stops reading a large answer loses its connection. One that is merely
+//! slow does so only when nothing is left to share.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -18,9 +19,8 @@ use super::pipeline::Pipeline;
 /// Smaller answers are not counted, or cut: the kernel buffers more than this anyway.
 const LARGE_BYTES: usize = 64 << 10;
 const SHARES: usize = 16;
-/// The time to read an answer: this, and so much more for each byte.
-const SLACK: Duration = Duration::from_secs(2);
-const SLOWEST_BYTE: Duration = Duration::from_nanos(250);
+/// The kernel takes a slow reader's answer in lumps, which may be seconds apart.
+const PATIENCE: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Unread {
@@ -30,7 +30,7 @@ pub struct Unread {
 
 /// One answer's memory, returned when this is dropped.
 pub struct Held {
-    pub bytes: usize,
+    bytes: usize,
     total: Arc<AtomicUsize>,
 }
 
@@ -62,9 +62,13 @@ impl Unread {
     /// Returns once this connection has been too slow with memory that others need.
     pub async fn hoarded_by(&self, pipeline: &Pipeline) {
         loop {
-            let (serial, bytes) = pipeline.first_large_answer().await;
-            let mut time_left = SLACK + SLOWEST_BYTE * bytes as u32;
+            let serial = pipeline.first_large_answer().await;
+            let (mut time_left, mut pieces) = (PATIENCE, pipeline.pieces_written());
             while pipeline.holds(serial) {
+                let before = std::mem::replace(&mut pieces, pipeline.pieces_written());
+                if pieces > before && self.share() > LARGE_BYTES {
+                    time_left = PATIENCE;
+                }
                 if time_left.is_zero() && self.free_bytes() < self.limit_bytes / 2 {
                     return;
                 }

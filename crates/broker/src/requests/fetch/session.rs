@@ -17,6 +17,9 @@ use crate::ConnectionId;
 /// A client needs one. Beyond this it is answered without a session, as the protocol allows.
 const SESSIONS_PER_CONNECTION: usize = 4;
 const PARTITIONS_PER_SESSION: usize = 100_000;
+/// For all lasting sessions: about a million partitions. Beyond it, readers do without one.
+const MEMORY_BYTES: usize = 256 << 20;
+const ENTRY_BYTES: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SessionKey {
@@ -33,6 +36,8 @@ pub struct Fetches {
     /// Sessions with an open request, for which there may be news.
     woken: Vec<SessionKey>,
     last_serial: u64,
+    /// The sum of the sessions' `granted_bytes`.
+    granted_bytes: usize,
 }
 
 #[derive(Default)]
@@ -46,6 +51,8 @@ pub struct Session {
     last_place: Place,
     due: VecDeque<Place>,
     is_woken: bool,
+    bytes: usize,
+    granted_bytes: usize,
 }
 
 #[derive(Clone)]
@@ -64,6 +71,12 @@ struct Entry {
     watched: Option<PartitionId>,
 }
 
+impl Wanted {
+    fn memory_bytes(&self) -> usize {
+        ENTRY_BYTES + if let TopicRef::Name(name) = &self.topic { name.len() } else { 0 }
+    }
+}
+
 impl Session {
     pub fn want(&mut self, wanted: Wanted) {
         self.last_place += 1;
@@ -76,6 +89,7 @@ impl Session {
         if let Some(entry) = self.entries.get_mut(&place) {
             entry.wanted = wanted;
         } else {
+            self.bytes += wanted.memory_bytes();
             self.entries.insert(place, Entry { wanted, told: None, is_due: false, watched: None });
         }
         self.make_due(place);
@@ -83,7 +97,7 @@ impl Session {
 
     pub fn forget(&mut self, topic: TopicRef, index: i32) {
         if let Some(place) = self.places.remove(&(topic, index)) {
-            self.entries.remove(&place);
+            self.bytes -= self.entries.remove(&place).map_or(0, |it| it.wanted.memory_bytes());
         }
     }
 
@@ -124,6 +138,7 @@ impl Fetches {
             watchers: Map::default(),
             woken: Vec::new(),
             last_serial: boot.get() >> 32,
+            granted_bytes: 0,
         }
     }
 
@@ -179,9 +194,26 @@ impl Fetches {
         Ok(key)
     }
 
+    /// False if a session that was to last has grown past the memory that is left. It then ends
+    /// with its request.
+    pub fn grant_memory(&mut self, key: SessionKey) -> bool {
+        let session = self.sessions.get_mut(&key).expect("a closed session is not used");
+        if session.id == 0 {
+            return true;
+        }
+        let total = self.granted_bytes - session.granted_bytes + session.bytes;
+        if total > MEMORY_BYTES {
+            session.id = 0;
+            return false;
+        }
+        (self.granted_bytes, session.granted_bytes) = (total, session.bytes);
+        true
+    }
+
     /// Returns the request that was still open on it.
     pub fn close(&mut self, key: SessionKey) -> Option<Open> {
         let session = self.sessions.remove(&key)?;
+        self.granted_bytes -= session.granted_bytes;
         for partition in session.entries.values().filter_map(|entry| entry.watched) {
             if let Some(watchers) = self.watchers.get_mut(&partition) {
                 watchers.retain(|&(watcher, _)| watcher != key);
@@ -224,5 +256,40 @@ impl Fetches {
                 return Some(key);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_protocol::kafka::StrBytes;
+
+    use super::*;
+
+    #[test]
+    fn sessions_share_a_bounded_memory_and_give_it_back() {
+        let mut fetches = Fetches::new(Nonce::new(1));
+        let topic = TopicRef::Name(StrBytes::from_string("x".repeat(30_000)));
+        let open_with_150_mb = |fetches: &mut Fetches, connection| {
+            let key = fetches.open(ConnectionId(connection), true);
+            for index in 0..5000 {
+                let wanted =
+                    Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
+                fetches.session(key).want(wanted);
+            }
+            (key, fetches.grant_memory(key))
+        };
+        let (first, lasts) = open_with_150_mb(&mut fetches, 1);
+        assert!(lasts && fetches.grant_memory(first));
+        let (second, lasts) = open_with_150_mb(&mut fetches, 2);
+        assert!(!lasts && fetches.get(second).id == 0);
+
+        (0..4000).for_each(|index| fetches.session(first).forget(topic.clone(), index));
+        assert!(fetches.grant_memory(first));
+        let (third, lasts) = open_with_150_mb(&mut fetches, 3);
+        assert!(lasts);
+        for key in [first, second, third] {
+            fetches.close(key);
+        }
+        assert_eq!(fetches.granted_bytes, 0);
     }
 }

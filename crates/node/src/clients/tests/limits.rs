@@ -2,12 +2,16 @@
 
 use std::num::NonZeroU64;
 
+use hawser_access::User;
 use hawser_model::metadata::{Entity, Measure, Quota, Quotas, Whom};
 use hawser_model::{LeaderEpoch, Offset, ProducerId};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::fetch::{self, Fetched, PartitionResult};
+use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
-use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest, TopicName};
+use hawser_protocol::kafka::messages::{
+    JoinGroupRequest, MetadataRequest, ProduceRequest, TopicName,
+};
 use hawser_protocol::kafka::{TopicRef, produce};
 
 use super::*;
@@ -192,4 +196,60 @@ async fn huge_requests_reach_the_broker_one_to_a_step_while_writes_and_small_one
     rig.answer(first);
     assert!(matches!(rig.request().await.1.body, RequestBody::Metadata(_)));
     rig.expect_no_request().await;
+}
+
+#[tokio::test]
+async fn a_slow_reader_that_keeps_reading_outlasts_one_that_has_stopped() {
+    let mut rig = Rig::new(|limits| limits.answer_memory_bytes = 64 * MIB as u32).await;
+    let mut readers = Vec::new();
+    for number in 0..2 {
+        // Unlike a socket, a pipe holds no more than it is told to.
+        let (mut reader, ours) = tokio::io::duplex(1 << 10);
+        let (id, clients) = (ConnectionId(number), Arc::clone(&rig.clients));
+        let pipeline = Arc::new(Pipeline::default());
+        clients.pipelines.write().insert(id, Arc::clone(&pipeline));
+        tokio::spawn(async move {
+            let (client, (input, output)) = ([127, 0, 0, 1].into(), tokio::io::split(ours));
+            let connection = Connection { id, client, pipeline: &pipeline, clients: &clients };
+            connection.converse(User::anonymous(), input, output).await;
+        });
+        reader.write_all(&fetch()).await.unwrap();
+        let (id, _) = rig.request().await;
+        rig.respond(id, records(MIB));
+        readers.push(reader);
+    }
+    let _of_others = rig.clients.unread.hold(&mut Response::Encoded(vec![0; 40 * MIB].into()));
+
+    let slow = &mut readers[0];
+    let mut left = slow.read_u32().await.unwrap() as usize;
+    while rig.metrics.client_connections_evicted.get() == 0 {
+        left -= slow.read_exact(&mut [0; 1 << 10]).await.unwrap();
+        tokio::time::sleep(A_WHILE / 4).await;
+    }
+    slow.read_exact(&mut vec![0; left]).await.expect("it was dropped too");
+}
+
+#[tokio::test]
+async fn requests_that_wait_for_others_do_not_use_up_the_memory_that_those_need() {
+    let mut rig = Rig::new(|limits| limits.request_memory_bytes = 16 << 10).await;
+    let protocol = JoinGroupRequestProtocol::default().with_metadata(vec![0; 10_000].into());
+    let join = frame(&JoinGroupRequest::default().with_protocols(vec![protocol]), 5, 0);
+    let poll = FetchRequest::default().with_rack_id("x".repeat(10_000).into());
+    for waits in [join, frame(&poll, 11, 0)] {
+        for _ in 0..5 {
+            rig.send_meanwhile(waits.clone());
+            rig.request().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_huge_long_poll_is_cut_short_and_ordinary_requests_pass_it() {
+    let mut rig = Rig::new(|limits| limits.request_memory_bytes = MIB as u32).await;
+    let poll = FetchRequest::default().with_max_wait_ms(60_000);
+    rig.send_meanwhile(frame(&poll.clone().with_rack_id("x".repeat(MIB).into()), 12, 0));
+    let RequestBody::Fetch(huge) = rig.request().await.1.body else { panic!() };
+    rig.send_meanwhile(frame(&poll, 12, 0));
+    let RequestBody::Fetch(ordinary) = rig.request().await.1.body else { panic!() };
+    assert_eq!((huge.max_wait_ms, ordinary.max_wait_ms), (500, 60_000));
 }
