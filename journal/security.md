@@ -65,6 +65,10 @@ The fleet's p99 in the three runs was 428, 57 and 50 ms open, and 436, 147 and 6
 worse every time: 161 to 297 ms against 32 to 82. We did not find out whether that is the broker, the generator or
 the machine.
 
+A second reader found no missing flush, unread plaintext or handshake on a serving thread, and ran the two at the same time
+again: a debug build, 10,000 events a second, a load of 115. The p99 of four stretches was 38, 84, 63 and 266 ms open, and
+37, 80, 96 and 215 ms secure. So at that rate it follows the machine. Higher rates still want a quiet one.
+
 **A wrong guess.** rustls reads its socket 4 KiB at a time, so we put a 64 KiB read-ahead under it. In turn it looked
 like a gain, 1.24, 1.14 and 1.32 cores against 1.40, 1.17 and 1.41. Side by side it was nothing: 0.96, 0.92 and 0.85
 against 0.96, 0.92 and 0.87. It was taken out.
