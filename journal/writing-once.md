@@ -41,7 +41,7 @@ fall. So Kafka's figure was not reached there.
 The fall came about when retention began, and these file systems discard blocks as they are freed. So we blamed the
 discards, and made new segments take over expired files (the commit "Write new segments over the files of expired ones").
 That did stop the discards, but not the fall; and without it a device discarded 4.5 GB/s while writing as fast as before.
-We do not know the cause. The host throttling a burst would fit.
+The cause turned out to be [the device's two speeds](deferring.md#the-device-has-two-speeds).
 
 Reuse gained 11 to 15% where operations were scarce, and nothing elsewhere. On the fleet load, in four pairs of runs,
 p99 with and without it was 67 and 77, 41 and 27, 122 and 92, and 81 and 80 ms. It also held room: both runs with it on
@@ -49,5 +49,5 @@ the faster uncapped VM, which had 24 GB free, met storage errors.
 
 ## Not tried
 
-Other thresholds; direct I/O for the lazy segment writes; other rates of write-back. The fleet load's small appends are
-still written twice.
+Other thresholds; direct I/O for the lazy segment writes; other rates of write-back. For small appends, see
+[deferring.md](deferring.md).

@@ -17,7 +17,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 pub use self::audit::{Audit, Finding};
-pub use self::pool::{FILES_WHEN_GROWN, Pool};
+pub use self::pool::Pool;
 pub use self::replay::{Ending, Replay};
 pub use self::round::{ROUND_HEADER_BYTES, RoundWriter};
 use crate::checksum::SEAL_BYTES;

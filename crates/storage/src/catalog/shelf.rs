@@ -9,7 +9,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::journal::{FILES_WHEN_GROWN, JournalFile};
+use crate::journal::JournalFile;
+
+/// Fewer would free expired room sooner, but each generation costs every busy copy a segment.
+const VOLUMES_PER_GENERATION: u64 = 8;
 
 /// One filling of a journal file. They are numbered in order, which recycled files are not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,7 +31,7 @@ pub struct Shelf {
 
 impl Volume {
     pub fn generation(self) -> Generation {
-        Generation(self.0 / FILES_WHEN_GROWN)
+        Generation(self.0 / VOLUMES_PER_GENERATION)
     }
 }
 

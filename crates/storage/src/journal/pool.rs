@@ -10,10 +10,10 @@ use super::{FILE_OVERHEAD_BYTES, JournalFile};
 use crate::Options;
 
 /// The journal at its largest has about this many files.
-pub const FILES_WHEN_GROWN: u64 = 16;
+const FILES_WHEN_GROWN: u64 = 16;
 /// While the disk defers, files come back a generation at a time. It keeps this many times more of
 /// them, since to remove one and make another costs the device about as much as filling it.
-const DEFERRING_FACTOR: u64 = 3;
+const DEFERRING_FACTOR: u64 = 2;
 /// It also gets through them quickly, so it has this many ready.
 const DEFERRING_SPARES: u64 = 4;
 

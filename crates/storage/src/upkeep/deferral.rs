@@ -14,8 +14,8 @@ use crate::Options;
 const QUIET_TICKS: u32 = 10;
 /// How long sorting must keep up, without strain, to show that the disk can write twice.
 const PROOF_TICKS: u32 = 60;
-/// This many generations' worth of waste is always borne, and beyond it up to half of all.
-const BORNE_GENERATIONS: u64 = 4;
+/// Waste is borne up to this many times the journal's size, and beyond that up to half of all.
+const BORNE_JOURNALS: u64 = 4;
 
 /// What happened in one tick, and how things stand after it.
 #[derive(Clone, Copy, Default)]
@@ -68,7 +68,7 @@ impl Deferral {
 
         // It begins only well within the bounds, so as not to dither at one.
         let margin = if self.stance == Stance::Deferring { 1 } else { 2 };
-        let borne_bytes = (BORNE_GENERATIONS * options.journal_bytes).max(load.kept_bytes / 2);
+        let borne_bytes = (BORNE_JOURNALS * options.journal_bytes).max(load.kept_bytes / 2);
         let may_defer = margin * load.kept_bytes < options.defer_bytes
             && load.free_bytes / margin >= options.defer_room_bytes;
         let is_cramped = load.free_bytes < options.defer_room_bytes && load.kept_bytes > 0;
