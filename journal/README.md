@@ -40,6 +40,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [The baseline](baseline.md)
 - [How the benchmark measures](benchmark.md)
 - [The controller with 1,000 brokers](controller-at-scale.md)
+- [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
 - [Pushing back on clients](pushing-back.md)
 - [How a broker's work is dealt to threads](threads.md)

@@ -44,3 +44,17 @@ What still grows faster than the work:
   whole cluster 1,000 snapshots. Clients may ask any broker about any topic, so we accept it.
 - Creating a partition costs 15 µs in the small cluster and 20 µs in the large, and a size report about
   twice as much. We suspect cache misses, and have not profiled it.
+
+## Five hundred real brokers
+
+The benchmark above leaves out sending, and asks for one topic at a time. On 50 VMs, 500 brokers were asked for
+50 topics of 1,333 partitions at once. The controllers held four elections in five seconds, and then fenced 41
+healthy brokers. Two of the 50 load generators never learned of those brokers, and failed.
+
+Each request takes some 30 ms, and a step took all that had arrived. Then each topic's 80 KB goes to 500 brokers,
+2 GB in all, through the link that the quorum's heartbeats use. We did not separate the two causes. Now requests
+for partitions wait in a queue (`intake.rs`). After 1,000 records the next waits until most brokers have applied
+them, or for 2 s. A fixed rate was the other option, only reasoned about: it would have to guess the network.
+
+One request is still served whole. One for 20,000 partitions, on 150 brokers, took 0.3 s and caused no election;
+one near the limit of 100,000 probably would.

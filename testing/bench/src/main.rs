@@ -73,6 +73,8 @@ enum Benchmark {
     ScalePart(scale::Part),
     /// Adds up what the shares saw.
     ScaleSum(scale::Sum),
+    /// Draws several such sums against the size of the cluster.
+    ScaleGrowth(scale::Growth),
 }
 
 fn main() -> Result<()> {
@@ -87,6 +89,7 @@ fn main() -> Result<()> {
         Benchmark::Scale(scale) => scale.run(&out),
         Benchmark::ScalePart(part) => part.run(),
         Benchmark::ScaleSum(sum) => sum.run(&out),
+        Benchmark::ScaleGrowth(growth) => growth.run(&out),
         Benchmark::Crowd(crowd) => crowd.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
         Benchmark::Overload(overload) => overload.run(&out),

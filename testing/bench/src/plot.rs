@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::measurement::ACK_P99_LIMIT_MS;
 
 const SIZE: (u32, u32) = (760, 420);
-const FONT: (&str, u32) = ("sans-serif", 15);
+pub const FONT: (&str, u32) = ("sans-serif", 15);
 const SHORTEST_MS: f64 = 1.0;
 /// Longer waits, and infinite ones, are drawn at the top edge.
 pub const LONGEST_MS: f64 = 10_000.0;
 /// From Okabe and Ito's palette, which the colour-blind can tell apart.
-const COLOURS: [RGBColor; 4] =
+pub const COLOURS: [RGBColor; 4] =
     [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(213, 94, 0), RGBColor(0, 158, 115)];
 
 #[derive(Debug, Args)]

@@ -2,6 +2,7 @@
 //! one trouble after another strikes. Sizes and rates are scaled down; counts are not.
 
 mod counters;
+mod growth;
 mod order;
 mod overseer;
 mod part;
@@ -23,6 +24,7 @@ use tempfile::TempDir;
 use crate::load::Load;
 use crate::table::{Table, number};
 use crate::usage::{Meter, proportional_mb};
+pub use growth::Growth;
 use order::Order;
 pub use part::Part;
 use runner::Runner;

@@ -31,7 +31,7 @@ pub struct Seen {
 }
 
 /// Waits are for the acknowledgement unless they say otherwise.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Figures {
     pub name: String,
     /// That finished, with every event checked.

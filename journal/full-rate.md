@@ -1,0 +1,49 @@
+# Getting to 1.5 GB/s on separate machines
+
+**The problem.** The first attempt overloaded 149 two-core VMs, and even six brokers missed a p99 of 100 ms.
+A broker among 148 seemed to cost several times as much for each event as one among 24.
+
+All figures are single runs, on VMs whose network is tunnelled in user space. [Scale](../docs/scale.md) has the results.
+
+## The generator's machine was the first limit
+
+Six brokers on four cores each, offered 60,000 events a second:
+
+| the load came from | p50 | p99, ms |
+|---|---|---|
+| one 8-core VM | 71 | 2,228 |
+| the same, with the brokers' disks in memory | 131 | 2,458 |
+| two 4-core VMs | 32 | 123 |
+| three 2-core VMs | 30 | 110 |
+
+Our first guess was a cap on the disks, since each wrote 100 MB/s whatever was offered. The second row ruled that
+out. The one VM had resent 3% of its TCP segments, and had two cores stolen by its host. So each generator now
+offers 20,000 events a second, and the full load takes 75 of them.
+
+## Readers multiplied
+
+Each generator read from every broker every 10 ms, so a broker's fetches grew with the cluster: 75 generators would
+have sent it 7,500 a second, where the fleet load sends 400. Readers now pause for longer as there are more of them.
+With that, and the same rate for each broker, an event costs about the same among 6, 24 and 150. The earlier
+comparison had also been between different rates, and a round costs nearly the same however little it carries.
+
+Quantiles used to be given as a range over the generators. They now hand over whole histograms, which are added up.
+
+## What did not help
+
+Among 24 brokers, a `process.round_interval` of 3 ms saved a tenth of the CPU, and left p99 where it was (103 against
+101 ms). Disks in memory gave 131 ms. The same setup gave 156 ms in one run and 101 ms ten minutes later, on a later
+commit, so differences of this size mean little here.
+
+## A retry storm that did not end
+
+At the full rate, every node was killed and started again. All partitions were in sync after about 15 s, and the load
+came to rest on every broker that we looked at but one. That one was still swamped two minutes later, when the
+generators gave up. It had read 4.3 GB, about 30 MB/s, and recognised 59,000 batches as duplicates. It held 2,900 connections
+for its 400 producers, most with unread bytes. Hawser itself used a sixth of a core, and only 7% of the
+requests had waited for admission.
+
+Our reading: the producers give up on a request after 1 s, reconnect, and send their backlog again. Together that
+fills the VM's link, so no answer arrives within a second, so they all do it again. The queue is in the network, where
+the broker cannot order it. **This is not fixed, and was not run again.** Accepting connections more slowly, or with a
+small receive window, while many are being abandoned, might cure it. Neither was tried.
