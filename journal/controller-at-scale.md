@@ -49,7 +49,7 @@ What still grows faster than the work:
 
 The benchmark above leaves out sending, and asks for one topic at a time. On 50 VMs, 500 brokers were asked for
 50 topics of 1,333 partitions at once. The controllers held four elections in five seconds, and then fenced 41
-healthy brokers. Two of the 50 load generators never learned of those brokers, and failed.
+healthy brokers. Two of the 50 load generators failed, probably for having started while those were away.
 
 Each request takes some 30 ms, and a step took all that had arrived. Then each topic's 80 KB goes to 500 brokers,
 2 GB in all, through the link that the quorum's heartbeats use. We did not separate the two causes. Now requests
@@ -58,3 +58,7 @@ them, or for 2 s. A fixed rate was the other option, only reasoned about: it wou
 
 One request is still served whole. One for 20,000 partitions, on 150 brokers, took 0.3 s and caused no election;
 one near the limit of 100,000 probably would.
+
+The next run held no election until we killed the active controller, together with a broker. Writes stalled for 1.6 s. Both standbys
+had seen the broker's process end, 90 ms before one of them took over, and had done nothing with that. So the broker was fenced only
+for its silence. A standby now remembers such an end for 2 s.

@@ -16,5 +16,37 @@ A restart took 1.7 s until all was in sync.
 **Expiry** went by the last batch's time, so a leader whose clock jumped two days would have forgotten every live
 producer. A reviewer pointed that out. It now goes by the time of the search before.
 
-**Not settled.** While the entries were being written, p99 was 4.2 s. [Scale](../docs/scale.md) has the run. The first
-version of that benchmark never finished, because its eight writers could not keep the pace that it set them.
+## The p99 of 4.2 s
+
+We had blamed either saving or the VM. But with that benchmark's tiny events, no copy ever came due for a save. It was
+the table: producers that write everywhere make all 400 tables grow in the same step, each copying megabytes. That was found
+by reading, and borne out by changing it. The benchmark now has events of 250 bytes, so that copies do save, and it keeps
+writing while a broker is killed and started again.
+
+The table is now made of pages, and indexed by linear hashing, so each new entry costs the same. Only reasoned about: a B-tree
+takes too much memory, and the shards of a sharded map would all fill at nearly the same moment.
+
+Single runs on 8-core VMs, at 100,000 batches a second. Only the first two rows ran at the same time.
+
+| | p99 while the tables grow, ms | bytes an entry | in sync after a restart |
+|---|---|---|---|
+| one vector and a hash index | 1,997 | 124 | 8.3 s; in another run, not within 60 s |
+| pages and linear hashing; jumps by changes | 192 | 130 | 3.1 s |
+| links apart from entries | 449, on a slower host | 121 | 8.4 s |
+| saves rationed across ticks | 276 | 120 | 4.3 s |
+| only 1,000 producers, beside the third row | 957 | | 3.7 s |
+
+The 130 bytes were the allocator rounding a page of 26,624 bytes up. The last row shows that three brokers on one VM are near
+its limit at this rate, crowd or no crowd. At 30,000 a second the two are alike: [scale](../docs/scale.md) has that run.
+
+**Saving, again.** 2 MiB a tick was too much. Steps of 25 to 60 ms came in runs, whenever the copies saved in full. The ration
+is now 512 KiB, and a large save is paid for over the following ticks. One save is still one step, of tens of milliseconds.
+
+## A broker that never caught up
+
+After a restart under load, each of the 400 copies must jump, and each was sent its whole table of 2 MB. In one run none was in sync
+a minute later. Our explanation, from the code: a copy that had jumped queued behind the others' tables, fell out of the leader's
+memory meanwhile, and had to jump again.
+
+Jumps now have a queue of their own, served last and rationed. And a follower that has a ledger is sent only the producers that
+have written since, unless one of those may have been forgotten meanwhile.

@@ -46,3 +46,8 @@ away, only failed disks are repaired.
 A move must leave its target no heavier than its source, so the balancer cannot cycle. It wakes when
 brokers differ by 35% of the mean (disks of one broker, 60%) and works until 10% (15%). It leaves alone
 what an operator placed, unless the disk is 85% full.
+
+## On real brokers
+
+Random placement doubled the messages between 150 brokers at the full rate, and their VMs could not carry that. We had expected it
+to cost CPU as well, and it did not. [Scale](../docs/scale.md#copysets-against-random-placement) has the figures.

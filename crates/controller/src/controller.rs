@@ -1,5 +1,6 @@
 //! One controller: events and the time go in, effects come out.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::{Address, Cluster};
@@ -18,6 +19,9 @@ use crate::{Settings, Stored, Write};
 /// How much later than it asked a step may come before the controller counts itself as paused.
 const LATENESS_TOLERATED: Duration = Duration::from_millis(100);
 
+/// A standby that takes over within this time of a broker's end still acts on it.
+const ENDS_REMEMBERED: Duration = Duration::from_secs(2);
+
 pub struct Controller {
     id: NodeId,
     settings: Settings,
@@ -27,6 +31,9 @@ pub struct Controller {
     /// Kept by a standby. With 200,000 partitions, building it takes longer than the others would
     /// wait for a new leader's first heartbeat.
     spare_draft: Option<Draft>,
+    /// The processes that a standby has seen end, and not start again. The active controller
+    /// may have gone with them.
+    ended: BTreeMap<NodeId, Instant>,
     rng: StdRng,
 }
 
@@ -102,7 +109,16 @@ impl Controller {
         let quorum = Quorum::new(id, voters, &settings, stored, rng.random(), now.instant);
         let clock =
             AwakeClock { asleep: Duration::ZERO, expected_by: now.instant, last_read: now.instant };
-        Self { id, settings, clock, quorum, active: None, spare_draft: None, rng }
+        Self {
+            id,
+            settings,
+            clock,
+            quorum,
+            active: None,
+            spare_draft: None,
+            ended: BTreeMap::new(),
+            rng,
+        }
     }
 
     /// Whether this is the controller that decides. After [`Event::Stop`], exit once it is not.
@@ -171,8 +187,9 @@ impl Controller {
             Event::Message { from, .. } => tracing::debug!(%from, "not meant for a controller"),
             Event::PeerDown(node) => {
                 self.quorum.peer_down(now, node);
-                if let Some(active) = &mut self.active {
-                    active.peer_down(now, node);
+                match &mut self.active {
+                    Some(active) => active.peer_down(now, node),
+                    None => drop(self.ended.insert(node, now)),
                 }
             }
             Event::Persisted => self.quorum.persisted(out),
@@ -181,6 +198,9 @@ impl Controller {
     }
 
     fn hear_broker(&mut self, now: Instant, from: NodeId, said: FromBroker, out: &mut Vec<Effect>) {
+        if matches!(said, FromBroker::Register(_)) {
+            self.ended.remove(&from);
+        }
         let testimony = match &said {
             FromBroker::Register(registration) => registration.testimony,
             FromBroker::Heartbeat(heartbeat) => heartbeat.testimony,
@@ -223,7 +243,13 @@ impl Controller {
             .unwrap_or_else(|| Draft::new(now, ledger, self.settings.comparison_wait));
         if self.quorum.leading_term().is_some() && ledger.applied == self.quorum.last() {
             let (settings, lineage) = (&self.settings, Lineage::new(self.rng.random()));
-            self.active = Some(Active::take_over(self.id, draft, ledger, settings, lineage, out));
+            let mut active = Active::take_over(self.id, draft, ledger, settings, lineage, out);
+            for (node, at) in std::mem::take(&mut self.ended) {
+                if now - at < ENDS_REMEMBERED {
+                    active.peer_down(now, node);
+                }
+            }
+            self.active = Some(active);
         } else {
             self.spare_draft = Some(draft);
         }

@@ -390,3 +390,15 @@ fn one_controller_becomes_three_by_a_restart_with_the_longer_list() {
 
     assert!(world.controller_ids().iter().all(|&id| has_topic(&world, id, "scans")));
 }
+
+#[test]
+fn a_broker_that_dies_with_the_active_controller_is_replaced_without_waiting_for_its_silence() {
+    let mut world = three_controllers(0);
+    let scans = world.create_partition(&[A, B, C]);
+    let active = world.active().unwrap();
+
+    world.kill(active);
+    world.kill(A);
+    let is_replaced = |world: &World| world.active().is_some() && world.leader(scans) != Some(A);
+    world.wait_for(millis(600), is_replaced).unwrap();
+}

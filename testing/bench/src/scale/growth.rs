@@ -12,8 +12,9 @@ use super::seen::Figures;
 use crate::plot::{COLOURS, FONT};
 
 const SIZE: (u32, u32) = (900, 620);
-/// Room above the highest point, and beyond the largest cluster.
+/// How far the axes reach beyond the largest cluster, and above the highest point.
 const MARGIN: f64 = 1.1;
+const LEGEND_ROOM: f64 = 1.5;
 
 #[derive(Debug, Args)]
 pub struct Growth {
@@ -94,7 +95,7 @@ impl Panel {
             .margin(15)
             .x_label_area_size(40)
             .y_label_area_size(50)
-            .build_cartesian_2d(0.0..right * MARGIN, 0.0..top * MARGIN)?;
+            .build_cartesian_2d(0.0..right * MARGIN, 0.0..top * LEGEND_ROOM)?;
         let whole = |value: &f64| format!("{value:.0}");
         let mut mesh = chart.configure_mesh();
         mesh.x_desc("brokers").label_style(FONT).x_labels(6).y_labels(6).max_light_lines(0);
@@ -105,7 +106,7 @@ impl Panel {
             drawn.label(label).legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
         }
         let mut legend = chart.configure_series_labels();
-        legend.position(SeriesLabelPosition::LowerRight).label_font(FONT);
-        Ok(legend.background_style(WHITE).draw()?)
+        legend.position(SeriesLabelPosition::UpperLeft).label_font(FONT);
+        Ok(legend.draw()?)
     }
 }
