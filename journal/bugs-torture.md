@@ -97,3 +97,31 @@ We built the real binary with bugs that the simulator plants, and two went uncau
   a quarter of the seeds now run so.
 - **A deposed coordinator that answers without checking** was hidden by our own load: a commit was
   always pending there, and answers wait behind it. Groups now commit in bursts and rest.
+
+## Once disks could defer
+
+No earlier run was heavy enough to make a disk defer. With settings that make any load enough, and faults stacked on
+one another, three things showed. None lost a record or gave a wrong answer.
+
+**Rot in deferred data was never found.** The scrub passed over segments of pointers, since sorting would soon check
+them. But sorting waits for calm, and the rot was still there after two minutes. Following every pointer would be a
+seek for each batch. So the scrub reads the pointers without following them, reads the journal files in order, and
+follows pointers only into a generation that has a flaw.
+Test: `the_scrub_finds_rot_in_the_journal_and_in_pointers_with_no_reader_to_help`.
+
+**Slow disks stalled one another for good** (`deferring` seed 7007, `sorting` 7008 and 7011: every operation on every
+disk takes 100 ms, and one broker or disk stops). A read was bounded in bytes, and over pointers that is one operation
+for each batch. It took so long that its disk counted as hung. That disk's copies fell out of sync, and their backfill
+hung the next disk in the same way. After two minutes, 31 and 54 of the 54 partitions refused writes. A read, or a turn of
+sorting, compaction or the scrub, now ends after 200 ms of following pointers. A fixed count was only reasoned
+about: one small enough for that disk would cripple reads from the page cache.
+Test: `where_each_pointer_costs_a_seek_no_piece_of_work_follows_many`.
+
+**The journal got one new file for each turn of all upkeep's jobs** (`sorting` 7205 and 7210, the same faults, with a
+journal of 2 MiB). Some partitions went over a minute without an acknowledgement. Growing the journal, and a checkpoint that writes
+wait for, now go out of turn. That cured 7205. In 7210 most partitions then had their answers every 10 to 20 s: such a disk is
+overloaded. One flush of all its copies is still one turn, of over 2 s, so it is now and then called stalled for a moment.
+
+The harness had two faults of its own. The partitions of transactions had only writers that give up within 10 s, so on those
+disks "takes a write" had become a test of speed; in these runs they now have a producer that retries, as the others do. And a power
+cut could bring back the file that had filled a disk, because its removal was not synced (seed 7006).
