@@ -119,7 +119,7 @@ Test: `where_each_pointer_costs_a_seek_no_piece_of_work_follows_many`.
 
 **The journal got one new file for each turn of all upkeep's jobs** (`sorting` 7205 and 7210, the same faults, with a
 journal of 2 MiB). Some partitions went over a minute without an acknowledgement. Growing the journal, and a checkpoint that writes
-wait for, now go out of turn. That cured 7205. In 7210 most partitions then had their answers every 10 to 20 s: such a disk is
+wait for, now go out of turn. 7205 then passed. In 7210 most partitions then had their answers every 10 to 20 s: such a disk is
 overloaded. One flush of all its copies is still one turn, of over 2 s, so it is now and then called stalled for a moment.
 
 The harness had two faults of its own. The partitions of transactions had only writers that give up within 10 s, so on those
