@@ -169,6 +169,29 @@ fn a_static_member_finds_its_partitions_waiting_after_a_restart() {
 }
 
 #[test]
+fn a_member_that_misses_several_answers_in_a_row_is_not_fenced() {
+    let mut stage = stage_with(1);
+    let mut members = [Member::new("a")];
+    stage.settle(&mut members);
+    let [mut member] = members;
+    let stale = member.clone();
+    for newcomer in ["b", "c", "d"] {
+        stage.call_in(&mut Member::new(newcomer)).unwrap();
+        stage.pass(10 * SECOND);
+        let mut unheard = member.clone();
+        stage.call_in(&mut unheard).unwrap();
+        assert!(unheard.epoch > member.epoch);
+        stage.fail_over();
+    }
+    assert_eq!(stage.call_in(&mut member), Ok(()));
+
+    stage.call_in(&mut Member::new("e")).unwrap();
+    stage.pass(10 * SECOND);
+    stage.call_in(&mut member).unwrap();
+    assert_eq!(stage.call_in(&mut stale.clone()), Err(FencedMemberEpoch));
+}
+
+#[test]
 fn a_commit_from_an_older_epoch_counts_only_for_partitions_held_ever_since() {
     let mut stage = stage_with(2);
     let mut members = [Member::new("a"), Member::new("b")];

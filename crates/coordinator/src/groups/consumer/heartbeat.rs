@@ -235,6 +235,7 @@ impl Consumer {
         let member = self.members.get_mut(id).expect("it was just identified");
         let moved =
             member.profile.reconcile(self.revision.epoch, beat.owned.as_ref(), &mut self.held);
+        member.profile.note_claim(beat.request.member_epoch);
         if moved {
             member.watch_revocation(scope);
         }

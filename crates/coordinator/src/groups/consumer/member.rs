@@ -44,7 +44,7 @@ pub struct Profile {
     /// A static member that is restarting. Its partitions wait for it until its session ends.
     pub away: bool,
     pub epoch: i32,
-    /// What it goes by if it missed the answer that raised its epoch.
+    /// What it goes by if it missed the answers that have raised its epoch since.
     previous_epoch: i32,
     pub target: BTreeSet<PartitionId>,
     /// What it may read, each with the epoch in which it was given.
@@ -148,7 +148,15 @@ impl Profile {
         let owns_no_more = owned.is_some_and(|owned| {
             owned.iter().all(|partition| self.has_held(*partition, self.epoch))
         });
-        !self.away && (epoch == self.epoch || epoch == self.previous_epoch && owns_no_more)
+        let missed_answers = (self.previous_epoch..self.epoch).contains(&epoch);
+        !self.away && (epoch == self.epoch || missed_answers && owns_no_more)
+    }
+
+    /// However many answers in a row it misses, it will call in with this epoch again.
+    pub fn note_claim(&mut self, epoch: i32) {
+        if (1..self.epoch).contains(&epoch) {
+            self.previous_epoch = epoch;
+        }
     }
 
     /// Takes one step toward its target, given what it says it owns, if it says.
