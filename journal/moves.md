@@ -69,6 +69,9 @@ Replaying three recorded traces of waits through a model of each, with no feedba
 
 The last was dropped: over a narrow link it raised the mean wait from 5 ms to 9, against 7.3.
 
+Chunks are now written with direct I/O, which spares a copy and the page cache. That it is faster was **not** shown: all
+three buffered runs beside it fell in spells when the machine or its device was slow before the move began.
+
 ## Overlap
 
 In these runs a chunk was read, sent, written and synced before the next was asked for, and a single move
