@@ -43,6 +43,8 @@ Letting the controller compare all disks was only reasoned about. It sees everyt
   says so. Looking into this, the simulator also showed that on a slow enough disk upkeep did nothing but its ticks.
 - **That peers are slow steadily.** They catch up in waves, and a disk was convicted in the lull. Their slowness is now
   remembered with a half-life of a second.
+- **That an average would do for what a broker reports.** It lagged as an overload began, and in 2 seeds of 120 a disk was
+  convicted meanwhile. It now rises at once, and 200 seeds pass.
 
 ## The price
 

@@ -36,7 +36,9 @@ impl Health {
 
     /// It has synced `bytes`, or done a piece of the upkeep that its writes are waiting for.
     pub fn finished(&mut self, bytes: usize, backlog: Duration, allowance: Duration, now: Instant) {
-        self.usual_round = (self.usual_round * 3 + self.silence(backlog, now)) / 4;
+        // It rises at once, so that peers hear of an overload as it begins.
+        let round = self.silence(backlog, now);
+        self.usual_round = round.max((self.usual_round * 3 + round) / 4);
         self.last_finish = now;
         let for_bytes = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S);
         self.debt = self.debt.saturating_sub(allowance + for_bytes);
