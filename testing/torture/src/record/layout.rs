@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use kafka_protocol::messages::DescribeLogDirsRequest;
+use kafka_protocol::messages::{DescribeLogDirsRequest, ListPartitionReassignmentsRequest};
 
 use crate::history::Partition;
 use crate::wire::{Connection, Survey};
@@ -26,12 +26,22 @@ impl Rest {
     /// Fails until they have.
     pub async fn look(&mut self, survey: &Survey) -> Result<()> {
         let before = self.0.take();
+        expect_no_reassignment(survey).await?;
         let layout = describe(survey).await?;
         let since = before.filter(|(old, _)| *old == layout).map_or_else(Instant::now, |it| it.1);
         self.0 = Some((layout, since));
         ensure!(since.elapsed() > REST, "they have moved lately");
         Ok(())
     }
+}
+
+/// One may wait for seconds with every copy in sync, and the balancer waits for it.
+async fn expect_no_reassignment(survey: &Survey) -> Result<()> {
+    let request = ListPartitionReassignmentsRequest::default().with_topics(None);
+    let response = Connection::to(survey.any_address()).call(0, request).await?;
+    ensure!(response.error_code == 0, "the moves cannot be listed");
+    ensure!(response.topics.is_empty(), "{:?} is still moving", response.topics[0].name);
+    Ok(())
 }
 
 async fn describe(survey: &Survey) -> Result<Layout> {
