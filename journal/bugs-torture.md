@@ -125,3 +125,18 @@ overloaded. One flush of all its copies is still one turn, of over 2 s, so it is
 The harness had two faults of its own. The partitions of transactions had only writers that give up within 10 s, so on those
 disks "takes a write" had become a test of speed; in these runs they now have a producer that retries, as the others do. And a power
 cut could bring back the file that had filled a disk, because its removal was not synced (seed 7006).
+
+## With 36 clusters at once, on a dozen VMs
+
+Of about 200 fresh seeds, four failed. None lost a record or gave a wrong answer.
+
+**A member was fenced for missing two answers in a row** (`sorting` seed 11003). Only the epoch before the present one was
+still accepted. Java's consumer then had an `OffsetFetch` refused, and threw. Now the epoch that a member last
+called in with stays good. Test: `a_member_that_misses_several_answers_in_a_row_is_not_fenced`.
+
+**The balancer moved a copy after the last reading** (11109), which the check took for a copy in the wrong place. A
+reassignment had waited 5 s with every copy in sync, and the balancer had waited for it. A trial now waits until none is listed.
+
+**The librdkafka worker aborted with a corrupt heap** (11209, 11503), each time as it destroyed a fenced producer that then had a
+second write refused. A loop that does only that killed 7 of 8 processes within 35 s, and none of 8 when it kept the
+producer a little longer. The worker now does.

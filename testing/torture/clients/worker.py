@@ -85,7 +85,7 @@ class Clerk:
     def __init__(self, name):
         self.id = name
         self.epochs, self.records = itertools.count(), itertools.count()
-        self.producer = self.writer = None
+        self.producer = self.predecessor = self.writer = None
         self.group = Consumer(READING | {"group.id": name, "enable.auto.commit": False})
         self.partitions = count_partitions(self.group, LEDGER)
 
@@ -152,6 +152,8 @@ class Clerk:
             pass  # The history shows whether anything got in all the same.
 
     def take_over(self):
+        # librdkafka corrupts its heap if a fenced producer is destroyed while answers still come.
+        self.predecessor = self.producer
         while not self.try_to_take_over():
             time.sleep(0.1)
         if self.writer:
