@@ -17,7 +17,7 @@ pub struct Options {
     pub journal_bytes: u64,
     /// How much is journaled before a checkpoint begins. This bounds recovery.
     pub checkpoint_bytes: u64,
-    /// A checkpoint also begins this long after the last, if anything has been journaled.
+    /// A checkpoint also begins at most this long after the last, if anything has been journaled.
     pub checkpoint_interval: Duration,
     /// A copy whose appends are usually this large writes them only once, straight to a segment.
     pub skip_journal_bytes: u64,

@@ -17,6 +17,7 @@ use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space};
 
 const OWNER_AND_GROUP_MAY_WRITE: u32 = 0o220;
 const SYNCS_AT_ONCE: usize = 16;
+const SLOW_SYNC: Duration = Duration::from_micros(500);
 
 pub struct RealFileSystem {
     folder: PathBuf,
@@ -89,14 +90,22 @@ impl FileSystem for RealFileSystem {
         fs::File::open(&self.folder)?.sync_all().map_err(sync_failure)
     }
 
-    /// Short-lived threads take the files in turn. If none can be started, this one does it all.
+    /// Once a sync has proved slow enough to pay for them, short-lived threads share the rest.
     fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
         let waiting = Mutex::new(files.iter());
         let next = || waiting.lock().next();
+        while let Some(file) = next() {
+            let began_at = Instant::now();
+            file.sync()?;
+            if began_at.elapsed() >= SLOW_SYNC {
+                break;
+            }
+        }
+        let left = waiting.lock().len();
         let sync_some = || std::iter::from_fn(next).try_for_each(|file| file.sync());
         thread::scope(|scope| {
             let spawn = |_| thread::Builder::new().spawn_scoped(scope, sync_some).ok();
-            let helpers = Vec::from_iter((1..files.len().min(SYNCS_AT_ONCE)).map_while(spawn));
+            let helpers = Vec::from_iter((1..left.min(SYNCS_AT_ONCE)).map_while(spawn));
             let outcomes = helpers.into_iter().map(|it| it.join().expect("a sync does not panic"));
             outcomes.fold(sync_some(), Result::and)
         })
