@@ -25,3 +25,9 @@ thread logged a peer's end just after it.
 The stories that cut networks or mount file systems say that they are skipped, and were then judged on their empty
 history: "no copy was read". Nobody had run the suite as an ordinary user. kcat and the browser also needed root to
 install; they are now unpacked under `target/`.
+
+## A stalled disk looked like rest
+
+A trial ended with gaps in copies on one disk. They were the targets of moves that the balancer had begun half a
+second before the cluster was stopped: the disk had counted as stalled for 5 s after its fault, the balancer had waited for
+it, and the trial had taken that for rest. A trial now waits until every disk is online before it looks for rest.

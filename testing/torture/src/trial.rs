@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use hawser_harness::Metrics;
 use hawser_harness::Sandbox;
 use tokio::sync::OwnedMutexGuard;
 
@@ -295,6 +296,7 @@ impl Trial {
         self.heal()?;
         std::mem::forget(self.sit_down());
         self.quorum()?;
+        self.every_disk_online()?;
         self.recorder.finish()?;
         self.expect_no_casualty()?;
         self.verify()?;
@@ -307,6 +309,18 @@ impl Trial {
             }
         }
         Ok(())
+    }
+
+    /// A disk counts as stalled for some seconds after it heals. Until then the balancer leaves it
+    /// alone, which would look like rest.
+    fn every_disk_online(&self) -> Result<()> {
+        self.wait("every disk to be online", || {
+            let is_online =
+                |metrics: Metrics| metrics.series("hawser_disk_online").all(|it| it.1 == 1.0);
+            let mut brokers = self.nemesis.cluster().brokers();
+            let ailing = brokers.find(|broker| !broker.metrics().is_ok_and(is_online));
+            ailing.map(|broker| format!("broker {} has one that is not", broker.id))
+        })
     }
 
     /// The cluster's own comparison of its copies must find no fault where ours finds none.
