@@ -128,7 +128,7 @@ cut could bring back the file that had filled a disk, because its removal was no
 
 ## With 36 clusters at once, on a dozen VMs
 
-Of about 200 fresh seeds, four failed. None lost a record or gave a wrong answer.
+Of 224 fresh seeds, four failed. None lost a record or gave a wrong answer.
 
 **A member was fenced for missing two answers in a row** (`sorting` seed 11003). Only the epoch before the present one was
 still accepted. Java's consumer then had an `OffsetFetch` refused, and threw. Now the epoch that a member last
