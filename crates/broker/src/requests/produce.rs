@@ -12,7 +12,7 @@ use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
-use hawser_replication::{Producer, Verdict};
+use hawser_replication::Verdict;
 
 use crate::commit_waits::InDoubt;
 use crate::coordinators::Writer;
@@ -194,7 +194,7 @@ fn decide(broker: &mut Broker, batch: &Submitted, reply: &Reply) -> Result<Decis
         }
         _ if !leading.leader.has_enough_in_sync() => return Err(ErrorCode::NotEnoughReplicas),
         _ if let Err(code) = broker.takes_records(copy) => return Err(code),
-        Verdict::OutOfOrder if may_have_overtaken(broker, &leading, batch) => {
+        Verdict::OutOfOrder if may_have_overtaken(broker, &leading) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         Verdict::OutOfOrder => Decision::Reject { copy, code: ErrorCode::OutOfOrderSequenceNumber },
@@ -210,14 +210,12 @@ fn decide(broker: &mut Broker, batch: &Submitted, reply: &Reply) -> Result<Decis
 }
 
 /// Whether the batches before this one may still be on their way back from an earlier leader.
-fn may_have_overtaken(broker: &Broker, leading: &Leading, batch: &Submitted) -> bool {
-    let Leading { copy, leader, log, .. } = *leading;
+/// They may even if others have arrived, since each comes back by itself.
+fn may_have_overtaken(broker: &Broker, leading: &Leading) -> bool {
+    let Leading { copy, leader, .. } = *leading;
     let assigned_at = broker.copies.get(copy).map(|held| held.leading_since);
-    let known = batch.contents.producer.and_then(|stamp| log.producer(stamp.id));
-    let latest_batch = known.and_then(Producer::latest_batch);
     leader.epoch() > LeaderEpoch::default()
         && assigned_at.is_some_and(|since| broker.clock.now() - since < CHANGEOVER)
-        && latest_batch.and_then(|base| log.epochs().at(base)) != Some(leader.epoch())
 }
 
 fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {

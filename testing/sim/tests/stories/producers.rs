@@ -53,6 +53,22 @@ fn a_second_batch_is_not_taken_in_place_of_the_first() {
 }
 
 #[test]
+fn a_batch_that_overtakes_another_on_the_way_to_a_new_leader_may_try_again() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let [first, second, third] = ["first", "second", "third"].map(|value| truck.pack(value));
+    sim.kill(A, Crash);
+    let leader = sim.run_until_led_by_another_than(scans, A);
+    sim.write(&first);
+
+    assert_eq!(sim.write_at(leader, &third), Err(ErrorCode::NotLeaderOrFollower));
+    assert_eq!([sim.write(&second), sim.write(&third)], [1, 2]);
+
+    sim.run_for(seconds(70));
+    let [_lost, late] = ["lost", "late"].map(|value| truck.pack(value));
+    assert_eq!(sim.write_at(leader, &late), Err(ErrorCode::OutOfOrderSequenceNumber));
+}
+
+#[test]
 fn producers_expire_by_the_brokers_clock_and_not_by_their_records() {
     let mut setup = Setup::default();
     setup.broker.producer_expiry = seconds(60);
