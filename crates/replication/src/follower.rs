@@ -96,7 +96,7 @@ impl Follower {
             durable: on_disk.end,
             start: on_disk.start,
             adopted: on_disk.adopted == Some(self.epoch) && on_disk.end >= epoch_start,
-            complete: log.is_complete(),
+            complete: log.is_complete_on_disk(),
             clean: log.marks().clean,
         };
         (self.reported.replace(progress) != Some(progress)).then_some(progress)

@@ -44,6 +44,8 @@ pub struct Log {
     start: Offset,
     /// The start that the disk has been given, which may lag.
     noted_start: Offset,
+    /// The last start that closed a gap. A crash opens that again, until the disk has noted it.
+    closing_start: Offset,
     committed: Offset,
     adopted: Option<LeaderEpoch>,
     tail: Tail,
@@ -88,6 +90,7 @@ impl Log {
             limits,
             start,
             noted_start: start,
+            closing_start: start,
             committed,
             adopted,
             durability: Durability::new(Extent { start, end: tail.end(), adopted }),
@@ -168,6 +171,10 @@ impl Log {
 
     pub fn epochs(&self) -> &Epochs {
         &self.epochs
+    }
+
+    pub(crate) fn is_complete_on_disk(&self) -> bool {
+        self.is_complete() && self.on_disk().start >= self.closing_start
     }
 
     pub fn gaps(&self) -> &[Range<Offset>] {
@@ -364,6 +371,9 @@ impl Log {
             return;
         }
         self.start = start;
+        if self.gaps().first().is_some_and(|gap| gap.start < start) {
+            self.closing_start = start;
+        }
         self.gaps.remove(Offset::ZERO..start);
     }
 

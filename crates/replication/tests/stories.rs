@@ -327,6 +327,26 @@ fn a_copy_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone()
 }
 
 #[test]
+fn a_copy_whose_gap_has_expired_is_complete_only_once_its_disk_knows() {
+    let mut trio = Trio::led_by_a();
+    trio.leave_c_behind([scan(0), scan(1)]);
+    trio.sync(&[C]);
+    trio.copies[A].log.trim(at(2));
+    trio.feed(C);
+    assert!(trio.log(C).is_complete());
+    let claims_complete = |trio: &mut Trio| {
+        let (follower, log) = trio.copies[C].as_follower().unwrap();
+        follower.news(log).is_some_and(|progress| progress.complete)
+    };
+    assert!(!claims_complete(&mut trio));
+
+    trio.copies[C].note_start();
+    trio.copies[C].log.take_changes(Ticket(1), &mut Vec::new());
+    trio.copies[C].log.synced(Ticket(1));
+    assert!(claims_complete(&mut trio));
+}
+
+#[test]
 fn a_copy_that_jumps_is_sent_only_the_producers_that_wrote_while_it_was_away() {
     let mut trio = Trio::led_by_a();
     (0..1000).for_each(|producer| trio.commit(batch(producer, 0, 0)));
