@@ -140,3 +140,7 @@ reassignment had waited 5 s with every copy in sync, and the balancer had waited
 **The librdkafka worker aborted with a corrupt heap** (11209, 11503), each time as it destroyed a fenced producer that then had a
 second write refused. A loop that does only that killed 7 of 8 processes within 35 s, and none of 8 when it kept the
 producer a little longer. The worker now does.
+
+**A Java consumer threw "Unexpected error from SyncGroup"** (seed 1, in the suite). Its coordinator changed between its join
+and its sync, and the new one said that it was loading, which Java accepts for a join but not for a sync. It is now told to
+join again. Test: `a_member_that_syncs_with_a_loading_coordinator_is_told_to_join_again`.

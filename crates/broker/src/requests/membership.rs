@@ -44,8 +44,19 @@ pub fn sync(broker: &mut Broker, id: RequestId, request: SyncGroupRequest) {
     broker.petition(
         &request.group_id,
         |groups: &mut Groups, context, ticket| groups.sync(context, ticket, &request),
-        move |broker, reply| broker.respond(id, response(reply, refusal)),
+        move |broker, reply| broker.respond(id, response(fit_for_sync(reply), refusal)),
     );
+}
+
+/// Java's consumer throws if a SyncGroup is told that the coordinator is loading. So it is told to
+/// join again, and waits there.
+fn fit_for_sync(reply: Reply) -> Reply {
+    match reply {
+        Reply::Refused(ErrorCode::CoordinatorLoadInProgress) => {
+            Reply::Refused(ErrorCode::RebalanceInProgress)
+        }
+        other => other,
+    }
 }
 
 fn may_belong(broker: &Broker, id: RequestId, group: &str) -> Result<(), ErrorCode> {
