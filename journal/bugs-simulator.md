@@ -80,3 +80,20 @@ For half an hour, a leader put off trimming its disk until a follower had, but t
 After a blackout it had records whose epochs it no longer knew, and took a follower that agreed with it for one in
 conflict. It would have forgotten their aborted transactions too. CI's 2,000 seeds missed it; the next 12,000 had it twice.
 Test: `a_leader_remembers_the_epochs_of_all_that_its_disk_still_has`.
+
+## In 240,000 seeds of one commit
+
+Nine failed, on `16ede6f`. One was a bug.
+
+**A copy called itself complete too soon** (seed 13133614). Retention closed the gap that it was backfilling, and it said so before its
+disk had the trim. It took over a partition of one copy, and crashed. The gap came back, nobody could fill it, and a move never ended.
+The records in it had expired. Test: `a_copy_whose_gap_has_expired_is_complete_only_once_its_disk_knows`.
+
+In the other eight the checks demanded more than is promised. They have been left as they are, so about one seed in 30,000 fails so.
+
+| seeds | what happened |
+|---|---|
+| 13137395, 13212028, 13434443 | A full disk lost power with a trim waiting, and its copy lost its state. That is a [stated limit](../docs/guarantees.md#limits) |
+| 13107097, 13127625 | One controller's disk died for good before another had received anything. An empty controller waits for both others, which is stated too |
+| 13311536 | The journal's last round rotted just after a recovery, and passed for [a torn tail](../docs/storage.md#recovery) |
+| 13038156, 13200668 | Rot struck a copy that was about to be deleted, and it reopened shorter. The check overlooks a report of damage for such a copy |

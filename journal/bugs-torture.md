@@ -144,3 +144,8 @@ producer a little longer. The worker now does.
 **A Java consumer threw "Unexpected error from SyncGroup"** (seed 1, in the suite). Its coordinator changed between its join
 and its sync, and the new one said that it was loading, which Java accepts for a join but not for a sync. It is now told to
 join again. Test: `a_member_that_syncs_with_a_loading_coordinator_is_told_to_join_again`.
+
+**librdkafka took a new epoch at a change of leader, again** (`crowded` seed 22803, in a later soak). This time its log showed why. Three
+batches came back from the old leader one by one, and it sent the new one the first and the third. A gap early in an epoch got a
+retriable answer only until the producer had written in that epoch. Now it does for all of the first ten seconds.
+Story: `a_batch_that_overtakes_another_on_the_way_to_a_new_leader_may_try_again`.
