@@ -97,3 +97,17 @@ In the other eight the checks demanded more than is promised. They have been lef
 | 13107097, 13127625 | One controller's disk died for good before another had received anything. An empty controller waits for both others, which is stated too |
 | 13311536 | The journal's last round rotted just after a recovery, and passed for [a torn tail](../docs/storage.md#recovery) |
 | 13038156, 13200668 | Rot struck a copy that was about to be deleted, and it reopened shorter. The check overlooks a report of damage for such a copy |
+
+## In 204,000 more
+
+Three failed, on `29144fb`. Seed 23420459 is the full disk again. The other two are bugs, and **are not mended**.
+
+**An old heartbeat can cost a sound copy its standing** (23220951). A controller that has just become active knows no serial numbers, so it
+took a heartbeat that had been on its way for 0.9 s. That announced an opening of a disk which had since failed and been opened again. Its
+position was behind the noted one, so the disk passed for one that had been put back. The only other holder had just been wiped, and
+the partition was left waiting for an unclean election, with every record still on that disk. A likely cure is to
+ignore such an announcement from a broker that has not yet heard of this controller's term.
+
+**A log's start can go back** (23432315). A partition of one copy moved to a copy that had been stopped while the start moved
+on, and that joined before it had caught up with it. The earliest offset went from 908 to 742. A joiner should need on disk
+any start that a client has been told.
