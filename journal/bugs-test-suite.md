@@ -31,3 +31,9 @@ install; they are now unpacked under `target/`.
 A trial ended with gaps in copies on one disk. They were the targets of moves that the balancer had begun half a
 second before the cluster was stopped: the disk had counted as stalled for 5 s after its fault, the balancer had waited for
 it, and the trial had taken that for rest. A trial now waits until every disk is online before it looks for rest.
+
+## A blackout that two controllers outlived
+
+A story cut the power to one controller and all brokers, and then wiped the other two controllers. In the 30 ms between, those
+two recorded a failed disk, and a broker heard of it. With the only two copies of that decision gone, the third controller
+rightly refused to lead. The story now wipes first.
