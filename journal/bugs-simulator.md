@@ -111,3 +111,9 @@ ignore such an announcement from a broker that has not yet heard of this control
 **A log's start can go back** (23432315). A partition of one copy moved to a copy that had been stopped while the start moved
 on, and that joined before it had caught up with it. The earliest offset went from 908 to 742. A joiner should need on disk
 any start that a client has been told.
+
+## Expired records came back after a move
+
+Seed 23432315, one in about 200,000. A partition with one copy was moved to a joiner whose disk had not yet noted the latest
+trim, and the earliest offset went from 908 back to 742. A copy now begins to join only once it has on disk the start that
+clients may have been told. That seed passes; there is no story for it yet.
