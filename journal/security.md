@@ -67,7 +67,15 @@ the machine.
 
 A second reader found no missing flush, unread plaintext or handshake on a serving thread, and ran the two at the same time
 again: a debug build, 10,000 events a second, a load of 115. The p99 of four stretches was 38, 84, 63 and 266 ms open, and
-37, 80, 96 and 215 ms secure. So at that rate it follows the machine. Higher rates still want a quiet one.
+37, 80, 96 and 215 ms secure. So at that rate it follows the machine.
+
+Later, on a quiet machine, the two took turns at 100,000 events a second for 8 s, twice (`29144fb`). The busy machine had
+suggested 5% for the fleet. It is about 24%, and p99 does not suffer:
+
+| | cores | p50, ms | p99, ms |
+|---|---|---|---|
+| open | 7.1, 6.7 | 12.6, 12.4 | 40, 35 |
+| secure | 8.9, 8.2 | 13.6, 13.4 | 28, 23 |
 
 **A wrong guess.** rustls reads its socket 4 KiB at a time, so we put a 64 KiB read-ahead under it. In turn it looked
 like a gain, 1.24, 1.14 and 1.32 cores against 1.40, 1.17 and 1.41. Side by side it was nothing: 0.96, 0.92 and 0.85
