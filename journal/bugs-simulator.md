@@ -100,7 +100,7 @@ In the other eight the checks demanded more than is promised. They have been lef
 
 ## In 204,000 more
 
-Three failed, on `29144fb`. Seed 23420459 is the full disk again. The other two are bugs, and **are not mended**.
+Three failed, on `29144fb`. Seed 23420459 is the full disk again. The other two are bugs, and **the first is not mended**.
 
 **An old heartbeat can cost a sound copy its standing** (23220951). A controller that has just become active knows no serial numbers, so it
 took a heartbeat that had been on its way for 0.9 s. That announced an opening of a disk which had since failed and been opened again. Its
@@ -109,11 +109,5 @@ the partition was left waiting for an unclean election, with every record still 
 ignore such an announcement from a broker that has not yet heard of this controller's term.
 
 **A log's start can go back** (23432315). A partition of one copy moved to a copy that had been stopped while the start moved
-on, and that joined before it had caught up with it. The earliest offset went from 908 to 742. A joiner should need on disk
-any start that a client has been told.
-
-## Expired records came back after a move
-
-Seed 23432315, one in about 200,000. A partition with one copy was moved to a joiner whose disk had not yet noted the latest
-trim, and the earliest offset went from 908 back to 742. A copy now begins to join only once it has on disk the start that
-clients may have been told. That seed passes; there is no story for it yet.
+on, and that joined before it had caught up with it. The earliest offset went from 908 to 742. A joiner now needs on disk
+any start that a client may have been told (`d9ad399`). That seed passes; there is no story for it yet.
