@@ -111,3 +111,6 @@ ignore such an announcement from a broker that has not yet heard of this control
 **A log's start can go back** (23432315). A partition of one copy moved to a copy that had been stopped while the start moved
 on, and that joined before it had caught up with it. The earliest offset went from 908 to 742. A joiner now needs on disk
 any start that a client may have been told (`d9ad399`). That seed passes; there is no story for it yet.
+
+With that mended, three of 200,500 fresh seeds failed, each in a way listed above: 32400583 (a full disk), 32200808 (rot in the last
+round just after a recovery) and 31407027 (rot in a copy about to be deleted).
