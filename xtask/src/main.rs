@@ -15,7 +15,7 @@ use clap::Parser;
 enum Chore {
     /// Everything that must pass before a merge. Installs what it needs.
     Test,
-    /// The lints, and the tests that need no cluster and nothing installed.
+    /// The lints, and the packages whose tests need no cluster and nothing installed.
     Quick,
     /// Formatting, clippy, and the repository's own conventions.
     Lint,
@@ -24,7 +24,7 @@ enum Chore {
 }
 
 /// The packages whose tests start real clusters.
-const CLUSTER_PACKAGES: &[&str] = &["hawser", "hawser-clients"];
+const CLUSTER_PACKAGES: &[&str] = &["hawser", "hawser-bench", "hawser-clients", "hawser-torture"];
 const SIMULATOR_SEEDS: &str = "2000";
 
 fn main() -> Result<()> {
