@@ -100,13 +100,18 @@ In the other eight the checks demanded more than is promised. They have been lef
 
 ## In 204,000 more
 
-Three failed, on `29144fb`. Seed 23420459 is the full disk again. The other two are bugs, and **the first is not mended**.
+Three failed, on `29144fb`. Seed 23420459 is the full disk again. The other two are bugs.
 
 **An old heartbeat can cost a sound copy its standing** (23220951). A controller that has just become active knows no serial numbers, so it
 took a heartbeat that had been on its way for 0.9 s. That announced an opening of a disk which had since failed and been opened again. Its
 position was behind the noted one, so the disk passed for one that had been put back. The only other holder had just been wiped, and
-the partition was left waiting for an unclean election, with every record still on that disk. A likely cure is to
-ignore such an announcement from a broker that has not yet heard of this controller's term.
+the partition was left waiting for an unclean election, with every record still on that disk. A late candidacy could do worse:
+it was credited to the disk's present opening, so a copy that had been put back meanwhile won a comparison with its former length.
+
+A controller now acts only on heartbeats that show the metadata of its own term, which were sent after all that its predecessors
+acted on. Earlier ones count as signs of life. A broker repeats everything as soon as it sees a new term, so this costs one round trip.
+Keeping each broker's last serial number in the log was only reasoned about: candidacies write nothing there to carry it.
+Tests: `a_new_controller_does_not_take_a_late_heartbeat_for_a_disk_that_was_put_back` and the one after it.
 
 **A log's start can go back** (23432315). A partition of one copy moved to a copy that had been stopped while the start moved
 on, and that joined before it had caught up with it. The earliest offset went from 908 to 742. A joiner now needs on disk

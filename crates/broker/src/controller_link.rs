@@ -38,6 +38,8 @@ pub struct ControllerLink {
     replaces: Option<Incarnation>,
     incarnation: Option<Incarnation>,
     serial: u64,
+    /// The controllers' term, as the last periodic heartbeat knew it.
+    term: u64,
     periodic: Every,
     has_news: bool,
     new_proposals: Vec<Proposal>,
@@ -142,7 +144,10 @@ impl Broker {
             Some(_) => self.config.settings.heartbeat_interval,
             None => TICK,
         };
-        let is_periodic = self.controller.periodic.is_due(period, self.clock.now());
+        // A new controller acts on nothing that was said before the metadata showed its term.
+        let term = self.cluster.position.term;
+        let is_new_term = std::mem::replace(&mut self.controller.term, term) != term;
+        let is_periodic = self.controller.periodic.is_due(period, self.clock.now()) || is_new_term;
         let has_news = std::mem::take(&mut self.controller.has_news);
         if !(is_periodic || has_news) || self.phase == Phase::Stopped {
             return;

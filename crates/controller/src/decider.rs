@@ -29,7 +29,7 @@ mod unclean;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::metadata::Record;
+use hawser_model::metadata::{Position, Record};
 use hawser_model::{CopyId, Instant, Lineage, Map, NodeId, Now, TopicSettings};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Place, Rejection, Reply, Request};
@@ -62,6 +62,8 @@ pub struct Decider {
     settings: Settings,
     topic_defaults: TopicSettings,
     draft: Draft,
+    /// The metadata that holds all the decisions of earlier controllers.
+    took_over_at: Position,
     contacts: Map<NodeId, Contact>,
     /// Disk positions that have been reported and not yet noted.
     positions: BTreeMap<Place, u64>,
@@ -92,6 +94,7 @@ impl Decider {
         let mut decider = Self {
             topic_defaults: settings.default_topic_settings().expect("the settings were checked"),
             draft,
+            took_over_at: ledger.cluster.position,
             contacts: ledger.cluster.brokers().map(|broker| contact(broker.id)).collect(),
             positions: BTreeMap::new(),
             progress: BTreeMap::new(),

@@ -1,4 +1,9 @@
 //! Brokers register, fall silent, come back and stop.
+//!
+//! # Invariant
+//!
+//! No heartbeat is acted on after a later one. Serial numbers order those that one controller hears.
+//! It cannot know what its predecessors heard, so it acts only on those sent since it took over.
 
 use std::time::Duration;
 
@@ -77,6 +82,10 @@ impl Decider {
             return;
         }
         self.contact(id).hear(now, heartbeat.unanswered_for);
+        heartbeat.copies.iter().for_each(|report| self.take_figures(report));
+        if heartbeat.applied < self.took_over_at {
+            return;
+        }
         self.follow_disks(id, heartbeat);
         if state != BrokerState::Fenced || self.contact(id).has_served_probation() {
             self.set_state(
@@ -86,7 +95,6 @@ impl Decider {
         }
         heartbeat.proposals.iter().for_each(|proposal| self.consider_proposal(id, proposal));
         heartbeat.candidates.iter().for_each(|candidate| self.consider_candidate(id, candidate));
-        heartbeat.copies.iter().for_each(|report| self.take_figures(report));
     }
 
     pub fn peer_down(&mut self, now: Instant, id: NodeId) {

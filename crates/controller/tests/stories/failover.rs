@@ -1,6 +1,6 @@
 //! Brokers and disks die, ail and return.
 
-use hawser_controller::Event;
+use hawser_controller::{Event, Settings};
 use hawser_model::Nonce;
 use hawser_model::metadata::Standing::{Behind, Doubtful, Eligible, InSync};
 use hawser_model::metadata::{Address, BrokerState, DiskState, Record};
@@ -210,6 +210,55 @@ fn a_disk_behind_its_noted_position_is_not_trusted_even_if_it_was_closed_cleanly
     world.run_for(seconds(2));
 
     assert_eq!((world.leader(scans), world.standings(scans)), (None, vec![Behind]));
+}
+
+/// Replaces the active controller. The first that its successor hears of [`A`] is `straggler`.
+fn deliver_to_the_next_controller(world: &mut World, straggler: FromBroker) {
+    let term = world.cluster().position.term;
+    world.paused.insert(A);
+    world.kill(world.active().unwrap());
+    world.wait_for(seconds(5), |world| world.cluster().position.term > term).unwrap();
+    let message = Message::ToController(straggler);
+    world.tell(world.active().unwrap(), Event::Message { from: A, message });
+    world.run_for(millis(100));
+}
+
+#[test]
+fn a_new_controller_does_not_take_a_late_heartbeat_for_a_disk_that_was_put_back() {
+    let mut world = World::new(0, 3, 1, Settings::default());
+    let scans = world.create_partition(&[A]);
+    world.disk(A, scans).opening = Nonce::new(1);
+    let (_, first_opening) = world.next_words(A);
+    let disk = world.disk(A, scans);
+    (disk.opening, disk.position) = (Nonce::new(2), 100);
+    world.run_for(seconds(1));
+
+    deliver_to_the_next_controller(&mut world, first_opening);
+    world.paused.clear();
+    world.run_for(seconds(2));
+
+    assert_eq!(world.leader(scans), Some(A));
+}
+
+#[test]
+fn a_new_controller_does_not_elect_a_copy_for_what_it_held_before_its_disk_was_put_back() {
+    let mut world = World::new(0, 3, 2, Settings::default());
+    let scans = world.create_partition(&[A, B]);
+    (world.broker(A).log_end, world.broker(B).log_end) = (9, 7);
+    [A, B].into_iter().for_each(|id| world.kill(id));
+    world.start(A);
+    world.run_for(seconds(1));
+    let (_, candidacy) = world.next_words(A);
+    (world.disk(A, scans).opening, world.broker(A).log_end) = (Nonce::new(1), 5);
+    world.run_for(seconds(1));
+
+    deliver_to_the_next_controller(&mut world, candidacy);
+    world.start(B);
+    world.run_for(millis(500));
+    world.paused.clear();
+    world.run_for(seconds(2));
+
+    assert_eq!(world.leader(scans), Some(B));
 }
 
 #[test]

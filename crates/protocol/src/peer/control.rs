@@ -78,6 +78,7 @@ pub struct Heartbeat {
     pub incarnation: Incarnation,
     /// Rises within an incarnation, so that a straggler can be ignored.
     pub serial: u64,
+    /// Also shows a new controller whether this was sent since it took over.
     pub applied: Position,
     /// How long ago it last got [`FromController::Alive`]. A broker that cannot hear is fenced.
     pub unanswered_for: Duration,

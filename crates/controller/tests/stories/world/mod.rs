@@ -12,7 +12,7 @@ use hawser_model::metadata::{Change, Member};
 use hawser_model::{Instant, NodeId, Nonce, Now, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::Reply;
-use hawser_protocol::peer::control::{AskId, FromController};
+use hawser_protocol::peer::control::{AskId, FromBroker, FromController};
 use hawser_storage::Owner;
 use hawser_storage::fs::MemoryFileSystem;
 use rand::Rng;
@@ -199,13 +199,19 @@ impl World {
         self.schedule(at, id, Happening::Write { boot, write });
     }
 
-    fn speak(&mut self, id: NodeId) {
+    /// Has a broker say what it would say now, and leaves it to the caller to deliver that.
+    pub fn next_words(&mut self, id: NodeId) -> (Option<NodeId>, FromBroker) {
         let can_catch_up = |member: &Member| {
             self.brokers.get(&member.node).is_some_and(|it| it.run.is_some() && !it.lagging)
         };
         let data = Data { can_catch_up: &can_catch_up, sizes: &self.sizes };
-        let (to, message) = self.brokers[&id].speak(self.now, &data);
+        let words = self.brokers[&id].speak(self.now, &data);
         self.brokers.entry(id).and_modify(|broker| broker.has_spoken(self.now));
+        words
+    }
+
+    fn speak(&mut self, id: NodeId) {
+        let (to, message) = self.next_words(id);
         for controller in to.map_or(self.controller_ids(), |active| vec![active]) {
             self.send(id, controller, Message::ToController(message.clone()));
         }
