@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use hawser_stock::cargo;
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -70,18 +71,6 @@ fn all_tests() -> Result<()> {
     run(Command::new(binaries.join("hawser-sim")).args(["run", "--seeds", SIMULATOR_SEEDS]))?;
     let mut tests = cargo("test --release --workspace --no-fail-fast");
     run(tests.env("HAWSER_BIN", binaries.join("hawser")))
-}
-
-fn cargo(arguments: &str) -> Command {
-    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    // Build scripts watch these, so passing on our own would rebuild their crates each time.
-    for (variable, _) in env::vars() {
-        if variable.starts_with("CARGO_PKG_") || variable.starts_with("CARGO_MANIFEST_") {
-            cargo.env_remove(variable);
-        }
-    }
-    cargo.args(arguments.split(' '));
-    cargo
 }
 
 fn run(command: &mut Command) -> Result<()> {

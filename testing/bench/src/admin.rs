@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hawser_harness::PATIENCE;
+use hawser_harness::{PATIENCE, retry_for};
 use kafka_protocol::messages::alter_partition_reassignments_request::{
     ReassignablePartition, ReassignableTopic,
 };
@@ -24,7 +24,6 @@ pub const COPIES: i16 = 3;
 /// Short, since the broker that we happen to ask may be paused.
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Admin {
     bootstrap: Vec<SocketAddr>,
@@ -180,14 +179,8 @@ impl Admin {
 }
 
 /// Tries until it works, or gives the last error.
-pub fn persist<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let start = Instant::now();
-    loop {
-        match attempt() {
-            Err(_) if start.elapsed() < PATIENCE => std::thread::sleep(RETRY_PAUSE),
-            result => return result,
-        }
-    }
+pub fn persist<T>(attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    retry_for(PATIENCE, attempt)
 }
 
 fn resolve(address: &str) -> Result<SocketAddr> {

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::BytesMut;
-use hawser_harness::{Builder, Cluster, PATIENCE};
+use hawser_harness::{Authority, Builder, Cluster, PATIENCE};
 use hawser_model::metadata::{Acl, Matching, Operation, Permission, ResourceKind};
 use kafka_protocol::messages::CreateAclsRequest;
 use kafka_protocol::messages::create_acls_request::AclCreation;
 use parking_lot::RwLock;
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
 
 use crate::wire::{self, Connection};
@@ -21,21 +22,20 @@ use crate::wire::{self, Connection};
 /// Who this process is to the cluster that is being measured. There is one at a time.
 static IDENTITY: RwLock<Option<Arc<ClientConfig>>> = RwLock::new(None);
 
-type Authority = CertifiedIssuer<'static, KeyPair>;
-
 /// From here on every new connection uses TLS, until [`forget`].
 pub fn start(shape: Builder, dir: &Path) -> Result<Cluster> {
-    let (nodes, clients) = (authority("nodes")?, authority("clients")?);
-    let (certificate, key) = issue(&nodes, "node")?;
+    let (nodes, clients) = (Authority::new()?, Authority::new()?);
+    let identity = nodes.issue("node")?;
     let files = [
-        ("tls.certificate", certificate.pem()),
-        ("tls.key", key.serialize_pem()),
-        ("tls.peer_ca", nodes.pem()),
-        ("tls.client_ca", clients.pem()),
+        ("tls.certificate", identity.clone()),
+        ("tls.key", identity),
+        ("tls.peer_ca", nodes.root()),
+        ("tls.client_ca", clients.root()),
     ];
-    let mut shape = shape.set("security.super_users", "CN=operator");
-    for (setting, pem) in files {
-        fs::write(dir.join(setting), pem)?;
+    let mut shape = shape.set("security.super_users", r#"["CN=operator,O=Depot"]"#);
+    for (setting, file) in files {
+        // The nodes go on reading these once the authorities have gone.
+        fs::copy(file, dir.join(setting))?;
         shape = shape.set(setting, dir.join(setting).display());
     }
     let cluster = shape.start()?;
@@ -49,30 +49,14 @@ pub fn forget() {
     *IDENTITY.write() = None;
 }
 
-fn parameters(name: &str) -> Result<CertificateParams> {
-    let mut parameters = CertificateParams::new(["127.0.0.1".to_owned()])?;
-    parameters.distinguished_name.push(DnType::CommonName, name);
-    Ok(parameters)
-}
-
-fn authority(name: &str) -> Result<Authority> {
-    let mut parameters = parameters(name)?;
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    Ok(CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?)
-}
-
-fn issue(authority: &Authority, name: &str) -> Result<(rcgen::Certificate, KeyPair)> {
-    let key = KeyPair::generate()?;
-    Ok((parameters(name)?.signed_by(&key, authority)?, key))
-}
-
 fn assume(name: &str, issuer: &Authority, trusted: &Authority) -> Result<()> {
-    let ((certificate, key), mut roots) = (issue(issuer, name)?, RootCertStore::empty());
-    roots.add(trusted.der().clone())?;
+    let (identity, mut roots) = (issuer.issue(name)?, RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_file(trusted.root())?)?;
     let config = ClientConfig::builder_with_provider(hawser_node::crypto_provider())
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots);
-    let config = config.with_client_auth_cert(vec![certificate.der().clone()], key.into())?;
+    let chain = vec![CertificateDer::from_pem_file(&identity)?];
+    let config = config.with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(&identity)?)?;
     *IDENTITY.write() = Some(config.into());
     Ok(())
 }
@@ -81,7 +65,7 @@ fn grant_to_fleet(cluster: &Cluster) -> Result<()> {
     let acls = [(ResourceKind::Topic, Acl::WILDCARD), (ResourceKind::Cluster, Acl::CLUSTER)];
     let acls = acls.map(|(kind, name)| {
         AclCreation::default()
-            .with_principal("User:CN=fleet".into())
+            .with_principal("User:CN=fleet,O=Depot".into())
             .with_host("*".into())
             .with_permission_type(Permission::Allow as i8)
             .with_operation(Operation::All as i8)

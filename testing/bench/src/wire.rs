@@ -27,7 +27,7 @@ macro_rules! spoken {
 
 spoken!(
     ProduceRequest 10, FetchRequest 12, ListOffsetsRequest 7, MetadataRequest 12,
-    CreateTopicsRequest 7, CreateAclsRequest 3, InitProducerIdRequest 4, DescribeLogDirsRequest 4,
+    CreateTopicsRequest 7, CreateAclsRequest 3, InitProducerIdRequest 4,
     AlterPartitionReassignmentsRequest 0, ListPartitionReassignmentsRequest 0
 );
 

@@ -1,8 +1,5 @@
 //! What a test needs to know about a cluster, or do to it, in Kafka's own requests.
 
-use std::thread::sleep;
-use std::time::{Duration, Instant};
-
 use anyhow::{Context, Result, ensure};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::client::Call;
@@ -15,9 +12,7 @@ use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartiti
 use hawser_protocol::kafka::messages::*;
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
-use crate::{Connection, PATIENCE};
-
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+use crate::{Connection, retry};
 
 /// Any of the protocol's kinds of name.
 pub fn name<T: From<StrBytes>>(text: &str) -> T {
@@ -169,15 +164,4 @@ impl Admin {
 
 fn succeeded(code: i16) -> Result<()> {
     ErrorCode::try_from_code(code).map_or(Ok(()), |error| Err(error.into()))
-}
-
-/// Fails with the last error, if that lasts too long.
-pub fn retry<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let started = Instant::now();
-    loop {
-        match attempt() {
-            Err(_) if started.elapsed() < PATIENCE => sleep(RETRY_PAUSE),
-            outcome => return outcome,
-        }
-    }
 }

@@ -9,7 +9,7 @@ mod program;
 mod subject;
 mod transcript;
 
-pub use admin::{Admin, name, retry};
+pub use admin::{Admin, name};
 pub use client::{Client, tool};
 pub use connection::Connection;
 pub use fleet::Fleet;
@@ -22,3 +22,8 @@ use std::time::Duration;
 
 /// Running out of it means stuck, not slow: a client may sit out a session timeout of 45 s.
 pub const PATIENCE: Duration = Duration::from_secs(180);
+
+/// Fails with the last error, if that outlasts [`PATIENCE`].
+pub fn retry<T>(attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    hawser_harness::retry_for(PATIENCE, attempt)
+}

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::process::{Child, ChildStdin, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_harness::wait_for;
+use hawser_harness::{last_lines, wait_for};
 use tempfile::TempDir;
 
 use crate::PATIENCE;
@@ -72,9 +72,7 @@ impl Program {
     }
 
     fn tail(&self, file: &str) -> String {
-        let text = self.read(file);
-        let lines: Vec<&str> = text.lines().collect();
-        lines[lines.len().saturating_sub(SHOWN_LINES)..].join("\n")
+        last_lines(&self.read(file), SHOWN_LINES)
     }
 }
 

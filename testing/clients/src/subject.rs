@@ -77,8 +77,7 @@ impl Subject {
             Self::Kafka(kafka, _) => kafka.pids().map(|(id, _)| id).collect(),
         };
         if let Self::Hawser(cluster) = self {
-            ids.iter().try_for_each(|&id| cluster.send_kill(id))?;
-            ids.iter().try_for_each(|&id| cluster.wait_for_exit(id))?;
+            cluster.kill_together(&ids)?;
         }
         self.restart_together(&ids)
     }

@@ -2,10 +2,11 @@
 
 use std::env;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use hawser_stock::cargo;
 
 /// The binary named by `HAWSER_BIN`, or else one built in the caller's own profile.
 pub fn binary() -> Result<PathBuf> {
@@ -18,25 +19,12 @@ pub fn binary() -> Result<PathBuf> {
 }
 
 fn build() -> Result<PathBuf> {
-    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    cargo.current_dir(env!("CARGO_MANIFEST_DIR")).stderr(Stdio::inherit());
-    cargo.args([
-        "build",
-        "--quiet",
-        "--package=hawser",
-        "--message-format=json-render-diagnostics",
-    ]);
+    let mut cargo =
+        cargo("build --quiet --package=hawser --message-format=json-render-diagnostics");
     if !cfg!(debug_assertions) {
         cargo.arg("--release");
     }
-    // Build scripts watch these, so passing on the caller's would rebuild their crates each time.
-    for (name, _) in env::vars_os() {
-        let text = name.to_string_lossy();
-        if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
-            cargo.env_remove(&name);
-        }
-    }
-    let output = cargo.output().context("cannot run cargo")?;
+    let output = cargo.stderr(Stdio::inherit()).output().context("cannot run cargo")?;
     ensure!(output.status.success(), "hawser does not build");
     String::from_utf8_lossy(&output.stdout)
         .lines()

@@ -125,7 +125,13 @@ impl Cluster {
         self.wait_for_exit(id)
     }
 
-    /// `kill -9` without waiting: for several nodes at once, or for one stuck on a frozen disk.
+    /// The same for several, none of which is waited for until all have been signalled.
+    pub fn kill_together(&self, ids: &[u32]) -> Result<()> {
+        ids.iter().try_for_each(|&id| self.send_kill(id))?;
+        ids.iter().try_for_each(|&id| self.wait_for_exit(id))
+    }
+
+    /// `kill -9` without waiting, as for a node that is stuck on a frozen disk.
     pub fn send_kill(&self, id: u32) -> Result<()> {
         self.signal(id, Signal::KILL)
     }

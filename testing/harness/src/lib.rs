@@ -15,10 +15,10 @@
 //! `HAWSER_BIN` names a binary to use instead of building one. `HAWSER_KEEP=1` keeps every
 //! cluster's folder.
 
+mod authority;
 mod binary;
 mod builder;
 mod cluster;
-mod command;
 mod kafka;
 mod metrics;
 mod node;
@@ -29,14 +29,15 @@ mod sweeper;
 mod volumes;
 mod wait;
 
+pub use authority::Authority;
 pub use binary::binary;
 pub use builder::Builder;
 pub use cluster::Cluster;
-pub use command::run;
+pub use hawser_stock::run;
 pub use kafka::{Kafka, KafkaShape};
 pub use metrics::Metrics;
-pub use node::Node;
+pub use node::{Node, last_lines};
 pub use ports::Ports;
 pub use sandbox::Sandbox;
 pub use volumes::{Mishap, Volumes};
-pub use wait::{PATIENCE, wait_for, wait_until};
+pub use wait::{PATIENCE, retry_for, wait_for, wait_until};

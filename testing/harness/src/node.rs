@@ -65,9 +65,7 @@ impl Node {
     }
 
     pub fn log_tail(&self, lines: usize) -> String {
-        let text = self.log_text();
-        let all: Vec<&str> = text.lines().collect();
-        all[all.len().saturating_sub(lines)..].join("\n")
+        last_lines(&self.log_text(), lines)
     }
 }
 
@@ -76,6 +74,11 @@ impl Metrics {
     pub fn read(http: &str) -> Result<Self> {
         get(http, "/metrics").map(Self)
     }
+}
+
+pub fn last_lines(text: &str, count: usize) -> String {
+    let all: Vec<&str> = text.lines().collect();
+    all[all.len().saturating_sub(count)..].join("\n")
 }
 
 fn get(http: &str, path: &str) -> Result<String> {

@@ -26,7 +26,7 @@ pub fn require(program: &str, package: &str) -> Result<()> {
         run(Command::new("apt-get").env("DEBIAN_FRONTEND", "noninteractive").args(arguments))
     };
     apt(&["update"])?;
-    apt(&["install", "--yes", "--no-install-recommends", package])
+    apt(&["install", "--yes", "--no-install-recommends", package]).map(drop)
 }
 
 /// For a program that can run from anywhere, and whose package has its name. Without root, that

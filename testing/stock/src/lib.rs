@@ -4,6 +4,7 @@
 //! by the manifests in `testing/clients`. All goes under `target/clients`, but for the Debian
 //! packages that root installs.
 
+mod command;
 mod debian;
 mod once;
 
@@ -11,8 +12,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
+pub use command::{cargo, run};
 pub use debian::{Environment, require};
 use once::install_once;
 
@@ -108,6 +110,7 @@ pub fn go_programs() -> Result<PathBuf> {
     install_once("go", &files_under(&sources("go"))?, |folder| {
         let folder = format!("{}/", folder.display());
         run(go()?.args(["build", "-buildvcs=false", "-o", &folder, "./..."]))
+            .context("if Go is older than go.mod asks, as Debian 12's is, see https://go.dev/dl")
     })
 }
 
@@ -130,12 +133,4 @@ fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {
     }
     files.sort();
     Ok(files)
-}
-
-/// Shows the command's output only if it fails.
-fn run(command: &mut Command) -> Result<()> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    let said = [output.stdout, output.stderr].concat();
-    ensure!(output.status.success(), "{command:?} failed:\n{}", String::from_utf8_lossy(&said));
-    Ok(())
 }

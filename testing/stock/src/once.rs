@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
-pub fn install_once(
+pub fn install_once<T>(
     name: &str,
     inputs: &[impl AsRef<Path>],
-    install: impl FnOnce(&Path) -> Result<()>,
+    install: impl FnOnce(&Path) -> Result<T>,
 ) -> Result<PathBuf> {
     let _lock = lock(name)?;
     let folder = home().join(name);

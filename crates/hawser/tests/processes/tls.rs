@@ -4,51 +4,10 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::Result;
-use hawser_harness::{Builder, Cluster, run, wait_until};
-use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType, IsCa, KeyPair,
-};
-use tempfile::TempDir;
+use hawser_harness::{Authority, Builder, Cluster, run, wait_until};
 
 use crate::security::Locked;
 use crate::{complaint_of, hawser, one_broker};
-
-struct Authority {
-    issuer: CertifiedIssuer<'static, KeyPair>,
-    dir: TempDir,
-}
-
-impl Authority {
-    fn new() -> Result<Self> {
-        let mut params = CertificateParams::default();
-        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        params.distinguished_name.push(DnType::CommonName, "authority");
-        let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
-        let authority = Self { issuer, dir: tempfile::tempdir()? };
-        fs::write(authority.root(), authority.issuer.pem())?;
-        Ok(authority)
-    }
-
-    fn root(&self) -> String {
-        self.dir.path().join("root.pem").display().to_string()
-    }
-
-    /// One file, with the key and then a certificate whose subject is `CN=name,O=Depot`.
-    fn issue(&self, name: &str) -> Result<String> {
-        self.issue_for_host(name, "127.0.0.1")
-    }
-
-    fn issue_for_host(&self, name: &str, host: &str) -> Result<String> {
-        let (key, mut params) = (KeyPair::generate()?, CertificateParams::new([host.into()])?);
-        params.distinguished_name = DistinguishedName::new();
-        params.distinguished_name.push(DnType::OrganizationName, "Depot");
-        params.distinguished_name.push(DnType::CommonName, name);
-        let certificate = params.signed_by(&key, &self.issuer)?;
-        let path = self.dir.path().join(name);
-        fs::write(&path, key.serialize_pem() + &certificate.pem())?;
-        Ok(path.display().to_string())
-    }
-}
 
 fn with_identity(shape: Builder, identity: &str) -> Builder {
     shape.set("tls.certificate", identity).set("tls.key", identity)

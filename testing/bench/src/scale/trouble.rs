@@ -43,11 +43,12 @@ impl Trouble {
         match self {
             Self::None | Self::Reconnect => Ok(()),
             Self::Disk => fault(cluster, VICTIM, &json!({ "disk": 0, "fault": "eio" })),
-            Self::Broker | Self::Rack => kill(cluster, victims),
-            Self::Controller => kill(cluster, &[active_controller(cluster)?, VICTIM]),
+            Self::Broker | Self::Rack => cluster.kill_together(victims),
+            Self::Controller => cluster.kill_together(&[active_controller(cluster)?, VICTIM]),
             Self::Drain => drain(cluster, "--no-wait"),
             Self::Restart => {
-                kill(cluster, &Vec::from_iter(cluster.nodes().iter().map(|node| node.id)))?;
+                cluster
+                    .kill_together(&Vec::from_iter(cluster.nodes().iter().map(|node| node.id)))?;
                 cluster.up()
             }
         }
@@ -75,11 +76,6 @@ pub fn slow_disks(cluster: &Cluster, delay_ms: u64) -> Result<()> {
 
 fn fault(cluster: &Cluster, broker: u32, fault: &serde_json::Value) -> Result<()> {
     cluster.node(broker).post("/fault", fault).map(drop)
-}
-
-fn kill(cluster: &Cluster, nodes: &[u32]) -> Result<()> {
-    nodes.iter().try_for_each(|&id| cluster.send_kill(id))?;
-    nodes.iter().try_for_each(|&id| cluster.wait_for_exit(id))
 }
 
 fn drain(cluster: &Cluster, manner: &str) -> Result<()> {
