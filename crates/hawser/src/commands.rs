@@ -86,3 +86,9 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
     clap_complete::generate(shell, &mut Command::command(), "hawser", &mut script);
     Ok(std::io::stdout().write_all(&script)?)
 }
+
+/// Reads `NAME=VALUE`.
+fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
+}

@@ -9,18 +9,12 @@ mod login;
 mod partitions;
 mod producer;
 mod sasl;
+mod target;
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
-use anyhow::{Context, Result, anyhow, bail};
-use hawser_model::{PartitionId, TopicId};
-use hawser_node::api;
-use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
+use anyhow::{Context, Result};
+use hawser_model::TopicId;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
-use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataResponse};
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
-use hawser_protocol::peer::admin::{Reply, Request, Status};
 
 pub use brokers::Brokers;
 pub use connection::{Connection, Resource};
@@ -28,115 +22,7 @@ pub use group::{Group, Member, Membership};
 pub use login::Login;
 pub use partitions::{Isolation, Offsets, Position};
 pub use producer::{Producer, record_time};
-
-const METADATA_VERSION: i16 = 12;
-
-/// The options that every command which talks to a cluster takes.
-#[derive(Default, clap::Args)]
-pub struct Target {
-    /// The Kafka addresses of one or more brokers
-    #[arg(long, short, global = true, value_delimiter = ',', value_name = "HOST:PORT")]
-    #[arg(env = "HAWSER_BOOTSTRAP", default_value = "127.0.0.1:9092")]
-    bootstrap: Vec<String>,
-    /// Print JSON, one value to a line
-    #[arg(long, global = true)]
-    pub json: bool,
-    #[command(flatten)]
-    login: Login,
-    /// Which of `bootstrap` to try first.
-    #[arg(skip)]
-    last_to_answer: AtomicUsize,
-}
-
-impl Target {
-    /// `bootstrap` is separated by commas.
-    pub fn at(bootstrap: &str) -> Self {
-        Self { bootstrap: bootstrap.split(',').map(str::to_owned).collect(), ..Self::default() }
-    }
-
-    fn connect(&self, address: &str) -> Result<Connection> {
-        Connection::open(address, &self.login)
-    }
-
-    /// Tries each address in turn, so that a command outlives the broker that it began with.
-    fn with_any_broker<T>(&self, call: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
-        let mut outcome = Err(anyhow!("give a broker's address with --bootstrap"));
-        let in_turn = self.bootstrap.iter().enumerate().cycle();
-        let first = self.last_to_answer.load(Ordering::Relaxed);
-        for (index, address) in in_turn.skip(first).take(self.bootstrap.len()) {
-            outcome = self.connect(address).and_then(|mut broker| call(&mut broker));
-            if outcome.is_ok() {
-                self.last_to_answer.store(index, Ordering::Relaxed);
-                break;
-            }
-        }
-        outcome
-    }
-
-    /// Of the named topics, or of all if none is named.
-    pub fn metadata(&self, topics: &[String]) -> Result<MetadataResponse> {
-        let named = topics.iter().map(|name| {
-            MetadataRequestTopic::default().with_name(Some(StrBytes::from(name.clone()).into()))
-        });
-        let request = metadata_request((!topics.is_empty()).then(|| named.collect()));
-        let metadata = self.with_any_broker(|broker| broker.call(&request, METADATA_VERSION))?;
-        if let Some(missing) = metadata.topics.iter().find(|topic| topic.error_code != 0) {
-            let name = name_of(missing);
-            if missing.error_code == ErrorCode::TopicAuthorizationFailed.code() {
-                bail!("this user has no right to the topic '{name}'");
-            }
-            bail!("there is no topic '{name}'; `hawser topic list` shows them");
-        }
-        Ok(metadata)
-    }
-
-    fn addresses(&self) -> Result<BTreeMap<BrokerId, String>> {
-        let request = metadata_request(Some(Vec::new()));
-        let brokers = self.with_any_broker(|it| it.call(&request, METADATA_VERSION))?.brokers;
-        Ok(brokers.iter().map(|it| (it.node_id, join(&it.host, &it.port.to_string()))).collect())
-    }
-
-    pub fn topic(&self, name: &str) -> Result<MetadataResponseTopic> {
-        self.metadata(&[name.to_owned()])?.topics.pop().context("the broker named no topic")
-    }
-
-    pub fn partition(&self, topic: &str, index: u32) -> Result<PartitionId> {
-        let found = self.topic(topic)?;
-        let count = found.partitions.len();
-        if index as usize >= count {
-            bail!("'{topic}' has {count} partitions, numbered from 0");
-        }
-        Ok(PartitionId { topic: id_of(&found), index })
-    }
-
-    /// Puts a request to the active controller, once.
-    pub fn ask(&self, request: &Request) -> Result<Reply> {
-        self.http(&self.with_any_broker(http_address)?)?.post(api::ADMIN, request)
-    }
-
-    pub fn http(&self, address: &str) -> Result<http::Client> {
-        http::Client::logging_in(address, &self.login)
-    }
-
-    pub fn http_address_of(&self, broker: BrokerId) -> Result<String> {
-        http_address(Brokers::of(self)?.connection(broker)?)
-    }
-
-    pub fn status(&self) -> Result<Status> {
-        match self.ask(&Request::Status)? {
-            Reply::Status(status) => Ok(*status),
-            other => bail!("the controller gave an unexpected answer: {other:?}"),
-        }
-    }
-
-    /// Prints `value` as JSON if that was asked for, and otherwise as `show` words it.
-    pub fn print<T: serde::Serialize>(&self, value: &T, show: impl FnOnce(&T) -> String) {
-        match self.json {
-            true => println!("{}", serde_json::to_string(value).expect("plain data encodes")),
-            false => println!("{}", show(value).trim_end()),
-        }
-    }
-}
+pub use target::Target;
 
 pub fn name_of(topic: &MetadataResponseTopic) -> &str {
     topic.name.as_ref().map_or("", |name| name.as_str())
@@ -157,19 +43,4 @@ pub fn explain(code: i16, message: &Option<StrBytes>) -> Result<()> {
         Some(message) => check(code).with_context(|| message.to_string()),
         None => check(code),
     }
-}
-
-fn join(host: &str, port: &str) -> String {
-    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
-}
-
-fn metadata_request(topics: Option<Vec<MetadataRequestTopic>>) -> MetadataRequest {
-    MetadataRequest::default().with_topics(topics).with_allow_auto_topic_creation(false)
-}
-
-/// A broker names itself as the controller, and lists its HTTP port among its settings.
-fn http_address(broker: &mut Connection) -> Result<String> {
-    let id = broker.call(&metadata_request(Some(Vec::new())), METADATA_VERSION)?.controller_id;
-    let port = broker.setting(Resource::Broker, &id.to_string(), "hawser.http.port")?;
-    Ok(join(broker.host(), &port.context("that broker is not Hawser")?))
 }

@@ -58,7 +58,7 @@ impl Cluster {
         let mut cluster =
             Self { shape, binary, dir, manifest, shows_logs: true, sweeper, processes, ports };
         if keep {
-            cluster.keep_folder();
+            cluster.sweeper.keep_folder();
         }
         cluster.up()?;
         Ok(cluster)
@@ -138,12 +138,8 @@ impl Cluster {
 
     /// SIGTERM, waiting until the node has handed over and gone.
     pub fn terminate(&self, id: u32) -> Result<()> {
-        self.send_terminate(id)?;
+        self.signal(id, Signal::TERM)?;
         self.wait_for_exit(id)
-    }
-
-    pub fn send_terminate(&self, id: u32) -> Result<()> {
-        self.signal(id, Signal::TERM)
     }
 
     pub fn pause(&self, id: u32) -> Result<()> {
@@ -204,11 +200,6 @@ impl Cluster {
             if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
         }
         Ok(())
-    }
-
-    /// Leaves the folder behind, to be looked at.
-    pub fn keep_folder(&mut self) {
-        self.sweeper.keep_folder();
     }
 
     /// For a caller that has its own way of showing what went wrong.

@@ -1,6 +1,7 @@
 //! `hawser cluster`: a whole cluster on this machine, each node its own process.
 
 mod down;
+mod launch;
 mod layout;
 mod manifest;
 mod processes;
@@ -8,8 +9,8 @@ mod up;
 
 use anyhow::Result;
 
+pub use self::launch::Launch;
 pub use self::layout::{Wishes, lay_out};
-pub use self::up::Launch;
 
 const DEFAULT_DIR: &str = "hawser-data";
 

@@ -13,15 +13,15 @@ mod troubles;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hawser_protocol::peer::admin::{Layout, NewTopic, Request};
 use indicatif::HumanCount;
 
-use self::fleet::{Fleet, SCANS_PER_SECOND, TRUCKS};
+use self::fleet::{Fleet, SCANS_PER_SECOND};
 use self::reader::{Billing, Reader};
-use self::scan::{COPIES, PARTITIONS, TOPIC};
+use self::scan::{COPIES, PARTITIONS, TOPIC, TRUCKS};
 use self::stage::{BROKERS, DISKS, Stage};
-use super::verify;
+use super::verify::{self, Report};
 use crate::remote::Target;
 
 #[derive(clap::Args)]
@@ -78,8 +78,12 @@ fn prove(stage: &Stage, fleet: Fleet, billing: Billing) -> Result<()> {
     ));
     Reader::read_all(&stage.target)?.check_against(&sent)?;
     stage.say(&format!("A new reader found the same {total}, from the start, byte for byte."));
-    let verdict = stage.persist("every copy to be read", || verify::judge(&stage.target, TOPIC))?;
-    stage.say(&verdict?);
+    let report = stage.persist("every copy to be read", || {
+        let report = verify::compare_topics(&stage.target, &[TOPIC.to_owned()])?;
+        Ok(Some(report).filter(Report::is_conclusive))
+    })?;
+    ensure!(!report.any_differ, "copies differ:\n{}", report.describe());
+    stage.say(&report.describe());
     println!("\nEvery scan arrived exactly once.");
     Ok(())
 }

@@ -12,6 +12,7 @@ use std::sync::mpsc::{self, Receiver};
 use anyhow::{Context, Result};
 use hawser_protocol::batch::{Builder, Compression};
 
+use super::parse_pair;
 use crate::remote::{self, Brokers, Producer, Target};
 use crate::show;
 
@@ -38,7 +39,7 @@ pub struct Arguments {
     #[arg(long, short)]
     partition: Option<u32>,
     /// Give every record this header
-    #[arg(long = "header", short = 'H', value_name = "NAME=VALUE", value_parser = show::parse_pair)]
+    #[arg(long = "header", short = 'H', value_name = "NAME=VALUE", value_parser = parse_pair)]
     headers: Vec<(String, String)>,
     #[arg(long, short = 'z', value_enum, default_value = "none")]
     compression: Codec,

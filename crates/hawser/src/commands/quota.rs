@@ -10,6 +10,7 @@ use hawser_protocol::kafka::messages::alter_client_quotas_request::{
 use hawser_protocol::kafka::messages::{AlterClientQuotasRequest, DescribeClientQuotasRequest};
 use serde::Serialize;
 
+use super::parse_pair;
 use crate::remote::{self, Brokers, Target};
 use crate::show;
 
@@ -35,7 +36,7 @@ enum Command {
         #[command(flatten)]
         whom: Whom,
         /// producer_byte_rate, consumer_byte_rate or request_rate
-        #[arg(required = true, value_name = "KEY=RATE", value_parser = show::parse_pair)]
+        #[arg(required = true, value_name = "KEY=RATE", value_parser = parse_pair)]
         rates: Vec<(String, String)>,
     },
     /// Lift quotas

@@ -8,6 +8,7 @@ use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::peer::admin::{Growth, Layout, NewTopic, Reply, Request};
 use serde::Serialize;
 
+use super::parse_pair;
 use crate::remote::{self, Brokers, Position, Target};
 use crate::show;
 
@@ -31,7 +32,7 @@ enum Command {
         #[arg(long, short)]
         copies: Option<u16>,
         /// A topic setting, under Kafka's name
-        #[arg(long = "set", value_name = "KEY=VALUE", value_parser = show::parse_pair)]
+        #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_pair)]
         settings: Vec<(String, String)>,
     },
     /// List the topics

@@ -1,6 +1,6 @@
 //! `hawser verify`: reads every in-sync copy of each partition, and compares them.
 //!
-//! It compares what was committed when it came to the partition, so it can run under load.
+//! It compares what was committed when it came to each partition, so it can run under load.
 
 mod compare;
 
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
 use indicatif::ProgressBar;
 use serde::Serialize;
@@ -31,13 +31,13 @@ pub struct Arguments {
 }
 
 #[derive(Default, Serialize)]
-struct Report {
+pub struct Report {
     partitions: u64,
     copies: u64,
     bytes: u64,
     /// What is wrong, by partition.
     problems: BTreeMap<String, String>,
-    any_differ: bool,
+    pub any_differ: bool,
 }
 
 pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
@@ -46,17 +46,8 @@ pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
     Ok(ExitCode::from(if report.problems.is_empty() { 0 } else { 2 }))
 }
 
-/// The verdict in words, which is an error if any copies differ. There is none if those that were
-/// read agree, but some could not be read.
-pub fn judge(target: &Target, topic: &str) -> Result<Option<Result<String>>> {
-    let report = compare_topics(target, &[topic.to_owned()])?;
-    if report.any_differ {
-        return Ok(Some(Err(anyhow!("copies differ:\n{}", report.describe()))));
-    }
-    Ok(report.problems.is_empty().then(|| Ok(report.describe())))
-}
-
-fn compare_topics(target: &Target, topics: &[String]) -> Result<Report> {
+/// All of them, if none is named.
+pub fn compare_topics(target: &Target, topics: &[String]) -> Result<Report> {
     let all = target.metadata(topics)?;
     let bar = ProgressBar::new(all.topics.iter().map(|it| it.partitions.len() as u64).sum());
     let mut report = Report::default();
@@ -96,7 +87,12 @@ impl Report {
         }
     }
 
-    fn describe(&self) -> String {
+    /// False if the copies that were read agree, but some could not be read.
+    pub fn is_conclusive(&self) -> bool {
+        self.any_differ || self.problems.is_empty()
+    }
+
+    pub fn describe(&self) -> String {
         let Self { partitions, copies, problems, .. } = self;
         if problems.is_empty() {
             let size = show::bytes(self.bytes);

@@ -9,6 +9,7 @@ use bytes::BytesMut;
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::messages::DescribeConfigsRequest;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
+use hawser_protocol::kafka::messages::describe_configs_response::DescribeConfigsResult;
 use rustls::StreamOwned;
 
 use super::Login;
@@ -70,14 +71,25 @@ impl Connection {
     }
 
     pub fn setting(&mut self, kind: Resource, name: &str, key: &str) -> Result<Option<String>> {
+        let mut described = self.settings(kind, name, Some(key))?.configs.into_iter();
+        Ok(described.find_map(|it| it.value).map(|value| value.to_string()))
+    }
+
+    /// All of them, unless one is named.
+    pub fn settings(
+        &mut self,
+        kind: Resource,
+        name: &str,
+        key: Option<&str>,
+    ) -> Result<DescribeConfigsResult> {
         let resource = DescribeConfigsResource::default()
             .with_resource_type(kind as i8)
             .with_resource_name(name.to_owned().into())
-            .with_configuration_keys(Some(vec![key.to_owned().into()]));
-        let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
-        let described = self.call(&request, DESCRIBE_CONFIGS_VERSION)?.results;
-        let value = described.into_iter().flat_map(|it| it.configs).find_map(|it| it.value);
-        Ok(value.map(|value| value.to_string()))
+            .with_configuration_keys(key.map(|key| vec![key.to_owned().into()]));
+        let request = DescribeConfigsRequest::default().with_include_documentation(true);
+        let mut answer =
+            self.call(&request.with_resources(vec![resource]), DESCRIBE_CONFIGS_VERSION)?;
+        answer.results.pop().context("the broker described nothing")
     }
 
     fn exchange<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {

@@ -1,10 +1,12 @@
 //! Places in a topic's partitions: how people name them, and what offsets they stand for.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::str::FromStr;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use hawser_model::Offset;
 use hawser_protocol::kafka::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
@@ -110,6 +112,15 @@ impl Brokers<'_> {
             self.locate(topic, &partitions, position, Isolation::Everything).ok()
         });
         Ok(located.flatten().collect())
+    }
+
+    /// What one partition holds, open transactions included.
+    pub fn bounds(&mut self, topic: &str, index: i32) -> Result<Range<Offset>> {
+        let mut ask = |what| {
+            let found = self.list_offsets(topic, &[index], what, Isolation::Everything)?;
+            found.into_values().find_map(Offset::from_wire).context("no offset")
+        };
+        Ok(ask(EARLIEST)?..ask(LATEST)?)
     }
 
     fn list_offsets(

@@ -1,6 +1,6 @@
 //! The everyday commands: `topic`, `produce`, `consume`, `group`, `quota` and `disk dump`.
 
-use std::io::{Seek, Write};
+use std::io::Write;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -8,33 +8,8 @@ use anyhow::Result;
 use hawser_harness::{Cluster, run, wait_until};
 use serde_json::{Value, json};
 
+use crate::shell::{ask, command, feed, numbers, say};
 use crate::{client, complaint_of, contents, hawser, one_broker};
-
-/// `words` are split at spaces.
-pub fn command(cluster: &Cluster, words: &str) -> Command {
-    let mut command = hawser();
-    command.args(words.split(' ')).env("HAWSER_BOOTSTRAP", cluster.bootstrap());
-    command
-}
-
-pub fn say(cluster: &Cluster, words: &str) -> Result<String> {
-    run(&mut command(cluster, words))
-}
-
-fn ask(cluster: &Cluster, words: &str) -> Result<Value> {
-    Ok(serde_json::from_str(&run(command(cluster, words).arg("--json"))?)?)
-}
-
-pub fn feed(command: &mut Command, input: impl AsRef<[u8]>) -> Result<String> {
-    let mut file = tempfile::tempfile()?;
-    file.write_all(input.as_ref())?;
-    file.rewind()?;
-    run(command.stdin(file))
-}
-
-pub fn numbers(range: std::ops::Range<u32>) -> String {
-    range.map(|number| format!("{number}\n")).collect()
-}
 
 #[test]
 fn what_is_produced_is_consumed_from_any_position_in_any_form() -> Result<()> {

@@ -10,6 +10,7 @@ mod local_cluster;
 mod moves;
 mod node;
 mod security;
+mod shell;
 mod tls;
 mod watching;
 

@@ -6,8 +6,8 @@ use anyhow::Result;
 use hawser_harness::{Cluster, wait_until};
 use serde_json::{Value, json};
 
-use crate::command_line::{command, feed, numbers, say};
 use crate::complaint_of;
+use crate::shell::{command, feed, numbers, say};
 
 /// Four brokers, and `scans` with 1,000 records in the first of its twelve partitions. However slow
 /// the machine, nothing is suspected.

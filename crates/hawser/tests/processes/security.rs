@@ -5,6 +5,7 @@ mod every_request;
 mod http;
 mod listings;
 mod stock_clients;
+mod walk;
 
 use std::fs;
 use std::process::Command;
@@ -27,6 +28,16 @@ use crate::hawser;
 /// Every secret of these tests begins so, and no log may hold it.
 const SECRET_MARK: &str = "hush-";
 const ANY: i8 = 1;
+
+/// Builds a message from its default and some fields.
+macro_rules! with {
+    ($type:ty { $($field:ident: $value:expr),* }) => {{
+        let mut message = <$type>::default();
+        $(message.$field = $value;)*
+        message
+    }};
+}
+use with;
 
 /// An operation on a resource.
 type Right = (Operation, ResourceKind, &'static str);

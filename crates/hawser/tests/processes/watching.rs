@@ -8,8 +8,8 @@ use hawser_harness::{Builder, Cluster, Node, wait_until};
 use serde_json::{Value, json};
 
 use crate::browser::Browser;
-use crate::command_line::{command, feed, numbers, say};
 use crate::one_broker;
+use crate::shell::{command, feed, numbers, say};
 
 /// Clients choose their groups' names, and both HTML and Prometheus's format must bear them.
 const GROUP: &str = r#"<i>"billing"\"#;

@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use hawser_protocol::batch::Builder;
 
-use super::scan::{PARTITIONS, Scan, TOPIC};
+use super::scan::{PARTITIONS, Scan, TOPIC, TRUCKS};
 use crate::remote::{self, Brokers, Producer, Target};
 
-pub const TRUCKS: usize = 40;
 pub const SCANS_PER_SECOND: u64 = 4000;
 /// This many trucks write to it, and the others share the rest.
 pub const BUSY_PARTITION: u32 = 0;

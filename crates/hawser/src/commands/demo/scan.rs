@@ -2,8 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::fleet::TRUCKS;
-
+pub const TRUCKS: usize = 40;
 pub const TOPIC: &str = "scans";
 pub const PARTITIONS: u32 = 24;
 pub const COPIES: u16 = 3;

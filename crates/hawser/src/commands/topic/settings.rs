@@ -1,15 +1,13 @@
 //! `hawser topic settings`: shows a topic's settings, after any changes that were asked for.
 
-use anyhow::{Context, Result};
-use hawser_protocol::kafka::messages::DescribeConfigsRequest;
-use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
+use anyhow::Result;
 use hawser_protocol::peer::admin::{Alteration, Edit, Request};
 use serde::Serialize;
 
-use crate::remote::{self, Brokers, Resource, Target};
+use crate::commands::parse_pair;
+use crate::remote::{self, Resource, Target};
 use crate::show;
 
-const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 /// The source of a value that was set on the topic itself.
 const SET_ON_TOPIC: i8 = 1;
 
@@ -17,7 +15,7 @@ const SET_ON_TOPIC: i8 = 1;
 pub struct Arguments {
     name: String,
     /// Under Kafka's name, such as retention.ms=86400000
-    #[arg(long, value_name = "KEY=VALUE", value_parser = show::parse_pair)]
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_pair)]
     set: Vec<(String, String)>,
     /// Go back to the cluster's default
     #[arg(long, value_name = "KEY")]
@@ -44,7 +42,7 @@ pub fn run(target: &Target, Arguments { name, set, unset, all }: Arguments) -> R
         let topics = vec![Alteration { topic, replace_all: false, edits }];
         super::change(target, &Request::AlterTopics { topics, validate_only: false })?;
     }
-    let mut settings = settings_of(target, name)?;
+    let mut settings = settings_of(target, &name)?;
     settings.retain(|it| all || !it.is_default || it.remark.is_none());
     target.print(&settings, |settings| {
         let rows = settings.iter().map(|it| {
@@ -56,15 +54,8 @@ pub fn run(target: &Target, Arguments { name, set, unset, all }: Arguments) -> R
     Ok(())
 }
 
-fn settings_of(target: &Target, name: String) -> Result<Vec<Setting>> {
-    let resource = DescribeConfigsResource::default()
-        .with_resource_type(Resource::Topic as i8)
-        .with_resource_name(name.into())
-        .with_configuration_keys(None);
-    let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
-    let request = request.with_include_documentation(true);
-    let mut answer = Brokers::of(target)?.call_any(&request, DESCRIBE_CONFIGS_VERSION)?;
-    let described = answer.results.pop().context("the broker described nothing")?;
+fn settings_of(target: &Target, name: &str) -> Result<Vec<Setting>> {
+    let described = target.with_any_broker(|it| it.settings(Resource::Topic, name, None))?;
     remote::explain(described.error_code, &described.error_message)?;
     let settings = described.configs.into_iter().map(|it| Setting {
         key: it.name.to_string(),

@@ -3,29 +3,24 @@
 //! Copies of a compacted topic may have dropped different records, but never differ in one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use anyhow::{Context, Result};
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
-use hawser_protocol::kafka::messages::list_offsets_request::{
-    ListOffsetsPartition, ListOffsetsTopic,
-};
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
-use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, ListOffsetsRequest, TopicName};
+use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, TopicName};
 
 use crate::remote::{self, Brokers, Connection, Resource};
 use crate::show;
 
 /// Asks a broker for its own copy, whether it leads or not.
 const INSPECTOR: BrokerId = BrokerId(-2);
-const LIST_OFFSETS_VERSION: i16 = 7;
 const FETCH_VERSION: i16 = 12;
 const FETCH_BYTES: i32 = 4 << 20;
 const FETCH_WAIT_MS: i32 = 2000;
-const EARLIEST: i64 = -2;
-const LATEST: i64 = -1;
 
 pub enum Finding {
     Agree { bytes: u64 },
@@ -48,8 +43,7 @@ pub fn compare(
     let leader = brokers.connection(partition.leader_id)?;
     let policy = leader.setting(Resource::Topic, topic, "cleanup.policy")?;
     let is_compacted = policy.is_some_and(|policy| policy.contains("compact"));
-    let start = offset(leader, &name, index, EARLIEST)?;
-    let end = offset(leader, &name, index, LATEST)?;
+    let Range { start, end } = brokers.bounds(topic, index)?;
     let cursor = |&broker| Cursor { broker, next: start, batches: VecDeque::new() };
     let mut cursors: Vec<_> = partition.isr_nodes.iter().map(cursor).collect();
     let mut bytes = 0;
@@ -99,16 +93,6 @@ fn agree_where_both_kept(one: &Batch, other: &Batch) -> Result<bool> {
     let (one, other) = (one.records()?, other.records()?);
     let kept: BTreeMap<_, _> = one.iter().map(|it| (it.offset, (it.key, it.value))).collect();
     Ok(other.iter().all(|it| kept.get(&it.offset).is_none_or(|same| *same == (it.key, it.value))))
-}
-
-fn offset(leader: &mut Connection, topic: &TopicName, index: i32, which: i64) -> Result<Offset> {
-    let query = ListOffsetsPartition::default().with_partition_index(index).with_timestamp(which);
-    let topic = ListOffsetsTopic::default().with_name(topic.clone()).with_partitions(vec![query]);
-    let request = ListOffsetsRequest::default().with_replica_id(BrokerId(-1));
-    let answer = leader.call(&request.with_topics(vec![topic]), LIST_OFFSETS_VERSION)?;
-    let row = answer.topics.iter().flat_map(|it| &it.partitions).next().context("no answer")?;
-    remote::check(row.error_code)?;
-    Offset::from_wire(row.offset).context("no offset")
 }
 
 fn fetch(

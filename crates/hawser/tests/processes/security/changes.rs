@@ -8,8 +8,7 @@ use hawser_model::metadata::Operation::*;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::{FetchRequest, MetadataRequest};
 
-use super::every_request::with;
-use super::{Locked, name, on_topic, one_broker, scan};
+use super::{Locked, name, on_topic, one_broker, scan, with};
 use crate::client::Connection;
 use crate::complaint_of;
 

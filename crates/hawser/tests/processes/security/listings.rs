@@ -5,8 +5,7 @@ use hawser_harness::{PATIENCE, run, wait_for, wait_until};
 use hawser_model::metadata::Operation::*;
 use hawser_protocol::kafka::messages::*;
 
-use super::every_request::with;
-use super::{Locked, name, on_cluster, on_group, on_topic, on_transaction, one_broker};
+use super::{Locked, name, on_cluster, on_group, on_topic, on_transaction, one_broker, with};
 use crate::client::Connection;
 
 /// All that the listing requests say.

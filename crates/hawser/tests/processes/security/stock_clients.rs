@@ -72,7 +72,8 @@ fn java_and_librdkafka_get_only_what_kafkas_tools_have_granted() -> Result<()> {
     let [plain, sha256, sha512] =
         ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"].map(|it| (it, "truck", &*trucks));
     let check = |login, line: &str, wanted| expect(&locked, login, line, wanted);
-    let operate = |line: &str, wanted| check(("SCRAM-SHA-256", "admin", &admins), line, wanted);
+    let admin = ("SCRAM-SHA-256", "admin", &*admins);
+    let operate = |line: &str, wanted| check(admin, line, wanted);
 
     let user = "ConfigCommand --entity-type users --entity-name truck";
     let passwords = format!(
@@ -86,9 +87,9 @@ fn java_and_librdkafka_get_only_what_kafkas_tools_have_granted() -> Result<()> {
     let acls =
         "AclCommand --allow-principal User:truck --topic sc --resource-pattern-type prefixed";
     operate(&format!("{acls} --add --producer"), "Adding ACLs");
-    check(sha512, "ConsoleProducer --topic scans", "");
+    shell(&locked, sha512, "ConsoleProducer --topic scans")?;
     check(plain, "kcat -P -t scans -Xtransactional.id=t", "Transactional Id authorization failed");
-    check(sha512, "kcat -P -t scans -Xenable.idempotence=true", "");
+    shell(&locked, sha512, "kcat -P -t scans -Xenable.idempotence=true")?;
     let consume = "consumer.ConsoleConsumer --topic scans --group billing --from-beginning --max-messages 2 --timeout-ms 60000";
     check(sha256, consume, "GroupAuthorizationException");
     check(plain, "kcat -C -t scans -e", "Topic authorization failed");
@@ -97,7 +98,7 @@ fn java_and_librdkafka_get_only_what_kafkas_tools_have_granted() -> Result<()> {
     check(sha256, consume, "parcel-17\nparcel-17\n");
     check(sha512, "kcat -G billing-2 scans -o beginning -e -q", "parcel-17\nparcel-17\n");
 
-    operate(&format!("{acls} --remove --force --operation Write"), "");
+    shell(&locked, admin, &format!("{acls} --remove --force --operation Write"))?;
     let listed = shell(
         &locked,
         ("PLAIN", "admin", &admins),

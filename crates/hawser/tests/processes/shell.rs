@@ -1,0 +1,36 @@
+//! Runs `hawser` against a cluster, as an operator would.
+
+use std::io::{Seek, Write};
+use std::process::Command;
+
+use anyhow::Result;
+use hawser_harness::{Cluster, run};
+use serde_json::Value;
+
+use crate::hawser;
+
+/// `words` are split at spaces.
+pub fn command(cluster: &Cluster, words: &str) -> Command {
+    let mut command = hawser();
+    command.args(words.split(' ')).env("HAWSER_BOOTSTRAP", cluster.bootstrap());
+    command
+}
+
+pub fn say(cluster: &Cluster, words: &str) -> Result<String> {
+    run(&mut command(cluster, words))
+}
+
+pub fn ask(cluster: &Cluster, words: &str) -> Result<Value> {
+    Ok(serde_json::from_str(&run(command(cluster, words).arg("--json"))?)?)
+}
+
+pub fn feed(command: &mut Command, input: impl AsRef<[u8]>) -> Result<String> {
+    let mut file = tempfile::tempfile()?;
+    file.write_all(input.as_ref())?;
+    file.rewind()?;
+    run(command.stdin(file))
+}
+
+pub fn numbers(range: std::ops::Range<u32>) -> String {
+    range.map(|number| format!("{number}\n")).collect()
+}
