@@ -41,7 +41,7 @@ impl Group {
         for &system in &self.rig.systems {
             let scratch = self.rig.scratch()?;
             let rig = Rig::start(system, &Load::fleet(BROKERS), &self.rig, scratch.path())?;
-            for line in self.time_crowd(&rig)?.lines() {
+            for line in self.time_group(&rig)?.lines() {
                 figures.push(parse(system, line).with_context(|| format!("cannot read {line:?}"))?);
             }
             rig.finish()?;
@@ -55,7 +55,7 @@ impl Group {
         crate::publish(out, "group", &table, &figures)
     }
 
-    fn time_crowd(&self, rig: &Rig) -> Result<String> {
+    fn time_group(&self, rig: &Rig) -> Result<String> {
         let mut java = hawser_stock::java()?;
         eprintln!(
             "{}: timing {} members on {} partitions",
@@ -63,12 +63,8 @@ impl Group {
         );
         let output = java
             .arg("-Dorg.slf4j.simpleLogger.defaultLogLevel=error")
-            .args([
-                "Crowd".into(),
-                rig.bootstrap(),
-                self.members.to_string(),
-                self.partitions.to_string(),
-            ])
+            .args(["LargeGroup", &rig.bootstrap()])
+            .args([self.members, self.partitions].map(|count| count.to_string()))
             .args(&self.protocols)
             .stderr(Stdio::inherit())
             .output()?;

@@ -2,13 +2,14 @@
 
 mod admin;
 mod bad_day;
+mod cold_reads;
 mod crowd;
 mod generator;
 mod group;
 mod load;
 mod measurement;
 mod moves;
-mod neighbours;
+mod overload;
 mod page_cache;
 mod plot;
 mod restart;
@@ -58,9 +59,9 @@ enum Benchmark {
     /// How fast a busy copy moves, and how much the other partitions feel it.
     Move(moves::Move),
     /// What happens when far more is offered than the cluster can take.
-    Overload(neighbours::Overload),
+    Overload(overload::Overload),
     /// How much writers feel readers that replay cold history.
-    Replay(neighbours::Replay),
+    Replay(cold_reads::Replay),
     /// Draws the curves of several speed runs together.
     Plot(plot::Plot),
     /// How soon a large consumer group settles.

@@ -16,18 +16,7 @@ fn passes() -> Result<()> {
     let mut suite = hawser_stock::go()?;
     let records = std::env::var("KGO_TEST_RECORDS").unwrap_or(RECORDS.into());
     suite.env("KGO_SEEDS", cluster.bootstrap()).env("KGO_TEST_RECORDS", records);
-    let output = suite
-        .args([
-            "test",
-            "-skip",
-            RACY,
-            "-count=1",
-            "-timeout=20m",
-            "github.com/twmb/franz-go/pkg/kgo",
-        ])
-        .output()?;
-
-    let said = [output.stdout, output.stderr].concat();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&said));
+    suite.args(["test", "-skip", RACY, "-count=1", "-timeout=20m"]);
+    hawser_harness::run(suite.arg("github.com/twmb/franz-go/pkg/kgo"))?;
     cluster.finish()
 }

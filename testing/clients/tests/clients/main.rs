@@ -10,7 +10,7 @@ mod scenarios;
 mod streams;
 mod tools;
 
-/// All play the first three.
+/// Each plays `every_codec`, `through_a_blackout` and `eager_group`, and those listed for it.
 macro_rules! plays {
     ($($module:ident($client:ident): $($scenario:ident),+;)*) => {$(
         mod $module {

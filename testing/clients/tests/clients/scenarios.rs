@@ -11,7 +11,7 @@ const TOPIC: &str = "scans";
 const GROUP: &str = "billing";
 const PARTITIONS: i32 = 6;
 
-pub fn lines(scans: Range<usize>) -> String {
+fn lines(scans: Range<usize>) -> String {
     scans.map(|number| scan(number) + "\n").collect()
 }
 

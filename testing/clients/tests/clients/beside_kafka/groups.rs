@@ -1,3 +1,5 @@
+//! Groups of both protocols, and their offsets.
+
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use hawser_clients::*;

@@ -1,3 +1,5 @@
+//! Writes, retries and reads.
+
 use anyhow::{Context, Result};
 use hawser_clients::*;
 use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp};

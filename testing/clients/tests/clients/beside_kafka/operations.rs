@@ -1,3 +1,5 @@
+//! Moves, elections and disks.
+
 use anyhow::{Context, Result};
 use hawser_clients::*;
 use hawser_protocol::kafka::messages::alter_configs_request::AlterConfigsResource;

@@ -1,3 +1,5 @@
+//! Topics and their settings.
+
 use anyhow::Result;
 use hawser_clients::*;
 use hawser_protocol::kafka::messages::create_partitions_request::CreatePartitionsTopic;

@@ -1,3 +1,5 @@
+//! Transactions of both protocols.
+
 use anyhow::{Context, Result, ensure};
 use hawser_clients::*;
 use hawser_model::{ProducerEpoch, ProducerId as Id, Sequence};

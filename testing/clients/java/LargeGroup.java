@@ -21,7 +21,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * <p>Arguments: bootstrap, members, partitions, and any of eager, cooperative and consumer. Prints
  * one line for each protocol: its name and the three times in seconds.
  */
-public class Crowd {
+public class LargeGroup {
     static final Duration PATIENCE = Duration.ofMinutes(3);
 
     final Map<String, Object> config = new HashMap<>();
@@ -35,23 +35,23 @@ public class Crowd {
             error.printStackTrace();
             Runtime.getRuntime().halt(1);
         });
-        var topic = "crowd-" + UUID.randomUUID();
+        var topic = "group-" + UUID.randomUUID();
         int size = Integer.parseInt(args[1]), partitions = Integer.parseInt(args[2]);
         try (var admin = Admin.create(Map.of("bootstrap.servers", args[0]))) {
             admin.createTopics(List.of(new NewTopic(topic, Optional.of(partitions), Optional.empty()))).all().get();
         }
         // Untimed: the cluster creates its topics, and the JVM compiles the client.
-        new Crowd(args[0], topic, partitions, "eager").measure(4);
+        new LargeGroup(args[0], topic, partitions, "eager").measure(4);
         for (var protocol : List.of(args).subList(3, args.length)) {
-            System.out.println(protocol + new Crowd(args[0], topic, partitions, protocol).measure(size));
+            System.out.println(protocol + new LargeGroup(args[0], topic, partitions, protocol).measure(size));
         }
     }
 
-    Crowd(String bootstrap, String topic, int partitions, String protocol) {
+    LargeGroup(String bootstrap, String topic, int partitions, String protocol) {
         this.topic = topic;
         this.partitions = partitions;
         config.put("bootstrap.servers", bootstrap);
-        config.put("group.id", "crowd-" + UUID.randomUUID());
+        config.put("group.id", "group-" + UUID.randomUUID());
         switch (protocol) {
             case "eager" -> {}
             case "cooperative" -> config.put("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
@@ -118,7 +118,7 @@ public class Crowd {
 
         @Override
         public void onPartitionsAssigned(Collection<TopicPartition> gained) {
-            synchronized (Crowd.this) {
+            synchronized (LargeGroup.this) {
                 for (var partition : gained) {
                     if (owners.put(partition, this) != null) {
                         throw new IllegalStateException(partition + " has two owners");
@@ -130,7 +130,7 @@ public class Crowd {
 
         @Override
         public void onPartitionsRevoked(Collection<TopicPartition> lost) {
-            synchronized (Crowd.this) {
+            synchronized (LargeGroup.this) {
                 lost.forEach(owners::remove);
                 share -= lost.size();
             }
