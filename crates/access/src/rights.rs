@@ -48,8 +48,13 @@ impl Rights {
         Self(Some(Arc::new(Limits { user: Arc::clone(user), host, grants })))
     }
 
+    #[inline]
+    pub fn are_unlimited(&self) -> bool {
+        self.0.is_none()
+    }
+
     /// Whose they are, unless they are unlimited.
-    pub fn holder(&self) -> Option<(&Arc<str>, IpAddr)> {
+    pub fn user_and_host(&self) -> Option<(&Arc<str>, IpAddr)> {
         self.0.as_ref().map(|limits| (&limits.user, limits.host))
     }
 
@@ -107,7 +112,7 @@ impl Rights {
     }
 
     fn explain(&self, operation: Operation, resource: Resource) -> String {
-        let (user, host) = self.holder().expect("only limited rights refuse");
+        let (user, host) = self.user_and_host().expect("only limited rights refuse");
         format!("user {user:?} at {host} lacks the right to {operation:?} on {resource}")
     }
 }

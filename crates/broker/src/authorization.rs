@@ -65,7 +65,7 @@ impl Broker {
         operation: Operation,
         topic: &TopicRef,
     ) -> Result<(), ErrorCode> {
-        if rights.holder().is_none() {
+        if rights.are_unlimited() {
             return Ok(());
         }
         let name = self.name_of(topic).ok_or(ErrorCode::UnknownTopicId)?;
@@ -88,7 +88,7 @@ impl Broker {
         let name = |id: TopicId| match self.cluster.topic(id) {
             Some(topic) => Ok(topic.name.as_str()),
             // It may be newer than this broker's metadata, which only ACLs care about.
-            None if rights.holder().is_none() => Ok(""),
+            None if rights.are_unlimited() => Ok(""),
             None => Err(Rejection::new(ErrorCode::UnknownTopicId, "there is no such topic")),
         };
         let of_topic = |operation, id| rights.demand(operation, Resource::Topic(name(id)?));

@@ -24,7 +24,6 @@ use hawser_protocol::peer::control::BackfillReport;
 use hawser_replication::{Backfill, Log};
 use hawser_storage::Command;
 
-use crate::stream::is_up;
 use crate::{Broker, DiskSlot};
 use pacer::{Pacer, Way};
 use throttle::Meters;
@@ -138,7 +137,7 @@ impl Broker {
             match &job.stage {
                 Stage::Resting { until } if *until <= now => ready.push(copy),
                 Stage::Asked { node, request, at }
-                    if now - *at > REPLY_TIMEOUT || !is_up(&self.cluster, *node) =>
+                    if now - *at > REPLY_TIMEOUT || !self.cluster.is_up(*node) =>
                 {
                     job.plan.failed_by(request.source);
                     ready.push(copy);

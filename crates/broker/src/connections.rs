@@ -1,14 +1,16 @@
 //! What the broker remembers of each client connection.
 
+mod setbacks;
+
 use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_access::User;
 use hawser_model::{Instant, Map};
 
+use self::setbacks::Setbacks;
 use crate::ConnectionId;
 use crate::authorization::Caller;
-use crate::requests::Setbacks;
 
 /// A connection this young has only just chosen this broker, perhaps for want of any other.
 const NEWCOMER: Duration = Duration::from_secs(1);

@@ -57,13 +57,13 @@ impl ControllerLink {
     }
 
     /// Has a heartbeat sent at the end of this step.
-    pub fn has_news(&mut self) {
+    pub fn note_news(&mut self) {
         self.has_news = true;
     }
 
     pub fn propose(&mut self, proposal: Proposal) {
         self.new_proposals.push(proposal);
-        self.has_news();
+        self.note_news();
     }
 
     /// Tells the log when a silence of the controllers begins, and when it ends.
@@ -93,10 +93,10 @@ impl Broker {
             }
             // Changes travel ahead of the answers to heartbeats, so this is a deposed controller.
             FromController::Alive { .. } => {}
-            FromController::Redirect { .. } => self.controller.lose(from),
+            FromController::Standby => self.controller.lose(from),
             FromController::Challenge { boot, latest } if boot == self.config.boot => {
                 if self.controller.replaces.replace(latest) != Some(latest) {
-                    self.controller.has_news();
+                    self.controller.note_news();
                 }
             }
             FromController::Refused { boot, reason } if boot == self.config.boot => {
@@ -125,7 +125,7 @@ impl Broker {
                 tracing::info!(%incarnation, "registered with the controller");
                 self.controller.incarnation = shown;
                 self.controller.last_heard = self.clock.now();
-                self.controller.has_news();
+                self.controller.note_news();
             }
             (Some(_), _) if self.controller.incarnation != shown => {
                 let id = self.config.id;

@@ -24,7 +24,7 @@ use crate::Broker;
 use crate::broker::Then;
 use enlist::Enlistments;
 pub use enlist::Writer;
-use office::{Office, Term};
+use office::{Office, Tenure};
 
 /// How long an answer waits for a commit. Stock clients wait far longer for the answer.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -72,7 +72,7 @@ impl Kind for Transactions {
 
 /// What a request needs of its coordinator's partition.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Access {
+pub enum Intent {
     /// It seldom writes, if ever, so it is served even while nothing can be committed.
     Read,
     Write,
@@ -100,12 +100,12 @@ impl Broker {
     pub(crate) fn consult<M: Kind, T: Send + 'static>(
         &mut self,
         key: &str,
-        access: Access,
+        intent: Intent,
         act: impl FnOnce(&mut M, &mut Context) -> Result<T, ErrorCode>,
         then: impl FnOnce(&mut Self, Result<T, ErrorCode>) + Send + 'static,
     ) {
-        match self.office_for::<M>(key, access) {
-            Ok(term) => self.consult_office(term, act, then),
+        match self.office_for::<M>(key, intent) {
+            Ok(tenure) => self.consult_office(tenure, act, then),
             Err(code) => then(self, Err(code)),
         }
     }
@@ -118,9 +118,9 @@ impl Broker {
     ) {
         self.gather(
             self.partitions_led::<M>(),
-            |broker, index, part| match broker.open_office::<M>(index, Access::Read) {
-                Ok(term) => broker.consult_office(
-                    term,
+            |broker, index, part| match broker.open_office::<M>(index, Intent::Read) {
+                Ok(tenure) => broker.consult_office(
+                    tenure,
                     |machine, context| Ok(act(machine, context)),
                     |broker, found| part.fill(broker, found),
                 ),
@@ -142,71 +142,71 @@ impl Broker {
         act: impl FnOnce(&mut M, &mut Context, Ticket),
         then: impl FnOnce(&mut Self, Reply) + Send + 'static,
     ) {
-        let term = match self.office_for::<M>(key, Access::Write) {
-            Ok(term) => term,
+        let tenure = match self.office_for::<M>(key, Intent::Write) {
+            Ok(tenure) => tenure,
             Err(code) => return then(self, Reply::Refused(code)),
         };
         self.coordinators.last_ticket += 1;
         let ticket = Ticket(self.coordinators.last_ticket);
-        self.office::<M>(term).expect("it was just found").tickets.insert(ticket, Box::new(then));
-        self.prompt(term, |machine, context| act(machine, context, ticket));
+        self.office::<M>(tenure).expect("it was just found").tickets.insert(ticket, Box::new(then));
+        self.prompt(tenure, |machine, context| act(machine, context, ticket));
     }
 
     fn consult_office<M: Kind, T: Send + 'static>(
         &mut self,
-        term: Term,
+        tenure: Tenure,
         act: impl FnOnce(&mut M, &mut Context) -> Result<T, ErrorCode>,
         then: impl FnOnce(&mut Self, Result<T, ErrorCode>) + Send + 'static,
     ) {
-        let (result, out) = self.run(term, act);
+        let (result, out) = self.run(tenure, act);
         let then = move |broker: &mut Self, held: Result<(), _>| then(broker, held.and(result));
-        self.publish::<M>(term, out, Some(Box::new(then)));
+        self.publish::<M>(tenure, out, Some(Box::new(then)));
     }
 
     /// Has an open office do something for which nobody waits here.
-    fn prompt<M: Kind>(&mut self, term: Term, act: impl FnOnce(&mut M, &mut Context)) {
-        let ((), out) = self.run(term, act);
-        self.publish::<M>(term, out, None);
+    fn prompt<M: Kind>(&mut self, tenure: Tenure, act: impl FnOnce(&mut M, &mut Context)) {
+        let ((), out) = self.run(tenure, act);
+        self.publish::<M>(tenure, out, None);
     }
 
     fn run<M: Kind, T>(
         &mut self,
-        term: Term,
+        tenure: Tenure,
         act: impl FnOnce(&mut M, &mut Context) -> T,
     ) -> (T, Output) {
         let mut out = Output::default();
         let incarnation = self.controller.incarnation().expect("only a registered broker leads");
         let mut context = Context {
             now: self.clock.both(),
-            epoch: term.epoch,
+            epoch: tenure.epoch,
             settings: &self.config.settings.coordinator,
             cluster: &self.cluster,
             new_producer_id: &mut || self.producer_ids.issue(incarnation),
             out: &mut out,
         };
-        let office = M::department(&mut self.coordinators).offices.get_mut(&term.index);
+        let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);
         let result = act(&mut office.expect("the office is open").machine, &mut context);
-        self.set_alarm::<M>(term);
+        self.set_alarm::<M>(tenure);
         (result, out)
     }
 
     /// Appends the entries, and lets the rest out once it is safe to.
     fn publish<M: Kind>(
         &mut self,
-        term: Term,
+        tenure: Tenure,
         Output { entries, replies, deliveries }: Output,
         then: Option<Then<Result<(), ErrorCode>>>,
     ) {
         for entry in &entries {
-            self.append_entry(term.copy, entry);
+            self.append_entry(tenure.copy, entry);
         }
         if replies.is_empty() && deliveries.is_empty() && then.is_none() {
             return;
         }
-        let tickets = &mut self.office::<M>(term).expect("the office is open").tickets;
+        let tickets = &mut self.office::<M>(tenure).expect("the office is open").tickets;
         let claim = |(ticket, reply)| (tickets.remove(&ticket).expect("it has one reply"), reply);
         let replies: Vec<_> = replies.into_iter().map(claim).collect();
-        self.when_safe(term, !entries.is_empty(), move |broker, held| {
+        self.when_safe(tenure, !entries.is_empty(), move |broker, held| {
             for (then, reply) in replies {
                 then(broker, held.map_or_else(Reply::Refused, |()| reply));
             }
@@ -219,22 +219,22 @@ impl Broker {
 
     fn when_safe(
         &mut self,
-        term: Term,
+        tenure: Tenure,
         has_written: bool,
         then: impl FnOnce(&mut Self, Result<(), ErrorCode>) + Send + 'static,
     ) {
-        let end = self.as_leading(term.copy).expect("the office is open").log.end();
+        let end = self.as_leading(tenure.copy).expect("the office is open").log.end();
         let await_commit = move |broker: &mut Self, leads: bool| match end {
             _ if !leads => then(broker, Err(ErrorCode::NotCoordinator)),
             Offset::ZERO => then(broker, Ok(())),
-            _ => broker.when_committed(term.copy, last(end), PATIENCE, |broker, outcome| {
+            _ => broker.when_committed(tenure.copy, last(end), PATIENCE, |broker, outcome| {
                 then(broker, outcome.or(Err(ErrorCode::CoordinatorNotAvailable)));
             }),
         };
         if has_written {
             await_commit(self, true);
         } else {
-            self.when_confirmed(term.copy, await_commit);
+            self.when_confirmed(tenure.copy, await_commit);
         }
     }
 

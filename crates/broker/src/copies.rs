@@ -160,7 +160,7 @@ impl Broker {
             self.copies.leaderless.remove(&copy);
         } else {
             self.copies.leaderless.insert(copy);
-            self.controller.has_news();
+            self.controller.note_news();
         }
 
         let held = self.copies.edit(copy).expect("it is held");

@@ -127,8 +127,7 @@ impl Disks {
     /// metadata has it in use, since the first report may have been lost.
     pub fn reports(&self, own: Option<&metadata::Broker>) -> Vec<DiskReport> {
         let given_up = own.into_iter().flat_map(|own| &own.disks).filter(|(_, known)| {
-            matches!(known.state, DiskState::Online | DiskState::Stalled | DiskState::Full)
-                && self.disks.values().all(|disk| disk.opening != known.opening)
+            known.state.is_in_use() && self.disks.values().all(|disk| disk.opening != known.opening)
         });
         let failed = given_up.map(|(&disk, known)| DiskReport {
             disk,
@@ -203,7 +202,7 @@ impl Broker {
         }
         (disk.id, disk.position) = (Some(found.disk), found.position);
         disk.stage = Stage::Arriving(found);
-        self.controller.has_news();
+        self.controller.note_news();
         self.attach_disks();
     }
 
@@ -250,7 +249,7 @@ impl Broker {
         tracing::error!(path = disk.path, reason, "a disk has failed; serving on without it");
         disk.stage = Stage::Failed { was_attached: disk.is_working() };
         disk.writes = Writes::default();
-        self.controller.has_news();
+        self.controller.note_news();
         for (_, copy) in self.copies.on_disk(slot) {
             self.drop_copy(copy);
         }

@@ -17,7 +17,6 @@ use hawser_protocol::peer::pull::Strain;
 
 use crate::Broker;
 use crate::clock::Every;
-use crate::stream::is_up;
 
 /// A disk is always given as long as this many of its peers' syncs take.
 const ROUNDS_PER_TIMEOUT: f64 = 6.0;
@@ -105,6 +104,6 @@ impl Broker {
 
     fn peers(&self) -> BTreeSet<NodeId> {
         let linked = self.feeds.followers().chain(self.pulls.leaders());
-        linked.filter(|&node| node != self.config.id && is_up(&self.cluster, node)).collect()
+        linked.filter(|&node| node != self.config.id && self.cluster.is_up(node)).collect()
     }
 }

@@ -12,7 +12,7 @@
 //! | copies | `copies`, `disks`, `compaction`, `tail_budget`, `ration` |
 //! | other brokers | `stream`, `backfills`, `jury` |
 //! | the controller | `controller_link`, `metadata` |
-//! | onlookers | `vitals`, `lag` |
+//! | onlookers | `vitals`, `group_lag` |
 
 mod authorization;
 mod backfills;
@@ -29,8 +29,8 @@ mod copies;
 mod disks;
 mod event;
 mod gather;
+mod group_lag;
 mod jury;
-mod lag;
 mod lifecycle;
 mod lookup;
 mod metadata;
@@ -45,5 +45,5 @@ pub use broker::Broker;
 pub use config::{Config, Security, Settings};
 pub use disks::Found;
 pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, RequestId};
-pub use lag::Readers;
+pub use group_lag::Readers;
 pub use vitals::{DiskVitals, Tally, Vitals, Waits};

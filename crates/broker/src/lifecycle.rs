@@ -43,7 +43,7 @@ impl Broker {
         if !self.phase.is_stopping() {
             tracing::info!("handing over before stopping");
             self.phase = Phase::HandingOver { until: self.clock.now() + WAIT_FOR_HANDOVER };
-            self.controller.has_news();
+            self.controller.note_news();
         }
     }
 

@@ -2,7 +2,7 @@
 
 use hawser_access::{Operation, Rights};
 use hawser_model::metadata::{Partition, Topic};
-use hawser_model::{CopyId, LeaderEpoch, PartitionId, TopicId};
+use hawser_model::{CopyId, LeaderEpoch, PartitionId};
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
 use hawser_replication::{Leader, Log};
 
@@ -40,9 +40,9 @@ impl Broker {
             TopicRef::Name(name) => {
                 self.cluster.topic_named(name).ok_or(ErrorCode::UnknownTopicOrPartition)
             }
-            TopicRef::Id(uuid) => (self.cluster.lineage())
-                .and_then(|lineage| self.cluster.topic(TopicId::from_uuid(*uuid, lineage)?))
-                .ok_or(ErrorCode::UnknownTopicId),
+            TopicRef::Id(uuid) => {
+                self.cluster.topic_with_uuid(*uuid).ok_or(ErrorCode::UnknownTopicId)
+            }
         }
     }
 

@@ -55,7 +55,7 @@ impl Broker {
     pub(crate) fn take_changes(&mut self, after: u64, changes: &[Arc<Change>]) {
         let applied = self.cluster.position.index;
         if after > applied {
-            return self.controller.has_news();
+            return self.controller.note_news();
         }
         let mut affected = Affected::default();
         for change in changes.iter().filter(|change| change.position.index > applied) {

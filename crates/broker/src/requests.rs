@@ -16,7 +16,6 @@ mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
 mod sasl;
-mod setbacks;
 mod transaction_admin;
 mod transactions;
 mod write_txn_markers;
@@ -35,7 +34,6 @@ use crate::{Broker, RequestId};
 pub use fetch::Fetches;
 pub use init_producer_id::ProducerIds;
 pub use metadata::MetadataCache;
-pub use setbacks::Setbacks;
 
 impl Broker {
     pub(crate) fn serve(&mut self, id: RequestId, Request { header, body }: Request) {

@@ -54,13 +54,10 @@ pub struct Tally {
 
 impl Vitals {
     fn count_led(&mut self, partition: &Partition) {
-        let moving = partition.moving.as_ref();
-        let wanted =
-            moving.map_or(partition.members.len(), |it| it.original.len().min(it.target.len()));
         self.leading += 1;
-        self.under_replicated += u64::from(partition.in_sync().count() < wanted);
+        self.under_replicated += u64::from(partition.in_sync().count() < partition.wanted_copies());
         self.unwritable += u64::from(!partition.has_enough_in_sync());
-        self.moving += u64::from(moving.is_some());
+        self.moving += u64::from(partition.moving.is_some());
     }
 }
 

@@ -9,7 +9,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_model::metadata::BrokerState;
 use hawser_model::{Instant, Lineage, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{Reply, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
@@ -126,7 +125,7 @@ impl Active {
     pub fn overview(&self, now: Instant, quorum: &Quorum) -> Overview {
         let (mut status, ledger) = (self.decider.status(), quorum.ledger());
         self.add_controllers(now, &mut status, quorum);
-        let running = ledger.cluster.brokers().filter(|it| it.state != BrokerState::Fenced);
+        let running = ledger.cluster.brokers().filter(|it| it.is_up());
         Overview {
             status,
             peers: running.map(|broker| (broker.id, broker.peer.clone())).collect(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::metadata::{Address, Cluster};
+use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, Lineage, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController, Testimony};
@@ -12,12 +12,10 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::active::Active;
+use crate::clock::AwakeClock;
 use crate::decider::Draft;
 use crate::quorum::Quorum;
-use crate::{Settings, Stored, Write};
-
-/// How much later than it asked a step may come before the controller counts itself as paused.
-const LATENESS_TOLERATED: Duration = Duration::from_millis(100);
+use crate::{Effect, Event, Settings, Stored};
 
 /// A standby that takes over within this time of a broker's end still acts on it.
 const ENDS_REMEMBERED: Duration = Duration::from_secs(2);
@@ -37,63 +35,6 @@ pub struct Controller {
     rng: StdRng,
 }
 
-#[derive(Debug)]
-pub enum Event {
-    Message {
-        from: NodeId,
-        message: Message,
-    },
-    /// The node's connection was reset and a new one refused: its process is dead.
-    PeerDown(NodeId),
-    /// The oldest unfinished [`Effect::Persist`] is durable.
-    Persisted,
-    /// The process is about to exit. If this controller is the active one, it hands over.
-    Stop,
-}
-
-#[derive(Debug)]
-pub enum Effect {
-    Send {
-        to: NodeId,
-        message: Message,
-    },
-    /// Where a broker can be reached from now on.
-    Locate {
-        node: NodeId,
-        address: Address,
-    },
-    /// To be given to [`Store::persist`], in order. If that fails, the controller must be dropped.
-    ///
-    /// [`Store::persist`]: crate::Store::persist
-    Persist(Write),
-}
-
-impl Effect {
-    pub(crate) fn tell(broker: NodeId, message: FromController) -> Self {
-        Self::Send { to: broker, message: Message::ToBroker(message) }
-    }
-}
-
-/// Stands still while this process is paused or starved, so that nobody else is blamed for that.
-struct AwakeClock {
-    asleep: Duration,
-    expected_by: Instant,
-    last_read: Instant,
-}
-
-impl AwakeClock {
-    fn read(&mut self, now: Instant) -> Instant {
-        self.asleep += now - (self.expected_by + LATENESS_TOLERATED);
-        self.last_read = Instant::default() + (now - (Instant::default() + self.asleep));
-        self.last_read
-    }
-
-    fn set_alarm(&mut self, awake: Instant) -> Instant {
-        self.expected_by = awake + self.asleep;
-        self.expected_by
-    }
-}
-
 impl Controller {
     /// `seed` is the only source of randomness, and must differ from one start to the next.
     /// The settings must have passed [`Settings::check`].
@@ -107,12 +48,10 @@ impl Controller {
     ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let quorum = Quorum::new(id, voters, &settings, stored, rng.random(), now.instant);
-        let clock =
-            AwakeClock { asleep: Duration::ZERO, expected_by: now.instant, last_read: now.instant };
         Self {
             id,
             settings,
-            clock,
+            clock: AwakeClock::new(now.instant),
             quorum,
             active: None,
             spare_draft: None,
@@ -138,7 +77,7 @@ impl Controller {
 
     /// As of the last step. `None` unless this controller is the active one.
     pub fn overview(&self) -> Option<Overview> {
-        Some(self.active.as_ref()?.overview(self.clock.last_read, &self.quorum))
+        Some(self.active.as_ref()?.overview(self.clock.last_read(), &self.quorum))
     }
 
     /// A page of a topic's partitions. `None` unless this controller is the active one.
@@ -217,10 +156,7 @@ impl Controller {
         }
         match &mut self.active {
             Some(active) if !has_seen_more => active.receive(now, from, said, &self.quorum, out),
-            _ => {
-                let active = self.quorum.leader().filter(|&leader| leader != self.id);
-                out.push(Effect::tell(from, FromController::Redirect { active }));
-            }
+            _ => out.push(Effect::tell(from, FromController::Standby)),
         }
     }
 

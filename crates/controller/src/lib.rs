@@ -9,8 +9,10 @@
 //! - [`rules`] are the few pure functions on one partition that the promises rest on.
 
 mod active;
+mod clock;
 mod controller;
 mod decider;
+mod event;
 mod feed;
 mod intake;
 mod ledger;
@@ -21,6 +23,7 @@ mod settings;
 mod store;
 mod timeline;
 
-pub use controller::{Controller, Effect, Event};
+pub use controller::Controller;
+pub use event::{Effect, Event};
 pub use settings::Settings;
 pub use store::{Store, Stored, Write};

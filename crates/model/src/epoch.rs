@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Offset, number, signed_on_the_wire};
+use crate::{Offset, counted, number, signed_on_the_wire};
 
 number! {
     /// Rises whenever a partition gains, changes or loses its leader.
@@ -21,23 +21,7 @@ number! {
     Incarnation(u32), "{}"
 }
 
-impl LeaderEpoch {
-    pub const fn next(self) -> Self {
-        Self(self.0 + 1)
-    }
-}
-
-impl PartitionVersion {
-    pub const fn next(self) -> Self {
-        Self(self.0 + 1)
-    }
-}
-
-impl Incarnation {
-    pub const fn next(self) -> Self {
-        Self(self.0 + 1)
-    }
-}
+counted!(LeaderEpoch, PartitionVersion, Incarnation);
 
 /// How far a copy has come. Among copies of which at least one holds every committed record, the
 /// greatest holds them all.

@@ -10,7 +10,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{number, signed_on_the_wire};
+use crate::{counted, number, signed_on_the_wire};
 
 number! {
     /// A broker or controller, as numbered by the operator.
@@ -32,6 +32,8 @@ number! {
     /// One copy of one partition on one disk. Counts the copies ever placed.
     CopyId(u64), "{}"
 }
+
+counted!(TopicId, CopyId);
 
 number! {
     /// Drawn at random when the metadata log begins. Controllers that lost everything and began

@@ -74,4 +74,15 @@ macro_rules! signed_on_the_wire {
     };
 }
 
-pub(crate) use {number, signed_on_the_wire};
+/// For numbers that are given out one after another.
+macro_rules! counted {
+    ($($name:ident),*) => {$(
+        impl $name {
+            pub const fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+    )*};
+}
+
+pub(crate) use {counted, number, signed_on_the_wire};

@@ -21,6 +21,8 @@ pub use kafka_protocol::messages;
 pub use kafka_protocol::protocol::StrBytes;
 pub use versions::api_versions;
 
+use std::time::Duration;
+
 use hawser_model::metadata::Address;
 use hawser_model::{LeaderEpoch, NodeId};
 
@@ -38,4 +40,9 @@ pub struct LeaderHint {
     pub epoch: LeaderEpoch,
     pub address: Address,
     pub rack: Option<String>,
+}
+
+/// A time limit that a client has sent. A negative one counts as zero.
+pub fn timeout(milliseconds: i32) -> Duration {
+    Duration::from_millis(milliseconds.try_into().unwrap_or(0))
 }

@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use hawser_model::metadata::{BrokerState, Cluster, DiskState, Member, Partition, Standing};
+use hawser_model::metadata::{Cluster, DiskState, Member, Partition, Standing};
 use hawser_model::{CopyId, Offset};
 use hawser_protocol::peer::backfill::Chunk;
 
@@ -55,7 +55,7 @@ impl Backfill {
         cluster: &Cluster,
     ) -> Option<Member> {
         let can_serve = |member: &&Member| {
-            cluster.broker(member.node).is_some_and(|broker| broker.state != BrokerState::Fenced)
+            cluster.is_up(member.node)
                 && matches!(cluster.disk_state(member), Some(DiskState::Online | DiskState::Full))
         };
         let untried = |member: &&Member| member.copy != own && !self.failed.contains(&member.copy);

@@ -6,11 +6,11 @@
 //! [`Catalog::journal`]. Besides that only data's whereabouts change: it moves from memory into
 //! files, is found damaged, or is let go. A checkpoint is the catalog and its [`Tails`], written out.
 
+mod census;
 mod history;
 mod log;
 mod saved;
 mod shelf;
-mod survey;
 mod tails;
 mod uncommitted;
 
@@ -20,10 +20,10 @@ use hawser_model::metadata::Witness;
 use hawser_model::{CopyId, Incarnation};
 use serde::{Deserialize, Serialize};
 
+pub use self::census::{Census, Tenancy};
 pub use self::log::{Location, Log, Unwritten};
-pub use self::saved::{Saved, StateFile};
-pub use self::shelf::{Generation, Shelf, Volume};
-pub use self::survey::{Survey, Tenancy};
+pub use self::saved::Saved;
+pub use self::shelf::Shelf;
 pub use self::tails::Tails;
 pub use self::uncommitted::Body;
 use crate::journal::Place;

@@ -8,16 +8,14 @@
 use std::io;
 
 use bytes::{Buf, BufMut};
-use hawser_model::DiskId;
-use serde::{Deserialize, Serialize};
 
+use crate::OpenError;
 use crate::catalog::{Catalog, Tails};
 use crate::checksum::checksum;
-use crate::folder::if_found;
-use crate::fs::{Access, FileSystem, is_full};
-use crate::{OpenError, Owner};
+use crate::folder::Label;
+use crate::fs::{Access, FileSystem, if_found, is_full};
+use crate::name::TWINS;
 
-pub const TWINS: [&str; 2] = ["a.checkpoint", "b.checkpoint"];
 const DRAFT: &str = "checkpoint.draft";
 const MAGIC: &[u8; 8] = b"HAWSERCK";
 /// Of all that is on the disk. Every version keeps the envelope that says so.
@@ -25,14 +23,6 @@ const FORMAT_VERSION: u32 = 1;
 /// The magic, the checksum of the rest, the version and the size of the contents.
 const ENVELOPE_BYTES: usize = 24;
 const CHECKED_FROM: usize = 12;
-
-/// What never changes about a disk.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Label {
-    pub disk: DiskId,
-    pub owner: Owner,
-    pub index_interval_bytes: u64,
-}
 
 pub struct Twins {
     /// One that is known to be whole.

@@ -5,13 +5,11 @@
 //! The first error other than a lack of room retires the disk: it is reported once, no lane
 //! starts any more work, and nothing else is reported after it.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hawser_model::{DiskId, NodeId, Now};
+use hawser_model::{DiskId, Now};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::commit::Committer;
 use crate::fs::{Claim, FileSystem};
@@ -19,7 +17,7 @@ use crate::reads::Reader;
 use crate::recovery::{self, Opened};
 use crate::shared::Shared;
 use crate::upkeep::Upkeep;
-use crate::{Command, Completion, Options, Recovered};
+use crate::{Command, Completion, Lane, OpenError, Options, Owner, Recovered};
 
 pub struct Disk {
     shared: Shared,
@@ -30,45 +28,6 @@ pub struct Disk {
     has_failed: AtomicBool,
     is_stopped: AtomicBool,
     _claim: Claim,
-}
-
-/// A kind of work. Each lane is run by one thread at a time, and none waits for another's I/O.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// Makes writes durable.
-    Journal,
-    /// Writes segments, takes checkpoints, applies retention and scrubs.
-    /// It has work once every [`Options::tick`], even without commands.
-    Upkeep,
-    Reads,
-}
-
-impl Lane {
-    pub const ALL: [Self; 3] = [Self::Journal, Self::Upkeep, Self::Reads];
-}
-
-/// Whose a disk is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Owner {
-    pub cluster: String,
-    pub node: NodeId,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    /// It is another node's or cluster's, is in use, or is of a newer format. It was not touched,
-    /// and the node must not start.
-    #[error("{0}")]
-    Refused(String),
-    /// It cannot be read or written. The node carries on without it.
-    #[error("{0}")]
-    Failed(String),
-}
-
-impl From<io::Error> for OpenError {
-    fn from(error: io::Error) -> Self {
-        Self::Failed(error.to_string())
-    }
 }
 
 impl Disk {

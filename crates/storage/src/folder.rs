@@ -5,10 +5,21 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::checkpoint::{self, Label};
+use hawser_model::DiskId;
+use serde::{Deserialize, Serialize};
+
+use crate::Owner;
 use crate::checksum::Salt;
-use crate::fs::{Access, File, FileSystem, Space};
-use crate::name::{FileId, Name};
+use crate::fs::{Access, File, FileSystem, Space, if_found};
+use crate::name::{FileId, Name, TWINS};
+
+/// What never changes about a disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Label {
+    pub disk: DiskId,
+    pub owner: Owner,
+    pub index_interval_bytes: u64,
+}
 
 pub struct Folder {
     pub fs: Arc<dyn FileSystem>,
@@ -64,18 +75,11 @@ impl Folder {
     /// The disk's room. Fails if someone has taken the folder away, or emptied it.
     pub fn inspect(&self) -> io::Result<Space> {
         let space = self.fs.space()?;
-        for twin in checkpoint::TWINS {
+        for twin in TWINS {
             if if_found(self.fs.open(twin, Access::Buffered))?.is_some() {
                 return Ok(space);
             }
         }
         Err(io::Error::other("its files have been deleted"))
-    }
-}
-
-pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
     }
 }

@@ -10,6 +10,9 @@ use std::fmt;
 use hawser_model::CopyId;
 use serde::{Deserialize, Serialize};
 
+/// The two copies of the checkpoint.
+pub const TWINS: [&str; 2] = ["a.checkpoint", "b.checkpoint"];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileId(pub u64);
 

@@ -16,10 +16,10 @@ use std::sync::Arc;
 use hawser_model::{DiskId, Now};
 
 use crate::catalog::{Catalog, Tails};
-use crate::checkpoint::{Label, Loaded, Twins};
+use crate::checkpoint::{Loaded, Twins};
 use crate::commit::Committer;
-use crate::folder::{Folder, if_found};
-use crate::fs::{Access, Claim, FileSystem, is_full};
+use crate::folder::{Folder, Label};
+use crate::fs::{Access, Claim, FileSystem, if_found, is_full};
 use crate::journal::{Blocks, Ending, JournalFile, Place, Pool, Replay, RoundWriter};
 use crate::name::{FileId, Name};
 use crate::segment::Segment;

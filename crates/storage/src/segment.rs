@@ -19,10 +19,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::encoder::Encoder;
 pub use self::index::{Index, Slots};
-pub use self::pointer::{Follower, LONGEST_FOLLOWING, Pointer, Spot};
+pub use self::pointer::{LONGEST_FOLLOWING, Pointer, PointerReader, Spot};
 pub use self::scanner::{Cursor, Scanner, Step};
-use crate::catalog::Generation;
 use crate::name::{FileId, Name};
+use crate::volume::Generation;
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
 /// Otherwise one producer whose clock is years ahead would stop retention for good.

@@ -230,7 +230,7 @@ impl Inbox {
         match *change {
             Change::Trim { copy, start } => self.releases.push_back((ticket, copy, start)),
             Change::Delete { copy } => {
-                self.releases.push_back((ticket, copy, Offset::new(u64::MAX)));
+                self.releases.push_back((ticket, copy, Offset::MAX));
                 self.policies.remove(&copy);
             }
             _ => {}

@@ -4,14 +4,20 @@ use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use hawser_model::CopyId;
+use serde::{Deserialize, Serialize};
 
-use crate::catalog::StateFile;
 use crate::checksum::SEAL_BYTES;
 use crate::folder::Folder;
 use crate::fs::{Access, File};
-use crate::name::Name;
+use crate::name::{FileId, Name};
 
 const SIZE_BYTES: usize = size_of::<u64>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateFile {
+    pub id: FileId,
+    pub bytes: u64,
+}
 
 impl StateFile {
     /// Writes pieces at the end of the file, and returns what this makes of it.

@@ -32,13 +32,13 @@ use self::room::Room;
 use self::scrub::Scrub;
 pub use self::scrub::check_whole_segment;
 use self::shelving::Shelving;
-use crate::catalog::Volume;
 use crate::checkpoint::Twins;
 use crate::fs::is_full;
 use crate::journal::{Blocks, JournalFile};
 use crate::name::FileId;
 use crate::record::{Entry, Record};
 use crate::shared::{Purpose, Shared};
+use crate::volume::Volume;
 use crate::{Completion, Lane};
 
 #[derive(Clone, Copy)]

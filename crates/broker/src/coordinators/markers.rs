@@ -14,7 +14,7 @@ use hawser_model::metadata::Topic;
 use hawser_model::{CopyId, NodeId, PartitionId};
 use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
 
-use super::{Access, last};
+use super::{Intent, last};
 use crate::Broker;
 use crate::gather::Part;
 use crate::lookup::Leading;
@@ -54,8 +54,9 @@ impl Broker {
     }
 
     pub(super) fn take_receipt(&mut self, receipt: &Delivery) {
-        if let Ok(term) = self.office_for::<Transactions>(&receipt.transactional_id, Access::Read) {
-            self.prompt(term, |transactions: &mut Transactions, context| {
+        if let Ok(tenure) = self.office_for::<Transactions>(&receipt.transactional_id, Intent::Read)
+        {
+            self.prompt(tenure, |transactions: &mut Transactions, context| {
                 transactions.delivered(context, receipt);
             });
         }
@@ -91,10 +92,10 @@ impl Broker {
         };
         let entry = Entry::Marker(marker);
         if self.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
-            let Ok(term) = self.open_office::<Groups>(partition.index, Access::Write) else {
+            let Ok(tenure) = self.open_office::<Groups>(partition.index, Intent::Write) else {
                 return then(self, false);
             };
-            let office = self.office::<Groups>(term).expect("it was just found");
+            let office = self.office::<Groups>(tenure).expect("it was just found");
             office.machine.replay(&entry).expect("groups understand markers");
         }
         self.append_entry(copy, &entry);

@@ -16,7 +16,7 @@ use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_storage::Priority;
 
-use super::{Access, Kind};
+use super::{Intent, Kind};
 use crate::Broker;
 use crate::broker::Then;
 use crate::lookup::Leading;
@@ -29,14 +29,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// One leadership of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Term {
+pub struct Tenure {
     pub index: u32,
     pub copy: CopyId,
     pub epoch: LeaderEpoch,
 }
 
 pub struct Office<M> {
-    term: Term,
+    tenure: Tenure,
     pub is_open: bool,
     pub machine: M,
     /// The requests that the machine is keeping waiting.
@@ -54,41 +54,41 @@ impl Broker {
         led.map(|(id, _)| id.index).collect()
     }
 
-    fn current_term<M: Kind>(&self, index: u32) -> Option<Term> {
+    fn current_tenure<M: Kind>(&self, index: u32) -> Option<Tenure> {
         let partition = self.cluster.topic_named(M::TOPIC)?.partitions.get(index as usize)?;
         let leading = self.leading(partition).ok()?;
-        Some(Term { index, copy: leading.copy, epoch: leading.leader.epoch() })
+        Some(Tenure { index, copy: leading.copy, epoch: leading.leader.epoch() })
     }
 
-    /// `None` once the term is over.
-    pub(super) fn office<M: Kind>(&mut self, term: Term) -> Option<&mut Office<M>> {
-        self.as_leading(term.copy).filter(|leading| leading.leader.epoch() == term.epoch)?;
-        let office = M::department(&mut self.coordinators).offices.get_mut(&term.index);
-        office.filter(|office| office.term == term)
+    /// `None` once the tenure is over.
+    pub(super) fn office<M: Kind>(&mut self, tenure: Tenure) -> Option<&mut Office<M>> {
+        self.as_leading(tenure.copy).filter(|leading| leading.leader.epoch() == tenure.epoch)?;
+        let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);
+        office.filter(|office| office.tenure == tenure)
     }
 
     pub(crate) fn office_for<M: Kind>(
         &mut self,
         key: &str,
-        access: Access,
-    ) -> Result<Term, ErrorCode> {
+        intent: Intent,
+    ) -> Result<Tenure, ErrorCode> {
         let partition = self.coordinating_partition::<M>(key).ok_or(ErrorCode::NotCoordinator)?;
-        self.open_office::<M>(partition.index, access)
+        self.open_office::<M>(partition.index, intent)
     }
 
     pub(super) fn open_office<M: Kind>(
         &mut self,
         index: u32,
-        access: Access,
-    ) -> Result<Term, ErrorCode> {
-        let term = self.current_term::<M>(index).ok_or(ErrorCode::NotCoordinator)?;
-        if !self.office::<M>(term).is_some_and(|office| office.is_open) {
+        intent: Intent,
+    ) -> Result<Tenure, ErrorCode> {
+        let tenure = self.current_tenure::<M>(index).ok_or(ErrorCode::NotCoordinator)?;
+        if !self.office::<M>(tenure).is_some_and(|office| office.is_open) {
             return Err(ErrorCode::CoordinatorLoadInProgress);
         }
-        if access == Access::Write && !self.can_commit(term.copy) {
+        if intent == Intent::Write && !self.can_commit(tenure.copy) {
             return Err(ErrorCode::CoordinatorNotAvailable);
         }
-        Ok(term)
+        Ok(tenure)
     }
 
     /// Whether what is appended now stands a chance.
@@ -108,26 +108,26 @@ impl Broker {
 
     pub(super) fn review_offices<M: Kind>(&mut self) {
         let offices = M::department(&mut self.coordinators).offices.values();
-        for term in offices.map(|office| office.term).collect::<Vec<_>>() {
-            if self.office::<M>(term).is_none() {
-                self.dismiss::<M>(term);
+        for tenure in offices.map(|office| office.tenure).collect::<Vec<_>>() {
+            if self.office::<M>(tenure).is_none() {
+                self.dismiss::<M>(tenure);
             }
         }
         for index in self.partitions_led::<M>() {
-            if let Some(term) = self.current_term::<M>(index)
-                && self.office::<M>(term).is_none()
+            if let Some(tenure) = self.current_tenure::<M>(index)
+                && self.office::<M>(tenure).is_none()
             {
                 let (machine, tickets) = Default::default();
-                let office = Office::<M> { term, is_open: false, machine, tickets, alarm: None };
+                let office = Office::<M> { tenure, is_open: false, machine, tickets, alarm: None };
                 M::department(&mut self.coordinators).offices.insert(index, office);
-                self.load::<M>(term, Offset::ZERO);
+                self.load::<M>(tenure, Offset::ZERO);
             }
         }
     }
 
-    fn dismiss<M: Kind>(&mut self, term: Term) {
+    fn dismiss<M: Kind>(&mut self, tenure: Tenure) {
         let offices = &mut M::department(&mut self.coordinators).offices;
-        let office = offices.remove(&term.index).expect("it was just listed");
+        let office = offices.remove(&tenure.index).expect("it was just listed");
         if let Some((_, timer)) = office.alarm {
             self.timers.cancel(timer);
         }
@@ -137,72 +137,72 @@ impl Broker {
     }
 
     /// Replays the log from `next` on, a chunk at a time, and then opens the office.
-    fn load<M: Kind>(&mut self, term: Term, next: Offset) {
-        let Some(_) = self.office::<M>(term) else { return };
-        let Leading { leader, log, .. } = self.as_leading(term.copy).expect("an office has one");
+    fn load<M: Kind>(&mut self, tenure: Tenure, next: Offset) {
+        let Some(_) = self.office::<M>(tenure) else { return };
+        let Leading { leader, log, .. } = self.as_leading(tenure.copy).expect("an office has one");
         let rest = next.max(log.start())..log.end();
         if !leader.has_taken_over(log) {
-            self.load_after::<M>(RETRY_PAUSE, term, next);
+            self.load_after::<M>(RETRY_PAUSE, tenure, next);
         } else if rest.is_empty() {
-            self.office::<M>(term).expect("it was just found").is_open = true;
-            self.prompt(term, M::resume);
+            self.office::<M>(tenure).expect("it was just found").is_open = true;
+            self.prompt(tenure, M::resume);
         } else if let Some(chunk) = log.in_memory(rest.clone()).map(first_chunk) {
             let end = chunk.last().expect("the range is not empty").header.end();
-            if self.replay::<M>(term, &chunk) {
-                self.load_after::<M>(BREATHER, term, end);
+            if self.replay::<M>(tenure, &chunk) {
+                self.load_after::<M>(BREATHER, tenure, end);
             }
         } else {
-            self.load_from_disk::<M>(term, rest);
+            self.load_from_disk::<M>(tenure, rest);
         }
     }
 
-    fn load_from_disk<M: Kind>(&mut self, term: Term, rest: Range<Offset>) {
+    fn load_from_disk<M: Kind>(&mut self, tenure: Tenure, rest: Range<Offset>) {
         let next = rest.start;
         self.read_from_disk(
-            term.copy,
+            tenure.copy,
             rest,
             LOAD_CHUNK_BYTES,
             Priority::Client,
             move |broker, read| {
                 // What is missing, backfill is fetching.
                 let Ok(chunk) = read else {
-                    return broker.load_after::<M>(RETRY_PAUSE, term, next);
+                    return broker.load_after::<M>(RETRY_PAUSE, tenure, next);
                 };
-                if broker.replay::<M>(term, &chunk.batches) {
-                    broker.load::<M>(term, chunk.range.end);
+                if broker.replay::<M>(tenure, &chunk.batches) {
+                    broker.load::<M>(tenure, chunk.range.end);
                 }
             },
         );
     }
 
-    fn load_after<M: Kind>(&mut self, pause: Duration, term: Term, next: Offset) {
-        self.timers.set(self.clock.now() + pause, move |broker| broker.load::<M>(term, next));
+    fn load_after<M: Kind>(&mut self, pause: Duration, tenure: Tenure, next: Offset) {
+        self.timers.set(self.clock.now() + pause, move |broker| broker.load::<M>(tenure, next));
     }
 
     /// False if the load cannot go on.
-    fn replay<M: Kind>(&mut self, term: Term, batches: &[Batch]) -> bool {
-        let Some(office) = self.office::<M>(term) else { return false };
+    fn replay<M: Kind>(&mut self, tenure: Tenure, batches: &[Batch]) -> bool {
+        let Some(office) = self.office::<M>(tenure) else { return false };
         let mut replay =
             |batch| -> Result<(), Unreadable> { office.machine.replay(&Entry::from_batch(batch)?) };
         batches.iter().all(|batch| {
-            let (topic, index, offset) = (M::TOPIC, term.index, batch.header.base);
+            let (topic, index, offset) = (M::TOPIC, tenure.index, batch.header.base);
             let complain =
                 |error: &_| tracing::error!(topic, index, %offset, "cannot load: {error}");
             replay(batch).inspect_err(complain).is_ok()
         })
     }
 
-    pub(super) fn set_alarm<M: Kind>(&mut self, term: Term) {
+    pub(super) fn set_alarm<M: Kind>(&mut self, tenure: Tenure) {
         let offices = &mut M::department(&mut self.coordinators).offices;
-        let office = offices.get_mut(&term.index).expect("the office is open");
+        let office = offices.get_mut(&tenure.index).expect("the office is open");
         let Some(due) = office.machine.next_wake() else { return };
         if office.alarm.is_some_and(|(set, _)| set <= due) {
             return;
         }
         let timer = self.timers.set(due, move |broker| {
-            if let Some(office) = broker.office::<M>(term) {
+            if let Some(office) = broker.office::<M>(tenure) {
                 office.alarm = None;
-                broker.prompt(term, M::wake);
+                broker.prompt(tenure, M::wake);
             }
         });
         if let Some((_, later)) = office.alarm.replace((due, timer)) {

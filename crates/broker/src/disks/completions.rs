@@ -55,7 +55,7 @@ impl Broker {
                 tracing::warn!(path = disk.path, "{news}");
                 disk.is_full = is_full;
                 disk.writes.restart_clock(self.clock.now());
-                self.controller.has_news();
+                self.controller.note_news();
                 self.reconcile_disk(slot);
             }
             Completion::Failed { reason } => self.retire_disk(slot, &reason),

@@ -99,7 +99,7 @@ impl Broker {
                 let news = if disk.health.is_stalled() { "has stalled" } else { "is well again" };
                 let silence = disk.health.silence(backlog, now);
                 tracing::warn!(path = disk.path, ?silence, ?backlog, reads_hang, "a disk {news}");
-                self.controller.has_news();
+                self.controller.note_news();
             }
             if reads_hang {
                 self.abandon_reads(slot);

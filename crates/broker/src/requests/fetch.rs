@@ -11,7 +11,7 @@ use std::time::Duration;
 use hawser_access::Rights;
 use hawser_model::LeaderEpoch;
 use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
-use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef, fetch};
+use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef, fetch};
 use uuid::Uuid;
 
 use super::text;
@@ -75,7 +75,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
         timer: None,
     });
 
-    let wait = Duration::from_millis(request.max_wait_ms.try_into().unwrap_or(0));
+    let wait = kafka::timeout(request.max_wait_ms);
     if wait.is_zero() || is_ready(broker, key) {
         return answer::answer(broker, key, false);
     }

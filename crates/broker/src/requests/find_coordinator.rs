@@ -10,7 +10,6 @@ use hawser_protocol::kafka::{ErrorCode, Response};
 use super::metadata::broker_id;
 use super::text;
 use crate::coordinators::Kind;
-use crate::stream::is_up;
 use crate::{Broker, RequestId};
 
 const GROUP_KEY: i8 = 0;
@@ -49,7 +48,7 @@ fn find<M: Kind>(
 }
 
 fn locate<M: Kind>(broker: &Broker, key: &str) -> Coordinator {
-    let node = broker.coordinator_of::<M>(key).filter(|node| is_up(&broker.cluster, *node));
+    let node = broker.coordinator_of::<M>(key).filter(|node| broker.cluster.is_up(*node));
     match node.and_then(|node| broker.cluster.broker(node)) {
         Some(found) => Coordinator::default()
             .with_node_id(broker_id(found.id))

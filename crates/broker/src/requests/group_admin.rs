@@ -16,7 +16,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
 
 use super::{code_of, distinct, text};
-use crate::coordinators::Access;
+use crate::coordinators::Intent;
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
@@ -50,7 +50,7 @@ pub fn describe(broker: &mut Broker, id: RequestId, version: i16, request: Descr
     let describe = |groups: &mut Groups, _: &mut Context, group: &str| {
         groups.describe_classic(group).ok_or(ErrorCode::GroupIdNotFound)
     };
-    for_each_group(broker, id, request.groups, Access::Read, describe, move |results| {
+    for_each_group(broker, id, request.groups, Intent::Read, describe, move |results| {
         let groups = results.into_iter().map(|(group, described)| {
             let missing = classic::DescribedGroup::default();
             let described = match described {
@@ -86,7 +86,7 @@ pub fn describe_consumers(
             .try_for_each(|it| rights.check(Describe, Resource::Topic(&it.topic_name)))?;
         Ok(described)
     };
-    for_each_group(broker, id, request.group_ids, Access::Read, describe, move |results| {
+    for_each_group(broker, id, request.group_ids, Intent::Read, describe, move |results| {
         let groups = results.into_iter().map(|(group, described)| {
             let described = match described {
                 Ok(described) => described.with_authorized_operations(operations(&group)),
@@ -109,7 +109,7 @@ fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
 }
 
 pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteGroupsRequest) {
-    for_each_group(broker, id, request.groups_names, Access::Write, Groups::delete, |results| {
+    for_each_group(broker, id, request.groups_names, Intent::Write, Groups::delete, |results| {
         let results = results.into_iter().map(|(group, result)| {
             DeletableGroupResult::default().with_group_id(group).with_error_code(code_of(&result))
         });
@@ -122,12 +122,12 @@ fn for_each_group<T: Send + 'static>(
     broker: &mut Broker,
     id: RequestId,
     groups: Vec<GroupId>,
-    access: Access,
+    intent: Intent,
     act: impl Fn(&mut Groups, &mut Context, &str) -> Result<T, ErrorCode>,
     answer: impl FnOnce(Vec<(GroupId, Result<T, ErrorCode>)>) -> Response + Send + 'static,
 ) {
     let rights = broker.rights(id);
-    let operation = if matches!(access, Access::Read) { Describe } else { Delete };
+    let operation = if matches!(intent, Intent::Read) { Describe } else { Delete };
     let begin = |broker: &mut Broker, group: GroupId, part: Part<_>| {
         if let Err(code) = rights.check(operation, Resource::Group(&group)) {
             return part.fill(broker, (group, Err(code)));
@@ -135,7 +135,7 @@ fn for_each_group<T: Send + 'static>(
         let name = group.clone();
         broker.consult(
             &name,
-            access,
+            intent,
             |groups, context| act(groups, context, &name),
             |broker, result| part.fill(broker, (group, result)),
         );
@@ -160,7 +160,7 @@ pub fn delete_offsets(broker: &mut Broker, id: RequestId, request: OffsetDeleteR
     let delete = |groups: &mut Groups, context: &mut Context| {
         groups.delete_offsets(context, &group_id, &known)
     };
-    broker.consult(&group_id, Access::Write, delete, move |broker, results| {
+    broker.consult(&group_id, Intent::Write, delete, move |broker, results| {
         let response = OffsetDeleteResponse::default().with_error_code(code_of(&results));
         let Ok(mut results) = results.map(Vec::into_iter) else {
             return broker.respond(id, response);

@@ -1,14 +1,12 @@
 //! InitProducerId: a new id for an idempotent producer, which needs no controller, or the next
 //! epoch of a transactional id, from its coordinator.
 
-use std::time::Duration;
-
 use hawser_access::Operation::{IdempotentWrite, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::transactions::Call;
 use hawser_model::{Incarnation, Nonce, ProducerEpoch, ProducerId, ProducerIdentity};
-use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{InitProducerIdRequest, InitProducerIdResponse};
+use hawser_protocol::kafka::{self, ErrorCode};
 
 use super::transactions::in_older_words;
 use crate::{Broker, RequestId};
@@ -59,7 +57,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitPro
         return respond(broker, id, Ok(ProducerIdentity { id: issued, epoch }));
     };
     let init = Call::Init {
-        timeout: Duration::from_millis(request.transaction_timeout_ms.try_into().unwrap_or(0)),
+        timeout: kafka::timeout(request.transaction_timeout_ms),
         former: ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch),
     };
     broker.call_transactions(transactional_id, init, move |broker, result| {

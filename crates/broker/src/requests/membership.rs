@@ -15,7 +15,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, Header, Response};
 
 use super::{code_of, text};
-use crate::coordinators::Access;
+use crate::coordinators::Intent;
 use crate::{Broker, RequestId};
 
 /// From this version on, LeaveGroup has a list of members.
@@ -78,7 +78,7 @@ pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) 
     }
     broker.consult(
         &request.group_id,
-        Access::Read,
+        Intent::Read,
         |groups: &mut Groups, context| groups.heartbeat(context, &request),
         move |broker, result| {
             broker.respond(id, HeartbeatResponse::default().with_error_code(code_of(&result)));
@@ -99,7 +99,7 @@ pub fn leave(broker: &mut Broker, id: RequestId, version: i16, request: LeaveGro
     let listed = request.members.clone();
     broker.consult(
         &request.group_id,
-        Access::Write,
+        Intent::Write,
         |groups: &mut Groups, context| groups.leave(context, &request.group_id, &leavers),
         move |broker, results| {
             let response = LeaveGroupResponse::default();
@@ -141,7 +141,7 @@ pub fn consumer_heartbeat(
     let joins_or_leaves = request.member_epoch <= 0;
     broker.consult(
         &request.group_id,
-        if joins_or_leaves { Access::Write } else { Access::Read },
+        if joins_or_leaves { Intent::Write } else { Intent::Read },
         |groups: &mut Groups, context| {
             Ok(groups.consumer_heartbeat(context, client, header.version, &request))
         },
@@ -164,6 +164,6 @@ fn client(broker: &Broker, id: RequestId, header: &Header) -> Client {
     Client {
         id: header.client_id.as_deref().unwrap_or_default().into(),
         host: connection.map_or(Ipv4Addr::UNSPECIFIED.into(), |connection| connection.client),
-        user: broker.rights(id).holder().map(|(user, _)| user.clone()),
+        user: broker.rights(id).user_and_host().map(|(user, _)| user.clone()),
     }
 }

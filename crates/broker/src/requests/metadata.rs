@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hawser_access::Operation::{Create, Describe};
 use hawser_access::{Resource, Rights};
 use hawser_model::NodeId;
-use hawser_model::metadata::{BrokerState, Cluster, DiskState, Member, Partition, Topic};
+use hawser_model::metadata::{Cluster, DiskState, Member, Partition, Topic};
 use hawser_protocol::kafka::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
@@ -19,7 +19,6 @@ use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
 use super::text;
-use crate::stream::is_up;
 use crate::{Broker, ConnectionId, RequestId};
 
 const CACHE_BYTES: usize = 16 << 20;
@@ -115,7 +114,7 @@ fn sift(
             && (!would_create || rights.demand_of_topic_or_cluster(Create, name).is_ok())
     };
     match question {
-        _ if rights.holder().is_none() => (question, Vec::new()),
+        _ if rights.are_unlimited() => (question, Vec::new()),
         Some(mut named) => {
             let denied = named.extract_if(.., |it| !broker.name_of(it).is_none_or(is_allowed));
             let denied = denied.collect();
@@ -205,7 +204,7 @@ fn describe(
         Some(named) => named.iter().map(describe_named).collect(),
         None => cluster.topics().map(|topic| describe_topic(cluster, topic)).collect(),
     };
-    let brokers = cluster.brokers().filter(|it| it.state != BrokerState::Fenced).map(|it| {
+    let brokers = cluster.brokers().filter(|it| it.is_up()).map(|it| {
         MetadataResponseBroker::default()
             .with_node_id(broker_id(it.id))
             .with_host(text(&it.kafka.host))
@@ -234,16 +233,14 @@ fn describe_topic(cluster: &Cluster, topic: &Topic) -> MetadataResponseTopic {
     });
     MetadataResponseTopic::default()
         .with_name(Some(TopicName(text(&topic.name))))
-        .with_topic_id(topic.id.to_uuid(cluster.lineage().unwrap_or_default()))
+        .with_topic_id(cluster.uuid_of(topic.id))
         .with_is_internal(topic.is_internal())
         .with_partitions(partitions.collect())
 }
 
 fn describe_partition(cluster: &Cluster, partition: &Partition) -> MetadataResponsePartition {
     let is_reachable = |member: &&Member| {
-        use DiskState::{Full, Online, Stalled};
-        is_up(cluster, member.node)
-            && matches!(cluster.disk_state(member), Some(Online | Stalled | Full))
+        cluster.is_up(member.node) && cluster.disk_state(member).is_some_and(DiskState::is_in_use)
     };
     let replicas = broker_ids(partition.members.iter());
     let reachable = broker_ids(partition.members.iter().filter(is_reachable));
@@ -253,7 +250,7 @@ fn describe_partition(cluster: &Cluster, partition: &Partition) -> MetadataRespo
         .with_replica_nodes(replicas)
         .with_isr_nodes(broker_ids(partition.in_sync()))
         .with_offline_replicas(offline);
-    match partition.leading_member().filter(|leader| is_up(cluster, leader.node)) {
+    match partition.leading_member().filter(|leader| cluster.is_up(leader.node)) {
         Some(leader) => described.with_leader_id(broker_id(leader.node)),
         None => described
             .with_leader_id(BrokerId(-1))

@@ -21,7 +21,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
 use super::code_of;
-use crate::coordinators::{Access, Writer};
+use crate::coordinators::{Intent, Writer};
 use crate::{Broker, RequestId};
 
 const MAX_METADATA_BYTES: usize = 4096;
@@ -171,7 +171,7 @@ fn store(
     let group = commit.group;
     broker.consult(
         group,
-        Access::Write,
+        Intent::Write,
         |groups: &mut Groups, context| groups.commit(context, commit),
         then,
     );

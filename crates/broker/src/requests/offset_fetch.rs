@@ -22,7 +22,7 @@ use hawser_protocol::kafka::messages::offset_fetch_response::{
 use hawser_protocol::kafka::messages::{OffsetFetchRequest, OffsetFetchResponse};
 
 use super::{distinct, text};
-use crate::coordinators::Access;
+use crate::coordinators::Intent;
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
@@ -43,7 +43,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetF
         }
         broker.consult(
             &asked.group_id,
-            Access::Read,
+            Intent::Read,
             |groups: &mut Groups, context| reader.read(groups, context.cluster, &asked),
             |broker, group| part.fill(broker, group.unwrap_or_else(refusal)),
         );
@@ -109,9 +109,7 @@ impl Reader<'_> {
 
     fn topic_id(self, cluster: &Cluster, asked: &AskedTopic) -> Option<TopicId> {
         let topic = match self.version {
-            TOPIC_ID_VERSION.. => {
-                cluster.topic(TopicId::from_uuid(asked.topic_id, cluster.lineage()?)?)
-            }
+            TOPIC_ID_VERSION.. => cluster.topic_with_uuid(asked.topic_id),
             _ => cluster.topic_named(&asked.name),
         };
         Some(topic?.id)
@@ -154,7 +152,7 @@ fn all_topics(groups: &Groups, cluster: &Cluster, group: &str) -> Vec<AskedTopic
     let topics = by_topic(groups.partitions_read(group), cluster).map(|(topic, indexes)| {
         AskedTopic::default()
             .with_name(text(&topic.name).into())
-            .with_topic_id(topic.id.to_uuid(cluster.lineage().unwrap_or_default()))
+            .with_topic_id(cluster.uuid_of(topic.id))
             .with_partition_indexes(indexes)
     });
     topics.collect()

@@ -12,7 +12,7 @@ use hawser_protocol::kafka::messages::{
 };
 
 use super::{code_of, distinct};
-use crate::coordinators::Access;
+use crate::coordinators::Intent;
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
@@ -53,7 +53,7 @@ pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeTransaction
             Ok(state)
         };
         match rights.check(Describe, Resource::TransactionalId(&name)) {
-            Ok(()) => broker.consult(&name, Access::Read, describe, answer),
+            Ok(()) => broker.consult(&name, Intent::Read, describe, answer),
             Err(code) => answer(broker, Err(code)),
         }
     };

@@ -94,7 +94,7 @@ impl Feeds {
     pub fn tick(&mut self, cluster: &Cluster, now: Instant) {
         self.jumping.tick();
         for (&node, stream) in &mut self.streams {
-            stream.exchange.tick(super::is_up(cluster, node), now);
+            stream.exchange.tick(cluster.is_up(node), now);
             for copy in stream.can_wait.drain(..) {
                 let Some(subscriber) = stream.subscribers.get_mut(&copy) else { continue };
                 subscriber.is_waiting = false;

@@ -51,7 +51,7 @@ impl Pulls {
 
     pub fn tick(&mut self, cluster: &Cluster, now: Instant) {
         for (&leader, stream) in &mut self.streams {
-            stream.exchange.tick(super::is_up(cluster, leader), now);
+            stream.exchange.tick(cluster.is_up(leader), now);
         }
     }
 }

@@ -37,9 +37,7 @@ impl Decider {
                 self.contact(id).hear(now, Duration::ZERO);
                 return Admission::Repeated;
             }
-            Some(known)
-                if known.peer != registration.peer && known.state != BrokerState::Fenced =>
-            {
+            Some(known) if known.peer != registration.peer && known.is_up() => {
                 let why =
                     format!("broker {id} is running at {}; give this one another id", known.peer);
                 return match self.contact(id).outlasts_rival(now, registration.boot) {
@@ -123,9 +121,7 @@ impl Decider {
 
     fn running(&self) -> impl Iterator<Item = (NodeId, &Contact)> {
         let brokers = self.draft.cluster().brokers();
-        brokers
-            .filter(|it| it.state != BrokerState::Fenced)
-            .map(|it| (it.id, &self.contacts[&it.id]))
+        brokers.filter(|it| it.is_up()).map(|it| (it.id, &self.contacts[&it.id]))
     }
 
     fn fence(&mut self, id: NodeId) {

@@ -146,8 +146,7 @@ fn is_attached(broker: &Broker, arrival: &Arrival) -> bool {
 /// `None` unless the report is about the opening in use. A failed opening never recovers.
 fn attached_state(broker: &Broker, report: &DiskReport) -> Option<DiskState> {
     let disk = broker.disks.get(&report.disk).filter(|disk| disk.opening == report.opening)?;
-    matches!(disk.state, DiskState::Online | DiskState::Stalled | DiskState::Full)
-        .then_some(disk.state)
+    disk.state.is_in_use().then_some(disk.state)
 }
 
 fn is_unreadable(disk: &Disk, heartbeat: &Heartbeat) -> bool {

@@ -17,7 +17,7 @@ use hawser_protocol::peer::admin::Place;
 use hawser_storage::fs::Space;
 
 use super::chronicle::Shifts;
-use super::index::{Index, Size, is_displaced, place, wanted_copies};
+use super::index::{Index, Size, is_displaced, place};
 use crate::ledger::{Decisions, Ledger};
 use crate::notes::{Note, Notes};
 use crate::rules::{self, Fitness, Report, Surroundings};
@@ -250,7 +250,7 @@ impl Draft {
 
     pub fn settle(&self, id: PartitionId, partition: &mut Partition) {
         let asked = self.cluster.topic(id.topic).expect("the topic is known").settings.min_in_sync;
-        let capped = |partition: &Partition| wanted_copies(partition).min(asked.into()) as u8;
+        let capped = |partition: &Partition| partition.wanted_copies().min(asked.into()) as u8;
         let view = self.view(id);
         rules::review(partition, &view);
         partition.min_in_sync = capped(partition);

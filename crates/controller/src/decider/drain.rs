@@ -3,7 +3,7 @@
 //! A drain only marks the place. Repair then moves its copies a few at a time, as it would those
 //! of a disk that had failed.
 
-use hawser_model::metadata::{BrokerState, MoveReason, Record};
+use hawser_model::metadata::{MoveReason, Record};
 use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Place, Plan};
@@ -58,7 +58,7 @@ impl Decider {
 
     pub(super) fn remove_broker(&mut self, broker: NodeId) -> Outcome<Plan> {
         let places = self.known_places(broker, None)?;
-        if self.broker(broker).state != BrokerState::Fenced {
+        if self.broker(broker).is_up() {
             let why = format!("broker {broker} is running; drain it, then stop it");
             return reject(ErrorCode::InvalidRequest, why);
         }

@@ -84,12 +84,6 @@ pub fn place(member: &Member) -> Place {
     Place { broker: member.node, disk: member.disk }
 }
 
-/// How many brokers should be in sync. A partition that is gaining copies is not short of them.
-pub fn wanted_copies(partition: &Partition) -> usize {
-    let moving = partition.moving.as_ref();
-    moving.map_or(partition.members.len(), |it| it.original.len().min(it.target.len()))
-}
-
 /// Whether the preferred member could lead, and does not.
 pub fn is_displaced(partition: &Partition) -> bool {
     let preferred = partition.members[0];
@@ -133,7 +127,7 @@ impl Index {
         if let Some(leader) = partition.leading_member() {
             direction.count(&mut self.brokers.entry(leader.node).or_default().leaders, 1);
         }
-        if brokers_in_sync(partition.members.iter()) < wanted_copies(partition) {
+        if brokers_in_sync(partition.members.iter()) < partition.wanted_copies() {
             direction.list(&mut self.endangered, id);
         }
     }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use hawser_model::metadata::{Member, MoveReason, Partition, Standing};
-use hawser_model::{CopyId, Map, NodeId, PartitionId};
+use hawser_model::{Map, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{Place, PlannedMove};
 
 use super::draft::Draft;
@@ -117,7 +117,7 @@ impl<'a> Mover<'a> {
             partition.members.iter().copied().find(|it| place(it) == at).unwrap_or_else(|| {
                 let new =
                     Member { copy, node: at.broker, disk: at.disk, standing: Standing::Behind };
-                copy = CopyId::new(copy.get() + 1);
+                copy = copy.next();
                 new
             })
         };

@@ -7,7 +7,7 @@ use hawser_model::{PartitionId, TopicId};
 use hawser_protocol::peer::survey::{CopyView, PartitionView, TopicSummary};
 
 use super::Decider;
-use super::index::{place, wanted_copies};
+use super::index::place;
 
 const MOST_TOPICS: usize = 500;
 const PARTITIONS_PER_PAGE: usize = 100;
@@ -30,7 +30,7 @@ impl Decider {
             id: topic.id,
             name: topic.name.clone(),
             partitions: topic.partitions.len() as u32,
-            copies: topic.partitions.first().map_or(0, wanted_copies) as u32,
+            copies: topic.partitions.first().map_or(0, Partition::wanted_copies) as u32,
             endangered: self.draft.index.endangered.range(first..=last).count() as u32,
             compacted: topic.settings.cleanup.compact,
             bytes: size.bytes,

@@ -6,7 +6,7 @@ use hawser_protocol::peer::admin::{BrokerStatus, DiskStatus, EndangeredPartition
 use hawser_protocol::peer::admin::{Place, Status, Totals};
 
 use super::Decider;
-use super::index::{place, wanted_copies};
+use super::index::place;
 use super::mover::describe_move;
 use super::repair::{Fate, places_of};
 use crate::rules::{self, Comparison, Fitness};
@@ -82,7 +82,7 @@ impl Decider {
             partition: id.index,
             leader: partition.leading_member().map(|leader| leader.node),
             in_sync: rules::brokers_in_sync(partition.members.iter()) as u32,
-            copies: wanted_copies(partition) as u32,
+            copies: partition.wanted_copies() as u32,
             writable: partition.has_enough_in_sync(),
             waiting_for: match partition.leader {
                 Some(_) => missing.map(|member| self.outlook(id, member)).collect(),

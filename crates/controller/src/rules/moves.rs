@@ -7,7 +7,7 @@
 //! move whose target is its original.
 
 use hawser_model::CopyId;
-use hawser_model::metadata::{Member, Move, MoveReason, Partition, Standing};
+use hawser_model::metadata::{Member, Move, MoveReason, Partition, Standing, count_brokers};
 
 use super::{Surroundings, set_leader};
 
@@ -23,11 +23,7 @@ pub fn target(partition: &Partition) -> Vec<Member> {
 
 /// Two copies on one broker count once.
 pub fn brokers_in_sync<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> usize {
-    let in_sync = members.filter(|member| member.standing == Standing::InSync);
-    let is_first_on_its_broker = |&(place, member): &(usize, &Member)| {
-        in_sync.clone().take(place).all(|earlier| earlier.node != member.node)
-    };
-    in_sync.clone().enumerate().filter(is_first_on_its_broker).count()
+    count_brokers(members.filter(|member| member.standing == Standing::InSync))
 }
 
 /// Starts a move, or gives the one under way a new target. New members must be behind.
@@ -61,9 +57,9 @@ pub fn advance_move(partition: &mut Partition, around: &impl Surroundings) {
         return;
     }
     if partition.leader.is_some_and(|leader| !moving.target.contains(&leader)) {
-        let heirs = staying.iter().filter(|member| member.standing == Standing::InSync);
+        let mut heirs = staying.iter().filter(|member| member.standing == Standing::InSync);
         let heir = match moving.reason {
-            MoveReason::Requested => heirs.min_by_key(|_| 0),
+            MoveReason::Requested => heirs.next(),
             _ => heirs.min_by_key(|heir| around.burden(heir)),
         };
         set_leader(partition, Some(heir.expect("enough of the target is in sync").copy));

@@ -145,8 +145,8 @@ impl Classic {
             return Ok(());
         }
         // An operator knows a static member by its instance id alone.
-        let holder = instance.and_then(|name| self.instances.get(name)).filter(|_| id.is_empty());
-        let id = holder.cloned().unwrap_or_else(|| id.into());
+        let named = instance.and_then(|name| self.instances.get(name)).filter(|_| id.is_empty());
+        let id = named.cloned().unwrap_or_else(|| id.into());
         self.identify(&id, instance)?;
         self.remove(scope, &id, ErrorCode::UnknownMemberId);
         Ok(())

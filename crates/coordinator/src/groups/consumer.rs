@@ -97,15 +97,16 @@ impl Consumer {
         id: &str,
         instance: Option<&str>,
     ) -> Result<(), ErrorCode> {
-        let holder = instance.and_then(|name| self.holder_of(name)).filter(|_| id.is_empty());
-        let id = holder.unwrap_or_else(|| id.into());
+        let named =
+            instance.and_then(|name| self.member_with_instance(name)).filter(|_| id.is_empty());
+        let id = named.unwrap_or_else(|| id.into());
         self.identify(&id, instance)?;
         self.remove(scope, &id);
         self.advance(scope);
         Ok(())
     }
 
-    fn holder_of(&self, instance: &str) -> Option<Name> {
+    fn member_with_instance(&self, instance: &str) -> Option<Name> {
         let mut members = self.members.iter();
         let (id, _) = members.find(|(_, m)| m.profile.instance.as_deref() == Some(instance))?;
         Some(id.clone())
@@ -116,7 +117,9 @@ impl Consumer {
         match (profile, instance) {
             (Some(profile), None) => Ok(profile),
             (Some(profile), _) if profile.instance.as_deref() == instance => Ok(profile),
-            (_, Some(name)) if self.holder_of(name).is_some() => Err(ErrorCode::FencedInstanceId),
+            (_, Some(name)) if self.member_with_instance(name).is_some() => {
+                Err(ErrorCode::FencedInstanceId)
+            }
             _ => Err(ErrorCode::UnknownMemberId),
         }
     }

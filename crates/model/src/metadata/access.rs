@@ -14,6 +14,7 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use super::{Acl, Grants};
+use crate::{counted, number};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
@@ -22,11 +23,11 @@ pub struct Access {
     grants: RedBlackTreeMapSync<String, Arc<Grants>>,
 }
 
-crate::number!(
+number! {
     /// Rises with every change to a user or an ACL.
-    AccessVersion(u64),
-    "{}"
-);
+    AccessVersion(u64), "{}"
+}
+counted!(AccessVersion);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccessChange {
@@ -66,7 +67,7 @@ pub struct Credential {
 
 impl Access {
     pub fn apply(&mut self, change: &AccessChange) {
-        self.version = AccessVersion(self.version.0 + 1);
+        self.version = self.version.next();
         match change {
             AccessChange::AddAcl(acl) => self.edit_grants(&acl.user, |grants| grants.add(acl)),
             AccessChange::RemoveAcl(acl) => {

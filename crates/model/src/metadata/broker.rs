@@ -62,6 +62,20 @@ pub struct Address {
     pub port: u16,
 }
 
+impl Broker {
+    /// Whether it is running and in touch, though it may be stopping.
+    pub fn is_up(&self) -> bool {
+        self.state != BrokerState::Fenced
+    }
+}
+
+impl DiskState {
+    /// Whether its broker has it open and attached, however well it is doing.
+    pub fn is_in_use(self) -> bool {
+        matches!(self, Self::Online | Self::Stalled | Self::Full)
+    }
+}
+
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.host.contains(':') {

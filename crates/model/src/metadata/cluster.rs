@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 use super::{
     Access, Broker, BrokerState, DiskState, Member, Partition, Position, Quotas, Record, Throttles,
@@ -95,6 +96,10 @@ impl Cluster {
         self.brokers.values()
     }
 
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.broker(id).is_some_and(Broker::is_up)
+    }
+
     pub fn access(&self) -> &Access {
         &self.access
     }
@@ -113,6 +118,16 @@ impl Cluster {
 
     pub fn topic_named(&self, name: &str) -> Option<&Topic> {
         self.topic(*self.topic_ids.get(name)?)
+    }
+
+    /// By the id that Kafka clients see.
+    pub fn topic_with_uuid(&self, uuid: Uuid) -> Option<&Topic> {
+        self.topic(TopicId::from_uuid(uuid, self.lineage?)?)
+    }
+
+    /// The id that Kafka clients see.
+    pub fn uuid_of(&self, topic: TopicId) -> Uuid {
+        topic.to_uuid(self.lineage.unwrap_or_default())
     }
 
     pub fn topics(&self) -> impl Iterator<Item = &Topic> {
@@ -153,11 +168,11 @@ impl Cluster {
     }
 
     pub fn next_topic(&self) -> TopicId {
-        TopicId::new(self.last_topic.get() + 1)
+        self.last_topic.next()
     }
 
     pub fn next_copy(&self) -> CopyId {
-        CopyId::new(self.last_copy.get() + 1)
+        self.last_copy.next()
     }
 }
 

@@ -98,12 +98,21 @@ impl Partition {
         self.are_enough(self.members.iter().filter(|member| member.standing.is_holder()))
     }
 
-    /// Two copies on one broker count once.
-    fn are_enough<'a>(&self, copies: impl Iterator<Item = &'a Member> + Clone) -> bool {
-        let is_first_on_its_broker = |&(place, member): &(usize, &Member)| {
-            copies.clone().take(place).all(|earlier| earlier.node != member.node)
-        };
-        copies.clone().enumerate().filter(is_first_on_its_broker).count()
-            >= usize::from(self.min_in_sync)
+    /// How many brokers should be in sync. A partition that is gaining copies is not short of them.
+    pub fn wanted_copies(&self) -> usize {
+        let moving = self.moving.as_ref();
+        moving.map_or(self.members.len(), |it| it.original.len().min(it.target.len()))
     }
+
+    fn are_enough<'a>(&self, members: impl Iterator<Item = &'a Member> + Clone) -> bool {
+        count_brokers(members) >= usize::from(self.min_in_sync)
+    }
+}
+
+/// Two copies on one broker count once.
+pub fn count_brokers<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> usize {
+    let is_first_on_its_broker = |&(place, member): &(usize, &Member)| {
+        members.clone().take(place).all(|earlier| earlier.node != member.node)
+    };
+    members.clone().enumerate().filter(is_first_on_its_broker).count()
 }

@@ -212,7 +212,7 @@ fn timestamp_kind(text: &str) -> Parsed<TimestampKind> {
     }
 }
 
-fn thousandths(text: &str) -> Result<u16, &'static str> {
+fn thousandths(text: &str) -> Parsed<u16> {
     let share = text.parse::<f64>().ok().filter(|share| (0.0..=1.0).contains(share));
     share.map(|share| (share * 1000.0).round() as u16).ok_or("a number from 0 to 1")
 }

@@ -109,7 +109,7 @@ async fn messages_arrive_in_order_and_the_hello_tells_where_to_answer() {
 #[tokio::test]
 async fn a_node_delivers_to_its_own_roles_without_a_socket() {
     let mut a = Node::start("depot", A).await;
-    a.peers.send(A, Message::ToBroker(FromController::Redirect { active: None }));
+    a.peers.send(A, Message::ToBroker(FromController::Standby));
     a.say(A, "note to self");
     assert_eq!(a.hear().await, (A, "note to self".into()));
     let mut for_broker = Vec::new();

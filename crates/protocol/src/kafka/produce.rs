@@ -98,7 +98,7 @@ impl Decode for Request {
 fn read_request(reader: &mut Reader, version: i16, allowance: &mut Allowance) -> Option<Request> {
     let transactional_id = reader.nullable_string()?;
     let acks = reader.i16()?;
-    let timeout = Duration::from_millis(reader.i32()?.try_into().unwrap_or(0));
+    let timeout = super::timeout(reader.i32()?);
     let mut partitions = Vec::new();
     for _ in 0..reader.count()? {
         let topic = match version {

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Address, Change, Cluster, DiskState, Position, Witness};
 use hawser_model::{
-    CopyId, DiskId, Incarnation, LeaderEpoch, LogPosition, NodeId, Nonce, PartitionId,
-    PartitionVersion,
+    CopyId, DiskId, Incarnation, LeaderEpoch, LogPosition, Nonce, PartitionId, PartitionVersion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +29,7 @@ pub enum FromBroker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromController {
     /// From a controller that is not the active one.
-    Redirect { active: Option<NodeId> },
+    Standby,
     /// The active controller's answer to a heartbeat, and its greeting when it takes over.
     Alive { committed: Position },
     /// The registration must name this as the incarnation that it replaces.

@@ -12,9 +12,9 @@ use std::ops::Range;
 use hawser_model::Offset;
 use serde::{Deserialize, Serialize};
 
-use super::Generation;
 use crate::name::FileId;
 use crate::segment::{Origin, Segment};
+use crate::volume::Generation;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct History {

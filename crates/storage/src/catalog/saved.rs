@@ -9,6 +9,7 @@ use hawser_model::Offset;
 use serde::{Deserialize, Serialize};
 
 use crate::name::FileId;
+use crate::state_file::StateFile;
 
 /// Up to this much stays in memory and in the checkpoint, and so costs no sync of its own.
 const INLINE_BYTES: u64 = 2048;
@@ -26,12 +27,6 @@ pub struct Saved {
     /// The files of earlier generations.
     #[serde(skip)]
     pub replaced: Vec<FileId>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StateFile {
-    pub id: FileId,
-    pub bytes: u64,
 }
 
 impl Saved {

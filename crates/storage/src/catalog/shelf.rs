@@ -10,29 +10,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::journal::JournalFile;
-
-/// Fewer would free expired room sooner, but each generation costs every busy copy a segment.
-const VOLUMES_PER_GENERATION: u64 = 8;
-
-/// One filling of a journal file. They are numbered in order, which recycled files are not.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Volume(u64);
-
-/// Consecutive volumes, which are kept and let go together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Generation(u64);
+use crate::volume::{Generation, Volume};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Shelf {
     /// The one being written.
     current: Volume,
     files: BTreeMap<Volume, JournalFile>,
-}
-
-impl Volume {
-    pub fn generation(self) -> Generation {
-        Generation(self.0 / VOLUMES_PER_GENERATION)
-    }
 }
 
 impl Shelf {
@@ -51,7 +35,7 @@ impl Shelf {
     /// The journal has moved on from this file.
     pub fn add(&mut self, file: JournalFile) {
         self.files.insert(self.current, file);
-        self.current.0 += 1;
+        self.current = self.current.next();
     }
 
     /// Gives up the files before a volume, except those of the generations that are needed.

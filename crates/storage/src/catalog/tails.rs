@@ -11,9 +11,10 @@ use hawser_protocol::batch::{Batch, BatchHeader};
 use serde::{Deserialize, Serialize};
 
 use super::uncommitted::Uncommitted;
-use super::{Body, Catalog, Log, Volume};
+use super::{Body, Catalog, Log};
 use crate::record::Placement;
 use crate::segment::Spot;
+use crate::volume::Volume;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Tails(Vec<(CopyId, BatchHeader, Whereabouts)>);

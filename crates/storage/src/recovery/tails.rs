@@ -11,14 +11,14 @@ use crate::checksum::checksum;
 use crate::folder::Folder;
 use crate::fs::Access;
 use crate::record::{Entry, Placement, Record};
-use crate::segment::{Follower, Origin, Scanner, Segment, Step};
+use crate::segment::{Origin, PointerReader, Scanner, Segment, Step};
 use crate::shared::{Purpose, Shared};
 
 /// Reads the batches that a checkpoint left in the journal.
 pub fn restore(folder: &Folder, tails: Tails, catalog: &mut Catalog) -> io::Result<()> {
-    let mut follower = Follower::new(folder);
+    let mut pointed = PointerReader::new(folder);
     tails.restore(catalog, |spot, bytes| {
-        let body = follower.read(spot.pointer, bytes)?;
+        let body = pointed.read(spot.pointer, bytes)?;
         Ok((body.len() == bytes as usize && checksum(&body) == spot.checksum).then_some(body))
     })
 }

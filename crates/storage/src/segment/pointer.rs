@@ -13,10 +13,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Volume;
 use crate::folder::Folder;
 use crate::fs::{Access, BLOCK_BYTES, File};
 use crate::name::{FileId, Name};
+use crate::volume::Volume;
 
 /// Each pointer may cost a seek, so bytes are no measure of how long following them takes. A piece
 /// of work ends after this long instead, or a disk that is merely slow would be taken to hang.
@@ -37,12 +37,12 @@ pub struct Spot {
 }
 
 /// Always reads through the page cache, where the copies that share a block can share it.
-pub struct Follower<'a> {
+pub struct PointerReader<'a> {
     folder: &'a Folder,
     open: Option<(FileId, Option<Arc<dyn File>>)>,
 }
 
-impl<'a> Follower<'a> {
+impl<'a> PointerReader<'a> {
     pub fn new(folder: &'a Folder) -> Self {
         Self { folder, open: None }
     }

@@ -15,7 +15,7 @@ use hawser_model::{CopyId, Offset, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 
 use super::frame::{self, Frame, MOST_HEADER_BYTES};
-use super::pointer::Follower;
+use super::pointer::PointerReader;
 use super::{BEFORE_ALL_TIME, Index, Segment};
 use crate::checksum::{Salt, checksum};
 use crate::folder::Folder;
@@ -61,7 +61,7 @@ pub struct Scanner<'a> {
     window: Bytes,
     /// What the window stands for. It holds less if the file is short.
     window_positions: Range<u64>,
-    follower: Follower<'a>,
+    pointed: PointerReader<'a>,
     /// The bodies of the frames before this position have been asked for.
     prefetched_to: u64,
 }
@@ -81,7 +81,7 @@ impl<'a> Scanner<'a> {
             read_ahead_bytes: 0,
             window: Bytes::new(),
             window_positions: 0..0,
-            follower: Follower::new(folder),
+            pointed: PointerReader::new(folder),
             prefetched_to: 0,
         })
     }
@@ -119,7 +119,7 @@ impl<'a> Scanner<'a> {
         let body = match frame.pointer {
             Some(pointer) => {
                 self.prefetch_after(frame)?;
-                self.follower.read(pointer, frame.body_bytes)?
+                self.pointed.read(pointer, frame.body_bytes)?
             }
             None => self.load(frame.body_positions()).map(|within| self.window.slice(within))?,
         };
@@ -141,7 +141,7 @@ impl<'a> Scanner<'a> {
             (position, bytes) = (next.end_position(), bytes + u64::from(next.body_bytes));
         }
         self.prefetched_to = position;
-        self.follower.prefetch(&bodies)
+        self.pointed.prefetch(&bodies)
     }
 
     fn skip_damage(&mut self) -> io::Result<Step> {

@@ -12,11 +12,12 @@ use hawser_model::{DiskId, Instant, Now};
 
 use super::Flusher;
 use crate::Lane;
-use crate::catalog::{Survey, Tails, Volume};
+use crate::catalog::{Census, Tails};
 use crate::checkpoint::Twins;
 use crate::journal::JournalFile;
 use crate::name::Name;
 use crate::shared::Shared;
+use crate::volume::Volume;
 
 const FILES_PER_TURN: usize = 16;
 
@@ -99,8 +100,8 @@ impl Checkpointer {
         let mut catalog = shared.catalog.lock();
         let tails = Tails::of(&catalog, flusher.is_deferring.then_some(self.last_begun_in));
         self.last_begun_in = catalog.shelf.current();
-        let (survey, volume) = (Survey::of(&catalog), tails.oldest_needed(&catalog));
-        let released = catalog.shelf.release(volume, |it| survey.needs(it));
+        let (census, volume) = (Census::of(&catalog), tails.oldest_needed(&catalog));
+        let released = catalog.shelf.release(volume, |it| census.needs(it));
         let encoded = self.twins.encode(&shared.folder.label, &catalog, &tails);
         let oldest_needed = (volume, catalog.journal().file);
         let to_sync = flusher.unsynced.names();

@@ -12,12 +12,13 @@ use hawser_model::{CopyId, Offset};
 
 use super::unsynced::Unsynced;
 use crate::Lane;
-use crate::catalog::{Log, Shelf, StateFile, Unwritten};
+use crate::catalog::{Log, Shelf, Unwritten};
 use crate::name::Name;
 use crate::policy::SegmentLimits;
 use crate::record::Life;
 use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::Shared;
+use crate::state_file::StateFile;
 
 /// Small enough to stay in the processor's cache between encoding and writing.
 const WRITE_BYTES: u64 = 512 << 10;

@@ -15,13 +15,14 @@ use std::ops::Bound;
 use hawser_model::{CopyId, Instant, Now};
 
 use super::checkpointer::Checkpointer;
-use crate::catalog::{Generation, Survey};
+use crate::catalog::Census;
 use crate::checkpoint::Twins;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
 use crate::journal::{Audit, Finding};
 use crate::name::FileId;
 use crate::segment::{Cursor, LONGEST_FOLLOWING, Scanner, Segment, Slots, Step};
 use crate::shared::Shared;
+use crate::volume::Generation;
 use crate::{Completion, Options};
 
 const BYTES_PER_TURN: u64 = 1 << 20;
@@ -152,9 +153,9 @@ impl Scrub {
 
 fn files_pointed_into(shared: &Shared) -> Vec<(Generation, Audit)> {
     let catalog = shared.catalog.lock();
-    let survey = Survey::of(&catalog);
+    let census = Census::of(&catalog);
     let files = catalog.shelf.files().iter().map(|(volume, &file)| (volume.generation(), file));
-    let needed = files.filter(|&(generation, _)| survey.needs(generation));
+    let needed = files.filter(|&(generation, _)| census.needs(generation));
     needed.map(|(generation, file)| (generation, Audit::of(file))).collect()
 }
 

@@ -13,26 +13,27 @@ use hawser_model::Instant;
 
 use super::deferral::{Deferral, Load, Stance};
 use super::sorter::Sorter;
-use crate::catalog::{Generation, Survey, Volume};
+use crate::catalog::Census;
 use crate::fs::Space;
 use crate::journal::JournalFile;
 use crate::name::FileId;
 use crate::segment::Encoder;
 use crate::shared::Shared;
+use crate::volume::{Generation, Volume};
 
 pub struct Shelving {
     deferral: Deferral,
     sorter: Sorter,
     /// As of the last tick. `None` before the first.
-    survey: Option<Survey>,
+    census: Option<Census>,
     /// Since when each generation in use has taken no more pointers.
     ended_at: BTreeMap<Generation, Instant>,
 }
 
 impl Shelving {
     pub fn new(first_file: FileId) -> Self {
-        let (deferral, survey, ended_at) = Default::default();
-        Self { deferral, sorter: Sorter::new(first_file), survey, ended_at }
+        let (deferral, census, ended_at) = Default::default();
+        Self { deferral, sorter: Sorter::new(first_file), census, ended_at }
     }
 
     pub fn is_deferring(&self) -> bool {
@@ -40,36 +41,36 @@ impl Shelving {
     }
 
     pub fn kept_bytes(&self) -> u64 {
-        self.survey.as_ref().map_or(0, Survey::kept_bytes)
+        self.census.as_ref().map_or(0, Census::kept_bytes)
     }
 
     /// Once a tick.
     pub fn review(&mut self, shared: &Shared, journaled_bytes: u64, space: Space, now: Instant) {
-        let survey = self.take_survey(shared, now);
+        let census = self.take_census(shared, now);
         let load = Load {
             journaled_bytes,
             sorted_bytes: take(&mut self.sorter.sorted_bytes),
             was_strained: take(&mut shared.inbox.lock().journal.was_strained),
-            kept_bytes: survey.kept_bytes(),
-            wasted_bytes: survey.wasted_bytes(),
+            kept_bytes: census.kept_bytes(),
+            wasted_bytes: census.wasted_bytes(),
             free_bytes: space.free_bytes,
         };
         self.deferral.review(load, &shared.options);
         shared.pool.lock().is_deferring = self.is_deferring();
         let is_ripe = |generation| now - self.ended_at[generation] >= shared.options.sort_delay;
         self.sorter.aim_at(match self.deferral.stance {
-            Stance::Reclaiming => survey.most_wasteful(),
-            _ => survey.generations().first_key_value().filter(|it| is_ripe(it.0)).map(|it| it.1),
+            Stance::Reclaiming => census.most_wasteful(),
+            _ => census.generations().first_key_value().filter(|it| is_ripe(it.0)).map(|it| it.1),
         });
-        self.survey = Some(survey);
+        self.census = Some(census);
     }
 
     /// Right after a review, removes the files that nothing needs. To recycle them would take a
     /// checkpoint, for which only a deferring disk is sure to have room and cause.
     pub fn clear(&self, shared: &Shared, oldest_needed: Volume) {
-        if let Some(survey) = self.survey.as_ref().filter(|_| !self.is_deferring()) {
+        if let Some(census) = self.census.as_ref().filter(|_| !self.is_deferring()) {
             let mut catalog = shared.catalog.lock();
-            let released = catalog.shelf.release(oldest_needed, |it| survey.needs(it));
+            let released = catalog.shelf.release(oldest_needed, |it| census.needs(it));
             catalog.garbage.extend(released.into_iter().map(JournalFile::name));
         }
     }
@@ -86,18 +87,18 @@ impl Shelving {
     }
 
     /// Walks the catalog only if there may be pointers in it.
-    fn take_survey(&mut self, shared: &Shared, now: Instant) -> Survey {
-        if !self.is_deferring() && self.survey.as_ref().is_some_and(Survey::is_empty) {
-            return Survey::default();
+    fn take_census(&mut self, shared: &Shared, now: Instant) -> Census {
+        if !self.is_deferring() && self.census.as_ref().is_some_and(Census::is_empty) {
+            return Census::default();
         }
         let catalog = shared.catalog.lock();
-        let (survey, current) = (Survey::of(&catalog), catalog.shelf.current().generation());
+        let (census, current) = (Census::of(&catalog), catalog.shelf.current().generation());
         drop(catalog);
         let ended_at = |generation: &Generation| {
             let is_open = self.is_deferring() && *generation == current;
             (*generation, *self.ended_at.get(generation).filter(|_| !is_open).unwrap_or(&now))
         };
-        self.ended_at = survey.generations().keys().map(ended_at).collect();
-        survey
+        self.ended_at = census.generations().keys().map(ended_at).collect();
+        census
     }
 }

@@ -67,7 +67,7 @@ pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeAclsRequest
 
 fn describe_resource(acls: &[Acl]) -> DescribeAclsResource {
     let rules = acls.iter().map(|acl| {
-        let (principal, host) = filter::holder(acl);
+        let (principal, host) = filter::principal_and_host(acl);
         AclDescription::default()
             .with_principal(text(principal))
             .with_host(text(host))
@@ -130,7 +130,7 @@ pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteAclsRequest) {
 fn deleted(acls: Checked<Vec<Acl>>, done: Checked<()>) -> DeleteAclsFilterResult {
     let (code, message) = controller::on_the_wire(&done);
     let rows = done.and(acls).into_iter().flatten().map(|acl| {
-        let (principal, host) = filter::holder(&acl);
+        let (principal, host) = filter::principal_and_host(&acl);
         DeleteAclsMatchingAcl::default()
             .with_error_message(None)
             .with_resource_type(acl.pattern.kind as i8)

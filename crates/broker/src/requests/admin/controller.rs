@@ -8,7 +8,7 @@ use std::time::Duration;
 use hawser_model::metadata::AccessChange;
 use hawser_model::{NodeId, PartitionId, TopicId};
 use hawser_protocol::kafka::messages::BrokerId;
-use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
+use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::{Operation, Plan, Rejection, Reply, Request};
 
 use crate::Broker;
@@ -73,7 +73,7 @@ pub fn forward<Item, T: Outcome>(
         return then(broker, items.into_iter().filter_map(Result::err).map(Err).collect());
     }
     let refused: Vec<_> = items.iter().map(|item| item.as_ref().err().cloned()).collect();
-    let patience = Duration::from_millis(timeout_ms.try_into().unwrap_or(0)).max(LEAST_PATIENCE);
+    let patience = kafka::timeout(timeout_ms).max(LEAST_PATIENCE);
     broker.ask(request(items.into_iter().flatten().collect()), patience, |broker, reply| {
         let mut decided = reply.and_then(T::list_in).unwrap_or_default().into_iter();
         let results = refused.into_iter().map(|refusal| match refusal {

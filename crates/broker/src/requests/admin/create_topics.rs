@@ -84,7 +84,7 @@ fn row(
     let row = CreatableTopicResult::default().with_name(asked.name);
     let row = row.with_error_code(code).with_error_message(message);
     let Ok(created) = result else { return row };
-    let uuid = created.id.zip(broker.cluster.lineage()).map(|(id, lineage)| id.to_uuid(lineage));
+    let uuid = created.id.map(|id| broker.cluster.uuid_of(id));
     let row = row.with_topic_id(uuid.unwrap_or_default());
     if let Err(code) = rights.check(DescribeConfigs, Resource::Topic(&row.name)) {
         return row.with_topic_config_error_code(code.code());

@@ -12,7 +12,7 @@ use hawser_protocol::kafka::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
 use hawser_protocol::kafka::messages::{DeleteRecordsRequest, DeleteRecordsResponse, TopicName};
-use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
+use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
 
 use crate::clock::TICK;
 use crate::gather::Part;
@@ -32,7 +32,7 @@ struct Deletion {
 }
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteRecordsRequest) {
-    let patience = Duration::from_millis(request.timeout_ms.try_into().unwrap_or(0));
+    let patience = kafka::timeout(request.timeout_ms);
     let deadline = broker.clock.now() + patience.max(LEAST_PATIENCE);
     let asked = request.topics.iter().flat_map(|topic| {
         topic.partitions.iter().map(|it| (topic.name.0.clone(), it.partition_index, it.offset))

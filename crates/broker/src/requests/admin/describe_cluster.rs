@@ -1,7 +1,6 @@
 //! DescribeCluster: the cluster's name and its brokers.
 
 use hawser_access::Resource;
-use hawser_model::metadata::BrokerState;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_cluster_response::DescribeClusterBroker;
 use hawser_protocol::kafka::messages::{DescribeClusterRequest, DescribeClusterResponse};
@@ -32,7 +31,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeClusterReques
             .with_host(text(&it.kafka.host))
             .with_port(it.kafka.port.into())
             .with_rack(it.rack.as_ref().map(text))
-            .with_is_fenced(it.state == BrokerState::Fenced)
+            .with_is_fenced(!it.is_up())
     });
     let brokers = brokers.filter(|it| request.include_fenced_brokers || !it.is_fenced).collect();
     broker.respond(id, response.with_brokers(brokers));

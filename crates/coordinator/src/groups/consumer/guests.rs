@@ -115,7 +115,7 @@ impl Consumer {
         if !is_first_time && !is_invited {
             return self.identify_guest(&join.id, instance).map(|_| false);
         }
-        if let Some(former_id) = instance.and_then(|instance| self.holder_of(instance)) {
+        if let Some(former_id) = instance.and_then(|instance| self.member_with_instance(instance)) {
             self.succeed(scope, former_id, &join.id);
             return Ok(false);
         }

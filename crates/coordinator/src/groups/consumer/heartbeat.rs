@@ -189,7 +189,7 @@ impl Consumer {
     /// place of its former self instead.
     fn enrol(&mut self, scope: &mut Scope, id: &Name, beat: &Heartbeat) -> Result<bool, Rejection> {
         let instance = beat.request.instance_id.as_ref().map(name);
-        let former_id = instance.as_ref().and_then(|instance| self.holder_of(instance));
+        let former_id = instance.as_ref().and_then(|instance| self.member_with_instance(instance));
         if former_id.as_ref() != Some(id) && self.members.contains_key(id) {
             return Ok(false);
         }
@@ -256,7 +256,7 @@ impl Consumer {
 
 fn assignment(profile: &Profile, cluster: &Cluster) -> Assignment {
     let topics = by_topic(profile.assigned(), cluster).map(|(topic, indexes)| {
-        let id = topic.id.to_uuid(cluster.lineage().unwrap_or_default());
+        let id = cluster.uuid_of(topic.id);
         TopicPartitions::default().with_topic_id(id).with_partitions(indexes)
     });
     Assignment::default().with_topic_partitions(topics.collect())

@@ -220,7 +220,7 @@ fn describe(
 ) -> described::Assignment {
     let topics = by_topic(partitions, cluster).map(|(topic, indexes)| {
         described::TopicPartitions::default()
-            .with_topic_id(topic.id.to_uuid(cluster.lineage().unwrap_or_default()))
+            .with_topic_id(cluster.uuid_of(topic.id))
             .with_topic_name(wire(&topic.name).into())
             .with_partitions(indexes)
     });

@@ -81,7 +81,7 @@ fn host(text: &str) -> Option<Option<IpAddr>> {
 }
 
 /// An ACL's principal and host, as they go on the wire.
-pub fn holder(acl: &Acl) -> (String, String) {
+pub fn principal_and_host(acl: &Acl) -> (String, String) {
     let host = acl.rule.host.map_or(Acl::WILDCARD.to_owned(), |host| host.to_string());
     (format!("{USER_PREFIX}{}", acl.user), host)
 }

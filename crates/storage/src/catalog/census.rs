@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use hawser_model::CopyId;
 
-use super::{Catalog, Generation};
+use super::Catalog;
 use crate::name::FileId;
+use crate::volume::Generation;
 
 #[derive(Default)]
-pub struct Survey {
+pub struct Census {
     generations: BTreeMap<Generation, Tenancy>,
 }
 
@@ -20,7 +21,7 @@ pub struct Tenancy {
     kept_bytes: u64,
 }
 
-impl Survey {
+impl Census {
     pub fn of(catalog: &Catalog) -> Self {
         let mut generations = BTreeMap::<_, Tenancy>::new();
         for (&copy, log) in catalog.logs() {

@@ -1,0 +1,45 @@
+//! All that passes between a controller and the shell that runs it.
+
+use hawser_model::NodeId;
+use hawser_model::metadata::Address;
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::FromController;
+
+use crate::Write;
+
+#[derive(Debug)]
+pub enum Event {
+    Message {
+        from: NodeId,
+        message: Message,
+    },
+    /// The node's connection was reset and a new one refused: its process is dead.
+    PeerDown(NodeId),
+    /// The oldest unfinished [`Effect::Persist`] is durable.
+    Persisted,
+    /// The process is about to exit. If this controller is the active one, it hands over.
+    Stop,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Where a broker can be reached from now on.
+    Locate {
+        node: NodeId,
+        address: Address,
+    },
+    /// To be given to [`Store::persist`], in order. If that fails, the controller must be dropped.
+    ///
+    /// [`Store::persist`]: crate::Store::persist
+    Persist(Write),
+}
+
+impl Effect {
+    pub(crate) fn tell(broker: NodeId, message: FromController) -> Self {
+        Self::Send { to: broker, message: Message::ToBroker(message) }
+    }
+}

@@ -1,0 +1,16 @@
+//! A disk's work, divided so that each part can have a thread.
+
+/// A kind of work. Each lane is run by one thread at a time, and none waits for another's I/O.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Makes writes durable.
+    Journal,
+    /// Writes segments, takes checkpoints, applies retention and scrubs.
+    /// It has work once every [tick](crate::Options::tick), even without commands.
+    Upkeep,
+    Reads,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Journal, Self::Upkeep, Self::Reads];
+}

@@ -1,0 +1,24 @@
+//! Numbers for the journal's files in the order of their use, by which they are kept and let go.
+
+use serde::{Deserialize, Serialize};
+
+/// Fewer would free expired room sooner, but each generation costs every busy copy a segment.
+const VOLUMES_PER_GENERATION: u64 = 8;
+
+/// One filling of a journal file. They are numbered in order, which recycled files are not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Volume(u64);
+
+/// Consecutive volumes, which are kept and let go together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(u64);
+
+impl Volume {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn generation(self) -> Generation {
+        Generation(self.0 / VOLUMES_PER_GENERATION)
+    }
+}
