@@ -1,6 +1,6 @@
 # Bugs that the simulator found
 
-None of these lost an acknowledged record. Seeds are not given, since a seed means one run on one commit only.
+None of these lost an acknowledged record. A seed means one run on one commit only, so it is given only with its commit.
 
 ## A leader and its follower waited for each other for ever
 

@@ -1,7 +1,7 @@
 # Bugs found by the torture harness
 
 Real processes, with the Java client and librdkafka, under faults. One lost acknowledged
-records, and is described last. The first three lie where the simulator cannot look: in what a stock client
+records, and ends the first list. The first three lie where the simulator cannot look: in what a stock client
 really does, and in what the kernel really does.
 
 ## In the system

@@ -20,8 +20,8 @@ The leader is, in this order (`crates/controller/src/rules/election.rs`):
 Gone means a replaced disk, a removed broker, or a failed disk whose broker still runs 5 s into the vacancy.
 At first any failed disk was gone, until a torture story lost records: a power cut made two brokers report
 their disks failed as they died, and the third, put back by a second, led alone.
- A disk that opens behind its noted position,
-or admits to damage, holds nothing. Positions are noted every 2 s.
+
+A disk that opens behind its noted position, or admits to damage, holds nothing. Positions are noted every 2 s.
 
 Only reasoned about: trusting any restarted copy, since we sync before we acknowledge (one old disk
 then loses records, as the model shows); and always waiting for every holder (one dead machine then

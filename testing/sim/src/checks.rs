@@ -19,7 +19,7 @@ mod transactions;
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{CopyId, DiskId, LeaderEpoch, Map, PartitionId, ProducerId, Set};
+use hawser_model::{CopyId, DiskId, LeaderEpoch, Map, Offset, PartitionId, ProducerId, Set};
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
@@ -58,6 +58,11 @@ impl Checks {
     /// `None` until something has been written to the partition.
     pub fn history(&self, partition: PartitionId) -> Option<&History> {
         self.histories.get(&partition)
+    }
+
+    /// A reader may be told that it is out of range only before this.
+    pub fn expired_end(&self, partition: PartitionId) -> Offset {
+        self.history(partition).map_or(Offset::ZERO, |history| history.expired_end)
     }
 
     pub(crate) fn message_sent(&mut self, message: &Message) {

@@ -79,15 +79,13 @@ impl Port<'_> {
         self.sim.call((self.id, node), request, version, timeout)
     }
 
-    /// Up or not.
     /// `None` unless the partition is compacted. A few keys are common, and many are rare.
     pub fn draw_key(&mut self, id: PartitionId) -> Option<Vec<u8>> {
-        self.sim
-            .checks
-            .is_compacted(id)
-            .then(|| self.sim.dice.size(1..=200).to_string().into_bytes())
+        let is_compacted = self.sim.checks.is_compacted(id);
+        is_compacted.then(|| self.sim.dice.size(1..=200).to_string().into_bytes())
     }
 
+    /// Up or not.
     pub fn any_broker(&mut self) -> NodeId {
         self.sim.dice.pick(self.sim.setup.brokers()).expect("there is a broker")
     }
@@ -104,6 +102,12 @@ impl Sim {
         self.clients.all.push(Some(Box::new(client)));
         self.after(Duration::ZERO, move |sim| sim.tick_client(id));
         id
+    }
+
+    /// Those of the workload's topics, which are never deleted.
+    pub(crate) fn lasting_partitions(&self) -> Vec<PartitionId> {
+        let topics = self.cluster().topics().filter(|topic| topic.name.starts_with("lasting"));
+        topics.flat_map(|topic| topic.partitions().map(|(id, _)| id)).collect()
     }
 
     pub fn tell_clients_to_finish(&mut self) {

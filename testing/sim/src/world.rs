@@ -11,6 +11,7 @@ mod controller;
 mod drive;
 mod network;
 mod node;
+mod questions;
 mod tampering;
 
 use std::collections::BTreeMap;
@@ -47,6 +48,7 @@ pub struct Sim {
     nodes: BTreeMap<NodeId, node::Node>,
     network: network::Network,
     connections: connection::Connections,
+    answers: questions::Answers,
     trace: FxHasher,
 }
 
@@ -64,6 +66,7 @@ impl Sim {
             nodes,
             network: network::Network::default(),
             connections: connection::Connections::default(),
+            answers: questions::Answers::default(),
             trace: FxHasher::default(),
         };
         for node in sim.setup.nodes() {

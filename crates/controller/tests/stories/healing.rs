@@ -15,6 +15,17 @@ fn impatient(brokers: u32) -> World {
     World::new(0, 1, brokers, Settings { repair_grace: seconds(20), ..Settings::default() })
 }
 
+/// [`A`] is dead, and its copy is being rebuilt on [`D`], which does not catch up.
+fn with_a_slow_repair(brokers: u32) -> (World, PartitionId) {
+    let mut world = impatient(brokers);
+    let scans = world.create_partition(&[A, B, C]);
+    world.broker(D).lagging = true;
+    world.kill(A);
+    world.run_for(seconds(25));
+    assert_eq!(world.nodes(scans), [A, B, C, D]);
+    (world, scans)
+}
+
 #[test]
 fn a_failed_disks_copies_are_rebuilt_at_once_on_the_same_broker() {
     let mut world = World::with_brokers(3);
@@ -89,13 +100,7 @@ fn an_absent_brokers_copies_are_rebuilt_only_after_its_grace() {
 
 #[test]
 fn a_repair_is_called_off_if_the_original_is_back_first() {
-    let mut world = impatient(4);
-    let scans = world.create_partition(&[A, B, C]);
-    world.broker(D).lagging = true;
-    world.kill(A);
-    world.run_for(seconds(25));
-    assert_eq!(world.nodes(scans), [A, B, C, D]);
-
+    let (mut world, scans) = with_a_slow_repair(4);
     world.start(A);
     world.settle();
 
@@ -104,13 +109,7 @@ fn a_repair_is_called_off_if_the_original_is_back_first() {
 
 #[test]
 fn a_repair_whose_target_dies_is_planned_again() {
-    let mut world = impatient(7);
-    let scans = world.create_partition(&[A, B, C]);
-    world.broker(D).lagging = true;
-    world.kill(A);
-    world.run_for(seconds(25));
-    assert_eq!(world.nodes(scans), [A, B, C, D]);
-
+    let (mut world, scans) = with_a_slow_repair(7);
     world.kill(D);
     world.run_for(seconds(25));
 

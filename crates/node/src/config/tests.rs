@@ -1,3 +1,5 @@
+//! The settings, their complaints, and their documentation.
+
 use std::path::Path;
 
 use super::*;

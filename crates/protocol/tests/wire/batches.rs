@@ -1,3 +1,5 @@
+//! Record batches: built, checked, and refused.
+
 use std::io::Write;
 
 use bytes::{BufMut, Bytes};

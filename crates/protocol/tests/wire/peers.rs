@@ -1,3 +1,5 @@
+//! The messages between nodes.
+
 use bytes::BytesMut;
 use hawser_model::NodeId;
 use hawser_model::metadata::Address;

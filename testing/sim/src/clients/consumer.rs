@@ -189,7 +189,7 @@ impl Consumer {
                 cursor.position = Some(position);
             }
             Some(ErrorCode::OffsetOutOfRange) => {
-                let expired = port.sim.checks.history(id).map_or(Offset::ZERO, |it| it.expired_end);
+                let expired = port.sim.checks.expired_end(id);
                 assert!(position < expired, "{position} of {id} was said to be out of range");
                 *cursor = Cursor::default();
             }

@@ -70,7 +70,7 @@ impl Client for Prober {
         let Some((id, offset)) = self.fetches.remove(&reply.call) else { return };
         let topics = reply.to::<FetchRequest>().map(|it| it.responses).unwrap_or_default();
         for data in topics.into_iter().flat_map(|topic| topic.partitions) {
-            let expired = port.sim.checks.history(id).map_or(Offset::ZERO, |it| it.expired_end);
+            let expired = port.sim.checks.expired_end(id);
             let out_of_range = data.error_code == ErrorCode::OffsetOutOfRange.code();
             assert!(
                 !out_of_range || offset < expired,

@@ -139,9 +139,7 @@ impl Actor {
     pub async fn partitions(&mut self) -> Vec<(PartitionId, Target)> {
         loop {
             let lasting = self.with(|port| {
-                let topics =
-                    port.sim.cluster().topics().filter(|it| it.name.starts_with("lasting"));
-                let ids = topics.flat_map(|topic| topic.partitions().map(|(id, _)| id));
+                let ids = port.sim.lasting_partitions().into_iter();
                 ids.map(|id| (id, port.sim.target(id))).collect::<Vec<_>>()
             });
             match lasting.await {

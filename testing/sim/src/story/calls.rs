@@ -222,10 +222,7 @@ impl Sim {
 
     /// With a producer of its own for each, so that it does not matter what came before.
     pub(crate) fn write_to_every_partition(&mut self) {
-        let lasting = self.cluster().topics().filter(|topic| topic.name.starts_with("lasting"));
-        let ids: Vec<PartitionId> =
-            lasting.flat_map(|it| it.partitions().map(|(id, _)| id)).collect();
-        for id in ids {
+        for id in self.lasting_partitions() {
             let parcel = self.sender(id).pack_keyed("last", Some("last"));
             self.write(&parcel);
         }

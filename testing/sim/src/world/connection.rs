@@ -1,4 +1,4 @@
-//! Clients' connections to brokers, and the questions that operators put to them.
+//! Clients' connections to brokers.
 //!
 //! # Invariant
 //!
@@ -10,12 +10,11 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use hawser_access::{Rights, User};
+use hawser_access::User;
 use hawser_broker::{ConnectionId, Event, RequestId};
-use hawser_model::{Map, NodeId};
+use hawser_model::NodeId;
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::{self, Header, Request, Response};
-use hawser_protocol::peer::admin;
 use tracing::debug;
 
 use super::Sim;
@@ -54,8 +53,6 @@ pub struct Connections {
     sockets: BTreeMap<(ClientId, NodeId), Socket>,
     /// The brokers' ends. Each is forgotten once it is closed and owed nothing.
     sessions: BTreeMap<ConnectionId, Session>,
-    /// By the id of an operator's question. The inner `None` means that no controller answered.
-    answers: Map<u64, Option<admin::Reply>>,
 }
 
 struct Socket {
@@ -278,31 +275,5 @@ impl Sim {
             self.tell_broker(node, Event::Disconnected(id));
             self.send_answers(id);
         }
-    }
-}
-
-/// The operators' side, which on a real node is HTTP.
-impl Sim {
-    /// Has a broker put a question to the controller. One that is down never answers.
-    pub fn ask(&mut self, node: NodeId, request: admin::Request) -> u64 {
-        tracing::info!("ask node {node}: {request:?}");
-        let id = self.dice.seed();
-        if self.is_ready(node) {
-            let tell = move |sim: &mut Self| {
-                sim.tell_broker(node, Event::Ask { id, rights: Rights::UNLIMITED, request })
-            };
-            self.in_process(node, millis(1), tell);
-        }
-        id
-    }
-
-    pub fn answer_to(&self, id: u64) -> Option<&Option<admin::Reply>> {
-        self.connections.answers.get(&id)
-    }
-
-    pub(super) fn hear_answer(&mut self, id: u64, reply: Option<admin::Reply>) {
-        tracing::info!("answers: {reply:?}");
-        let earlier = self.connections.answers.insert(id, reply);
-        assert!(earlier.is_none(), "an operator's question was answered twice");
     }
 }

@@ -62,6 +62,16 @@ fn successor(sim: &mut Sim, offsets: PartitionId, old: NodeId) -> NodeId {
     new
 }
 
+/// Cuts the coordinator and one follower off from the rest. Returns the other, and the cut.
+fn split_off_with_an_ally(
+    sim: &mut Sim,
+    offsets: PartitionId,
+    old: NodeId,
+) -> (NodeId, ObstacleId) {
+    let [ally, heir] = brokers_of(sim, offsets)[1..] else { panic!("it has three copies") };
+    (heir, sim.lose(move |it| [old, ally].contains(&it.from) != [old, ally].contains(&it.to)))
+}
+
 #[test]
 fn a_deposed_coordinator_neither_tells_an_old_offset_nor_takes_a_new_one() {
     let (mut sim, scans, offsets, old) = billing();
@@ -148,8 +158,7 @@ fn a_member_that_syncs_with_a_loading_coordinator_is_told_to_join_again() {
     let (mut sim, scans, offsets, old) = billing();
     commit_offset(&mut sim, old, scans, 10).unwrap();
     sim.run_for(seconds(1));
-    let [ally, heir] = brokers_of(&sim, offsets)[1..] else { panic!("it has three copies") };
-    sim.lose(move |it| [old, ally].contains(&it.from) != [old, ally].contains(&it.to));
+    let (heir, _) = split_off_with_an_ally(&mut sim, offsets, old);
     sim.run_until(|sim| sim.leader(offsets) == Some(heir));
     sim.run_for(seconds(1));
     assert_eq!(fetch_offset(&mut sim, heir, scans), Err(ErrorCode::CoordinatorLoadInProgress));
@@ -164,8 +173,7 @@ fn a_coordinator_is_silent_while_its_predecessors_last_writes_could_still_come_b
     let (mut sim, scans, offsets, old) = billing();
     commit_offset(&mut sim, old, scans, 10).unwrap();
     sim.run_for(seconds(1));
-    let [ally, heir] = brokers_of(&sim, offsets)[1..] else { panic!("it has three copies") };
-    let split = sim.lose(move |it| [old, ally].contains(&it.from) != [old, ally].contains(&it.to));
+    let (heir, split) = split_off_with_an_ally(&mut sim, offsets, old);
     sim.begin(old, &requests::offset_commit(&GROUP, &sim.target(scans), 20), 9);
     sim.run_until(|sim| sim.leader(offsets) == Some(heir));
     sim.run_for(seconds(1));

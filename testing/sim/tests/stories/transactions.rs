@@ -141,7 +141,6 @@ fn a_marker_that_overtakes_the_coordinators_word_keeps_the_write_out() {
     truck.end(&mut sim, Abort).unwrap();
     sim.run_for(millis(100));
     let word = sim.take_held(delayed).remove(0);
-    sim.clear(delayed);
     sim.deliver(word);
 
     assert!(sim.receipt(&write).is_err());
@@ -157,7 +156,6 @@ fn a_straggling_marker_does_not_end_the_next_transaction() {
     truck.end(&mut sim, Commit).unwrap();
     sim.run_for(millis(50));
     let straggler = sim.take_held(delayed).remove(0);
-    sim.clear(delayed);
 
     truck.begin(&mut sim);
     assert_eq!(truck.write(&mut sim, "second"), Ok(2));
@@ -275,7 +273,6 @@ fn a_correct_write_does_not_share_the_refusal_of_a_straggler_ahead_of_it() {
     let write = truck.send(&mut sim, "correct");
     sim.run_for(millis(10));
     let refusal = sim.take_held(delayed).remove(0);
-    sim.clear(delayed);
     sim.deliver(refusal);
 
     assert_eq!(sim.receipt(&write), Ok(0));
