@@ -103,7 +103,9 @@ pub struct ProcessSettings {
     pub network_threads: u32,
     /// The least time from one of the broker's rounds to the next, while many clients are busy.
     pub round_interval: Duration,
-    /// Likewise from one of a disk's syncs to the next.
+    /// What that may grow to, while the broker has to wait for processors.
+    pub longest_round_interval: Duration,
+    /// The least time from one of a disk's syncs to the next.
     pub sync_interval: Duration,
     /// How long a hand-over may take before the node exits regardless.
     pub stop_timeout: Duration,
@@ -179,6 +181,7 @@ impl Default for ProcessSettings {
             log_level: tracing::Level::INFO,
             network_threads: 4,
             round_interval: Duration::from_millis(1),
+            longest_round_interval: Duration::from_millis(8),
             sync_interval: Duration::from_millis(2),
             stop_timeout: Duration::from_secs(15),
         }
