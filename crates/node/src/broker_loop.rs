@@ -50,6 +50,7 @@ impl BrokerLoop {
 
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
             self.authenticator.iter().for_each(|it| it.learn(broker.access()));
+            self.pace.end_round(&effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect));
             self.answers.end_step(took);
             self.inspector.admit(&broker);

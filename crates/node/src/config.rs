@@ -102,10 +102,9 @@ pub struct ProcessSettings {
     /// The most threads that take over the sockets when the broker's own thread is full.
     pub network_threads: u32,
     /// The least time from one of the broker's rounds to the next, while many clients are busy.
+    /// A broker with many peers takes a multiple of it.
     pub round_interval: Duration,
-    /// What that may grow to, while the broker has to wait for processors.
-    pub longest_round_interval: Duration,
-    /// The least time from one of a disk's syncs to the next.
+    /// Likewise from one of a disk's syncs to the next.
     pub sync_interval: Duration,
     /// How long a hand-over may take before the node exits regardless.
     pub stop_timeout: Duration,
@@ -181,7 +180,6 @@ impl Default for ProcessSettings {
             log_level: tracing::Level::INFO,
             network_threads: 4,
             round_interval: Duration::from_millis(1),
-            longest_round_interval: Duration::from_millis(8),
             sync_interval: Duration::from_millis(2),
             stop_timeout: Duration::from_secs(15),
         }

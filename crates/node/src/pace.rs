@@ -7,26 +7,24 @@
 //!
 //! A resting thread is asleep rather than waiting, so what arrives meanwhile has nobody to wake.
 //!
-//! Where processors are scarce, each wake-up of each thread on a write's way is late, and fewer
-//! rounds make writes faster. So the later that the broker wakes from its rests, the longer they get.
+//! The more peers a broker shares partitions with, the more a round costs, and the longer it rests.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hawser_broker::{ConnectionId, Event};
-use hawser_model::{Instant, Set};
+use hawser_broker::{ConnectionId, Effect, Event};
+use hawser_model::{Instant, NodeId, Set};
+use hawser_protocol::peer::Channel;
 
 use crate::clock;
 
 /// This many connections, all heard from within one window, are a crowd.
 const CROWD: usize = 48;
 const WINDOW: Duration = Duration::from_millis(100);
-
-/// A round lasts this many times as long as the thread has to wait for a processor.
-const ROUND_OVER_LATENESS: u32 = 8;
-/// Lateness is averaged over about this many rests.
-const RESTS_REMEMBERED: u32 = 64;
+/// A round lasts one interval for every this many peers that were sent live traffic in a window.
+const PEERS_PER_INTERVAL: usize = 3;
+const MAX_INTERVALS: usize = 8;
 
 /// Whether there was a crowd in the last window.
 #[derive(Clone, Default)]
@@ -42,17 +40,11 @@ pub struct Rest {
 /// The pace of the broker's own thread, which also counts the crowd.
 pub struct Pace {
     rest: Rest,
-    stretch: Stretch,
+    shortest_round: Duration,
     last_round: Instant,
     window_start: Instant,
     heard: Set<ConnectionId>,
-}
-
-/// How long a round should be, given how late the thread has been waking.
-struct Stretch {
-    shortest: Duration,
-    longest: Duration,
-    lateness: Duration,
+    peers: Set<NodeId>,
 }
 
 impl Crowd {
@@ -62,41 +54,29 @@ impl Crowd {
 }
 
 impl Rest {
-    /// Blocks until the next round may begin. If it had to, says how late it woke.
-    pub fn after_round(&self, begun: Instant) -> Option<Duration> {
-        let (is_crowded, due) = (self.crowd.0.load(Ordering::Relaxed), begun + self.interval);
-        let left = is_crowded.then(|| due - clock::now().instant).filter(|left| !left.is_zero())?;
-        std::thread::sleep(left);
-        Some(clock::now().instant - due)
-    }
-}
-
-impl Stretch {
-    fn new(shortest: Duration, longest: Duration) -> Self {
-        Self { shortest, longest: longest.max(shortest), lateness: Duration::ZERO }
-    }
-
-    fn after_waking(&mut self, late: Duration) -> Duration {
-        // One long pause says little about the next wake-up.
-        let late = late.min(self.longest);
-        self.lateness = (self.lateness * (RESTS_REMEMBERED - 1) + late) / RESTS_REMEMBERED;
-        (self.lateness * ROUND_OVER_LATENESS).clamp(self.shortest, self.longest)
+    /// Blocks until the next round may begin. False if it could at once.
+    pub fn after_round(&self, begun: Instant) -> bool {
+        let is_crowded = self.crowd.0.load(Ordering::Relaxed);
+        let left = is_crowded.then(|| begun + self.interval - clock::now().instant);
+        left.filter(|left| !left.is_zero()).map(std::thread::sleep).is_some()
     }
 }
 
 impl Pace {
-    pub fn new(rest: Rest, longest_interval: Duration) -> Self {
-        let stretch = Stretch::new(rest.interval, longest_interval);
-        let (last_round, window_start, heard) = Default::default();
-        Self { rest, stretch, last_round, window_start, heard }
+    pub fn new(rest: Rest) -> Self {
+        let (last_round, window_start, heard, peers) = Default::default();
+        Self { shortest_round: rest.interval, rest, last_round, window_start, heard, peers }
     }
 
     pub fn begin_round(&mut self, events: &[Event], now: Instant) {
         self.last_round = now;
         if now - self.window_start >= WINDOW {
             self.rest.crowd.0.store(self.heard.len() >= CROWD, Ordering::Relaxed);
+            let intervals = (self.peers.len() / PEERS_PER_INTERVAL).clamp(1, MAX_INTERVALS);
+            self.rest.interval = self.shortest_round * intervals as u32;
             self.window_start = now;
             self.heard.clear();
+            self.peers.clear();
         }
         for event in events {
             match event {
@@ -107,11 +87,17 @@ impl Pace {
         }
     }
 
+    pub fn end_round(&mut self, effects: &[Effect]) {
+        self.peers.extend(effects.iter().filter_map(|effect| match effect {
+            Effect::Send { to, message } if message.channel() == Channel::Live => Some(*to),
+            _ => None,
+        }));
+    }
+
     /// Each yield lets this thread's sockets be written and read, however busy the disks keep it.
-    pub async fn between_rounds(&mut self) {
+    pub async fn between_rounds(&self) {
         tokio::task::yield_now().await;
-        if let Some(late) = self.rest.after_round(self.last_round) {
-            self.rest.interval = self.stretch.after_waking(late);
+        if self.rest.after_round(self.last_round) {
             tokio::task::yield_now().await;
         }
     }
@@ -119,27 +105,27 @@ impl Pace {
 
 #[cfg(test)]
 mod tests {
+    use hawser_model::Incarnation;
+    use hawser_protocol::peer::Message;
+    use hawser_protocol::peer::pull::{Feed, Session};
+
     use super::*;
 
-    const MILLISECOND: Duration = Duration::from_millis(1);
-
-    fn round_after(stretch: &mut Stretch, rests: usize, late_micros: u64) -> Duration {
-        (0..rests).map(|_| stretch.after_waking(Duration::from_micros(late_micros))).last().unwrap()
+    fn round_ms_after_feeding(pace: &mut Pace, peers: u32) -> u128 {
+        let session = Session { follower: Incarnation::new(1), serial: 1 };
+        let feed = |peer| Effect::Send {
+            to: NodeId::new(peer),
+            message: Message::Feed(Feed::Reset(session)),
+        };
+        pace.end_round(&Vec::from_iter((1..=peers).chain(1..=peers).map(feed)));
+        pace.begin_round(&[], pace.window_start + WINDOW);
+        pace.rest.interval.as_millis()
     }
 
     #[test]
-    fn rounds_lengthen_while_processors_are_scarce_and_shorten_again() {
-        let mut stretch = Stretch::new(MILLISECOND, 8 * MILLISECOND);
-        assert_eq!(round_after(&mut stretch, 500, 80), MILLISECOND);
-        assert_eq!(round_after(&mut stretch, 500, 520).as_millis(), 4);
-        assert_eq!(round_after(&mut stretch, 500, 5_000), 8 * MILLISECOND);
-        assert_eq!(round_after(&mut stretch, 500, 80), MILLISECOND);
-    }
-
-    #[test]
-    fn one_long_pause_hardly_counts() {
-        let mut stretch = Stretch::new(MILLISECOND, 8 * MILLISECOND);
-        round_after(&mut stretch, 500, 80);
-        assert!(round_after(&mut stretch, 1, 3_000_000) < 2 * MILLISECOND);
+    fn rounds_lengthen_with_the_number_of_busy_peers_and_shorten_again() {
+        let mut pace = Pace::new(Crowd::default().rest_of(Duration::from_millis(1)));
+        let rounds_ms = [0, 5, 14, 149, 2].map(|peers| round_ms_after_feeding(&mut pace, peers));
+        assert_eq!(rounds_ms, [1, 1, 4, 8, 1]);
     }
 }

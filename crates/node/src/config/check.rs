@@ -97,8 +97,6 @@ fn limits(config: &Config) -> Checked {
     require(fits, "process.network_threads", "give at most 64")?;
     let fits = config.process.sync_interval <= MAX_ROUND_INTERVAL;
     require(fits, "process.sync_interval", "give at most \"20ms\"")?;
-    let fits = config.process.longest_round_interval <= MAX_ROUND_INTERVAL;
-    require(fits, "process.longest_round_interval", "give at most \"20ms\"")?;
     let fits = config.process.round_interval <= MAX_ROUND_INTERVAL;
     require(fits, "process.round_interval", "give at most \"20ms\"")
 }

@@ -55,7 +55,6 @@ keys! {
     process.log_level,
     process.network_threads,
     process.round_interval,
-    process.longest_round_interval,
     process.sync_interval,
     process.stop_timeout,
     testing.fault_injection,

@@ -62,14 +62,13 @@ impl Node<'_> {
             self.authenticator.clone(),
             metrics,
         )?;
-        let ProcessSettings { round_interval, longest_round_interval, sync_interval, .. } =
-            self.config.process;
+        let ProcessSettings { round_interval, sync_interval, .. } = self.config.process;
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
             relay: Relay::new(events.clone()),
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
             disks: self.open_disks(&events, threads.crowd.rest_of(sync_interval))?,
-            pace: Pace::new(threads.crowd.rest_of(round_interval), longest_round_interval),
+            pace: Pace::new(threads.crowd.rest_of(round_interval)),
             peers: Arc::clone(&self.peers),
             authenticator: self.authenticator.clone(),
             ready: self.admit_when_ready(clients, port, open_files),
