@@ -75,6 +75,7 @@ impl Disks {
         let latest = openings.iter().rfind(|opening| opening.path == path);
         let is_free = latest.is_none_or(|opening| matches!(opening.phase, DiskPhase::Failed(_)));
         ensure!(is_free, "{} is open already, and has not failed", path.display());
+        let is_reopening = latest.is_some();
         let slot = DiskSlot(openings.len().try_into()?);
         openings.push(Opening {
             path: path.into(),
@@ -88,7 +89,8 @@ impl Disks {
         let (disks, path, (sender, outcome)) =
             (Arc::clone(self), path.to_owned(), oneshot::channel());
         let started = threads::spawn_small(format!("open-{}", slot.0), move || {
-            let opened = disks.recover(slot, &path);
+            let released = if is_reopening { disks.folders.await_release(&path) } else { Ok(()) };
+            let opened = released.and_then(|()| disks.recover(slot, &path));
             opened.as_ref().err().inspect(|error| disks.give_up(slot, error.to_string()));
             // Nobody need be listening.
             let _ = sender.send(opened);

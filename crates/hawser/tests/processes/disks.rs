@@ -66,8 +66,7 @@ fn a_disk_that_failed_comes_back_with_its_data_and_no_restart() -> Result<()> {
     wait_until("the disk to fail", || disk_states(node) == ["failed"])?;
 
     cluster.hawser(&["fault", "--http", &node.http, "heal"])?;
-    let open = ["disk", "open", "--http", &node.http, node.disks[0].to_str().unwrap()];
-    wait_until("the disk to open", || cluster.hawser(&open).is_ok())?;
+    cluster.hawser(&["disk", "open", "--http", &node.http, node.disks[0].to_str().unwrap()])?;
     client::write(cluster.bootstrap(), "after")?;
     client::expect(cluster.bootstrap(), &["before", "after"])?;
     cluster.finish()

@@ -1,5 +1,6 @@
 //! The file system under each of a node's folders: the real one, unless a test asks otherwise.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -16,6 +17,11 @@ use crate::threads;
 const CONTROLLER_FOLDER: &str = "controller";
 /// A disk that takes longer to show its label does not hold up the others.
 const VETTING_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the threads of a disk that has failed may take to finish what they were doing.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+const RELEASE_RETRY: Duration = Duration::from_millis(10);
+const STILL_HELD: &str = "another node has it, or an operation from before it failed has not \
+                          returned; try again, or restart this node";
 
 pub struct Folders {
     testing: Testing,
@@ -53,6 +59,18 @@ impl Folders {
         let Folder { files, vetting, .. } = self.folder(path);
         drop(vetting.blocking_lock());
         files
+    }
+
+    /// Blocks until a disk that has failed lets go of its folder.
+    pub fn await_release(&self, path: &Path) -> Result<(), OpenError> {
+        let (files, start) = (self.vetted(path), Instant::now());
+        while files.lock().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            if start.elapsed() > RELEASE_TIMEOUT {
+                return Err(OpenError::Refused(STILL_HELD.into()));
+            }
+            std::thread::sleep(RELEASE_RETRY);
+        }
+        Ok(())
     }
 
     fn folder(&self, path: &Path) -> Folder {
@@ -123,5 +141,25 @@ impl Folder {
         let faults = testing.fault_injection.then(|| FaultyFileSystem::new(Arc::clone(&files)));
         let files = faults.clone().map_or(files, |faults| Arc::new(faults));
         Self { path: path.to_owned(), files, faults, vetting: Arc::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reopening_waits_for_the_failed_disks_last_thread() {
+        let dir = tempfile::tempdir().unwrap();
+        let (testing, folders) = Default::default();
+        let folders = Folders { testing, controller: None, folders };
+        let files = folders.vetted(dir.path());
+        let claim = files.lock().unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(5 * RELEASE_RETRY);
+            drop(claim);
+        });
+        folders.await_release(dir.path()).unwrap();
+        assert!(files.lock().is_ok());
     }
 }
