@@ -45,6 +45,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Pushing back on clients](pushing-back.md)
 - [How a broker's work is dealt to threads](threads.md)
 - [Network threads that come with the load](network-threads.md)
+- [How long a round lasts](rounds.md)
 - [Large appends skip the journal](writing-once.md)
 - [A strained disk writes once, and sorts later](deferring.md)
 

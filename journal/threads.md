@@ -47,7 +47,7 @@ arrives meanwhile wakes nobody. A few clients never meet this.
 | 2 ms | 4.5, 14.0 ms | 7.2, 21 ms |
 
 A write passes through four rounds on two brokers, so each millisecond costs about three. There is no
-knee; 1 ms is a compromise. Under heavy load rounds are long anyway, and resting hardly matters.
+knee; 1 ms is a compromise, [for six brokers](rounds.md). Under heavy load rounds are long anyway, and resting hardly matters.
 
 ## The allocator
 
