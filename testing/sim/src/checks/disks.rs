@@ -131,7 +131,7 @@ impl Checks {
         let shadow = self.disks.entry(recovered.disk).or_default();
         // A full disk removes a deleted copy's files before it can note the deletion.
         let is_hurt = |copy: &RecoveredCopy| {
-            (copy.lost_tail || copy.state.is_none()) && !shadow.deleted.contains(&copy.copy)
+            copy.lost_tail || copy.state.is_none() && !shadow.deleted.contains(&copy.copy)
         };
         let hurt = recovered.lossy || recovered.copies.iter().any(is_hurt);
         assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone damaged {recovered:?}");
