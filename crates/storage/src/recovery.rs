@@ -88,7 +88,9 @@ pub fn open(
     shared.inbox.lock().position = recovered.position;
 
     let place = shared.catalog.lock().journal();
-    let committer = Committer::new(RoundWriter::open(&shared.folder, place)?);
+    let mut committer = Committer::new(RoundWriter::open(&shared.folder, place)?);
+    // The seal is written now, since what is about to be reported must never pass for a torn tail.
+    while committer.work(&shared, now.instant, &mut Vec::new())? {}
     let upkeep = Upkeep::new(&shared, flusher, twins, oldest_needed, now);
     Ok(Opened { shared, committer, upkeep, recovered })
 }

@@ -82,6 +82,21 @@ fn once_the_disk_has_idled_rot_in_its_last_write_is_not_a_torn_tail() {
 }
 
 #[test]
+fn nor_is_rot_in_what_a_recovery_has_reported() {
+    for last in 0..12 {
+        let mut rig = Rig::new();
+        (0..=last).for_each(|n| rig.append(n..n + 1));
+        rig.restart();
+        rig.rot_record(".journal", last);
+
+        let found = rig.restart();
+
+        assert_eq!(found.copies[0].committed, Offset::new(last + 1));
+        assert_eq!(found.copies[0].missing, [offsets(last..last + 1)]);
+    }
+}
+
+#[test]
 fn a_rotted_committed_batch_costs_only_itself() {
     let mut rig = Rig::new();
     rig.append(0..3);
