@@ -47,7 +47,7 @@ impl Replica {
     }
 
     /// Passes a trim on to the disk. A disk with no room at all frees records before it has noted
-    /// the ledger that replaces them, and would lose that to a crash. So the leader goes last.
+    /// the trim, and after a crash would take them for missing. So the leader goes last.
     pub fn note_start(&mut self) {
         self.log.note_start(self.leader().map_or(Offset::MAX, Leader::start_held_elsewhere));
     }

@@ -5,8 +5,8 @@
 //!
 //! From the top down: `disk` is the interface, and `recovery` opens it. The lanes are `commit`,
 //! `reads` and `upkeep`, and they meet in `shared`. The `catalog` says what the disk holds, and a
-//! `walk` reads it back. The formats are in `journal`, `record`, `segment`, `state_file` and
-//! `checkpoint`. An `inspection` recovers a disk without touching it.
+//! `walk` reads it back. The formats are in `journal`, `record`, `segment`, `state_file`,
+//! `remnants` and `checkpoint`. An `inspection` recovers a disk without touching it.
 
 mod catalog;
 mod checkpoint;
@@ -22,11 +22,13 @@ mod lane;
 mod name;
 mod opening;
 mod options;
+mod piece;
 mod policy;
 mod reads;
 mod record;
 mod recovered;
 mod recovery;
+mod remnants;
 mod segment;
 mod shared;
 mod state_file;

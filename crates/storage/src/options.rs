@@ -127,6 +127,11 @@ impl Options {
         }
     }
 
+    /// The room that is set aside for remnants, at about 40 bytes each: usually 1 MiB.
+    pub(crate) fn remnant_bytes(&self) -> u64 {
+        (self.journal_bytes / 256).max(2 * self.least_journal_file_bytes())
+    }
+
     /// A file needs a block for its header, one for a round and one to name its successor.
     pub(crate) fn least_journal_file_bytes(&self) -> u64 {
         self.first_journal_file_bytes.max(3 * BLOCK_BYTES as u64)

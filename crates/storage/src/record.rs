@@ -89,7 +89,7 @@ pub struct Placement {
 }
 
 /// A copy from its creation to its deletion. Work begun for one life never touches the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Life {
     pub copy: CopyId,
     /// The disk's position at the creation.

@@ -1,17 +1,15 @@
-//! A file of saved state: a full state and then deltas, each sealed and preceded by its size.
+//! A file of saved state: a full state and then deltas, each a piece.
 
 use std::io;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use hawser_model::CopyId;
 use serde::{Deserialize, Serialize};
 
-use crate::checksum::SEAL_BYTES;
 use crate::folder::Folder;
 use crate::fs::{Access, File};
 use crate::name::{FileId, Name};
-
-const SIZE_BYTES: usize = size_of::<u64>();
+use crate::piece;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateFile {
@@ -24,11 +22,7 @@ impl StateFile {
     pub fn append(self, folder: &Folder, file: &dyn File, pieces: &[Bytes]) -> io::Result<Self> {
         let mut bytes = Vec::new();
         for piece in pieces {
-            let at = bytes.len();
-            bytes.put_bytes(0, SEAL_BYTES);
-            bytes.put_u64_le(piece.len() as u64);
-            bytes.put_slice(piece);
-            folder.salt(self.id).seal(self.bytes + at as u64, &mut bytes[at..]);
+            piece::encode(folder.salt(self.id), self.bytes, piece, &mut bytes);
         }
         file.write_at(self.bytes, &bytes)?;
         Ok(Self { bytes: self.bytes + bytes.len() as u64, ..self })
@@ -46,11 +40,8 @@ impl StateFile {
     fn decode(self, folder: &Folder, bytes: &Bytes) -> Option<Vec<Bytes>> {
         let (mut pieces, mut at) = (Vec::new(), 0);
         while at < bytes.len() {
-            let size = bytes.get(at + SEAL_BYTES..)?.try_get_u64_le().ok()?;
-            let start = at + SEAL_BYTES + SIZE_BYTES;
-            let end = start.checked_add(size.try_into().ok()?)?;
-            folder.salt(self.id).unseal(at as u64, bytes.get(at..end)?)?;
-            pieces.push(bytes.slice(start..end));
+            let (piece, end) = piece::decode(folder.salt(self.id), bytes, at)?;
+            pieces.push(piece);
             at = end;
         }
         Some(pieces)

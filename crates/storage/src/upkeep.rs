@@ -9,6 +9,7 @@
 mod checkpointer;
 mod compaction;
 mod deferral;
+mod early_release;
 mod fill;
 mod flush;
 mod removal;
@@ -21,6 +22,7 @@ mod unsynced;
 
 use std::io;
 use std::mem::take;
+use std::time::Duration;
 
 use hawser_model::{CopyId, Instant, Now};
 
@@ -40,6 +42,9 @@ use crate::record::{Entry, Record};
 use crate::shared::{Purpose, Shared};
 use crate::volume::Volume;
 use crate::{Completion, Lane};
+
+/// Work over many copies pauses after this long, or a disk that is merely slow would seem to hang.
+const LONGEST_TURN: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 enum Job {
@@ -158,7 +163,7 @@ impl Upkeep {
 
     fn tick(&mut self, shared: &Shared, now: Now, out: &mut Vec<Completion>) -> io::Result<()> {
         let space = shared.folder.inspect()?;
-        self.room.review(shared, space, out);
+        self.room.review(shared, space, out)?;
         let sizes = self.prune(shared);
         self.retainer.review(shared, sizes.iter().map(|(copy, _)| *copy), now.wall, out);
         self.room.report_usage(sizes, space, self.shelving.kept_bytes(), out);

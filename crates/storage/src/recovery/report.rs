@@ -1,19 +1,18 @@
 //! Tells the broker what a recovered disk holds.
 
 use std::io;
-use std::ops::{ControlFlow, Range};
 
-use hawser_model::{CopyId, Offset};
-use hawser_protocol::batch::BatchHeader;
+use hawser_model::CopyId;
 
+use crate::remnants::Remnants;
 use crate::shared::Shared;
-use crate::walk::Walk;
 use crate::{Recovered, RecoveredCopy, RecoveredState};
 
 pub fn report(shared: &Shared) -> io::Result<Recovered> {
     let copies: Vec<CopyId> = shared.catalog.lock().logs().keys().copied().collect();
+    let remnants = Remnants::recover(shared)?;
     // Reading comes first, since it may find damage.
-    let states = copies.iter().map(|&copy| read_state(shared, copy));
+    let states = copies.iter().map(|&copy| read_state(shared, &remnants, copy));
     let states = states.collect::<io::Result<Vec<_>>>()?;
     let catalog = shared.catalog.lock();
     let copies = catalog.logs().iter().zip(states).map(|((&copy, log), state)| RecoveredCopy {
@@ -39,40 +38,24 @@ pub fn report(shared: &Shared) -> io::Result<Recovered> {
     })
 }
 
-fn read_state(shared: &Shared, copy: CopyId) -> io::Result<Option<RecoveredState>> {
+fn read_state(
+    shared: &Shared,
+    remnants: &Remnants,
+    copy: CopyId,
+) -> io::Result<Option<RecoveredState>> {
     let catalog = shared.catalog.lock();
     let log = &catalog.logs()[&copy];
     if log.saved.damaged {
         return Ok(None);
     }
     let (file, in_memory) = (log.saved.file, log.saved.unwritten.clone());
-    let since_save = log.saved.at..log.committed;
+    let (life, since_save) = (log.life, log.saved.at..log.committed);
     drop(catalog);
 
     let stored = file.map_or(Ok(Some(Vec::new())), |file| file.read(&shared.folder, copy))?;
-    let replay = read_headers(shared, copy, since_save)?;
+    let replay = remnants.headers(shared, life, since_save)?;
     Ok(stored.zip(replay).map(|(mut saved, replay)| {
         saved.extend(in_memory);
         RecoveredState { saved, replay }
     }))
-}
-
-/// `None` unless every batch is there. A repair from a compacted peer may have left some out.
-fn read_headers(
-    shared: &Shared,
-    copy: CopyId,
-    range: Range<Offset>,
-) -> io::Result<Option<Vec<BatchHeader>>> {
-    let mut walk = Walk::new(shared, copy, range.clone());
-    walk.includes_trimmed = true;
-    let (mut headers, mut next) = (Vec::new(), range.start);
-    let _missing = walk.run(|batch| {
-        if batch.header.base != next {
-            return ControlFlow::Break(());
-        }
-        next = batch.header.end();
-        headers.push(batch.header);
-        ControlFlow::Continue(())
-    })?;
-    Ok((next == range.end).then_some(headers))
 }

@@ -6,11 +6,12 @@
 //! write is refused, until it has twice the reserve, has gone a whole tick without a refusal, and
 //! has noted what it freed.
 
+use std::io;
 use std::mem::take;
 
-use hawser_model::{CopyId, Offset};
+use hawser_model::CopyId;
 
-use crate::catalog::Log;
+use super::early_release;
 use crate::fs::Space;
 use crate::shared::Shared;
 use crate::{Completion, Lane};
@@ -36,11 +37,16 @@ impl Room {
         self.set_full(true, out);
     }
 
-    pub fn review(&mut self, shared: &Shared, space: Space, out: &mut Vec<Completion>) {
+    pub fn review(
+        &mut self,
+        shared: &Shared,
+        space: Space,
+        out: &mut Vec<Completion>,
+    ) -> io::Result<()> {
         let mut inbox = shared.inbox.lock();
         let is_journal_starved = take(&mut inbox.journal.is_starved);
         let is_journal_blocked = inbox.journal.is_blocked;
-        // Until a release is noted, a crash may cost a copy its state, so it should not be made leader.
+        // Until a release is noted, a crash leaves its copy with a gap, so it should not be made leader.
         let is_recovering = self.is_full && !inbox.releases.is_empty();
         drop(inbox);
         let was_refused = take(&mut self.was_refused) || is_journal_starved;
@@ -50,10 +56,11 @@ impl Room {
         shared.inbox.lock().is_full = self.is_full;
         if is_journal_blocked {
             if was_refused {
-                release_early(shared);
+                early_release::free_room(shared)?;
             }
             shared.wake(Lane::Journal);
         }
+        Ok(())
     }
 
     pub fn report_usage(
@@ -77,26 +84,6 @@ impl Room {
     fn set_full(&mut self, is_full: bool, out: &mut Vec<Completion>) {
         if std::mem::replace(&mut self.is_full, is_full) != is_full {
             out.push(Completion::Full(is_full));
-        }
-    }
-}
-
-/// Removes the segments that trims and deletes would, although they are stuck behind other writes.
-/// After a crash they would be missing rather than trimmed, which is safe. What the saved state
-/// needs goes only if nothing else can, because a crash would then cost that state.
-fn release_early(shared: &Shared) {
-    let inbox = shared.inbox.lock();
-    let (releases, growing) = (inbox.releases.clone(), inbox.growing.clone());
-    drop(inbox);
-    let mut catalog = shared.catalog.lock();
-    let floors: [fn(&Log, Offset) -> Offset; 2] =
-        [|log, before| before.min(log.saved.at), |_, before| before];
-    for floor in floors {
-        for &(_, copy, before) in &releases {
-            catalog.prune(copy, |log| log.release(floor(log, before), &growing));
-        }
-        if !catalog.garbage.is_empty() {
-            return;
         }
     }
 }

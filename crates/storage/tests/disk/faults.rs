@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use hawser_model::Offset;
-use hawser_storage::fs::Fault;
+use hawser_storage::fs::{Fault, FileSystem};
 use hawser_storage::{Change, Completion, SavedState};
 
-use crate::rig::{COPY, Rig, batches};
+use crate::rig::{COPY, Rig, batch, batches};
 
 const A_MOMENT: Duration = Duration::from_secs(1);
 
@@ -80,6 +80,52 @@ fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() 
         rig.pass(A_MOMENT);
         assert!(rig.is_all_durable());
     }
+}
+
+/// Holds 200 batches beyond its saved state, and has freed most of them for a trim that is stuck.
+fn jammed_with_an_unsaved_trim() -> Rig {
+    let mut rig = Rig::new();
+    rig.save(0, b"state");
+    (0..20).for_each(|n| rig.append(10 * n..10 * n + 10));
+    rig.checkpoint();
+    rig.memory.set_capacity(Some(0));
+    (20..40).for_each(|n| rig.append(10 * n..10 * n + 10));
+    rig.save(400, b"later state");
+    rig.write(Change::Trim { copy: COPY, start: Offset::new(190) });
+    rig.pass(A_MOMENT);
+    assert!(!rig.is_all_durable() && rig.try_find(".segment", 100).is_none());
+    rig.memory.sync_folder().unwrap();
+    rig
+}
+
+#[test]
+fn a_crash_costs_no_state_although_a_full_disk_has_freed_the_batches_that_it_rests_on() {
+    let mut rig = jammed_with_an_unsaved_trim();
+
+    for _ in 0..2 {
+        let copy = rig.restart().copies.remove(0);
+        let all = batches(0..copy.committed.get()).into_iter().map(|batch| batch.header);
+        assert!(copy.state.expect("its state is lost").replay.into_iter().eq(all));
+        rig.memory.set_capacity(None);
+        rig.checkpoint();
+    }
+}
+
+#[test]
+fn a_disk_that_has_lost_writes_does_not_replay_the_remnants_of_those() {
+    let remnants = jammed_with_an_unsaved_trim().memory.read("remnants").unwrap();
+    let mut rig = Rig::new();
+    rig.overwrite("remnants", 0, &remnants);
+    rig.restart();
+
+    let other = batch(Offset::ZERO, &[7], b"another history");
+    rig.write(Change::Append {
+        copy: COPY,
+        batches: vec![other.clone()],
+        committed: Offset::new(1),
+    });
+
+    assert_eq!(rig.restart().copies.remove(0).state.unwrap().replay, [other.header]);
 }
 
 #[test]

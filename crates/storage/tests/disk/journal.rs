@@ -29,7 +29,7 @@ fn all_that_has_arrived_takes_one_write_and_one_sync() {
     assert!(rig.is_all_durable());
     assert_eq!(rig.memory.operations() - before, 3, "a write, its size, and a sync");
     assert_eq!(rig.restart().copies.len(), 391);
-    assert_eq!(rig.files("").len(), rig.files(".journal").len() + 2, "empty copies have no files");
+    assert_eq!(rig.files("").len(), rig.files(".journal").len() + 3, "empty copies have no files");
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use hawser_model::Offset;
 use hawser_protocol::batch::Builder;
-use hawser_sim::checks::Tampering;
 use hawser_sim::clients::requests::delete_records;
 
 use crate::stage::*;
@@ -125,11 +124,6 @@ fn a_power_cut_while_jammed_disks_are_making_room_needs_no_operator() {
         sim.begin(sim.leader(scans).unwrap(), &request, 2);
         sim.run_for(moment);
 
-        // A disk may have freed what its ledger needs. It must then say so.
-        for node in [A, B, C] {
-            let disk = sim.member_on(scans, node).unwrap().disk;
-            sim.checks.tampered(disk, Tampering::Rot);
-        }
         sim.kill(A, Blackout);
         start_all(&mut sim);
 

@@ -62,7 +62,7 @@ impl World {
         }
         let Some(state) = copy.state else {
             let is_excused = self.trouble == Trouble::Rot
-                || self.trouble == Trouble::Full && self.was_let_go(copy.copy, log, log.saved_at);
+                || self.trouble == Trouble::Full && !self.is_alive(copy.copy, log.life);
             assert!(is_excused || covers(&self.admitted, log.life, log.saved_at), "state is lost");
             self.admitted.push((log.life, log.saved_at..log.committed));
             return;
@@ -191,7 +191,8 @@ impl World {
         self.write(lanes, changes, Reference::default());
         self.settle(lanes);
         let mut files = self.fs.files();
-        files.retain(|(name, _)| !name.ends_with(".journal") && !name.ends_with(".checkpoint"));
+        let fixtures = [".journal", ".checkpoint", "remnants"];
+        files.retain(|(name, _)| !fixtures.iter().any(|kind| name.ends_with(kind)));
         assert_eq!(files, []);
     }
 }

@@ -1,0 +1,142 @@
+//! The headers of batches that a full disk has had to free before it could save the state which
+//! replaces them. They are all that recovery needs of those batches.
+//!
+//! # Invariant
+//!
+//! The file's room is set aside when the disk is opened. It holds only headers of committed
+//! batches, so one that is no longer needed does no harm. A piece that is still needed is never
+//! overwritten with other bytes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_model::Offset;
+use hawser_protocol::batch::BatchHeader;
+
+use crate::catalog::Log;
+use crate::fs::{Access, File, if_found, is_full};
+use crate::name::FileId;
+use crate::piece;
+use crate::record::Life;
+use crate::shared::Shared;
+use crate::walk::Walk;
+
+const NAME: &str = "remnants";
+/// For its seals. No other file ever has this number.
+const FILE: FileId = FileId(u64::MAX);
+
+/// Some consecutive headers of one copy.
+type Piece = (Life, Vec<BatchHeader>);
+
+#[derive(Default)]
+pub struct Remnants {
+    headers: BTreeMap<(Life, Offset), BatchHeader>,
+    /// The file, as far as the last piece that is needed.
+    contents: Vec<u8>,
+}
+
+impl Remnants {
+    /// Sets the room aside, if there is any. A disk that has lost writes may have been left with
+    /// headers beyond what it has committed, where other batches may follow. Then all must go.
+    pub fn recover(shared: &Shared) -> io::Result<Self> {
+        let bytes = shared.options.remnant_bytes();
+        if let Some(file) = unless_full(open(shared))?
+            && file.size()? < bytes
+        {
+            unless_full(file.allocate(bytes).and_then(|()| file.sync()))?;
+            shared.folder.fs.sync_folder()?;
+        }
+        let mut remnants = Self::load(shared)?;
+        let is_ahead = |(&(life, base), _)| ask(shared, life, |log| base >= log.committed);
+        if remnants.headers.iter().any(is_ahead) {
+            remnants.headers.clear();
+            remnants.contents.fill(0);
+            remnants.store(shared)?;
+        }
+        Ok(remnants)
+    }
+
+    pub fn load(shared: &Shared) -> io::Result<Self> {
+        let file = Bytes::from(if_found(shared.folder.fs.read(NAME))?.unwrap_or_default());
+        let (mut headers, mut at, mut needed_bytes) = (BTreeMap::new(), 0, 0);
+        while let Some((piece, end)) = piece::decode(shared.folder.salt(FILE), &file, at)
+            && let Ok((life, found)) = postcard::from_bytes::<Piece>(&piece)
+        {
+            if ask(shared, life, |log| found.iter().any(|header| header.base >= log.saved.at)) {
+                headers.extend(found.into_iter().map(|header| ((life, header.base), header)));
+                needed_bytes = end;
+            }
+            at = end;
+        }
+        Ok(Self { headers, contents: file[..needed_bytes].to_vec() })
+    }
+
+    /// The headers in a range, from here or from the log. `None` unless every batch is accounted
+    /// for: a repair from a compacted peer may have left some out.
+    pub fn headers(
+        &self,
+        shared: &Shared,
+        life: Life,
+        range: Range<Offset>,
+    ) -> io::Result<Option<Vec<BatchHeader>>> {
+        let kept = |base| self.headers.get(&(life, base)).copied().filter(|_| base < range.end);
+        let mut headers: Vec<_> =
+            std::iter::successors(kept(range.start), |last| kept(last.end())).collect();
+        let mut next = headers.last().map_or(range.start, BatchHeader::end);
+        let mut walk = Walk::new(shared, life.copy, next..range.end);
+        walk.includes_trimmed = true;
+        let _missing = walk.run(|batch| {
+            if batch.header.base != next {
+                return ControlFlow::Break(());
+            }
+            next = batch.header.end();
+            headers.push(batch.header);
+            ControlFlow::Continue(())
+        })?;
+        Ok((next >= range.end).then_some(headers))
+    }
+
+    /// Takes in the headers of a range. They are safe only once they are stored.
+    pub fn gather(&mut self, shared: &Shared, life: Life, range: Range<Offset>) -> io::Result<()> {
+        let mut new = self.headers(shared, life, range)?.unwrap_or_default();
+        new.retain(|header| self.headers.insert((life, header.base), *header).is_none());
+        if !new.is_empty() {
+            let piece = postcard::to_io(&(life, new), Vec::new()).expect("it is memory");
+            piece::encode(shared.folder.salt(FILE), 0, &piece, &mut self.contents);
+        }
+        Ok(())
+    }
+
+    /// Keeps as much as there is room for. All is written again, since after a failed sync what
+    /// was loaded may be in the page cache only.
+    pub fn store(&self, shared: &Shared) -> io::Result<()> {
+        if !self.contents.is_empty()
+            && let Some(file) = unless_full(open(shared))?
+        {
+            unless_full(file.write_at(0, &self.contents))?;
+            unless_full(file.sync())?;
+        }
+        Ok(())
+    }
+}
+
+/// False if that life is over.
+fn ask(shared: &Shared, life: Life, question: impl FnOnce(&Log) -> bool) -> bool {
+    let catalog = shared.catalog.lock();
+    catalog.logs().get(&life.copy).filter(|log| log.life == life).is_some_and(question)
+}
+
+fn open(shared: &Shared) -> io::Result<Arc<dyn File>> {
+    let fs = &shared.folder.fs;
+    if_found(fs.open(NAME, Access::Buffered))?.map_or_else(|| fs.create(NAME, Access::Buffered), Ok)
+}
+
+fn unless_full<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if is_full(&error) => Ok(None),
+        other => other.map(Some),
+    }
+}
