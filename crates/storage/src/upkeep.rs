@@ -3,8 +3,9 @@
 //! # Invariant
 //!
 //! Only this lane removes files, and it writes all that no acknowledgement is waiting for. Its
-//! jobs take turns, so none starves another; only what gives the journal its next file goes out of
-//! turn. One that runs out of room is left as it was before, and tried again on the next tick.
+//! jobs take turns, so none starves another; only what gives the journal its next file, and the rest
+//! of a flush, go out of turn. One that runs out of room is left as it was before, and tried again
+//! on the next tick.
 
 mod checkpointer;
 mod compaction;
@@ -117,8 +118,9 @@ impl Upkeep {
             self.next_tick = now.instant + shared.options.tick;
             self.tick(shared, now, out)?;
         }
+        let paused = self.flusher.is_paused().then_some(Job::Flush);
         let awaited = shared.pool.lock().awaits_checkpoint().then_some(Job::Checkpoint);
-        let out_of_turn = [Job::GrowJournal].into_iter().chain(awaited).map(Some);
+        let out_of_turn = [Job::GrowJournal].into_iter().chain(paused).chain(awaited).map(Some);
         for job in out_of_turn.chain([None; JOBS.len()]) {
             let job = job.unwrap_or_else(|| self.next_in_turn());
             match self.run(job, shared, now, out) {
@@ -221,7 +223,7 @@ impl Upkeep {
 
     fn flush(&mut self, shared: &Shared) -> io::Result<bool> {
         let least_bytes = if take(&mut self.is_flush_due) { 1 } else { shared.options.flush_bytes };
-        if shared.catalog.lock().backlog_bytes() < least_bytes.max(1) {
+        if !self.flusher.is_paused() && shared.catalog.lock().backlog_bytes() < least_bytes.max(1) {
             return Ok(false);
         }
         self.flusher.flush(shared)?;

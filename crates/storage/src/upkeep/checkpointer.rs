@@ -23,6 +23,8 @@ const FILES_PER_TURN: usize = 16;
 
 pub struct Checkpointer {
     twins: Twins,
+    /// One is due, and begins once this many flushes have finished.
+    awaited_flush: Option<u64>,
     underway: Option<Underway>,
     /// Set to have one taken although nothing has been journaled.
     pub is_wanted: bool,
@@ -46,6 +48,7 @@ impl Checkpointer {
     pub fn new(twins: Twins, oldest_needed: Volume, now: Instant) -> Self {
         Self {
             twins,
+            awaited_flush: None,
             underway: None,
             is_wanted: false,
             oldest_needed,
@@ -73,12 +76,17 @@ impl Checkpointer {
                 flusher.unsynced.sync_some(shared, &mut underway.to_sync, most)?;
             }
             None => {
-                if !self.is_due(shared, now.instant) {
+                if self.awaited_flush.is_none() && !self.is_due(shared, now.instant) {
                     return Ok(false);
                 }
                 // Whatever is still in memory would have to go into the checkpoint itself.
-                flusher.flush(shared)?;
-                self.begin(shared, flusher);
+                let awaited = *self.awaited_flush.get_or_insert(flusher.finished + 1);
+                if flusher.finished < awaited {
+                    flusher.flush(shared)?;
+                }
+                if flusher.finished >= awaited {
+                    self.begin(shared, flusher);
+                }
             }
         }
         Ok(true)
@@ -96,7 +104,7 @@ impl Checkpointer {
 
     fn begin(&mut self, shared: &Shared, flusher: &Flusher) {
         self.journaled_bytes_at_last = shared.pool.lock().written_bytes;
-        self.is_wanted = false;
+        (self.is_wanted, self.awaited_flush) = (false, None);
         let mut catalog = shared.catalog.lock();
         let tails = Tails::of(&catalog, flusher.is_deferring.then_some(self.last_begun_in));
         self.last_begun_in = catalog.shelf.current();

@@ -6,10 +6,12 @@
 //! next checkpoint, it is the journal that makes the data durable. While the disk defers, the
 //! bodies stay in the journal after that too, and the files get only pointers.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use hawser_model::{CopyId, Offset};
 
+use super::LONGEST_TURN;
 use super::unsynced::Unsynced;
 use crate::Lane;
 use crate::catalog::{Log, Shelf, Unwritten};
@@ -28,6 +30,10 @@ pub struct Flusher {
     pub unsynced: Unsynced,
     pub encoder: Encoder,
     pub is_deferring: bool,
+    /// Counts the flushes that have reached every copy.
+    pub finished: u64,
+    /// The copies that the present flush has yet to reach.
+    remaining: BTreeSet<CopyId>,
 }
 
 /// Consecutive batches, and the segment that they continue unless they begin one.
@@ -40,23 +46,40 @@ struct Run {
 }
 
 impl Flusher {
-    /// Writes all that is waiting now, but does not chase what arrives meanwhile.
+    /// Writes all that is waiting now, but does not chase what arrives meanwhile. On a slow disk it
+    /// pauses, and the next call carries on.
     pub fn flush(&mut self, shared: &Shared) -> io::Result<()> {
-        let mut copies = std::mem::take(&mut shared.catalog.lock().unflushed);
-        let flushed = copies.iter().try_for_each(|&copy| {
-            self.flush_batches(shared, copy)?;
-            self.flush_state(shared, copy)
-        });
+        if !self.is_paused() {
+            self.remaining = std::mem::take(&mut shared.catalog.lock().unflushed);
+        }
+        let flushed = self.take_turn(shared);
         if flushed.is_err() {
-            shared.catalog.lock().unflushed.append(&mut copies);
+            shared.catalog.lock().unflushed.append(&mut self.remaining);
         }
         shared.wake(Lane::Journal);
         flushed
     }
 
+    pub fn is_paused(&self) -> bool {
+        !self.remaining.is_empty()
+    }
+
     /// Gives back the memory that busier times needed.
     pub fn rest(&mut self) {
         self.encoder = Encoder::default();
+    }
+
+    fn take_turn(&mut self, shared: &Shared) -> io::Result<()> {
+        let began_at = shared.folder.fs.stopwatch();
+        while let Some(&copy) = self.remaining.first()
+            && shared.folder.fs.stopwatch() - began_at <= LONGEST_TURN
+        {
+            self.flush_batches(shared, copy)?;
+            self.flush_state(shared, copy)?;
+            self.remaining.remove(&copy);
+        }
+        self.finished += u64::from(!self.is_paused());
+        Ok(())
     }
 
     fn flush_batches(&mut self, shared: &Shared, copy: CopyId) -> io::Result<()> {

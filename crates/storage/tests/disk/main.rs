@@ -11,3 +11,4 @@ mod real;
 mod retention;
 mod rig;
 mod rot;
+mod upkeep;
