@@ -1,6 +1,7 @@
 //! Records go when they expire or are deleted: never sooner, and from every copy.
 
 use hawser_model::Offset;
+use hawser_model::metadata::DiskState;
 use hawser_protocol::batch::Builder;
 use hawser_sim::clients::requests::delete_records;
 
@@ -14,9 +15,20 @@ fn take_all_room(sim: &mut Sim, partition: PartitionId) {
     }
 }
 
+/// A disk that had deferred makes room by sorting. That room is taken too.
 fn fill_every_disk(sim: &mut Sim, partition: PartitionId) {
-    take_all_room(sim, partition);
-    sim.run_for(seconds(2));
+    let all_are_full = |sim: &Sim| {
+        let mut members = sim.partition(partition).members.iter();
+        members.all(|member| sim.cluster().disk_state(member) == Some(DiskState::Full))
+    };
+    for _ in 0..10 {
+        take_all_room(sim, partition);
+        sim.run_for(seconds(2));
+        if all_are_full(sim) {
+            return;
+        }
+    }
+    panic!("the disks keep finding room");
 }
 
 #[test]
