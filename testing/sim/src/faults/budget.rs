@@ -11,6 +11,7 @@
 //! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
 //! - Of three or more controllers, one and the same may lose its disk, as often as chance has it,
 //!   but only while most brokers have the latest metadata on disk, and so can bear witness to it.
+//!   One of three goes for good only once the others have joined: an empty one waits for both.
 //!
 //! A failure or an older disk is forgiven once the copy is in sync again. Rot may lie undiscovered
 //! for any time, so it is held against a copy for as long as that is a member.

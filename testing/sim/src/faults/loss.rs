@@ -61,8 +61,11 @@ impl Losses {
 
     /// For good. Its copies must find room on the broker's other disks, or elsewhere.
     pub fn destroy(&mut self, sim: &mut Sim, bay: Bay) {
-        let has_room = matches!(bay, Bay::Store(_)) || sim.setup.disks_per_broker > 1;
-        if self.dead.is_none() && has_room && self.retire(sim, bay) {
+        let can_be_spared = match bay {
+            Bay::Store(node) => !sim.is_awaited_by_a_new_controller(node),
+            Bay::Data(..) => sim.setup.disks_per_broker > 1,
+        };
+        if self.dead.is_none() && can_be_spared && self.retire(sim, bay) {
             count(sim, bay, "fault: disk dead for good", "fault: controller gone for good");
             sim.destroy_disk(bay);
             self.dead = Some(bay);

@@ -20,6 +20,12 @@ pub struct ControllerRole {
 }
 
 impl Sim {
+    /// Whether some other controller has never had any metadata, and cannot join without this one.
+    pub fn is_awaited_by_a_new_controller(&self, node: NodeId) -> bool {
+        let mut others = self.setup.controllers().filter(|other| *other != node);
+        self.setup.controllers == 3 && others.any(|other| !self.nodes[&other].has_joined)
+    }
+
     pub(super) fn start_controller(&mut self, node: NodeId) {
         self.use_drive(Bay::Store(node), Lane::Journal, move |sim| sim.open_store(node));
     }
@@ -58,6 +64,8 @@ impl Sim {
         let role = self.process(node).controller.as_mut()?;
         let mut effects = Vec::new();
         let deadline = role.machine.step(now, role.inbox.drain(..), &mut effects);
+        let has_metadata = role.machine.cluster().lineage().is_some();
+        self.node(node).has_joined |= has_metadata;
         for effect in effects {
             match effect {
                 Effect::Send { to, message } => self.send_message(node, to, message),

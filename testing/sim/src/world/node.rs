@@ -26,6 +26,8 @@ pub struct Node {
     pub drives: Vec<Drive>,
     /// Only on a controller.
     pub store: Option<Drive>,
+    /// Its controller has had some of the metadata, at some time.
+    pub has_joined: bool,
     pub process: Option<Process>,
     /// Counts the processes that have run here.
     pub life: u64,
@@ -68,6 +70,7 @@ impl Node {
         Self {
             drives: (0..disks).map(|_| Drive::new()).collect(),
             store: setup.controllers().any(|controller| controller == id).then(Drive::new),
+            has_joined: false,
             process: None,
             life: 0,
             powered: true,
