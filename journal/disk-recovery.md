@@ -27,5 +27,13 @@ itself. So truncation is a change in memory, and reads need no order with respec
 **Syncs in a checkpoint.** The prototypes showed that they limit a slow disk ([storage-layout.md](storage-layout.md)).
 So an index is a hint that is never synced, small saved states live in the checkpoint, and one is taken every 96 MiB.
 
-**A reserve file for a full disk.** Not needed: the journal is pre-written and checkpoints are overwritten in place, so
-opening takes no room.
+**A reserve file for a full disk.** Not needed to open one: the journal is pre-written and checkpoints are overwritten in
+place. We first thought that it was not needed at all, which was wrong. A trim that is stuck behind other writes must free
+its segments, and the save that replaces them is stuck too. A crash then cost the copy its state, once in about 130,000
+simulated runs. Four cures were weighed, and the last was built:
+
+- *Never free what the state rests on.* That is up to 1 MiB a copy, which may be all that a disk of quiet copies holds.
+- *Let the save overtake the stuck writes.* It may be as of an offset that only those writes reach.
+- *Give up a reserve, so that they go through.* They may be far larger than any reserve, and others can take the room.
+- *Keep just the headers*, which are all that recovery replays, in a file whose room is set aside. They are facts about
+  committed batches, so they need no place in the journal's order, nor in the catalog.
