@@ -11,6 +11,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Telling a torn write from rot, and recovering in bounded time](disk-recovery.md)
 - [The Kafka codec: a library, except where records pass](codec-library.md)
 - [The Raft library, and voters that forget](raft-library.md)
+- [When the controllers have lost decisions](salvage.md)
 
 ## Faults
 

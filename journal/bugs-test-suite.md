@@ -36,4 +36,5 @@ it, and the trial had taken that for rest. A trial now waits until every disk is
 
 A story cut the power to one controller and all brokers, and then wiped the other two controllers. In the 30 ms between, those
 two recorded a failed disk, and a broker heard of it. With the only two copies of that decision gone, the third controller
-rightly refused to lead. The story now wipes first.
+rightly refused to lead. We changed the story to wipe first, which only hid a cluster that was dead for good. The controllers now
+[salvage the metadata](salvage.md), and both forms of the story run.

@@ -44,7 +44,7 @@ identity, and it needs a quorum of the other two, so with one gone for good it c
 other is unreachable, and no broker that answers in time has seen it. The rest go on without the entry.
 The cut-off voter drops it on return. A broker that did see it is refused and told why, since its epochs
 now mean something else. If a broker testifies to an entry that no controller has, they stop deciding;
-traffic goes on.
+traffic goes on. (Later they learnt to [salvage](salvage.md) it.)
 
 ## Checks
 

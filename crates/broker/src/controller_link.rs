@@ -8,6 +8,7 @@
 mod asks;
 mod figures;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::{CopyId, Incarnation, Instant, NodeId};
@@ -106,6 +107,10 @@ impl Broker {
             FromController::Snapshot(cluster) => self.take_snapshot(cluster),
             FromController::Changes { after, changes } => self.take_changes(after, &changes),
             FromController::Answer { id, position, reply } => self.take_answer(id, position, reply),
+            FromController::Recall => {
+                let recalled = FromBroker::Recalled(Arc::new(self.cluster.clone()));
+                self.send(from, Message::ToController(recalled));
+            }
         }
     }
 

@@ -63,7 +63,7 @@ impl Broker {
                 self.note_affected(record, &mut affected);
                 self.cluster.apply(record);
             }
-            self.cluster.position = change.position;
+            self.cluster.reach(change.position);
         }
         self.act_on(affected);
     }

@@ -68,6 +68,9 @@ impl Active {
         }
         let (term, since) = (ledger.applied.term, draft.now);
         let mut decider = Decider::new(draft, ledger, settings.clone(), lineage);
+        if ledger.resumed().is_some_and(|resumed| resumed.index + 1 == ledger.applied.index) {
+            decider.mention(News::metadata_salvaged());
+        }
         decider.mention(News::controller_took_over(id, term));
         Self {
             id,
@@ -98,6 +101,7 @@ impl Active {
                 self.let_in(now, quorum);
             }
             FromBroker::Ask { id, request } => self.answer(now, Ask { from, id, request }, quorum),
+            FromBroker::Recalled(_) => {}
         }
     }
 

@@ -144,7 +144,11 @@ impl Controller {
             FromBroker::Register(registration) => registration.testimony,
             FromBroker::Heartbeat(heartbeat) => heartbeat.testimony,
             FromBroker::Ask { .. } => Testimony::NotYet,
+            FromBroker::Recalled(cluster) => return self.quorum.take_recalled(cluster.clone()),
         };
+        if let (FromBroker::Heartbeat(beat), Testimony::Seen(Some(seen))) = (&said, testimony) {
+            self.quorum.note_memory(now, from, seen.lineage, beat.applied);
+        }
         let mut has_seen_more = false;
         if let Testimony::Seen(seen) = testimony {
             self.quorum.testify(now, from, seen);

@@ -4,6 +4,8 @@
 //!
 //! Only committed entries get here, and brokers are told only what is here.
 
+mod salvage;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -12,6 +14,7 @@ use hawser_model::metadata::{Change, Cluster, Position, Record, Witness};
 use hawser_protocol::peer::survey::Entry;
 use serde::{Deserialize, Serialize};
 
+use self::salvage::Salvage;
 use crate::notes::{Note, Notes};
 use crate::store::Item;
 use crate::timeline::Timeline;
@@ -36,6 +39,8 @@ pub struct Ledger {
     pub applied: Position,
     /// The first entry of each term.
     terms: Vec<Position>,
+    /// The last one, if decisions were ever lost.
+    salvage: Option<Salvage>,
     #[serde(skip)]
     recent: Recent,
 }
@@ -92,7 +97,7 @@ impl Ledger {
                 cluster.apply(record);
                 self.notes.follow(record);
             }
-            cluster.position = position;
+            cluster.reach(position);
             self.recent.push(Change { position, records });
         }
     }
@@ -113,7 +118,14 @@ impl Ledger {
 
     /// Whether what a broker has seen is a part of this history, and not of some other.
     pub fn accounts_for(&self, witness: Witness) -> bool {
-        self.cluster.lineage() == Some(witness.lineage) && self.contains(witness.position)
+        let was_salvaged = self.salvage.is_some_and(|it| it.accounts_for(witness));
+        self.cluster.lineage() == Some(witness.lineage)
+            && (self.contains(witness.position) || was_salvaged)
+    }
+
+    /// Where the log began again after the last salvage.
+    pub fn resumed(&self) -> Option<Position> {
+        self.salvage.map(|salvage| salvage.resumed)
     }
 }
 

@@ -9,9 +9,11 @@
 mod guard;
 mod handover;
 mod inbound;
+mod inquest;
 mod link;
 mod log;
 mod ready;
+mod recovery;
 mod timer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,6 +27,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::guard::{Guard, Report};
+use self::inquest::Inquest;
 use self::link::{Body, Link};
 use self::log::Log;
 use self::ready::Unfinished;
@@ -47,6 +50,8 @@ pub struct Quorum {
     node: RawNode<Log>,
     ledger: Ledger,
     guard: Guard,
+    inquest: Option<Inquest>,
+    accept_loss: Option<u64>,
     links: BTreeMap<NodeId, Link>,
     timer: ElectionTimer,
     tick: Duration,
@@ -85,6 +90,8 @@ impl Quorum {
             ledger: Ledger::restore(&stored.snapshot),
             node: start_raft(id, &links, stored),
             guard: Guard::new(links.len() + 1),
+            inquest: None,
+            accept_loss: settings.accept_loss,
             links,
             timer: ElectionTimer::new(now, settings.election_timeout, turn),
             tick: settings.election_timeout / TICKS_PER_ELECTION_TIMEOUT,
@@ -222,6 +229,7 @@ impl Quorum {
 
     fn tick_as_leader(&mut self, now: Instant) {
         self.timer.heard_leader(now, self.node.raft.term, &mut self.rng);
+        self.inquest = None;
         if !self.hears_a_majority(now) {
             return self.step_down();
         }
@@ -232,7 +240,10 @@ impl Quorum {
     fn tick_as_standby(&mut self, now: Instant, out: &mut Vec<Effect>) {
         if self.timer.leaderless_for(now) > RECONSIDER_AFTER {
             self.guard.reconsider(self.last());
+            self.hold_inquest(now, out);
             self.warn_of_waiting(now);
+        } else {
+            self.inquest = None;
         }
         if self.guard.is_surveying() {
             out.extend(self.links.keys().map(|&peer| self.seal(peer, Body::Query)));
@@ -257,7 +268,8 @@ impl Quorum {
             Some(proof) if proof.position > last => tracing::error!(
                 ?last, seen = ?proof.position, ?missing,
                 "this controller's metadata is older than what others have seen; \
-                 start a controller that has the latest"
+                 start a controller that has the latest. If none has, start them all, with empty \
+                 disks for those that have lost theirs"
             ),
             _ => tracing::warn!(?missing, "no active controller; waiting for voters or witnesses"),
         }
@@ -271,7 +283,13 @@ impl Quorum {
             last: self.last(),
             committed: proofs.max_by_key(|proof| proof.position),
             witnesses: self.running_brokers(),
+            is_salvaged: self.is_salvaged(),
         }
+    }
+
+    /// Whether our log is a salvage that no leader has carried on from yet.
+    fn is_salvaged(&self) -> bool {
+        self.ledger.resumed() == Some(self.last())
     }
 
     fn running_brokers(&self) -> Vec<NodeId> {

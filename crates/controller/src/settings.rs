@@ -44,6 +44,8 @@ pub struct Settings {
     pub copyset_peers: u32,
     /// The least that the metadata log grows between two snapshots.
     pub snapshot_bytes: u64,
+    /// Agrees to one particular loss of metadata, by the number that the log gives for it.
+    pub accept_loss: Option<u64>,
 }
 
 impl Default for Settings {
@@ -65,6 +67,7 @@ impl Default for Settings {
             moves_per_broker: 8,
             copyset_peers: 14,
             snapshot_bytes: 4 << 20,
+            accept_loss: None,
         }
     }
 }

@@ -46,6 +46,11 @@ impl Sim {
         sim
     }
 
+    /// A change holds for controllers that start after it.
+    pub fn controller_settings(&mut self) -> &mut hawser_controller::Settings {
+        &mut self.setup.controller
+    }
+
     /// A topic of one partition, led by the first of its brokers.
     pub fn create_partition<const N: usize>(&mut self, brokers: [NodeId; N]) -> PartitionId {
         self.create_partition_with(brokers, &[])

@@ -20,6 +20,10 @@ const SECOND: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(10);
 
 fn main() {
+    // For a profiler, one size can be named.
+    if let Some(brokers) = std::env::args().find_map(|argument| argument.parse().ok()) {
+        return costs(brokers);
+    }
     [150, 500, 1000].into_iter().for_each(costs);
     [Settings::default().copyset_peers, 0].into_iter().for_each(placement);
 }

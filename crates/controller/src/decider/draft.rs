@@ -92,7 +92,7 @@ impl Draft {
         }
         for change in ledger.changes_after(position.index).filter(|_| ledger.contains(position))? {
             change.records.iter().for_each(|record| self.apply(record));
-            self.cluster.position = change.position;
+            self.cluster.reach(change.position);
         }
         Some(self)
     }

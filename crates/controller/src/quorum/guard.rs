@@ -8,6 +8,7 @@
 //! may have voted in, nor for any log, its own included, that falls short of what it learnt.
 //!
 //! Witnesses can miss a decision, so they will not do for a disk that is known to have been emptied.
+//! If most disks were, the voters know too little between them, and wait for a salvage.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,7 +20,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 /// Reports and testimony are repeated several times in this span, and lapse after it.
-const EVIDENCE_LIFE: Duration = Duration::from_secs(1);
+pub const EVIDENCE_LIFE: Duration = Duration::from_secs(1);
 /// Long enough for every running broker to notice that no controller answers, and to speak up.
 const WAIT_FOR_ANY_TO_SPEAK: Duration = Duration::from_millis(800);
 /// After this, most of the brokers suffice as witnesses.
@@ -29,7 +30,7 @@ const WAIT_FOR_MOST_WITNESSES: Duration = Duration::from_secs(30);
 /// We may have voted for a missing voter in terms that left no trace with anyone else.
 /// The number is drawn: if we have forgotten an earlier skip, the same again would give one term two
 /// leaders, whose different entries no one could tell apart.
-const TERMS_SKIPPED: Range<u64> = 8..1 << 20;
+pub const TERMS_SKIPPED: Range<u64> = 8..1 << 20;
 
 /// What a voter knows of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,13 +40,26 @@ pub struct Report {
     pub committed: Option<Witness>,
     /// The brokers that it believes to be running.
     pub witnesses: Vec<NodeId>,
+    /// Its log is a salvage, which makes up for whatever the others have forgotten.
+    pub is_salvaged: bool,
+}
+
+/// Whether so many voters have emptied disks that they may have decided things on their own.
+pub fn has_lost_its_majority<'a>(
+    voters: usize,
+    reports: impl Iterator<Item = &'a Report> + Clone,
+) -> bool {
+    let empty = reports.clone().filter(|report| report.last == Position::default());
+    2 * empty.count() > voters
+        && reports.clone().any(|report| report.committed.is_some())
+        && !reports.into_iter().any(|report| report.is_salvaged)
 }
 
 pub struct Guard {
     voters: usize,
     stage: Stage,
     /// How far each history is known to have been committed.
-    proofs: BTreeMap<Lineage, Position>,
+    proofs: BTreeMap<Lineage, Witness>,
     testified: BTreeMap<NodeId, Instant>,
 }
 
@@ -81,17 +95,16 @@ impl Guard {
         self.testified.insert(broker, now);
     }
 
-    fn prove(&mut self, witness: Option<Witness>) {
-        if let Some(Witness { lineage, position }) = witness {
-            let proof = self.proofs.entry(lineage).or_default();
-            *proof = position.max(*proof);
+    pub fn prove(&mut self, witness: Option<Witness>) {
+        if let Some(witness) = witness {
+            let proof = self.proofs.entry(witness.lineage).or_insert(witness);
+            *proof = std::cmp::max_by_key(*proof, witness, |it| it.position);
         }
     }
 
     /// How far our history is known to have been committed. While we have none, any may be ours.
     pub fn proof(&self, ours: Option<Lineage>) -> Option<Witness> {
-        let proofs = self.proofs.iter().map(|(&lineage, &position)| Witness { lineage, position });
-        proofs
+        (self.proofs.values().copied())
             .filter(|proof| ours.is_none_or(|ours| ours == proof.lineage))
             .max_by_key(|proof| proof.position)
     }
@@ -104,8 +117,11 @@ impl Guard {
 
     /// How many of `brokers` have spoken to us lately.
     pub fn count_heard(&self, now: Instant, brokers: &[NodeId]) -> usize {
-        let is_heard = |id| self.testified.get(id).is_some_and(|&at| now - at < EVIDENCE_LIFE);
-        brokers.iter().filter(|id| is_heard(*id)).count()
+        brokers.iter().filter(|&&broker| self.has_heard(now, broker)).count()
+    }
+
+    pub fn has_heard(&self, now: Instant, broker: NodeId) -> bool {
+        self.testified.get(&broker).is_some_and(|&at| now - at < EVIDENCE_LIFE)
     }
 
     /// Ends the survey if enough is known. Returns the last term in which we must not vote.
@@ -121,6 +137,13 @@ impl Guard {
         let meets_every_majority = reports.len() > self.voters - majority;
         let all = || reports.values().map(|(_, report)| report).chain([own]);
         let floor = all().map(|report| report.last).max()?;
+        // A new cluster looks just like one whose disks were all emptied, until a broker speaks.
+        let may_be_new = floor == Position::default() && self.testified.is_empty();
+        if has_lost_its_majority(self.voters, all())
+            || (may_be_new && waited < WAIT_FOR_ANY_TO_SPEAK)
+        {
+            return None;
+        }
         let proven_term = own.committed.map_or(0, |proof| proof.position.term);
         let mut term = all().map(|report| report.term).max()?.max(proven_term);
         if !meets_every_majority {
@@ -175,7 +198,8 @@ mod tests {
     const BROKERS: [NodeId; 3] = [NodeId::new(1), NodeId::new(2), NodeId::new(3)];
 
     fn report(term: u64) -> Report {
-        Report { term, witnesses: BROKERS.to_vec(), ..Report::default() }
+        let last = Position { term: 1, index: 1 };
+        Report { term, last, witnesses: BROKERS.to_vec(), ..Report::default() }
     }
 
     /// Hears from the same voters and brokers until it concludes. Returns the second and the term.

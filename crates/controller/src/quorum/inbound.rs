@@ -31,6 +31,18 @@ impl Quorum {
             return None;
         }
         match (self.links.get_mut(&from)?.admit(now, &envelope, &mut self.rng), envelope.body) {
+            // Nobody may count on a salvage that a crash could still take back.
+            (Admission::Accepted, Body::Query | Body::Inquiry(_))
+                if self.is_salvaged() && !self.unfinished.is_empty() => {}
+            (Admission::Accepted, Body::Inquiry(nonce)) => {
+                out.push(self.seal(from, Body::Finding(nonce, self.report())));
+            }
+            (Admission::Accepted, Body::Finding(nonce, report)) => {
+                self.guard.prove(report.committed);
+                if let Some(inquest) = &mut self.inquest {
+                    inquest.find(from, nonce, report);
+                }
+            }
             (Admission::Accepted, Body::Query) => {
                 out.push(self.seal(from, Body::Report(self.report())));
             }
@@ -125,12 +137,16 @@ impl Quorum {
     fn start_over(&mut self, now: Instant, out: &mut Vec<Effect>) {
         tracing::error!("the other controllers have lost an entry that no broker saw; dropping it");
         let ballot = Ballot { commit: 0, ..self.ballot() };
-        let empty = Stored { ballot, ..Stored::default() };
+        self.start_from(now, Stored { ballot, ..Stored::default() }, out);
+    }
+
+    /// Puts `stored` in place of all that we have, and behaves as if restarted with it.
+    pub(super) fn start_from(&mut self, now: Instant, stored: Stored, out: &mut Vec<Effect>) {
         self.links = fresh_links(self.links.keys().copied(), &mut self.rng);
-        self.node = start_raft(self.id, &self.links, empty.clone());
-        self.guard = Guard::new(self.links.len() + 1);
-        self.ledger = Ledger::default();
+        self.node = start_raft(self.id, &self.links, stored.clone());
+        (self.guard, self.inquest) = (Guard::new(self.links.len() + 1), None);
+        self.ledger = Ledger::restore(&stored.snapshot);
         self.unfinished.iter_mut().for_each(super::Unfinished::abandon);
-        self.persist(now, empty.into(), out);
+        self.persist(now, stored.into(), out);
     }
 }

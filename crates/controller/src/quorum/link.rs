@@ -28,6 +28,9 @@ pub enum Body {
     /// Asks for a report.
     Query,
     Report(Report),
+    /// Asks for a report that is sure to be made after this question.
+    Inquiry(Nonce),
+    Finding(Nonce, Report),
     Raft(Bytes),
     /// From a standby, whom most brokers are calling because the active one does not answer them.
     Complaint,

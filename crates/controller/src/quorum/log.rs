@@ -1,5 +1,7 @@
 //! The log in memory, as the Raft library reads it. It runs ahead of the store.
 
+use std::ops::RangeInclusive;
+
 use hawser_model::metadata::Position;
 use raft::prelude::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
@@ -42,6 +44,10 @@ impl Log {
             self.entries.truncate(self.slot(first.index));
             self.entries.extend_from_slice(entries);
         }
+    }
+
+    pub fn items(&self, indexes: RangeInclusive<u64>) -> impl Iterator<Item = Item> {
+        self.entries.iter().filter(move |entry| indexes.contains(&entry.index)).map(item)
     }
 
     /// Takes a snapshot from the leader in place of everything.

@@ -11,10 +11,15 @@ use super::{
 };
 use crate::{CopyId, Incarnation, Lineage, NodeId, PartitionId, TopicId, TopicSettings};
 
+/// One decision can place a great many copies, and their ids have room to spare.
+const COPIES_PER_SKIP: u64 = 1 << 12;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cluster {
-    /// Set by whoever applies a change, once its records are in.
+    /// Set by [`Cluster::reach`].
     pub position: Position,
+    /// As in a [`Witness`]. `None` while such a change is being applied.
+    reshaped: Option<Position>,
     lineage: Option<Lineage>,
     brokers: BTreeMap<NodeId, Broker>,
     topics: BTreeMap<TopicId, Topic>,
@@ -38,6 +43,9 @@ pub struct Topic {
 
 impl Cluster {
     pub fn apply(&mut self, record: &Record) {
+        if self.reshaped.is_some() && !self.is_part_of_failover(record) {
+            self.reshaped = None;
+        }
         match record {
             Record::Genesis(lineage) => self.lineage = Some(*lineage),
             Record::Broker(broker) => {
@@ -57,6 +65,30 @@ impl Cluster {
             Record::Quota(quota) => self.quotas.apply(quota),
             Record::Throttle(throttle) => self.throttles.apply(*throttle),
             Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
+        }
+    }
+
+    /// Ends a change, once its records are in.
+    pub fn reach(&mut self, position: Position) {
+        self.position = position;
+        self.reshaped.get_or_insert(position);
+    }
+
+    /// Passes over the ids that lost decisions may have given out.
+    pub fn skip_ids(&mut self, count: u32) {
+        self.last_incarnation = Incarnation::new(self.last_incarnation.get() + count);
+        self.last_topic = TopicId::new(self.last_topic.get() + count);
+        self.last_copy = CopyId::new(self.last_copy.get() + u64::from(count) * COPIES_PER_SKIP);
+        self.reshaped = None;
+    }
+
+    fn is_part_of_failover(&self, record: &Record) -> bool {
+        match record {
+            Record::Broker(broker) => self.brokers.contains_key(&broker.id),
+            Record::Partition(id, new) => {
+                self.partition(*id).is_some_and(|old| new.trusts_no_more_than(old))
+            }
+            _ => false,
         }
     }
 
@@ -85,7 +117,8 @@ impl Cluster {
     }
 
     pub fn witness(&self) -> Option<Witness> {
-        Some(Witness { lineage: self.lineage?, position: self.position })
+        let reshaped = self.reshaped.unwrap_or(self.position);
+        Some(Witness { lineage: self.lineage?, position: self.position, reshaped })
     }
 
     pub fn broker(&self, id: NodeId) -> Option<&Broker> {

@@ -98,6 +98,15 @@ impl Partition {
         self.are_enough(self.members.iter().filter(|member| member.standing.is_holder()))
     }
 
+    /// Whether it has the same copies as `earlier`, and no new holder among them.
+    pub fn trusts_no_more_than(&self, earlier: &Self) -> bool {
+        let is_known = |now: &Member| {
+            let before = earlier.member(now.copy);
+            before.is_some_and(|it| it.standing.is_holder() || !now.standing.is_holder())
+        };
+        self.members.len() == earlier.members.len() && self.members.iter().all(is_known)
+    }
+
     /// How many brokers should be in sync. A partition that is gaining copies is not short of them.
     pub fn wanted_copies(&self) -> usize {
         let moving = self.moving.as_ref();

@@ -17,6 +17,9 @@ pub struct Position {
 pub struct Witness {
     pub lineage: Lineage,
     pub position: Position,
+    /// The last change up to there that was more than a failover. Any later one only moved leaders,
+    /// distrusted copies, or followed the comings and goings of known brokers and their disks.
+    pub reshaped: Position,
 }
 
 /// One entry of the log. Its records take effect together, however many there are.

@@ -91,6 +91,7 @@ keys! {
     controller.moves_per_broker,
     controller.copyset_peers,
     controller.snapshot_bytes,
+    controller.accept_loss,
     storage.first_journal_file_bytes,
     storage.journal_bytes,
     storage.checkpoint_bytes,

@@ -24,6 +24,8 @@ pub enum FromBroker {
         id: AskId,
         request: admin::Request,
     },
+    /// All the metadata that it has, in answer to [`FromController::Recall`].
+    Recalled(Arc<Cluster>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +45,8 @@ pub enum FromController {
     Changes { after: u64, changes: Vec<Arc<Change>> },
     /// Holds as of `position`, which was committed after the question arrived.
     Answer { id: AskId, position: Position, reply: admin::Reply },
+    /// The controllers have lost metadata that this broker still has.
+    Recall,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

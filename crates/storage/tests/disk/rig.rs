@@ -21,7 +21,8 @@ pub fn owner() -> Owner {
 }
 
 pub fn witness() -> Witness {
-    Witness { lineage: Lineage::new(7), position: Position::default() }
+    let position = Position::default();
+    Witness { lineage: Lineage::new(7), position, reshaped: position }
 }
 
 pub fn partition(copy: CopyId) -> PartitionId {

@@ -29,6 +29,8 @@ pub struct Metadata {
     proposals: Map<PartitionId, Proposal>,
     deleted_names: Vec<String>,
     removed_brokers: Vec<NodeId>,
+    /// Only a story sets this, having destroyed most of the controllers' disks.
+    has_lost_decisions: bool,
 }
 
 impl Metadata {
@@ -41,6 +43,11 @@ impl Checks {
     /// Whether a topic of this name has ever been deleted.
     pub fn was_deleted(&self, name: &str) -> bool {
         self.metadata.deleted_names.iter().any(|deleted| deleted == name)
+    }
+
+    /// The next state that is published may have doubtful holders that a lost decision had let go.
+    pub fn expect_lost_decisions(&mut self) {
+        self.metadata.has_lost_decisions = true;
     }
 
     pub fn was_removed(&self, broker: NodeId) -> bool {
@@ -81,7 +88,7 @@ impl Checks {
             if (after..index).contains(&latest) {
                 let mut next = self.cluster().clone();
                 change.records.iter().for_each(|record| next.apply(record));
-                next.position = change.position;
+                next.reach(change.position);
                 self.advance(next);
                 change.records.iter().for_each(log);
                 // A broker that registers again within the same change is never seen to be gone.
@@ -131,6 +138,7 @@ impl Checks {
                 self.count_partition(before, partition);
             }
         }
+        self.metadata.has_lost_decisions = false;
     }
 
     fn check_partition(&self, id: PartitionId, before: &Partition, after: &Partition) {
@@ -162,8 +170,10 @@ impl Checks {
         for member in after.members.iter().filter(|member| member.standing.is_holder()) {
             let was_holder = before.member(member.copy).is_some_and(|it| it.standing.is_holder());
             let whole = self.reaches.get(&member.copy).map_or(Offset::ZERO, |reach| reach.whole);
+            let is_salvaged =
+                self.metadata.has_lost_decisions && member.standing == Standing::Doubtful;
             assert!(
-                was_holder || whole >= committed,
+                was_holder || is_salvaged || whole >= committed,
                 "{member:?} became a holder with {whole} of {committed} offsets: {}",
                 change()
             );

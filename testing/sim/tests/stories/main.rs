@@ -10,6 +10,7 @@ mod moves;
 mod overload;
 mod producers;
 mod retention;
+mod salvage;
 mod stage;
 mod stalls;
 mod transactions;

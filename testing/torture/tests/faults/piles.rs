@@ -85,11 +85,19 @@ fn every_file_system_shuts_down_and_is_mounted_again_one_by_one() -> Result<()> 
 
 #[test]
 fn two_controllers_are_wiped_in_a_blackout() -> Result<()> {
+    let faults = [Fault::PowerLoss(vec![1, 2, 3, 1003]), Fault::Wipe(1001), Fault::Wipe(1002)];
+    tell(Setup::default(), |trial| {
+        trial.heal()?;
+        during(trial, &faults, |_| Ok(()))
+    })
+}
+
+#[test]
+fn two_controllers_are_wiped_just_before_a_blackout() -> Result<()> {
     let blackout = Fault::PowerLoss(vec![1, 2, 3, 1003]);
     let wipes = [Fault::Wipe(1001), Fault::Wipe(1002)];
     tell(Setup::default(), |trial| {
         trial.heal()?;
-        // Had these two outlived the third, they could have decided what then no disk would hold.
         wipes.iter().try_for_each(|wipe| trial.inject(wipe))?;
         during(trial, &[blackout], |_| Ok(()))?;
         wipes.iter().try_for_each(|wipe| trial.lift(wipe))

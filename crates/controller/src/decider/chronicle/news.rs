@@ -40,6 +40,11 @@ impl News {
         Self::new(Tone::Recovery, format!("controller {id} is now active"), format!("term {term}"))
     }
 
+    pub fn metadata_salvaged() -> Self {
+        let title = "the controllers lost decisions, and have salvaged the metadata".to_owned();
+        Self::new(Tone::Warning, title, "every partition elects its leader afresh")
+    }
+
     /// Before it was missed.
     pub fn broker_restarted(id: NodeId) -> Self {
         let why = "a new process has registered in its place";

@@ -80,7 +80,7 @@ impl Broker {
             FromController::Changes { after, changes } if after <= applied.index => {
                 for change in changes.iter().filter(|it| it.position.index > applied.index) {
                     change.records.iter().for_each(|record| run.cluster.apply(record));
-                    run.cluster.position = change.position;
+                    run.cluster.reach(change.position);
                 }
             }
             _ => {}

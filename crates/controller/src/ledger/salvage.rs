@@ -1,0 +1,76 @@
+//! Carries on from an earlier state of the metadata, when the decisions after it are lost.
+//!
+//! # Invariant
+//!
+//! Nothing that a lost decision gave out is given out again: every counter leaps past them all.
+//! And no leader is taken on trust: a lost decision may have let a holder go, so all are compared.
+
+use std::sync::Arc;
+
+use hawser_model::metadata::{Cluster, Partition, Position, Record, Standing, Witness};
+use hawser_model::{LeaderEpoch, PartitionVersion};
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+use crate::notes::Notes;
+
+/// Counters leap by this, and by one more for each entry that is known to be lost. The log's index
+/// leaps alike, so a second salvage from the same old state clears the first.
+const LEAST_LEAP: u64 = 1 << 20;
+
+/// Where the log was broken off, and what brokers may have seen of the part that was lost.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Salvage {
+    pub resumed: Position,
+    /// The last reshaping that was either kept or knowingly given up.
+    reshaped: Position,
+}
+
+impl Salvage {
+    pub(super) fn accounts_for(&self, witness: Witness) -> bool {
+        witness.position.index < self.resumed.index && witness.reshaped <= self.reshaped
+    }
+}
+
+impl Ledger {
+    /// Takes a broker's later state in place of ours.
+    pub fn adopt(&mut self, cluster: Arc<Cluster>) {
+        let reshaped = |cluster: &Cluster| cluster.witness().map(|it| it.reshaped);
+        if reshaped(&cluster) != reshaped(&self.cluster) {
+            // They may name topics and brokers that are gone.
+            self.notes = Notes::default();
+        }
+        (self.applied, self.cluster) = (cluster.position, cluster);
+    }
+
+    /// Resumes in a `term` that was never used, beyond all that anyone has `seen`.
+    pub fn salvaged(self, seen: Witness, term: u64) -> Self {
+        let Self { mut cluster, notes, timeline, applied, .. } = self;
+        let leap = LEAST_LEAP + seen.position.index.saturating_sub(applied.index);
+        let resumed = Position { term, index: applied.index + leap };
+        let kept = cluster.witness().expect("only a log that has begun is salvaged").reshaped;
+        let salvage = Some(Salvage { resumed, reshaped: kept.max(seen.reshaped) });
+
+        let leap = u32::try_from(leap).expect("fewer than four billion entries were lost");
+        let doubt = |(id, partition)| Record::Partition(id, doubted(partition, leap));
+        let records: Vec<_> = cluster.partitions().map(doubt).collect();
+        let next = Arc::make_mut(&mut cluster);
+        records.iter().for_each(|record| next.apply(record));
+        next.skip_ids(leap);
+        next.reach(resumed);
+        let terms = vec![resumed];
+        Self { cluster, notes, timeline, applied: resumed, terms, salvage, ..Self::default() }
+    }
+}
+
+fn doubted(old: &Partition, leap: u32) -> Partition {
+    let mut new = Partition {
+        version: PartitionVersion::new(old.version.get() + leap),
+        epoch: LeaderEpoch::new(old.epoch.get() + leap),
+        leader: None,
+        ..old.clone()
+    };
+    let holders = new.members.iter_mut().filter(|member| member.standing.is_holder());
+    holders.for_each(|member| member.standing = Standing::Doubtful);
+    new
+}

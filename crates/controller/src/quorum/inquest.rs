@@ -1,0 +1,96 @@
+//! Finds out whether committed decisions are lost for good, and what is left to carry on from.
+//!
+//! # Invariant
+//!
+//! A loss is declared only on the word of every voter, each given after we knew of the decision
+//! in question. So one that is merely absent, slow or late is always waited for. Only the voter
+//! with the furthest log acts on it, so two never do.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_model::metadata::{Cluster, Position};
+use hawser_model::{Instant, Lineage, NodeId, Nonce};
+use rand::Rng;
+
+use super::guard::{EVIDENCE_LIFE, Report, has_lost_its_majority};
+
+/// In this time every running broker speaks up several times.
+const SHORTEST_ROUND: Duration = Duration::from_secs(1);
+/// Answers that lie further apart than this are not taken together.
+const LONGEST_ROUND: Duration = Duration::from_secs(10);
+
+/// Held by a standby for as long as there is no leader.
+#[derive(Default)]
+pub struct Inquest {
+    round: Option<Round>,
+    pub memories: BTreeMap<NodeId, Memory>,
+    /// The last of them that was sent to us.
+    pub recalled: Option<Arc<Cluster>>,
+}
+
+/// The metadata that a running broker has.
+pub struct Memory {
+    pub told_at: Instant,
+    pub lineage: Lineage,
+    pub held: Position,
+}
+
+struct Round {
+    nonce: Nonce,
+    began: Instant,
+    /// Known to be committed before any of the findings was made.
+    proven: Position,
+    findings: BTreeMap<NodeId, Report>,
+}
+
+/// The voters cannot go on by Raft alone, and it falls to us to do something.
+pub struct Loss {
+    /// The latest that any of them knows of.
+    pub term: u64,
+}
+
+impl Inquest {
+    /// The question to put to the other voters now.
+    pub fn inquire(&mut self, now: Instant, proven: Position, rng: &mut impl Rng) -> Nonce {
+        self.round.take_if(|round| now - round.began > LONGEST_ROUND);
+        let fresh = || {
+            let nonce = Nonce::new(rng.random());
+            Round { nonce, began: now, proven, findings: BTreeMap::new() }
+        };
+        self.round.get_or_insert_with(fresh).nonce
+    }
+
+    pub fn find(&mut self, from: NodeId, nonce: Nonce, report: Report) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) {
+            round.findings.insert(from, report);
+        }
+    }
+
+    /// Ends the round, once all of the `voters` have answered.
+    pub fn close_round(
+        &mut self,
+        now: Instant,
+        voters: usize,
+        (id, own): (NodeId, Report),
+    ) -> Option<Loss> {
+        let is_over = |round: &mut Round| {
+            round.findings.len() + 1 == voters && now - round.began >= SHORTEST_ROUND
+        };
+        let Round { proven, mut findings, .. } = self.round.take_if(is_over)?;
+        findings.insert(id, own);
+        // Of equal logs, `max_by_key` takes the last: every voter picks the same.
+        let (&keeper, furthest) = findings.iter().max_by_key(|(_, report)| report.last)?;
+        let is_lost = furthest.last < proven || has_lost_its_majority(voters, findings.values());
+        let term = findings.values().map(|report| report.term).max()?;
+        (is_lost && keeper == id).then_some(Loss { term })
+    }
+
+    /// The running broker that has most of this history.
+    pub fn best_memory(&self, now: Instant, lineage: Lineage) -> Option<(NodeId, Position)> {
+        let is_usable = |it: &Memory| now - it.told_at < EVIDENCE_LIFE && it.lineage == lineage;
+        let usable = self.memories.iter().filter(|(_, memory)| is_usable(memory));
+        usable.map(|(&broker, memory)| (broker, memory.held)).max_by_key(|&(_, held)| held)
+    }
+}

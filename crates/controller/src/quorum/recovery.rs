@@ -1,0 +1,136 @@
+//! The way out when the voters have lost decisions: salvage the latest state that anyone has.
+//!
+//! # Invariant
+//!
+//! It is taken unasked only if the brokers show that nothing is missing from that state but
+//! failovers, which a comparison of the copies makes good. Otherwise the log says what is at risk,
+//! and an operator must agree to that very loss.
+
+use std::sync::Arc;
+
+use hawser_model::metadata::{BrokerState, Cluster, Position, Witness};
+use hawser_model::{Instant, Lineage, NodeId};
+use hawser_protocol::peer::control::FromController;
+use rand::Rng;
+
+use super::guard::TERMS_SKIPPED;
+use super::inquest::{Loss, Memory};
+use super::link::Body;
+use super::{Quorum, RECONSIDER_AFTER, WARNING_INTERVAL, raft_id};
+use crate::Effect;
+use crate::ledger::Ledger;
+use crate::store::{Ballot, Stored};
+
+const RUNBOOK: &str = "see docs/runbooks/controller.md";
+
+impl Quorum {
+    /// A running broker has the metadata in its memory, as far as `held`.
+    pub fn note_memory(&mut self, now: Instant, broker: NodeId, lineage: Lineage, held: Position) {
+        if let Some(inquest) = &mut self.inquest {
+            inquest.memories.insert(broker, Memory { told_at: now, lineage, held });
+        }
+    }
+
+    pub fn take_recalled(&mut self, cluster: Arc<Cluster>) {
+        if let Some(inquest) = &mut self.inquest {
+            inquest.recalled = Some(cluster);
+        }
+    }
+
+    /// Called at each tick while there has long been no leader.
+    pub(super) fn hold_inquest(&mut self, now: Instant, out: &mut Vec<Effect>) {
+        let own = self.report();
+        let Some(seen) = own.committed else { return };
+        let inquest = self.inquest.get_or_insert_default();
+        let loss = inquest.close_round(now, self.links.len() + 1, (self.id, own));
+        let nonce = inquest.inquire(now, seen.position, &mut self.rng);
+        out.extend(self.links.keys().map(|&peer| self.seal(peer, Body::Inquiry(nonce))));
+        if let Some(loss) = loss {
+            self.recover(now, &loss, seen, out);
+        }
+    }
+
+    fn recover(&mut self, now: Instant, loss: &Loss, seen: Witness, out: &mut Vec<Effect>) {
+        let Some(inquest) = &self.inquest else { return };
+        let mut base = self.replay_for(seen);
+        let is_later = |it: &Arc<Cluster>| {
+            it.lineage() == Some(seen.lineage) && it.position > base.cluster.position
+        };
+        if let Some(recalled) = inquest.recalled.clone().filter(is_later) {
+            base.adopt(recalled);
+        }
+        if let Some((broker, held)) = inquest.best_memory(now, seen.lineage)
+            && held > base.cluster.position
+        {
+            return out.push(Effect::tell(broker, FromController::Recall));
+        }
+        if let Some(objection) = self.objection(now, &base.cluster, seen) {
+            // In place of the vaguer warning that would be due.
+            if now + RECONSIDER_AFTER >= self.next_warning {
+                self.next_warning = now + WARNING_INTERVAL;
+                tracing::error!("the controllers have lost decisions; {objection}; {RUNBOOK}");
+            }
+            return;
+        }
+        tracing::warn!(
+            from = ?base.cluster.position, seen = ?seen.position,
+            "the controllers have lost decisions; carrying on from the latest metadata that is left"
+        );
+        let term = loss.term.max(seen.position.term) + self.rng.random_range(TERMS_SKIPPED);
+        let snapshot = base.salvaged(seen, term).snapshot();
+        let ballot = Ballot { term, vote: raft_id(self.id), commit: snapshot.position.index };
+        self.start_from(now, Stored { snapshot, ballot, entries: Vec::new() }, out);
+    }
+
+    /// Our own log, less any tail that a later leader may have replaced.
+    fn replay_for(&self, seen: Witness) -> Ledger {
+        let log = &self.node.raft.raft_log;
+        let through = if self.last().term >= seen.position.term {
+            self.last().index
+        } else if log.match_term(seen.reshaped.index, seen.reshaped.term) {
+            seen.reshaped.index
+        } else {
+            0
+        };
+        let mut ledger = Ledger::restore(&self.ledger.snapshot());
+        for entry in self.node.store().items(self.ledger.applied.index + 1..=through) {
+            ledger.apply(entry.position, &entry.data);
+        }
+        if ledger.cluster.lineage() == Some(seen.lineage) { ledger } else { Ledger::default() }
+    }
+
+    /// Why we may not carry on from `base`, and what the operator can do.
+    fn objection(&self, now: Instant, base: &Cluster, seen: Witness) -> Option<String> {
+        let Some(kept) = base.witness() else {
+            return Some("neither they nor a running broker have any metadata".to_owned());
+        };
+        let unheard = self.unheard_witnesses(now, base);
+        let risk = if kept.reshaped < seen.reshaped {
+            format!(
+                "what is left ends at entry {}, and topics, settings, users or the places of copies \
+                 were changed as late as entry {}. Those changes would be undone, and the records \
+                 in any copy that they created would be deleted",
+                kept.position.index, seen.reshaped.index
+            )
+        } else if !unheard.is_empty() {
+            format!(
+                "brokers {unheard:?} may have seen more of them, so start those. Otherwise what \
+                 only they have seen would be undone, and they would then be refused"
+            )
+        } else {
+            return None;
+        };
+        let index = seen.position.index;
+        (self.accept_loss != Some(index)).then(|| {
+            format!("{risk}. To accept that, restart this node with controller.accept_loss={index}")
+        })
+    }
+
+    /// All brokers that were running must testify, and most of all that there are.
+    fn unheard_witnesses(&self, now: Instant, base: &Cluster) -> Vec<u32> {
+        let unheard = || base.brokers().filter(|broker| !self.guard.has_heard(now, broker.id));
+        let are_few = 2 * unheard().count() < base.brokers().count();
+        let needed = unheard().filter(|broker| !are_few || broker.state != BrokerState::Fenced);
+        needed.map(|broker| broker.id.get()).collect()
+    }
+}

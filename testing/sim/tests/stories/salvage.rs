@@ -1,0 +1,173 @@
+//! Controllers that have lost decisions for good, and carry on from what is left.
+
+use hawser_model::metadata::BrokerState;
+
+use crate::stage::*;
+
+const CONTROLLERS: [NodeId; 3] = [NodeId::new(1001), NodeId::new(1002), NodeId::new(1003)];
+
+/// Stops one controller, once even a slow one is up to date. Returns the two that then decide alone.
+fn leave_one_behind(sim: &mut Sim) -> [NodeId; 2] {
+    let [first, second, behind] = CONTROLLERS;
+    sim.run_for(seconds(3));
+    sim.kill(behind, PowerLoss);
+    sim.run_for(seconds(2));
+    [first, second]
+}
+
+fn lose(sim: &mut Sim, controllers: &[NodeId]) {
+    controllers.iter().for_each(|&node| sim.kill(node, PowerLoss));
+    controllers.iter().for_each(|&node| sim.wipe(Bay::Store(node)));
+    sim.checks.expect_lost_decisions();
+}
+
+fn black_out_brokers(sim: &mut Sim) {
+    [A, B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+}
+
+fn carries_on(sim: &mut Sim) -> bool {
+    let term = sim.cluster().position.term;
+    sim.run_at_most(seconds(60), |sim| sim.cluster().position.term > term)
+}
+
+#[test]
+fn what_two_emptied_controllers_decided_alone_is_taken_back_from_the_brokers() {
+    let mut sim = Sim::with_brokers(3);
+    let pair = leave_one_behind(&mut sim);
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = sim.sender(scans);
+    sim.write(&truck.pack("before"));
+
+    lose(&mut sim, &pair);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+
+    sim.run_until_settled();
+    sim.write(&truck.pack("after"));
+    assert_eq!(sim.consume(scans), ["before", "after"]);
+    sim.audit();
+}
+
+#[test]
+fn every_controller_may_lose_its_disk_while_the_brokers_run_and_again_afterwards() {
+    let (mut sim, scans, mut truck) = three_copies();
+    for value in ["first", "second"] {
+        lose(&mut sim, &CONTROLLERS);
+        sim.write(&truck.pack(value));
+        start_all(&mut sim);
+        assert!(carries_on(&mut sim));
+        sim.run_until_settled();
+    }
+
+    black_out_brokers(&mut sim);
+    start_all(&mut sim);
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), ["first", "second"]);
+    sim.audit();
+}
+
+#[test]
+fn a_copy_that_a_lost_decision_let_go_does_not_lead() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let pair = leave_one_behind(&mut sim);
+    sim.stop(A);
+    sim.run_until(|sim| sim.standing(scans, A) == Some(Behind) && !sim.is_running(A));
+    sim.write(&truck.pack("without A"));
+    let last_epoch = sim.partition(scans).epoch;
+
+    // All that is left says that A leads, and its disk was closed cleanly.
+    [B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    lose(&mut sim, &pair);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+
+    sim.run_until_settled();
+    assert!(sim.partition(scans).epoch > last_epoch);
+    assert_eq!(sim.consume(scans), ["without A"]);
+    sim.audit();
+}
+
+#[test]
+fn no_incarnation_that_a_lost_decision_gave_out_is_given_again() {
+    let mut sim = Sim::with_brokers(3);
+    let pair = leave_one_behind(&mut sim);
+    sim.kill(A, Crash);
+    sim.start(A);
+    sim.run_for(seconds(2));
+    let unused = sim.cluster().next_incarnation();
+
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &pair);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+
+    sim.run_until_settled();
+    assert!(sim.cluster().brokers().all(|broker| broker.incarnation >= unused));
+}
+
+#[test]
+fn a_broker_that_may_know_more_is_waited_for() {
+    let (mut sim, ..) = three_copies();
+    lose(&mut sim, &CONTROLLERS);
+    sim.kill(C, PowerLoss);
+    CONTROLLERS.into_iter().for_each(|node| sim.start(node));
+    assert!(!carries_on(&mut sim));
+
+    sim.start(C);
+    assert!(carries_on(&mut sim));
+    sim.audit();
+}
+
+#[test]
+fn but_not_one_that_was_already_known_to_be_dead() {
+    let (mut sim, ..) = three_copies();
+    sim.kill(C, PowerLoss);
+    sim.run_until(|sim| sim.cluster().broker(C).unwrap().state == BrokerState::Fenced);
+    sim.run_for(seconds(1));
+
+    lose(&mut sim, &CONTROLLERS);
+    CONTROLLERS.into_iter().for_each(|node| sim.start(node));
+    assert!(carries_on(&mut sim));
+
+    sim.start(C);
+    sim.audit();
+}
+
+#[test]
+fn a_controller_that_is_gone_for_good_is_given_an_empty_disk_to_free_an_emptied_one() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let [emptied, gone, _] = CONTROLLERS;
+    lose(&mut sim, &[emptied, gone]);
+    sim.start(emptied);
+    assert!(!carries_on(&mut sim));
+
+    sim.start(gone);
+    assert!(carries_on(&mut sim));
+    sim.run_until_settled();
+    sim.write(&truck.pack("after"));
+    assert_eq!(sim.consume(scans), ["after"]);
+}
+
+#[test]
+fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very_loss() {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.write(&truck.pack("kept"));
+    let pair = leave_one_behind(&mut sim);
+    let forgotten = sim.create_partition([A, B, C]);
+    let loss = sim.cluster().position.index;
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &pair);
+
+    for accepted in [None, Some(loss - 1), Some(loss)] {
+        sim.controller_settings().accept_loss = accepted;
+        sim.kill(CONTROLLERS[2], Crash);
+        start_all(&mut sim);
+        assert_eq!(carries_on(&mut sim), accepted == Some(loss));
+    }
+
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), ["kept"]);
+    assert!(sim.cluster().partition(forgotten).is_none());
+    assert!(sim.create_partition([A, B, C]).topic > forgotten.topic);
+    sim.audit();
+}
