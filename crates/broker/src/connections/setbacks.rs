@@ -16,10 +16,13 @@ use hawser_protocol::kafka::ErrorCode;
 /// Under overload a pipelined batch may be held back for as long as its client will wait.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
-/// By partition index and producer. The topic may be one that this broker has not heard of yet,
-/// and mistaking one for another costs only a retry.
 #[derive(Default)]
-pub struct Setbacks(BTreeMap<(i32, ProducerId), Setback>);
+pub struct Setbacks {
+    /// By partition index and producer. The topic may be one that this broker has not heard of yet,
+    /// and mistaking one for another costs only a retry.
+    by_writer: BTreeMap<(i32, ProducerId), Setback>,
+    size_to_sweep: usize,
+}
 
 struct Setback {
     earliest: Sequence,
@@ -30,12 +33,13 @@ struct Setback {
 impl Setbacks {
     pub fn record(&mut self, index: i32, stamp: Stamp, code: ErrorCode, now: Instant) {
         let Some(sequence) = stamp.sequence else { return };
-        if self.0.len().is_power_of_two() {
-            self.0.retain(|_, setback| setback.is_fresh(now));
+        if self.by_writer.len() >= self.size_to_sweep {
+            self.by_writer.retain(|_, setback| setback.is_fresh(now));
+            self.size_to_sweep = 2 * self.by_writer.len();
         }
         let earlier = self.behind(index, stamp, now).map(|setback| setback.earliest);
         let setback = Setback { earliest: earlier.unwrap_or(sequence), code, at: now };
-        self.0.insert((index, stamp.id), setback);
+        self.by_writer.insert((index, stamp.id), setback);
     }
 
     /// What was said to a batch that this one follows.
@@ -44,7 +48,7 @@ impl Setbacks {
     }
 
     fn behind(&self, index: i32, stamp: Stamp, now: Instant) -> Option<&Setback> {
-        let setback = self.0.get(&(index, stamp.id))?;
+        let setback = self.by_writer.get(&(index, stamp.id))?;
         (setback.is_fresh(now) && stamp.sequence?.is_after(setback.earliest)).then_some(setback)
     }
 }

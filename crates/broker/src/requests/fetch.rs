@@ -19,7 +19,7 @@ use crate::timers::Timer;
 use crate::{Broker, ConnectionId, RequestId};
 use look::Look;
 pub use session::Fetches;
-use session::{Session, SessionKey, Wanted};
+use session::{SessionKey, Wanted};
 
 const FIRST_VERSION_WITH_TOPIC_IDS: i16 = 13;
 const READ_COMMITTED: i8 = 1;
@@ -120,7 +120,7 @@ fn update(
     version: i16,
     request: &FetchRequest,
 ) -> Result<SessionKey, ErrorCode> {
-    edit(fetches.session(key), version, request);
+    edit(fetches, key, version, request);
     // A full request can be answered without a session. Any other must be made again in full.
     if !fetches.grant_memory(key) && request.session_epoch > 0 {
         fetches.close(key);
@@ -129,7 +129,7 @@ fn update(
     Ok(key)
 }
 
-fn edit(session: &mut Session, version: i16, request: &FetchRequest) {
+fn edit(fetches: &mut Fetches, key: SessionKey, version: i16, request: &FetchRequest) {
     let topic_ref = |name: &StrBytes, id: Uuid| match version {
         FIRST_VERSION_WITH_TOPIC_IDS.. => TopicRef::Id(id),
         // A copy, so that the session does not keep the whole request alive.
@@ -137,8 +137,9 @@ fn edit(session: &mut Session, version: i16, request: &FetchRequest) {
     };
     for topic in &request.forgotten_topics_data {
         let named = topic_ref(&topic.topic, topic.topic_id);
-        topic.partitions.iter().for_each(|&index| session.forget(named.clone(), index));
+        topic.partitions.iter().for_each(|&index| fetches.forget(key, named.clone(), index));
     }
+    let session = fetches.session(key);
     for topic in &request.topics {
         let named = topic_ref(&topic.topic, topic.topic_id);
         for partition in &topic.partitions {

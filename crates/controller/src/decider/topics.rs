@@ -56,7 +56,12 @@ impl Decider {
         if self.draft.cluster().topic_named(name).is_some() {
             return reject(ErrorCode::TopicAlreadyExists, format!("topic '{name}' already exists"));
         }
-        let settings = self.resolve(settings.clone())?;
+        let mut overrides = settings.clone();
+        if Topic::is_internal_name(name) {
+            overrides.entry("cleanup.policy".to_owned()).or_insert("compact".to_owned());
+        }
+        let settings = self.resolve(overrides)?;
+        check_cleanup(name, &settings)?;
         let shape = match layout {
             Layout::Assigned(assigned) => Shape::assigned(assigned),
             Layout::Counts { partitions, copies } => {
@@ -124,10 +129,7 @@ impl Decider {
             };
         }
         let settings = self.resolve(overrides)?;
-        if topic.is_internal() && settings.cleanup != topic.settings.cleanup {
-            let why = "groups and transactions need their topics compacted, and nothing deleted";
-            return reject(ErrorCode::InvalidConfig, why);
-        }
+        check_cleanup(&topic.name, &settings)?;
         if !validate_only {
             self.change_settings(alteration.topic, settings);
         }
@@ -285,6 +287,15 @@ fn check_name(name: &str) -> Outcome {
     if matches!(name, "" | "." | "..") || name.len() > LONGEST_NAME || !name.chars().all(is_legal) {
         let why = format!("a name is 1 to {LONGEST_NAME} letters, digits, '.', '_' or '-'");
         return reject(ErrorCode::InvalidTopicException, why);
+    }
+    Ok(())
+}
+
+/// Holds whoever creates or alters the brokers' own topics: retention would delete live offsets.
+fn check_cleanup(name: &str, settings: &TopicSettings) -> Outcome {
+    if Topic::is_internal_name(name) && (settings.cleanup.delete || !settings.cleanup.compact) {
+        let why = "groups and transactions need their topics compacted, and nothing deleted";
+        return reject(ErrorCode::InvalidConfig, why);
     }
     Ok(())
 }

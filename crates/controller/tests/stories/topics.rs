@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use hawser_controller::{Event, Settings};
-use hawser_model::{NodeId, Nonce};
+use hawser_model::metadata::Topic;
+use hawser_model::{Cleanup, NodeId, Nonce};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::admin::{Alteration, Edit, Growth, Layout, Reply, Request};
+use hawser_protocol::peer::admin::{Alteration, Edit, Growth, Layout, NewTopic, Reply, Request};
 use hawser_protocol::peer::control::{AskId, FromBroker};
 
 use crate::world::*;
@@ -35,6 +36,19 @@ fn an_impossible_topic_gets_kafkas_error_and_changes_nothing() {
         assert_eq!(world.try_create(name, layout).unwrap_err().code, code.code(), "{code:?}");
     }
     assert_eq!(world.cluster(), &before);
+}
+
+#[test]
+fn the_brokers_own_topics_are_compacted_whoever_creates_them() {
+    let mut world = World::with_brokers(3);
+    let settings = [("cleanup.policy".to_owned(), "delete".to_owned())].into();
+    let expiring = NewTopic { name: Topic::GROUPS.to_owned(), layout: counts(1, 3), settings };
+
+    let reply = world.ask(Request::CreateTopics { topics: vec![expiring], validate_only: false });
+    assert!(matches!(reply, Reply::Created(results) if results[0].is_err()));
+
+    let created = world.try_create(Topic::GROUPS, counts(1, 3)).unwrap();
+    assert_eq!(created.settings.cleanup, Cleanup { delete: false, compact: true });
 }
 
 #[test]

@@ -215,7 +215,7 @@ impl Topic {
     /// Holds the state of transactions.
     pub const TRANSACTIONS: &str = "__transaction_state";
 
-    /// Whether only coordinators may create it, write to it or change its size.
+    /// Whether only coordinators may write to it. It is always compacted, and never grows or goes.
     pub fn is_internal_name(name: &str) -> bool {
         name == Self::GROUPS || name == Self::TRANSACTIONS
     }

@@ -24,6 +24,7 @@ pub fn whole(config: &Config) -> Checked {
     security::check(config)?;
     limits(config)?;
     times(config)?;
+    coordinator(config)?;
     config.controller.check().map_err(|mend| BadSetting::new("controller", mend))
 }
 
@@ -118,4 +119,23 @@ fn times(config: &Config) -> Checked {
     ];
     let mend = "give a time from a millisecond to a year";
     times.into_iter().try_for_each(|(key, time)| require(SANE.contains(&time), key, mend))
+}
+
+fn coordinator(config: &Config) -> Checked {
+    let settings = &config.broker.coordinator;
+    let require = |holds, key, mend| require(holds, &format!("broker.coordinator.{key}"), mend);
+    require(settings.partitions > 0, "partitions", "give at least 1")?;
+    let times = [
+        ("consumer_heartbeat_interval", settings.consumer_heartbeat_interval),
+        ("offset_retention", settings.offset_retention),
+        ("max_transaction_timeout", settings.max_transaction_timeout),
+        ("transactional_id_expiry", settings.transactional_id_expiry),
+    ];
+    for (key, time) in times {
+        require(time >= Duration::from_millis(1), key, "give at least a millisecond")?;
+    }
+    let fits = settings.min_session_timeout <= settings.max_session_timeout;
+    require(fits, "max_session_timeout", "give at least min_session_timeout")?;
+    let fits = settings.consumer_heartbeat_interval < settings.consumer_session_timeout;
+    require(fits, "consumer_session_timeout", "give more than consumer_heartbeat_interval")
 }

@@ -66,6 +66,19 @@ fn a_bad_setting_names_its_key_and_the_mend() {
 }
 
 #[test]
+fn coordinators_refuse_settings_that_no_group_could_live_with() {
+    for (key, value) in [
+        ("partitions", "0"),
+        ("offset_retention", "0s"),
+        ("max_session_timeout", "1s"),
+        ("consumer_session_timeout", "1s"),
+    ] {
+        let key = format!("broker.coordinator.{key}");
+        check_refusal(&[&format!("{key}={value}")], &key, "give");
+    }
+}
+
+#[test]
 fn a_port_beyond_loopback_asks_who_is_calling_unless_told_not_to() {
     let (sasl, admin) = ("security.sasl=PLAIN", "security.admin_password_file=a");
     let secret = "security.node_secret_file=s";

@@ -95,10 +95,11 @@ impl Session {
         self.make_due(place);
     }
 
-    pub fn forget(&mut self, topic: TopicRef, index: i32) {
-        if let Some(place) = self.places.remove(&(topic, index)) {
-            self.bytes -= self.entries.remove(&place).map_or(0, |it| it.wanted.memory_bytes());
-        }
+    fn remove(&mut self, topic: TopicRef, index: i32) -> Option<(Place, Entry)> {
+        let place = self.places.remove(&(topic, index))?;
+        let entry = self.entries.remove(&place)?;
+        self.bytes -= entry.wanted.memory_bytes();
+        Some((place, entry))
     }
 
     pub fn due(&self) -> impl Iterator<Item = (Place, &Wanted)> {
@@ -194,6 +195,15 @@ impl Fetches {
         Ok(key)
     }
 
+    /// Takes a partition out of a session. Its watch must not wait for a write that may never come.
+    pub fn forget(&mut self, key: SessionKey, topic: TopicRef, index: i32) {
+        if let Some((place, entry)) = self.session(key).remove(topic, index)
+            && let Some(watchers) = entry.watched.and_then(|it| self.watchers.get_mut(&it))
+        {
+            watchers.retain(|&watcher| watcher != (key, place));
+        }
+    }
+
     /// False if a session that was to last has grown past the memory that is left. It then ends
     /// with its request.
     pub fn grant_memory(&mut self, key: SessionKey) -> bool {
@@ -261,9 +271,29 @@ impl Fetches {
 
 #[cfg(test)]
 mod tests {
+    use hawser_model::TopicId;
     use hawser_protocol::kafka::StrBytes;
 
     use super::*;
+
+    #[test]
+    fn pausing_and_resuming_an_idle_partition_leaves_nothing_behind() {
+        let mut fetches = Fetches::new(Nonce::new(1));
+        let key = fetches.open(ConnectionId(1), true);
+        let topic = TopicRef::Name("scans".into());
+        let idle = PartitionId { topic: TopicId::new(1), index: 0 };
+        let wanted =
+            Wanted { topic: topic.clone(), index: 0, epoch: None, offset: 0, max_bytes: 1 };
+
+        for _ in 0..100 {
+            fetches.session(key).want(wanted.clone());
+            let (place, _) = fetches.get(key).due().next().unwrap();
+            fetches.watch(key, vec![(place, idle, None)]);
+            fetches.forget(key, topic.clone(), 0);
+        }
+
+        assert_eq!(fetches.watchers[&idle].len(), 0);
+    }
 
     #[test]
     fn sessions_share_a_bounded_memory_and_give_it_back() {
@@ -283,7 +313,7 @@ mod tests {
         let (second, lasts) = open_with_150_mb(&mut fetches, 2);
         assert!(!lasts && fetches.get(second).id == 0);
 
-        (0..4000).for_each(|index| fetches.session(first).forget(topic.clone(), index));
+        (0..4000).for_each(|index| fetches.forget(first, topic.clone(), index));
         assert!(fetches.grant_memory(first));
         let (third, lasts) = open_with_150_mb(&mut fetches, 3);
         assert!(lasts);
