@@ -8,21 +8,19 @@
 //! memory does not grow with what is missing. The disk's own list of gaps is the only state that
 //! must survive a crash.
 
+mod fetching;
 mod pacer;
 mod serving;
 mod throttle;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::Partition;
-use hawser_model::{CopyId, Instant, NodeId, Offset};
-use hawser_protocol::peer::Message;
-use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
+use hawser_model::{CopyId, Instant, NodeId};
+use hawser_protocol::peer::backfill::{RangeReply, RangeRequest};
 use hawser_protocol::peer::control::BackfillReport;
 use hawser_replication::{Backfill, Log};
-use hawser_storage::Command;
 
 use crate::{Broker, DiskSlot};
 use pacer::{Pacer, Way};
@@ -30,7 +28,6 @@ use throttle::Meters;
 
 const CHUNKS_PER_DISK: usize = 3;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Backfills {
@@ -189,103 +186,6 @@ impl Broker {
             .is_some_and(is_short)
         {
             self.backfills.pacer.note_urgency(self.clock.now());
-        }
-    }
-
-    /// False if there was nothing to ask for just now, or nobody to ask.
-    fn ask_for_chunk(&mut self, copy: CopyId) -> bool {
-        self.note_urgency_of(copy);
-        let now = self.clock.now();
-        let held = self.copies.get(copy).expect("a job ends with its copy");
-        let (id, log) = (held.replica.partition, &held.replica.log);
-        if log.gaps().is_empty() {
-            self.backfills.forget(copy);
-            return false;
-        }
-        let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
-        let topic = self.cluster.topic(id.topic).expect("a held copy has a topic");
-        let range = match job.storing.is_some() {
-            true => job.plan.rest_of_window(log),
-            false => job.plan.next_range(log, topic.settings.retention.segment_bytes),
-        };
-        let Some(range) = range else {
-            // The last chunk of a window, or else the jump that left the gap, is not on disk yet.
-            job.stage = if job.storing.is_some() {
-                Stage::HeldUp(None)
-            } else {
-                Stage::Resting { until: now }
-            };
-            return false;
-        };
-        let source =
-            job.plan.next_source(copy, &topic.partitions[id.index as usize], &self.cluster);
-        job.lacks_source |= source.is_none();
-        let Some(source) = source.filter(|_| !self.disks.is_full(held.slot)) else {
-            job.stage = Stage::Resting { until: now + RETRY_AFTER };
-            return false;
-        };
-        let own = self.config.id;
-        let caps = throttle::caps(&self.cluster, id, source.node, (own, copy));
-        if let Some(until) = self.backfills.meters.blocked_until(&caps, own).filter(|&at| at > now)
-        {
-            job.stage = Stage::Resting { until };
-            return false;
-        }
-        let paced_bytes =
-            self.backfills.pacer.chunk_bytes(self.config.settings.backfill_chunk_bytes);
-        let max_bytes = throttle::chunk_bytes(&caps, paced_bytes);
-        self.backfills.meters.spend(&caps, own, max_bytes, now);
-        let request = RangeRequest { source: source.copy, target: copy, range, max_bytes };
-        job.stage = Stage::Asked { node: source.node, request: request.clone(), at: now };
-        self.send(source.node, Message::RangeRequest(request));
-        true
-    }
-
-    pub(crate) fn take_range_reply(&mut self, reply: RangeReply) {
-        let Some(job) = self.backfills.jobs.get_mut(&reply.request.target) else { return };
-        let asked_at = match &job.stage {
-            Stage::Asked { request, at, .. } if *request == reply.request => *at,
-            _ => return,
-        };
-        let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
-        self.backfills.pacer.charge(Way::Fetching, bytes, asked_at);
-        if job.storing.is_some() {
-            job.stage = Stage::HeldUp(Some(Box::new(reply)));
-        } else {
-            self.store_chunk(reply);
-        }
-    }
-
-    fn store_chunk(&mut self, RangeReply { request, chunk, provenance }: RangeReply) {
-        let copy = request.target;
-        let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
-        let log = &mut self.copies.edit(copy).expect("a job ends with its copy").replica.log;
-        if let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) {
-            job.plan.received(request.source, &chunk);
-            (job.storing, job.lacks_source) = (Some(self.clock.now()), false);
-            self.disks.command(job.slot, Command::Fill { copy, chunk });
-        } else {
-            job.plan.failed_by(request.source);
-        }
-        self.backfills.enqueue(copy);
-    }
-
-    pub(crate) fn finish_fill(&mut self, copy: CopyId, range: Range<Offset>, stored: bool) {
-        let Some(job) = self.backfills.jobs.get_mut(&copy) else { return };
-        if let Some(since) = job.storing.take() {
-            self.backfills.pacer.stored_after(self.clock.now() - since);
-        }
-        self.backfills.may_proceed = true;
-        if !stored {
-            job.stage = Stage::Resting { until: self.clock.now() + RETRY_AFTER };
-            return;
-        }
-        self.copies.edit(copy).expect("a job ends with its copy").replica.log.filled(range);
-        if let Stage::HeldUp(reply) = &mut job.stage {
-            match reply.take() {
-                Some(reply) => self.store_chunk(*reply),
-                None => self.backfills.enqueue(copy),
-            }
         }
     }
 }

@@ -1,5 +1,8 @@
 //! Runs a coordinator for each partition of the two internal topics that this broker leads.
 //!
+//! The coordinator of one partition has an *office* for one *tenure*: one leader epoch. A request
+//! either *consults* it, and is answered on the spot, or *petitions* it, and may be kept waiting.
+//!
 //! # Invariant
 //!
 //! Nothing that a coordinator says leaves this broker until all that it had written by then is
@@ -22,6 +25,7 @@ use hawser_protocol::peer::transaction::Message;
 
 use crate::Broker;
 use crate::broker::Then;
+use crate::gather::Part;
 use enlist::Enlistments;
 pub use enlist::Writer;
 use office::{Office, Tenure};
@@ -116,23 +120,21 @@ impl Broker {
         mut act: impl FnMut(&mut M, &mut Context) -> Vec<T>,
         then: impl FnOnce(&mut Self, Result<Vec<T>, ErrorCode>) + Send + 'static,
     ) {
-        self.gather(
-            self.partitions_led::<M>(),
-            |broker, index, part| match broker.open_office::<M>(index, Intent::Read) {
-                Ok(tenure) => broker.consult_office(
-                    tenure,
-                    |machine, context| Ok(act(machine, context)),
-                    |broker, found| part.fill(broker, found),
-                ),
+        let begin = |broker: &mut Self, index, part: Part<Result<Vec<T>, ErrorCode>>| {
+            let ask = |machine: &mut M, context: &mut Context| Ok(act(machine, context));
+            match broker.open_office::<M>(index, Intent::Read) {
+                Ok(tenure) => {
+                    broker.consult_office(tenure, ask, |broker, it| part.fill(broker, it))
+                }
                 Err(code) => part.fill(broker, Err(code)),
-            },
-            |broker, parts: Vec<Result<Vec<T>, _>>| {
-                let all = parts.into_iter().collect::<Result<Vec<_>, _>>();
-                // The one error after which every client asks this same broker again.
-                let all = all.or(Err(ErrorCode::CoordinatorLoadInProgress));
-                then(broker, all.map(|parts| parts.into_iter().flatten().collect()));
-            },
-        );
+            }
+        };
+        self.gather(self.partitions_led::<M>(), begin, |broker, parts| {
+            let all = parts.into_iter().collect::<Result<Vec<_>, _>>();
+            // The one error after which every client asks this same broker again.
+            let all = all.or(Err(ErrorCode::CoordinatorLoadInProgress));
+            then(broker, all.map(|parts| parts.into_iter().flatten().collect()));
+        });
     }
 
     /// Hands the coordinator of `key` a request that it may keep waiting.
@@ -159,7 +161,7 @@ impl Broker {
         then: impl FnOnce(&mut Self, Result<T, ErrorCode>) + Send + 'static,
     ) {
         let (result, out) = self.run(tenure, act);
-        let then = move |broker: &mut Self, held: Result<(), _>| then(broker, held.and(result));
+        let then = move |broker: &mut Self, safety: Result<(), _>| then(broker, safety.and(result));
         self.publish::<M>(tenure, out, Some(Box::new(then)));
     }
 
@@ -206,14 +208,16 @@ impl Broker {
         let tickets = &mut self.office::<M>(tenure).expect("the office is open").tickets;
         let claim = |(ticket, reply)| (tickets.remove(&ticket).expect("it has one reply"), reply);
         let replies: Vec<_> = replies.into_iter().map(claim).collect();
-        self.when_safe(tenure, !entries.is_empty(), move |broker, held| {
+        self.when_safe(tenure, !entries.is_empty(), move |broker, safety| {
             for (then, reply) in replies {
-                then(broker, held.map_or_else(Reply::Refused, |()| reply));
+                then(broker, safety.map_or_else(Reply::Refused, |()| reply));
             }
-            for delivery in deliveries.into_iter().filter(|_| held.is_ok()) {
-                broker.deliver(delivery);
+            if safety.is_ok() {
+                deliveries.into_iter().for_each(|delivery| broker.deliver(delivery));
             }
-            then.into_iter().for_each(|then| then(broker, held));
+            if let Some(then) = then {
+                then(broker, safety);
+            }
         });
     }
 

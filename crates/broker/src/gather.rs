@@ -33,10 +33,8 @@ impl<T> Part<T> {
 fn finish_if_last<T>(broker: &mut Broker, whole: Arc<Mutex<Whole<T>>>) {
     if let Some(whole) = Arc::into_inner(whole) {
         let Whole { results, finish } = whole.into_inner().expect("a panic aborts");
-        finish(
-            broker,
-            results.into_iter().map(|part| part.expect("every part is filled")).collect(),
-        );
+        let results = results.into_iter().map(|part| part.expect("every part is filled"));
+        finish(broker, results.collect());
     }
 }
 

@@ -3,9 +3,9 @@
 //! # Invariant
 //!
 //! Giving up on a copy helps only if the others are doing better, and under overload it adds work.
-//! So a disk is judged by a clock that slows as the disks of other brokers do. And it is judged only by
-//! its own broker, which sees each sync: a leader excuses a follower for as long as that broker says
-//! that it is working through a backlog. A broker that keeps up says nothing.
+//! So a disk is judged by a clock that slows as the disks of other brokers do. And it is judged
+//! only by its own broker, which sees each sync: a leader excuses a follower for as long as that
+//! broker says that it is working through a backlog. A broker that keeps up says nothing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

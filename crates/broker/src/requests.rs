@@ -1,4 +1,5 @@
-//! Kafka's requests, a file to each. They translate; the copies and the controller decide.
+//! Kafka's requests, a file to each or to a close family. They translate; the copies, the
+//! coordinators and the controller decide.
 //!
 //! Each checks the rights of whoever sent it, before it looks at anything else.
 
@@ -18,11 +19,10 @@ mod produce;
 mod sasl;
 mod transaction_admin;
 mod transactions;
+mod wire;
 mod write_txn_markers;
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use hawser_protocol::kafka::{ErrorCode, Request, RequestBody, Response, StrBytes, api_versions};
+use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
 use self::admin::{
     acls, alter_configs, alter_partition_reassignments, alter_replica_log_dirs, client_quotas,
@@ -128,28 +128,4 @@ impl Broker {
             }
         }
     }
-}
-
-fn text(value: impl Into<String>) -> StrBytes {
-    StrBytes::from_string(value.into())
-}
-
-/// Groups a response's rows under their topics.
-fn by_topic<T>(
-    rows: impl Iterator<Item = (StrBytes, T)>,
-) -> impl Iterator<Item = (StrBytes, Vec<T>)> {
-    let mut topics = BTreeMap::<_, Vec<T>>::new();
-    rows.for_each(|(topic, row)| topics.entry(topic).or_default().push(row));
-    topics.into_iter()
-}
-
-fn code_of<T>(result: &Result<T, ErrorCode>) -> i16 {
-    result.as_ref().err().map_or(0, ErrorCode::code)
-}
-
-/// Keeps the first of each key, so that a small request cannot earn one large answer many times.
-fn distinct<T, K: Ord>(mut items: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
-    let mut seen = BTreeSet::new();
-    items.retain(|item| seen.insert(key(item)));
-    items
 }

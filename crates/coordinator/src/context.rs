@@ -1,12 +1,11 @@
 //! What a coordinator is told with each request, and what it leaves behind.
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{LeaderEpoch, Now, ProducerId};
+use hawser_model::{LeaderEpoch, Now, ProducerId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
 use hawser_protocol::peer::transaction::Delivery;
 
-use crate::transactions::Granted;
 use crate::{Entry, Settings};
 
 pub struct Context<'a> {
@@ -40,4 +39,13 @@ pub enum Reply {
     Synced(SyncGroupResponse),
     Granted(Granted),
     Refused(ErrorCode),
+}
+
+/// A call on a transactional id has succeeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Granted {
+    /// Who the caller is from now on.
+    pub producer: ProducerIdentity,
+    /// Of its open or latest transaction.
+    pub serial: TransactionSerial,
 }

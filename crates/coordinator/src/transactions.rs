@@ -15,7 +15,7 @@ pub use admin::Filter;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::{Instant, PartitionId, ProducerIdentity, TransactionSerial};
+use hawser_model::{Instant, PartitionId, ProducerIdentity};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Delivery, Protocol};
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use self::state::{Phase, State, Verdict};
 use crate::alarms::Alarms;
 use crate::entry::Record;
-use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
+use crate::{Context, Entry, Granted, Machine, Name, Reply, Ticket, Unreadable};
 
 /// How soon markers that were not acknowledged go out again.
 const REDELIVERY_INTERVAL: Duration = Duration::from_millis(200);
@@ -60,14 +60,6 @@ pub enum Call {
         outcome: Outcome,
         protocol: Protocol,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Granted {
-    /// Who the caller is from now on.
-    pub producer: ProducerIdentity,
-    /// Of its open or latest transaction.
-    pub serial: TransactionSerial,
 }
 
 #[derive(Debug)]

@@ -6,8 +6,9 @@
 //! however busy its partition is.
 //!
 //! It starts slowly and doubles until live writes feel it. From then on it creeps up, and backs
-//! off while they wait too long, gently at first. When that passes it doubles again, to a little less than
-//! it had: most trouble is not of its making. Chunks shrink with the rate, since on a narrow link one large chunk is a stall.
+//! off while they wait too long, gently at first. When that passes it doubles again, to a little
+//! less than it had: most trouble is not of its making. Chunks shrink with the rate, since on a
+//! narrow link one large chunk is a stall.
 
 use std::time::Duration;
 
@@ -141,7 +142,9 @@ impl Pacer {
             (self.bytes_per_s, self.safe_bytes_per_s) = (FIRST_BYTES_PER_S, f64::INFINITY);
             self.store_time = Duration::ZERO;
         }
-        wait.into_iter().for_each(|wait| self.learn(wait, CALM_WEIGHT));
+        if let Some(wait) = wait {
+            self.learn(wait, CALM_WEIGHT);
+        }
     }
 
     fn adjust(&mut self, wait: Option<f64>, now: Instant) {

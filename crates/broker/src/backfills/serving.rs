@@ -50,11 +50,8 @@ impl Broker {
         self.read_from_disk(source, range, max_bytes, Priority::Bulk, move |broker, read| {
             broker.backfills.reading -= 1;
             broker.backfills.may_proceed = true;
-            broker.backfills.pacer.charge(
-                Way::Serving,
-                read.as_ref().map_or(0, Chunk::size),
-                began,
-            );
+            let bytes = read.as_ref().map_or(0, Chunk::size);
+            broker.backfills.pacer.charge(Way::Serving, bytes, began);
             let provenance = broker.copies.get(source).map(|it| it.replica.log.provenance(earlier));
             broker.reply_with_range(to, request, read.ok().zip(provenance));
         });

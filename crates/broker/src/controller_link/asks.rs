@@ -53,9 +53,8 @@ impl Broker {
 
     pub(crate) fn ask_for_operator(&mut self, id: u64, rights: &Rights, request: Request) {
         if let Err(rejection) = self.authorize_ask(rights, &request) {
-            return self
-                .effects
-                .push(Effect::Answer { id, reply: Some(Reply::Forbidden(rejection)) });
+            let reply = Some(Reply::Forbidden(rejection));
+            return self.effects.push(Effect::Answer { id, reply });
         }
         self.ask(request, OPERATOR_PATIENCE, move |broker, reply| {
             broker.effects.push(Effect::Answer { id, reply });

@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_coordinator::transactions::{Call, Granted};
-use hawser_coordinator::{Reply, Transactions};
+use hawser_coordinator::transactions::Call;
+use hawser_coordinator::{Granted, Reply, Transactions};
 use hawser_model::{Instant, NodeId, PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::control::AskId;

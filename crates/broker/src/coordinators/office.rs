@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use hawser_coordinator::{Entry, Reply, Ticket, Unreadable};
 use hawser_model::{CopyId, Instant, LeaderEpoch, Offset};
-use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::Priority;
 
 use super::{Intent, Kind};
@@ -141,6 +142,7 @@ impl Broker {
         let Some(_) = self.office::<M>(tenure) else { return };
         let Leading { leader, log, .. } = self.as_leading(tenure.copy).expect("an office has one");
         let rest = next.max(log.start())..log.end();
+        let first_chunk = |batches| up_to_bytes(batches, LOAD_CHUNK_BYTES as usize);
         if !leader.has_taken_over(log) {
             self.load_after::<M>(RETRY_PAUSE, tenure, next);
         } else if rest.is_empty() {
@@ -158,21 +160,14 @@ impl Broker {
 
     fn load_from_disk<M: Kind>(&mut self, tenure: Tenure, rest: Range<Offset>) {
         let next = rest.start;
-        self.read_from_disk(
-            tenure.copy,
-            rest,
-            LOAD_CHUNK_BYTES,
-            Priority::Client,
-            move |broker, read| {
-                // What is missing, backfill is fetching.
-                let Ok(chunk) = read else {
-                    return broker.load_after::<M>(RETRY_PAUSE, tenure, next);
-                };
-                if broker.replay::<M>(tenure, &chunk.batches) {
-                    broker.load::<M>(tenure, chunk.range.end);
-                }
-            },
-        );
+        let then = move |broker: &mut Self, read: Result<Chunk, _>| {
+            // What is missing, backfill is fetching.
+            let Ok(chunk) = read else { return broker.load_after::<M>(RETRY_PAUSE, tenure, next) };
+            if broker.replay::<M>(tenure, &chunk.batches) {
+                broker.load::<M>(tenure, chunk.range.end);
+            }
+        };
+        self.read_from_disk(tenure.copy, rest, LOAD_CHUNK_BYTES, Priority::Client, then);
     }
 
     fn load_after<M: Kind>(&mut self, pause: Duration, tenure: Tenure, next: Offset) {
@@ -209,14 +204,4 @@ impl Broker {
             self.timers.cancel(later);
         }
     }
-}
-
-fn first_chunk<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<Batch> {
-    let mut bytes = 0;
-    let fitting = batches.take_while(|batch| {
-        let fits = bytes < LOAD_CHUNK_BYTES as usize;
-        bytes += batch.size();
-        fits
-    });
-    fitting.cloned().collect()
 }

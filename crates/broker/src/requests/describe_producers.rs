@@ -13,7 +13,7 @@ use hawser_protocol::kafka::messages::{DescribeProducersRequest, DescribeProduce
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_replication::{Log, Producer};
 
-use super::{code_of, distinct};
+use super::wire::{code_of, distinct};
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 

@@ -14,15 +14,15 @@ use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef, fetch};
 use uuid::Uuid;
 
-use super::text;
+use super::wire::{READ_COMMITTED, text};
 use crate::timers::Timer;
 use crate::{Broker, ConnectionId, RequestId};
 use look::Look;
 pub use session::Fetches;
 use session::{SessionKey, Wanted};
 
-const FIRST_VERSION_WITH_TOPIC_IDS: i16 = 13;
-const READ_COMMITTED: i8 = 1;
+/// From this version on, topics are named by id.
+const TOPIC_ID_VERSION: i16 = 13;
 /// Kafka's "debugging replica".
 const INSPECTOR: BrokerId = BrokerId(-2);
 /// Bounds the memory that one answer takes, whatever the client would accept.
@@ -105,7 +105,7 @@ fn open_session(
     }
     if request.session_epoch > 0 {
         let key = existing.ok_or(ErrorCode::FetchSessionIdNotFound)?;
-        let uses_ids = version >= FIRST_VERSION_WITH_TOPIC_IDS;
+        let uses_ids = version >= TOPIC_ID_VERSION;
         return broker.fetches.resume(key, request.session_epoch, uses_ids);
     }
     if let Some(key) = existing {
@@ -131,7 +131,7 @@ fn update(
 
 fn edit(fetches: &mut Fetches, key: SessionKey, version: i16, request: &FetchRequest) {
     let topic_ref = |name: &StrBytes, id: Uuid| match version {
-        FIRST_VERSION_WITH_TOPIC_IDS.. => TopicRef::Id(id),
+        TOPIC_ID_VERSION.. => TopicRef::Id(id),
         // A copy, so that the session does not keep the whole request alive.
         _ => TopicRef::Name(text(name.as_str())),
     };
@@ -189,7 +189,9 @@ impl Broker {
     pub(crate) fn close_fetch_sessions(&mut self, connection: ConnectionId) {
         for key in self.fetches.sessions_of(connection) {
             if let Some(open) = self.fetches.close(key) {
-                open.timer.into_iter().for_each(|timer| self.timers.cancel(timer));
+                if let Some(timer) = open.timer {
+                    self.timers.cancel(timer);
+                }
                 self.respond(open.id, fetch::Response::default());
             }
         }

@@ -7,8 +7,7 @@ use hawser_protocol::kafka::messages::find_coordinator_response::Coordinator;
 use hawser_protocol::kafka::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use hawser_protocol::kafka::{ErrorCode, Response};
 
-use super::metadata::broker_id;
-use super::text;
+use super::wire::{broker_id, text};
 use crate::coordinators::Kind;
 use crate::{Broker, RequestId};
 

@@ -15,7 +15,7 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
 
-use super::{code_of, distinct, text};
+use super::wire::{code_of, distinct, text};
 use crate::coordinators::Intent;
 use crate::gather::Part;
 use crate::{Broker, RequestId};

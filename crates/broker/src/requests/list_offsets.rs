@@ -4,13 +4,15 @@
 //! lower than one that was acknowledged or reported before.
 
 use hawser_model::{CopyId, LeaderEpoch, Offset, Timestamp};
+use hawser_protocol::kafka::messages::list_offsets_request::ListOffsetsPartition;
 use hawser_protocol::kafka::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use hawser_protocol::kafka::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
-use hawser_storage::TimeQuery;
+use hawser_storage::{TimeMatch, TimeQuery};
 
+use super::wire::READ_COMMITTED;
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
@@ -18,9 +20,9 @@ const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const GREATEST_TIMESTAMP: i64 = -3;
 const EARLIEST_LOCAL: i64 = -4;
-const READ_COMMITTED: i8 = 1;
-const FIRST_VERSION_WITH_EPOCHS: i16 = 4;
-const FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE: i16 = 5;
+/// The versions that first give an epoch, and that first know of OFFSET_NOT_AVAILABLE.
+const EPOCH_VERSION: i16 = 4;
+const NOT_AVAILABLE_VERSION: i16 = 5;
 
 struct Found {
     offset: Offset,
@@ -36,25 +38,20 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: ListOff
     let queries = request.topics.iter().flat_map(|topic| {
         topic.partitions.iter().map(|query| (TopicRef::Name(topic.name.0.clone()), query.clone()))
     });
-    broker.gather(
-        queries.collect(),
-        |broker, (topic, query), part| match broker.find_leader(
-            &rights,
-            &topic,
-            query.partition_index,
-            query.current_leader_epoch,
-        ) {
-            Ok(leading) => {
-                let copy = leading.copy;
-                broker.when_confirmed(copy, move |broker, confirmed| match confirmed {
-                    true => search(broker, copy, query.timestamp, committed_only, part),
-                    false => part.fill(broker, Err(ErrorCode::NotLeaderOrFollower)),
-                });
-            }
-            Err(code) => part.fill(broker, Err(code)),
-        },
-        move |broker, answers| broker.respond(id, response(request, version, answers)),
-    );
+    let begin = |broker: &mut Broker, (topic, query): (_, ListOffsetsPartition), part: Part<_>| {
+        let (index, epoch) = (query.partition_index, query.current_leader_epoch);
+        let copy = match broker.find_leader(&rights, &topic, index, epoch) {
+            Ok(leading) => leading.copy,
+            Err(code) => return part.fill(broker, Err(code)),
+        };
+        broker.when_confirmed(copy, move |broker, confirmed| match confirmed {
+            true => search(broker, copy, query.timestamp, committed_only, part),
+            false => part.fill(broker, Err(ErrorCode::NotLeaderOrFollower)),
+        });
+    };
+    broker.gather(queries.collect(), begin, move |broker, answers| {
+        broker.respond(id, response(request, version, answers));
+    });
 }
 
 fn search(broker: &mut Broker, copy: CopyId, what: i64, committed_only: bool, part: Part<Answer>) {
@@ -80,15 +77,15 @@ fn search(broker: &mut Broker, copy: CopyId, what: i64, committed_only: bool, pa
         _ => return part.fill(broker, Ok(None)),
     };
     broker.search_by_time(copy, bounds.start..end, query, |broker, result| {
-        let found = result.map_err(|_| ErrorCode::OffsetNotAvailable).map(|found| {
-            found.map(|it| Found {
-                offset: it.offset,
-                timestamp: Some(it.timestamp),
-                epoch: it.epoch,
-            })
-        });
-        part.fill(broker, found);
+        let found = result.map(|found| found.map(Found::from));
+        part.fill(broker, found.or(Err(ErrorCode::OffsetNotAvailable)));
     });
+}
+
+impl From<TimeMatch> for Found {
+    fn from(TimeMatch { offset, timestamp, epoch }: TimeMatch) -> Self {
+        Self { offset, timestamp: Some(timestamp), epoch }
+    }
 }
 
 fn response(
@@ -111,15 +108,13 @@ fn row(index: i32, version: i16, answer: Answer) -> ListOffsetsPartitionResponse
     let row = row.with_offset(-1).with_timestamp(-1);
     match answer {
         Ok(None) => row,
-        Ok(Some(Found { offset, timestamp, epoch })) => row
-            .with_offset(offset.to_wire())
-            .with_timestamp(timestamp.map_or(-1, Timestamp::get))
-            .with_leader_epoch(if version < FIRST_VERSION_WITH_EPOCHS {
-                -1
-            } else {
-                epoch.to_wire()
-            }),
-        Err(ErrorCode::OffsetNotAvailable) if version < FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE => {
+        Ok(Some(Found { offset, timestamp, epoch })) => {
+            let epoch = if version >= EPOCH_VERSION { epoch.to_wire() } else { -1 };
+            row.with_offset(offset.to_wire())
+                .with_timestamp(timestamp.map_or(-1, Timestamp::get))
+                .with_leader_epoch(epoch)
+        }
+        Err(ErrorCode::OffsetNotAvailable) if version < NOT_AVAILABLE_VERSION => {
             row.with_error_code(ErrorCode::LeaderNotAvailable.code())
         }
         Err(code) => row.with_error_code(code.code()),

@@ -14,7 +14,7 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::{ErrorCode, Header, Response};
 
-use super::{code_of, text};
+use super::wire::{code_of, text};
 use crate::coordinators::Intent;
 use crate::{Broker, RequestId};
 

@@ -20,7 +20,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
-use super::code_of;
+use super::wire::code_of;
 use crate::coordinators::{Intent, Writer};
 use crate::{Broker, RequestId};
 

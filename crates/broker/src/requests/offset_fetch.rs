@@ -21,7 +21,7 @@ use hawser_protocol::kafka::messages::offset_fetch_response::{
 };
 use hawser_protocol::kafka::messages::{OffsetFetchRequest, OffsetFetchResponse};
 
-use super::{distinct, text};
+use super::wire::{distinct, text};
 use crate::coordinators::Intent;
 use crate::gather::Part;
 use crate::{Broker, RequestId};
@@ -48,17 +48,14 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetF
             |broker, group| part.fill(broker, group.unwrap_or_else(refusal)),
         );
     };
-    broker.gather(
-        distinct(groups, |group| group.group_id.clone()),
-        begin,
-        move |broker, mut groups| {
-            let response = match version {
-                BATCH_VERSION.. => OffsetFetchResponse::default().with_groups(groups),
-                _ => as_old_response(groups.remove(0)),
-            };
-            broker.respond(id, response);
-        },
-    );
+    let groups = distinct(groups, |group| group.group_id.clone());
+    broker.gather(groups, begin, move |broker, mut groups| {
+        let response = match version {
+            BATCH_VERSION.. => OffsetFetchResponse::default().with_groups(groups),
+            _ => as_old_response(groups.remove(0)),
+        };
+        broker.respond(id, response);
+    });
 }
 
 #[derive(Clone, Copy)]

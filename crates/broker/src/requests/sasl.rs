@@ -6,7 +6,7 @@
 use hawser_protocol::kafka::ErrorCode::IllegalSaslState;
 use hawser_protocol::kafka::messages::{SaslAuthenticateResponse, SaslHandshakeResponse};
 
-use super::text;
+use super::wire::text;
 use crate::{Broker, RequestId};
 
 pub fn handshake(broker: &mut Broker, id: RequestId) {

@@ -11,7 +11,7 @@ use hawser_protocol::kafka::messages::{
     ListTransactionsResponse, TransactionalId,
 };
 
-use super::{code_of, distinct};
+use super::wire::{code_of, distinct};
 use crate::coordinators::Intent;
 use crate::gather::Part;
 use crate::{Broker, RequestId};

@@ -2,8 +2,8 @@
 
 use hawser_access::Operation::{Read, Write};
 use hawser_access::{Resource, Rights};
-use hawser_coordinator::Groups;
-use hawser_coordinator::transactions::{Call, Granted};
+use hawser_coordinator::transactions::Call;
+use hawser_coordinator::{Granted, Groups};
 use hawser_model::{PartitionId, ProducerIdentity};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_response::{
@@ -16,7 +16,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
-use super::code_of;
+use super::wire::code_of;
 use crate::{Broker, RequestId};
 
 /// From this version on, all three requests know of PRODUCER_FENCED.

@@ -17,7 +17,7 @@ use hawser_protocol::kafka::messages::{WriteTxnMarkersRequest, WriteTxnMarkersRe
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::transaction::Marker;
 
-use super::code_of;
+use super::wire::code_of;
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 

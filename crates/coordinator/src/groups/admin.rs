@@ -10,7 +10,8 @@ use hawser_protocol::kafka::messages::{
 
 use super::Groups;
 use super::group::{Group, Membership};
-use crate::{Context, Name, wire};
+use crate::wire::text;
+use crate::{Context, Name};
 
 /// How far a group has read.
 pub struct Progress {
@@ -28,9 +29,9 @@ impl Groups {
                 Membership::Consumer(group) => ("consumer", "consumer", group.state()),
             };
             ListedGroup::default()
-                .with_group_id(wire(id).into())
+                .with_group_id(text(id).into())
                 .with_group_type(kind.into())
-                .with_protocol_type(wire(protocol_type))
+                .with_protocol_type(text(protocol_type))
                 .with_group_state(state.into())
         })
     }

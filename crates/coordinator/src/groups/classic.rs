@@ -31,7 +31,8 @@ use self::member::Member;
 use super::Commit;
 use super::record::{Item, Value};
 use super::scope::Scope;
-use crate::{Name, wire};
+use crate::Name;
+use crate::wire::text;
 
 #[derive(Debug, Default)]
 pub struct Classic {
@@ -245,8 +246,8 @@ impl Classic {
         let members = self.members.iter().map(|(id, member)| member.profile.describe(id, protocol));
         DescribedGroup::default()
             .with_group_state(self.state().into())
-            .with_protocol_type(wire(self.protocol_type()))
-            .with_protocol_data(wire(protocol.unwrap_or_default()))
+            .with_protocol_type(text(self.protocol_type()))
+            .with_protocol_data(text(protocol.unwrap_or_default()))
             .with_members(members.collect())
     }
 }

@@ -15,7 +15,8 @@ use regex_lite::Regex;
 
 use super::Transactions;
 use super::state::{Phase, State};
-use crate::{milliseconds, whole_name_pattern, wire};
+use crate::pattern::whole_name_pattern;
+use crate::wire::{milliseconds, text};
 
 /// Every state that Kafka has a name for. The last two never show here.
 const STATES: [&str; 8] = [
@@ -68,7 +69,7 @@ impl Transactions {
         let matching = states.filter(|(id, state)| filter.matches(id, state, now));
         let listed = matching.map(|(id, state)| {
             listed::TransactionState::default()
-                .with_transactional_id(wire(id).into())
+                .with_transactional_id(text(id).into())
                 .with_producer_id(state.producer.id.to_wire().into())
                 .with_transaction_state(state_name(state).into())
         });
@@ -116,7 +117,7 @@ fn by_topic(partitions: &BTreeSet<PartitionId>, cluster: &Cluster) -> Vec<descri
     let topics = crate::by_topic(partitions.iter().copied(), cluster);
     let topics = topics.map(|(topic, indexes)| {
         described::TopicData::default()
-            .with_topic(wire(&topic.name).into())
+            .with_topic(text(&topic.name).into())
             .with_partitions(indexes)
     });
     topics.collect()

@@ -12,11 +12,11 @@ use std::time::Duration;
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity, Timestamp, TransactionSerial};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::Marker;
+use hawser_protocol::peer::transaction::{Marker, Protocol};
 use serde::{Deserialize, Serialize};
 
-use super::{Call, Granted, Protocol};
-use crate::Context;
+use super::Call;
+use crate::{Context, Granted};
 
 /// No producer is given this epoch, so that there is always one left for a marker to fence with.
 const LAST_EPOCH: ProducerEpoch = ProducerEpoch::new(i16::MAX as u16);

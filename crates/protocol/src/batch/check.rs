@@ -11,7 +11,6 @@ use hawser_model::Timestamp;
 use super::layout::{self, Fields};
 use super::record::{self, Skim, Source};
 use super::{Compression, PREFIX_BYTES, Submitted};
-use crate::kafka::ErrorCode;
 
 /// What is wrong with a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,15 +31,6 @@ pub enum Invalid {
 }
 
 impl Invalid {
-    pub fn code(self) -> ErrorCode {
-        match self {
-            Self::Length | Self::Checksum => ErrorCode::CorruptMessage,
-            Self::Codec => ErrorCode::UnsupportedCompressionType,
-            Self::TooLarge => ErrorCode::MessageTooLarge,
-            _ => ErrorCode::InvalidRecord,
-        }
-    }
-
     pub fn message(self) -> &'static str {
         match self {
             Self::NotOneBatch => "send exactly one whole batch for each partition",
@@ -93,9 +83,9 @@ impl Submitted {
             return Err(Invalid::NotOneBatch);
         }
         check_fields(&fields)?;
-        let Survey { max_timestamp, all_keyed } = match fields.compression()? {
-            Compression::None => survey(&mut &*records, &fields)?,
-            codec => survey_compressed(codec, records, &fields, allowance)?,
+        let Summary { max_timestamp, all_keyed } = match fields.compression()? {
+            Compression::None => summarize(&mut &*records, &fields)?,
+            codec => summarize_compressed(codec, records, &fields, allowance)?,
         };
 
         // Some clients leave the greatest timestamp unset, and lookups by time depend on it.
@@ -126,32 +116,32 @@ fn check_fields(fields: &Fields) -> Result<(), Invalid> {
     }
 }
 
-struct Survey {
+struct Summary {
     max_timestamp: Timestamp,
     all_keyed: bool,
 }
 
-fn survey(source: &mut impl Source, fields: &Fields) -> Result<Survey, Invalid> {
-    let mut survey = Survey { max_timestamp: Timestamp::new(i64::MIN), all_keyed: true };
+fn summarize(source: &mut impl Source, fields: &Fields) -> Result<Summary, Invalid> {
+    let mut summary = Summary { max_timestamp: Timestamp::new(i64::MIN), all_keyed: true };
     for expected in 0..fields.count.unsigned_abs() {
         let record = record::read(source)?;
         if record.offset_delta != expected {
             return Err(Invalid::Offsets);
         }
-        survey.max_timestamp = survey.max_timestamp.max(record.timestamp(fields));
-        survey.all_keyed &= record.key.is_some();
+        summary.max_timestamp = summary.max_timestamp.max(record.timestamp(fields));
+        summary.all_keyed &= record.key.is_some();
     }
-    if source.byte().is_some() { Err(Invalid::Count) } else { Ok(survey) }
+    if source.byte().is_some() { Err(Invalid::Count) } else { Ok(summary) }
 }
 
-fn survey_compressed(
+fn summarize_compressed(
     codec: Compression,
     records: &[u8],
     fields: &Fields,
     allowance: &mut Allowance,
-) -> Result<Survey, Invalid> {
+) -> Result<Summary, Invalid> {
     let limit = allowance.bytes.min(Allowance::BATCH_BYTES);
-    let (result, bytes) = codec.stream(records, limit, |plain| survey(&mut Skim(plain), fields));
+    let (result, bytes) = codec.stream(records, limit, |plain| summarize(&mut Skim(plain), fields));
     allowance.bytes = allowance.bytes.saturating_sub(bytes);
     result
 }

@@ -105,14 +105,7 @@ impl Encode for Response {
 
         let mut sorted: Vec<_> = self.partitions.iter().collect();
         sorted.sort_by_key(|result| &result.topic);
-        let topics = sorted.chunk_by(|a, b| a.topic == b.topic);
-        writer.length(Some(topics.clone().count()));
-        for partitions in topics {
-            writer.topic(&partitions[0].topic);
-            writer.length(Some(partitions.len()));
-            partitions.iter().for_each(|partition| partition.write(version, &mut writer));
-            writer.no_tags();
-        }
+        writer.topics(&sorted, |it| &it.topic, |it, writer| it.write(version, writer));
         writer.endpoints_tag(self.partitions.iter().filter_map(|result| result.hint(version)));
         Ok(())
     }

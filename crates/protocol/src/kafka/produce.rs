@@ -63,6 +63,17 @@ impl From<ErrorCode> for Refusal {
     }
 }
 
+impl Invalid {
+    pub fn code(self) -> ErrorCode {
+        match self {
+            Self::Length | Self::Checksum => ErrorCode::CorruptMessage,
+            Self::Codec => ErrorCode::UnsupportedCompressionType,
+            Self::TooLarge => ErrorCode::MessageTooLarge,
+            _ => ErrorCode::InvalidRecord,
+        }
+    }
+}
+
 impl From<Invalid> for Refusal {
     fn from(invalid: Invalid) -> Self {
         Self { code: invalid.code(), message: Some(invalid.message()), leader: None }
@@ -131,14 +142,7 @@ fn check_batch(
 impl Encode for Response {
     fn write_body(&self, version: i16, out: &mut BytesMut) -> Result<(), Unencodable> {
         let mut writer = Writer { out, flexible: version >= since::FLEXIBLE };
-        let topics = self.partitions.chunk_by(|a, b| a.topic == b.topic);
-        writer.length(Some(topics.clone().count()));
-        for partitions in topics {
-            writer.topic(&partitions[0].topic);
-            writer.length(Some(partitions.len()));
-            partitions.iter().for_each(|partition| partition.write(version, &mut writer));
-            writer.no_tags();
-        }
+        writer.topics(&self.partitions, |it| &it.topic, |it, writer| it.write(version, writer));
         writer.milliseconds(self.throttle);
         writer.endpoints_tag(self.partitions.iter().filter_map(|result| result.hint(version)));
         Ok(())

@@ -116,8 +116,25 @@ impl Writer<'_> {
         }
     }
 
+    /// An answer's partitions, with each run of those that have the same topic under that topic.
+    pub fn topics<P>(
+        &mut self,
+        partitions: &[P],
+        topic_of: impl Fn(&P) -> &TopicRef,
+        write: impl Fn(&P, &mut Self),
+    ) {
+        let runs = || partitions.chunk_by(|a, b| topic_of(a) == topic_of(b));
+        self.length(Some(runs().count()));
+        for run in runs() {
+            self.topic(topic_of(&run[0]));
+            self.length(Some(run.len()));
+            run.iter().for_each(|partition| write(partition, self));
+            self.no_tags();
+        }
+    }
+
     /// An answer names a topic in the way that its request did.
-    pub fn topic(&mut self, topic: &TopicRef) {
+    fn topic(&mut self, topic: &TopicRef) {
         match topic {
             TopicRef::Name(name) => self.string(Some(name)),
             TopicRef::Id(id) => self.out.put_slice(id.as_bytes()),

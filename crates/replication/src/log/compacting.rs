@@ -30,7 +30,9 @@ impl Log {
             let aborted = self.ledger.transactions.aborted_within(order.dirty.clone());
             order.aborted = aborted.iter().map(|it| (it.producer, it.first..it.marker)).collect();
         }
-        self.note_marks_unless(earlier == self.marks());
+        if self.marks() != earlier {
+            self.note_marks();
+        }
         step
     }
 
@@ -38,7 +40,9 @@ impl Log {
         let earlier = self.marks();
         self.compaction.finish(done, now);
         self.forget_before(self.marks().clean);
-        self.note_marks_unless(earlier == self.marks());
+        if self.marks() != earlier {
+            self.note_marks();
+        }
     }
 
     /// As much of a range as may be served. The disk may still hold what has just been forgotten.
@@ -70,7 +74,10 @@ impl Log {
         }
         self.save_beyond(source.marks.goal.min(chunk.range.end));
         self.compaction.merge(from, &source.marks);
-        self.note_marks_unless(earlier == self.marks() && !self.compaction.is_underway());
+        // Even the same marks, noted again, tell the disk to give up a pass that is under way.
+        if self.marks() != earlier || self.compaction.is_underway() {
+            self.note_marks();
+        }
         true
     }
 
@@ -93,9 +100,7 @@ impl Log {
         }
     }
 
-    fn note_marks_unless(&mut self, is_needless: bool) {
-        if !is_needless {
-            self.changes.push(Change::Mark { copy: self.copy, marks: self.marks() });
-        }
+    fn note_marks(&mut self) {
+        self.changes.push(Change::Mark { copy: self.copy, marks: self.marks() });
     }
 }

@@ -22,7 +22,7 @@ use hawser_protocol::peer::admin::Rejection;
 
 use self::filter::Fields;
 use super::controller::{self, Checked};
-use crate::requests::text;
+use crate::requests::wire::text;
 use crate::{Broker, RequestId};
 
 /// Two requests have the same fields, in different types.
@@ -88,17 +88,13 @@ pub fn create(broker: &mut Broker, id: RequestId, request: CreateAclsRequest) {
         permitted.clone()?;
         Ok(vec![AccessChange::AddAcl(fields_of(asked).acl()?)])
     });
-    controller::change_access(
-        broker,
-        &broker.author(id),
-        changes.collect(),
-        move |broker, results| {
-            let rows = results.iter().map(controller::on_the_wire).map(|(code, message)| {
-                AclCreationResult::default().with_error_code(code).with_error_message(message)
-            });
-            broker.respond(id, CreateAclsResponse::default().with_results(rows.collect()));
-        },
-    );
+    let (author, changes) = (broker.author(id), changes.collect());
+    controller::change_access(broker, &author, changes, move |broker, results| {
+        let rows = results.iter().map(controller::on_the_wire).map(|(code, message)| {
+            AclCreationResult::default().with_error_code(code).with_error_message(message)
+        });
+        broker.respond(id, CreateAclsResponse::default().with_results(rows.collect()));
+    });
 }
 
 fn fields_of(asked: &AclCreation) -> Fields<'_> {

@@ -11,7 +11,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::{Alteration, Edit, Rejection, Request};
 
 use super::broker_settings::{self, THROTTLES};
-use super::controller::{self, Checked};
+use super::controller::{self, Checked, NO_TIMEOUT};
 use super::describe_configs::{BROKER, TOPIC, owner, unknown_resource};
 use crate::gather::Part;
 use crate::{Broker, RequestId};
@@ -99,18 +99,11 @@ fn grant_all(
 }
 
 fn grant(broker: &mut Broker, rights: &Rights, wish: Wish, part: Part<Checked<()>>) {
-    match request_for(broker, rights, wish) {
-        Ok(request) => controller::forward(
-            broker,
-            vec![Ok(())],
-            0,
-            |_| request,
-            |broker, mut results| {
-                part.fill(broker, results.remove(0));
-            },
-        ),
-        Err(rejection) => part.fill(broker, Err(rejection)),
-    }
+    let request = vec![request_for(broker, rights, wish)];
+    let only = |mut requests: Vec<Request>| requests.remove(0);
+    controller::forward(broker, request, NO_TIMEOUT, only, |broker, mut results| {
+        part.fill(broker, results.remove(0));
+    });
 }
 
 fn request_for(broker: &Broker, rights: &Rights, wish: Wish) -> Checked<Request> {

@@ -25,14 +25,10 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
         let asked = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |p| (it, p)));
         let operations =
             asked.map(|(topic, asked)| operation(broker, &topic.name, asked, may_change_copies));
-        controller::operate(
-            broker,
-            operations.collect(),
-            request.timeout_ms,
-            move |broker, results| {
-                broker.respond(id, response(request, results));
-            },
-        );
+        let operations = operations.collect();
+        controller::operate(broker, operations, request.timeout_ms, move |broker, results| {
+            broker.respond(id, response(request, results));
+        });
     });
 }
 

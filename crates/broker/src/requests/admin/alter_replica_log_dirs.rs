@@ -12,8 +12,8 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Operation, Place, Rejection};
 
-use super::controller::{self, Checked};
-use crate::requests::by_topic;
+use super::controller::{self, Checked, NO_TIMEOUT};
+use crate::requests::wire::by_topic;
 use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: AlterReplicaLogDirsRequest) {
@@ -29,7 +29,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: AlterReplicaLogDirsRe
                 }
             }
         }
-        controller::operate(broker, operations, 0, move |broker, results| {
+        controller::operate(broker, operations, NO_TIMEOUT, move |broker, results| {
             let rows = asked.into_iter().zip(results).map(|((topic, index), result)| {
                 let row = AlterReplicaLogDirPartitionResult::default().with_partition_index(index);
                 (topic, row.with_error_code(controller::on_the_wire(&result).0))

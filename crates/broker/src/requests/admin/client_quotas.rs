@@ -15,8 +15,8 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Rejection, Request};
 
-use super::controller::{self, Checked};
-use crate::requests::text;
+use super::controller::{self, Checked, NO_TIMEOUT};
+use crate::requests::wire::text;
 use crate::{Broker, RequestId};
 
 /// How a filter matches a name.
@@ -84,8 +84,8 @@ pub fn alter(broker: &mut Broker, id: RequestId, request: AlterClientQuotasReque
         quotas.retain(|_| !request.validate_only);
         Ok(quotas)
     });
-    let changes = changes.collect();
-    controller::forward::<_, ()>(broker, changes, 0, Request::SetQuotas, move |broker, results| {
+    let (changes, set) = (changes.collect(), Request::SetQuotas);
+    controller::forward::<_, ()>(broker, changes, NO_TIMEOUT, set, move |broker, results| {
         let entries = request.entries.into_iter().zip(results).map(|(asked, result)| {
             let (code, message) = controller::on_the_wire(&result);
             let parts = asked.entity.into_iter().map(|part| {

@@ -12,11 +12,13 @@ use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::{Operation, Plan, Rejection, Reply, Request};
 
 use crate::Broker;
-use crate::requests::text;
+use crate::requests::wire::text;
 
 /// Some clients send a timeout of zero to mean "do not wait", which is no reason to fail.
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 
+/// For requests that have no timeout of their own, and so get the least patience.
+pub const NO_TIMEOUT: i32 = 0;
 const WAIT_FOR_METADATA: Duration = Duration::from_secs(1);
 
 pub type Checked<T> = Result<T, Rejection>;
@@ -59,7 +61,7 @@ pub fn change_access(
     if !changes.is_empty() {
         tracing::info!("{author:?} asks to {}", changes.join("; "));
     }
-    forward(broker, lists, 0, Request::ChangeAccess, then);
+    forward(broker, lists, NO_TIMEOUT, Request::ChangeAccess, then);
 }
 
 pub fn forward<Item, T: Outcome>(

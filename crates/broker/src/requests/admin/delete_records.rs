@@ -16,7 +16,7 @@ use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
 
 use crate::clock::TICK;
 use crate::gather::Part;
-use crate::requests::by_topic;
+use crate::requests::wire::by_topic;
 use crate::{Broker, RequestId};
 
 /// Asks to delete all that is committed.

@@ -19,7 +19,9 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) 
     });
     let (mut asked, mut mentions) = (Vec::new(), BTreeMap::new());
     for topic in by_name.chain(either_way) {
-        if *mentions.entry(topic.clone()).and_modify(|count| *count += 1).or_insert(1) == 1 {
+        let count = mentions.entry(topic.clone()).or_insert(0);
+        *count += 1;
+        if *count == 1 {
             asked.push(topic);
         }
     }
@@ -32,17 +34,11 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) 
             _ => Err(Rejection::new(ErrorCode::InvalidRequest, "name each topic only once")),
         };
         let topics = asked.iter().map(resolve).collect();
-        controller::forward(
-            broker,
-            topics,
-            request.timeout_ms,
-            Request::DeleteTopics,
-            move |broker, results| {
-                let rows =
-                    asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
-                broker.respond(id, DeleteTopicsResponse::default().with_responses(rows.collect()));
-            },
-        );
+        let answer = move |broker: &mut Broker, results: Vec<_>| {
+            let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
+            broker.respond(id, DeleteTopicsResponse::default().with_responses(rows.collect()));
+        };
+        controller::forward(broker, topics, request.timeout_ms, Request::DeleteTopics, answer);
     });
 }
 

@@ -5,8 +5,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_cluster_response::DescribeClusterBroker;
 use hawser_protocol::kafka::messages::{DescribeClusterRequest, DescribeClusterResponse};
 
-use crate::requests::metadata::broker_id;
-use crate::requests::text;
+use crate::requests::wire::{broker_id, text};
 use crate::{Broker, RequestId};
 
 const BROKER_ENDPOINTS: i8 = 1;

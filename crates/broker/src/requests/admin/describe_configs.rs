@@ -13,7 +13,7 @@ use hawser_protocol::peer::admin::Rejection;
 
 use super::broker_settings::{self, HTTP_PORT, THROTTLES};
 use super::controller::{self, Checked};
-use crate::requests::{distinct, text};
+use crate::requests::wire::{distinct, text};
 use crate::{Broker, RequestId};
 
 pub const TOPIC: i8 = 2;

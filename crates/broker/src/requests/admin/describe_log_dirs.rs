@@ -16,7 +16,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::control::DiskReport;
 
 use super::controller;
-use crate::requests::{by_topic, text};
+use crate::requests::wire::{by_topic, text};
 use crate::{Broker, RequestId};
 
 /// `None` asks for all.

@@ -10,10 +10,10 @@ use hawser_protocol::kafka::messages::elect_leaders_response::{
 };
 use hawser_protocol::kafka::messages::{ElectLeadersRequest, ElectLeadersResponse, TopicName};
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
-use hawser_protocol::peer::admin::{Operation, Rejection};
+use hawser_protocol::peer::admin::{Operation, Plan, Rejection};
 
 use super::controller::{self, Checked};
-use crate::requests::{by_topic, text};
+use crate::requests::wire::{by_topic, text};
 use crate::{Broker, RequestId};
 
 const PREFERRED: i8 = 0;
@@ -34,24 +34,23 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: Ele
             permitted.clone()?;
             operation(request.election_type, controller::partition_id(broker, topic, *index)?)
         });
-        controller::operate(
-            broker,
-            operations.collect(),
-            request.timeout_ms,
-            move |broker, results| {
-                let rows = asked.into_iter().zip(results).map(|((topic, index), result)| {
-                    let (code, message) = controller::on_the_wire(&result);
-                    let row = PartitionResult::default().with_partition_id(index);
-                    (topic, row.with_error_code(code).with_error_message(message))
-                });
-                let topics = by_topic(rows).map(|(name, rows)| {
-                    let topic = ReplicaElectionResult::default().with_topic(TopicName(name));
-                    topic.with_partition_result(rows)
-                });
-                broker.respond(id, response.with_replica_election_results(topics.collect()));
-            },
-        );
+        let operations = operations.collect();
+        controller::operate(broker, operations, request.timeout_ms, move |broker, results| {
+            broker.respond(id, response.with_replica_election_results(rows(asked, results)));
+        });
     });
+}
+
+fn rows(asked: Vec<(StrBytes, i32)>, results: Vec<Checked<Plan>>) -> Vec<ReplicaElectionResult> {
+    let rows = asked.into_iter().zip(results).map(|((topic, index), result)| {
+        let (code, message) = controller::on_the_wire(&result);
+        let row = PartitionResult::default().with_partition_id(index);
+        (topic, row.with_error_code(code).with_error_message(message))
+    });
+    let topics = by_topic(rows).map(|(name, rows)| {
+        ReplicaElectionResult::default().with_topic(TopicName(name)).with_partition_result(rows)
+    });
+    topics.collect()
 }
 
 /// A request that names none means all that need it.

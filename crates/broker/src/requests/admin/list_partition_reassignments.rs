@@ -2,13 +2,10 @@
 //!
 //! A tool takes a move that is not listed for one that is done, so the answer must be up to date.
 
-use std::time::Duration;
-
 use hawser_access::Operation::Describe;
 use hawser_access::Resource;
 use hawser_model::CopyId;
-use hawser_model::metadata::{Partition, Topic};
-use hawser_protocol::kafka::ErrorCode;
+use hawser_model::metadata::{Cluster, Partition, Topic};
 use hawser_protocol::kafka::messages::list_partition_reassignments_response::{
     OngoingPartitionReassignment, OngoingTopicReassignment,
 };
@@ -16,36 +13,30 @@ use hawser_protocol::kafka::messages::{
     BrokerId, ListPartitionReassignmentsRequest as Request,
     ListPartitionReassignmentsResponse as Response, TopicName,
 };
-use hawser_protocol::peer::admin;
 
-use crate::requests::metadata::broker_ids;
-use crate::requests::text;
+use super::controller;
+use crate::requests::wire::{broker_ids, text};
 use crate::{Broker, RequestId};
 
-const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(5);
-
 pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
-    if let Err(why) = broker.rights(id).demand(Describe, Resource::Cluster) {
-        let refusal = Response::default().with_error_message(Some(why.message.into()));
-        return broker.respond(id, refusal.with_error_code(why.code));
-    }
-    broker.ask(admin::Request::Barrier, WAIT_FOR_CONTROLLER, move |broker, reply| {
-        if reply.is_none() {
-            let refusal = Response::default().with_error_code(ErrorCode::RequestTimedOut.code());
-            return broker
-                .respond(id, refusal.with_error_message(Some(text("no controller answers"))));
-        }
-        let topics = match &request.topics {
-            None => broker.cluster.topics().filter_map(|topic| moves_in(topic, |_| true)).collect(),
-            Some(asked) => (asked.iter())
-                .filter_map(|asked| {
-                    let topic = broker.cluster.topic_named(&asked.name)?;
-                    moves_in(topic, |index| asked.partition_indexes.contains(&index))
-                })
-                .collect(),
-        };
-        broker.respond(id, Response::default().with_error_message(None).with_topics(topics));
+    let permitted = broker.rights(id).demand(Describe, Resource::Cluster);
+    controller::if_up_to_date(broker, permitted, move |broker, outcome| {
+        let (code, message) = controller::on_the_wire(&outcome);
+        let topics = outcome.map(|()| moves(&broker.cluster, &request)).unwrap_or_default();
+        let response = Response::default().with_error_code(code).with_error_message(message);
+        broker.respond(id, response.with_topics(topics));
     });
+}
+
+fn moves(cluster: &Cluster, request: &Request) -> Vec<OngoingTopicReassignment> {
+    let Some(asked) = &request.topics else {
+        return cluster.topics().filter_map(|topic| moves_in(topic, |_| true)).collect();
+    };
+    let topics = asked.iter().filter_map(|asked| {
+        let topic = cluster.topic_named(&asked.name)?;
+        moves_in(topic, |index| asked.partition_indexes.contains(&index))
+    });
+    topics.collect()
 }
 
 fn moves_in(topic: &Topic, is_asked: impl Fn(i32) -> bool) -> Option<OngoingTopicReassignment> {

@@ -21,7 +21,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::Rejection;
 
 use super::controller::{self, Checked};
-use crate::requests::{distinct, text};
+use crate::requests::wire::{distinct, text};
 use crate::{Broker, RequestId};
 
 pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeUserScramCredentialsRequest) {

@@ -9,10 +9,12 @@ use hawser_model::CopyId;
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, PartitionResult, Refusal, Response};
+use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Priority, ReadError};
 
 use super::look::{Look, Records, look};
-use super::session::{SessionKey, Wanted};
+use super::session::{Place, SessionKey, Wanted};
+use super::{Open, Reader};
 use crate::Broker;
 use crate::gather::Part;
 
@@ -45,53 +47,67 @@ impl Share {
 /// have nothing new only once its leader is confirmed.
 pub fn answer(broker: &mut Broker, key: SessionKey, in_doubt: bool) {
     let Some(open) = broker.fetches.session(key).open.take() else { return };
-    open.timer.into_iter().for_each(|timer| broker.timers.cancel(timer));
-    let session = broker.fetches.get(key);
-    let session_id = session.id;
-    let look_at =
-        |(place, wanted): (_, &Wanted)| (place, wanted.clone(), look(broker, wanted, &open.reader));
-    let looks: Vec<_> = match open.is_full || in_doubt {
-        true => session.all().map(look_at).collect(),
-        false => session.due().map(look_at).collect(),
+    if let Some(timer) = open.timer {
+        broker.timers.cancel(timer);
+    }
+    let session_id = broker.fetches.get(key).id;
+    let sources = choose_sources(broker, key, &open, in_doubt);
+    if session_id == 0 {
+        broker.fetches.close(key);
+    }
+    let committed_only = open.reader.committed_only;
+    let begin = |broker: &mut Broker, (wanted, source), part| {
+        Reply { wanted, committed_only, part }.draw_from(broker, source);
     };
+    broker.gather(sources, begin, move |broker, partitions| {
+        broker.respond(open.id, Response { session_id, partitions, ..Response::default() });
+    });
+}
 
+/// Shares the answer's room among the partitions that have news, and tells the session what its
+/// client will then know.
+fn choose_sources(
+    broker: &mut Broker,
+    key: SessionKey,
+    open: &Open,
+    in_doubt: bool,
+) -> Vec<(Wanted, Source)> {
     let (mut room, mut last_served) = (open.max_bytes, None);
     let (mut sources, mut idle) = (Vec::new(), Vec::new());
-    for (place, wanted, look) in looks {
+    for (place, wanted, look) in look_over(broker, key, &open.reader, open.is_full || in_doubt) {
         let share = Share { bytes: room.min(wanted.max_bytes), is_first: last_served.is_none() };
         if let Look::Nothing { partition, bounds, .. } = look {
             idle.push((place, partition, Some(bounds)));
         }
         let source = source_for(broker, look, share, in_doubt);
-        let is_news = broker.fetches.session(key).tell(place, source.bounds());
-        let bytes = source.bytes();
-        if bytes > 0 {
+        let has_new_bounds = broker.fetches.session(key).tell(place, source.bounds());
+        if let bytes @ 1.. = source.bytes() {
             (room, last_served) = (room.saturating_sub(bytes), Some(place));
         }
-        if open.is_full
-            || is_news
-            || !matches!(source, Source::Known(Ok(Fetched { read_from: None, .. })))
-        {
+        if open.is_full || has_new_bounds || !source.has_only_bounds() {
             sources.push((wanted, source));
         }
     }
-
-    if session_id == 0 {
-        broker.fetches.close(key);
-    } else {
-        last_served.into_iter().for_each(|place| broker.fetches.session(key).rotate_past(place));
+    if broker.fetches.get(key).id != 0 {
+        if let Some(place) = last_served {
+            broker.fetches.session(key).rotate_past(place);
+        }
         broker.fetches.watch(key, idle);
     }
-    let committed_only = open.reader.committed_only;
-    broker.gather(
-        sources,
-        |broker, (wanted, source), part| {
-            Reply { wanted, committed_only, part }.draw_from(broker, source);
-        },
-        move |broker, partitions| {
-            broker.respond(open.id, Response { session_id, partitions, ..Response::default() });
-        },
-    );
+    sources
+}
+
+/// Looks at all of a session's partitions, or only at those that may have news.
+fn look_over(
+    broker: &Broker,
+    key: SessionKey,
+    reader: &Reader,
+    at_all: bool,
+) -> Vec<(Place, Wanted, Look)> {
+    let session = broker.fetches.get(key);
+    let look_at =
+        |(place, wanted): (_, &Wanted)| (place, wanted.clone(), look(broker, wanted, reader));
+    if at_all { session.all().map(look_at).collect() } else { session.due().map(look_at).collect() }
 }
 
 fn source_for(broker: &Broker, look: Look, share: Share, in_doubt: bool) -> Source {
@@ -125,6 +141,10 @@ impl Source {
         }
     }
 
+    fn has_only_bounds(&self) -> bool {
+        matches!(self, Self::Known(Ok(Fetched { read_from: None, .. })))
+    }
+
     /// What it takes of the answer's room.
     fn bytes(&self) -> usize {
         match self {
@@ -151,27 +171,19 @@ impl Reply {
                 let deposed = Err(ErrorCode::NotLeaderOrFollower.into());
                 self.send(broker, if confirmed { result } else { deposed });
             }),
-            Source::Disk(records, share) => {
-                let Records { copy, range, .. } = records.clone();
-                let then = move |broker: &mut Broker, read: Result<_, _>| match read {
-                    Ok(batches) => self.send_batches(broker, &records, share.of(batches)),
-                    // The next fetch will find out what became of it.
-                    Err(ReadError::Gone) => self.send_batches(broker, &records, Vec::new()),
-                    Err(ReadError::Missing) => {
-                        self.send(broker, Err(ErrorCode::KafkaStorageError.into()));
-                    }
-                };
-                broker.read_from_disk(
-                    copy,
-                    range,
-                    share.bytes as u32,
-                    Priority::Client,
-                    |b, read| {
-                        then(b, read.map(|chunk| chunk.batches));
-                    },
-                );
-            }
+            Source::Disk(records, share) => self.read_from_disk(broker, records, share),
         }
+    }
+
+    fn read_from_disk(self, broker: &mut Broker, records: Records, share: Share) {
+        let (copy, range) = (records.copy, records.range.clone());
+        let then = move |broker: &mut Broker, read: Result<Chunk, _>| match read {
+            Ok(chunk) => self.send_batches(broker, &records, share.of(chunk.batches)),
+            // The next fetch will find out what became of it.
+            Err(ReadError::Gone) => self.send_batches(broker, &records, Vec::new()),
+            Err(ReadError::Missing) => self.send(broker, Err(ErrorCode::KafkaStorageError.into())),
+        };
+        broker.read_from_disk(copy, range, share.bytes as u32, Priority::Client, then);
     }
 
     fn send_batches(self, broker: &mut Broker, records: &Records, mut batches: Vec<Batch>) {

@@ -12,7 +12,8 @@ use super::member::{Member, Profile};
 use super::{Classic, Phase};
 use crate::groups::Client;
 use crate::groups::scope::Scope;
-use crate::{Name, Reply, Settings, Ticket, milliseconds, name, wire};
+use crate::wire::{milliseconds, name, text};
+use crate::{Name, Reply, Settings, Ticket};
 
 /// From this version on, a client learns its id before it joins, so that a lost answer does not
 /// leave a member behind that nobody plays.
@@ -67,7 +68,7 @@ impl Join {
     }
 
     pub fn invitation(&self) -> Reply {
-        let response = JoinGroupResponse::default().with_member_id(wire(&self.id));
+        let response = JoinGroupResponse::default().with_member_id(text(&self.id));
         Reply::Joined(response.with_error_code(ErrorCode::MemberIdRequired.code()))
     }
 
@@ -169,7 +170,7 @@ impl Classic {
             response.skip_assignment = true;
         } else if leads {
             // An older client would assign afresh if it knew that it leads.
-            response = response.with_leader(wire(former_id)).with_members(Vec::new());
+            response = response.with_leader(text(former_id)).with_members(Vec::new());
         }
         let member = self.members.get_mut(&id).expect("it was just inserted");
         member.wait(scope, ticket);

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::groups::Client;
 use crate::groups::record::{Item, Value};
 use crate::groups::scope::Scope;
-use crate::{Name, Reply, Ticket, wire};
+use crate::wire::text;
+use crate::{Name, Reply, Ticket};
 
 #[derive(Debug)]
 pub struct Member {
@@ -99,9 +100,9 @@ impl Profile {
     /// Metadata and assignment are shown only under an agreed protocol.
     pub fn describe(&self, id: &str, protocol: Option<&str>) -> DescribedGroupMember {
         let member = DescribedGroupMember::default()
-            .with_member_id(wire(id))
-            .with_group_instance_id(self.instance.as_deref().map(wire))
-            .with_client_id(wire(&self.client.id))
+            .with_member_id(text(id))
+            .with_group_instance_id(self.instance.as_deref().map(text))
+            .with_client_id(text(&self.client.id))
             .with_client_host(self.client.shown_host());
         match protocol.and_then(|protocol| self.metadata(protocol)) {
             Some(metadata) => member

@@ -15,7 +15,8 @@ use hawser_protocol::kafka::messages::join_group_response::JoinGroupResponseMemb
 use super::member::Member;
 use super::{Classic, Phase};
 use crate::groups::scope::Scope;
-use crate::{Name, Reply, Ticket, wire};
+use crate::wire::text;
+use crate::{Name, Reply, Ticket};
 
 impl Classic {
     pub(super) fn join_round(&mut self, scope: &mut Scope, id: &str, ticket: Ticket) {
@@ -93,8 +94,8 @@ impl Classic {
             let mut names = member.profile.protocols.iter().map(|(name, _)| name);
             let choice =
                 names.find(|name| *common.entry(*name).or_insert_with(|| self.all_speak(name)));
-            *votes.entry(choice.expect("a member is let in only if it can agree")).or_default() +=
-                1;
+            let choice = choice.expect("a member is let in only if it can agree");
+            *votes.entry(choice).or_default() += 1;
         }
         let winner = votes.into_iter().min_by_key(|(_, count)| Reverse(*count));
         winner.expect("only a group with members votes").0.clone()
@@ -105,17 +106,17 @@ impl Classic {
         let introduce = |(id, member): (&Name, &Member)| {
             let metadata = member.profile.metadata(&generation.protocol);
             JoinGroupResponseMember::default()
-                .with_member_id(wire(id))
-                .with_group_instance_id(member.profile.instance.as_deref().map(wire))
+                .with_member_id(text(id))
+                .with_group_instance_id(member.profile.instance.as_deref().map(text))
                 .with_metadata(metadata.cloned().unwrap_or_default())
         };
         let leads = *id == generation.leader;
         JoinGroupResponse::default()
             .with_generation_id(generation.number)
-            .with_protocol_type(Some(wire(&generation.protocol_type)))
-            .with_protocol_name(Some(wire(&generation.protocol)))
-            .with_leader(wire(&generation.leader))
-            .with_member_id(wire(id))
+            .with_protocol_type(Some(text(&generation.protocol_type)))
+            .with_protocol_name(Some(text(&generation.protocol)))
+            .with_leader(text(&generation.leader))
+            .with_member_id(text(id))
             .with_members(if leads { self.members.iter().map(introduce).collect() } else { vec![] })
     }
 

@@ -7,7 +7,8 @@ use hawser_protocol::kafka::messages::{SyncGroupRequest, SyncGroupResponse};
 use super::member::Member;
 use super::{Classic, Generation, Phase};
 use crate::groups::scope::Scope;
-use crate::{Reply, Ticket, wire};
+use crate::wire::text;
+use crate::{Reply, Ticket};
 
 impl Classic {
     pub fn sync(
@@ -55,8 +56,8 @@ impl Classic {
 
 fn hand_over(scope: &mut Scope, generation: &Generation, member: &mut Member) {
     let response = SyncGroupResponse::default()
-        .with_protocol_type(Some(wire(&generation.protocol_type)))
-        .with_protocol_name(Some(wire(&generation.protocol)))
+        .with_protocol_type(Some(text(&generation.protocol_type)))
+        .with_protocol_name(Some(text(&generation.protocol)))
         .with_assignment(member.profile.assignment.clone());
     member.answer(scope, Reply::Synced(response));
 }

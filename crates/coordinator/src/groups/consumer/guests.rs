@@ -6,7 +6,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::PartitionId;
@@ -16,21 +15,13 @@ use hawser_protocol::kafka::messages::{
     HeartbeatRequest, JoinGroupResponse, SyncGroupRequest, SyncGroupResponse,
 };
 use hawser_protocol::kafka::{ErrorCode, consumer as wire_format};
-use serde::{Deserialize, Serialize};
 
-use super::member::{Member, Profile};
+use super::member::{Guest, Member, Profile};
 use super::{Consumer, Subscription};
 use crate::groups::classic::{self, Join};
 use crate::groups::scope::Scope;
-use crate::{Name, Reply, by_topic, name, wire};
-
-/// What a classic member has that the others have not.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Guest {
-    pub session_timeout: Duration,
-    /// Kept for when the group is classic again.
-    pub protocols: Vec<(Name, Bytes)>,
-}
+use crate::wire::{by_topic, name, text};
+use crate::{Name, Reply};
 
 impl Profile {
     /// Takes on all that a classic member says of itself.
@@ -46,7 +37,7 @@ impl Profile {
 
     pub(super) fn classic_assignment(&self, cluster: &Cluster) -> Bytes {
         let topics = by_topic(self.assigned(), cluster).map(|(topic, indexes)| {
-            TopicPartition::default().with_topic(wire(&topic.name).into()).with_partitions(indexes)
+            TopicPartition::default().with_topic(text(&topic.name).into()).with_partitions(indexes)
         });
         let assignment = wire_format::Assignment::default();
         wire_format::encode(&assignment.with_assigned_partitions(topics.collect()), 0)
@@ -70,8 +61,8 @@ impl Consumer {
         let Join { id, ticket, profile: guest, .. } = join;
         let response = JoinGroupResponse::default()
             .with_protocol_type(Some(wire_format::PROTOCOL_TYPE.into()))
-            .with_protocol_name(guest.protocols.first().map(|(protocol, _)| wire(protocol)))
-            .with_member_id(wire(&id));
+            .with_protocol_name(guest.protocols.first().map(|(protocol, _)| text(protocol)))
+            .with_member_id(text(&id));
 
         let profile = &mut self.members.get_mut(&id).expect("it was just seated").profile;
         let wishes = (profile.subscription.clone(), profile.assignor);

@@ -16,15 +16,16 @@ use hawser_protocol::kafka::messages::{
 
 use super::Consumer;
 use super::assignor::Assignor;
-use super::member::{Member, Profile};
+use super::member::{LEAVE_FOR_A_WHILE, Member, Profile};
+use crate::Name;
 use crate::groups::Client;
 use crate::groups::scope::Scope;
-use crate::{Name, by_topic, milliseconds, name, whole_name_pattern, wire};
+use crate::pattern::whole_name_pattern;
+use crate::wire::{by_topic, milliseconds, name, text};
 
 /// What a member sends in place of its epoch.
 const JOIN: i32 = 0;
 const LEAVE: i32 = -1;
-pub const LEAVE_FOR_A_WHILE: i32 = -2;
 
 /// How often members call in while partitions are changing hands. Each handover takes a heartbeat
 /// from the giver and one from the taker, and one change of members tends to bring more.
@@ -170,7 +171,7 @@ impl Consumer {
         if let LEAVE | LEAVE_FOR_A_WHILE = request.member_epoch {
             self.leave(scope, &id, request.member_epoch);
             let response = Response::default().with_member_epoch(request.member_epoch);
-            return Ok(response.with_member_id(Some(wire(&id))));
+            return Ok(response.with_member_id(Some(text(&id))));
         }
         if !beat.is_joining() && !profile.may_claim(request.member_epoch, beat.owned.as_ref()) {
             return Err(ErrorCode::FencedMemberEpoch.into());
@@ -179,7 +180,7 @@ impl Consumer {
         let profile = &self.members[&id].profile;
         let tell = moved || beat.is_full() || request.member_epoch != profile.epoch;
         Ok(Response::default()
-            .with_member_id(Some(wire(&id)))
+            .with_member_id(Some(text(&id)))
             .with_member_epoch(profile.epoch)
             .with_heartbeat_interval_ms(self.interval(scope, profile).as_millis() as i32)
             .with_assignment(tell.then(|| assignment(profile, scope.cluster))))

@@ -8,19 +8,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, PartitionId, Set};
 use hawser_protocol::kafka::messages::consumer_group_describe_response as described;
 use serde::{Deserialize, Serialize};
 
 use super::assignor::Assignor;
-use super::guests::Guest;
-use super::heartbeat::LEAVE_FOR_A_WHILE;
 use super::subscription::Subscription;
+use crate::Name;
 use crate::groups::Client;
 use crate::groups::record::{Item, Value};
 use crate::groups::scope::Scope;
-use crate::{Name, by_topic, wire};
+use crate::wire::{by_topic, text};
+
+/// Stands in place of the epoch of a static member that is restarting.
+pub const LEAVE_FOR_A_WHILE: i32 = -2;
 
 #[derive(Debug)]
 pub struct Member {
@@ -51,6 +54,14 @@ pub struct Profile {
     assigned: BTreeMap<PartitionId, i32>,
     /// What it has been told to give up.
     revoking: BTreeMap<PartitionId, i32>,
+}
+
+/// What a classic member has that the others have not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Guest {
+    pub session_timeout: Duration,
+    /// Kept for when the group is classic again.
+    pub protocols: Vec<(Name, Bytes)>,
 }
 
 impl Member {
@@ -200,15 +211,15 @@ impl Profile {
     pub fn describe(&self, id: &str, cluster: &Cluster) -> described::Member {
         let Subscription { topics, pattern, .. } = &self.subscription;
         described::Member::default()
-            .with_member_id(wire(id))
+            .with_member_id(text(id))
             .with_member_type(self.guest.is_none().into())
-            .with_instance_id(self.instance.as_deref().map(wire))
-            .with_rack_id(self.rack.as_deref().map(wire))
+            .with_instance_id(self.instance.as_deref().map(text))
+            .with_rack_id(self.rack.as_deref().map(text))
             .with_member_epoch(if self.away { LEAVE_FOR_A_WHILE } else { self.epoch })
-            .with_client_id(wire(&self.client.id))
+            .with_client_id(text(&self.client.id))
             .with_client_host(self.client.shown_host())
-            .with_subscribed_topic_names(topics.iter().map(|topic| wire(topic).into()).collect())
-            .with_subscribed_topic_regex(pattern.as_deref().map(wire))
+            .with_subscribed_topic_names(topics.iter().map(|topic| text(topic).into()).collect())
+            .with_subscribed_topic_regex(pattern.as_deref().map(text))
             .with_assignment(describe(self.assigned(), cluster))
             .with_target_assignment(describe(self.target.iter().copied(), cluster))
     }
@@ -221,7 +232,7 @@ fn describe(
     let topics = by_topic(partitions, cluster).map(|(topic, indexes)| {
         described::TopicPartitions::default()
             .with_topic_id(cluster.uuid_of(topic.id))
-            .with_topic_name(wire(&topic.name).into())
+            .with_topic_name(text(&topic.name).into())
             .with_partitions(indexes)
     });
     described::Assignment::default().with_topic_partitions(topics.collect())

@@ -10,7 +10,8 @@ use hawser_model::TopicId;
 use hawser_model::metadata::{AccessVersion, Cluster};
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, whole_name_pattern};
+use crate::Name;
+use crate::pattern::whole_name_pattern;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Subscription {

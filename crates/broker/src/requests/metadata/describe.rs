@@ -1,0 +1,86 @@
+//! The brokers and topics, as Kafka's clients are told of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::metadata::{Cluster, DiskState, Member, Partition, Topic};
+use hawser_protocol::kafka::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use hawser_protocol::kafka::messages::{BrokerId, MetadataResponse, TopicName};
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+
+use crate::Broker;
+use crate::requests::wire::{broker_id, broker_ids, text};
+
+/// `None` asks for all topics.
+pub type Question = Option<BTreeSet<TopicRef>>;
+
+/// `excuses` says why a topic that was to be created is still missing.
+pub fn describe(
+    broker: &Broker,
+    question: &Question,
+    excuses: &BTreeMap<String, ErrorCode>,
+) -> MetadataResponse {
+    let cluster = &broker.cluster;
+    let describe_named = |named: &TopicRef| match (broker.find_topic(named), named) {
+        (Ok(topic), _) => describe_topic(cluster, topic),
+        (Err(code), TopicRef::Name(name)) => refusal(named, *excuses.get(&**name).unwrap_or(&code)),
+        (Err(code), TopicRef::Id(_)) => refusal(named, code),
+    };
+    let topics = match question {
+        Some(named) => named.iter().map(describe_named).collect(),
+        None => cluster.topics().map(|topic| describe_topic(cluster, topic)).collect(),
+    };
+    let brokers = cluster.brokers().filter(|it| it.is_up()).map(|it| {
+        MetadataResponseBroker::default()
+            .with_node_id(broker_id(it.id))
+            .with_host(text(&it.kafka.host))
+            .with_port(it.kafka.port.into())
+            .with_rack(it.rack.as_ref().map(text))
+    });
+    MetadataResponse::default()
+        .with_cluster_id(Some(text(&broker.config.cluster)))
+        // Any broker passes requests on to the controller, and this one is known to be reachable.
+        .with_controller_id(broker_id(broker.config.id))
+        .with_brokers(brokers.collect())
+        .with_topics(topics)
+}
+
+pub fn refusal(topic: &TopicRef, code: ErrorCode) -> MetadataResponseTopic {
+    let row = MetadataResponseTopic::default().with_error_code(code.code());
+    match topic {
+        TopicRef::Name(name) => row.with_name(Some(TopicName(name.clone()))),
+        TopicRef::Id(uuid) => row.with_topic_id(*uuid),
+    }
+}
+
+fn describe_topic(cluster: &Cluster, topic: &Topic) -> MetadataResponseTopic {
+    let partitions = topic.partitions().map(|(id, partition)| {
+        describe_partition(cluster, partition).with_partition_index(id.index as i32)
+    });
+    MetadataResponseTopic::default()
+        .with_name(Some(TopicName(text(&topic.name))))
+        .with_topic_id(cluster.uuid_of(topic.id))
+        .with_is_internal(topic.is_internal())
+        .with_partitions(partitions.collect())
+}
+
+fn describe_partition(cluster: &Cluster, partition: &Partition) -> MetadataResponsePartition {
+    let is_reachable = |member: &&Member| {
+        cluster.is_up(member.node) && cluster.disk_state(member).is_some_and(DiskState::is_in_use)
+    };
+    let replicas = broker_ids(partition.members.iter());
+    let reachable = broker_ids(partition.members.iter().filter(is_reachable));
+    let offline = replicas.iter().filter(|id| !reachable.contains(id)).copied().collect();
+    let described = MetadataResponsePartition::default()
+        .with_leader_epoch(partition.epoch.to_wire())
+        .with_replica_nodes(replicas)
+        .with_isr_nodes(broker_ids(partition.in_sync()))
+        .with_offline_replicas(offline);
+    match partition.leading_member().filter(|leader| cluster.is_up(leader.node)) {
+        Some(leader) => described.with_leader_id(broker_id(leader.node)),
+        None => described
+            .with_leader_id(BrokerId(-1))
+            .with_error_code(ErrorCode::LeaderNotAvailable.code()),
+    }
+}

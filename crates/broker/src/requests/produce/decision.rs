@@ -1,0 +1,104 @@
+//! What a leader does with one batch.
+//!
+//! A retry is recognised before the leader asks whether it could take a new batch, so one that is
+//! in the log already is answered even while too few copies are in sync or the disk is full.
+
+use std::time::Duration;
+
+use hawser_model::{CopyId, LeaderEpoch, Offset, TimestampKind};
+use hawser_protocol::batch::{Kind, Submitted};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_replication::Verdict;
+
+use super::reply::Reply;
+use crate::Broker;
+use crate::lookup::{Leading, Named};
+
+/// How long after an election producers may still be finding their way to the new leader.
+const CHANGEOVER: Duration = Duration::from_secs(10);
+
+/// What the leader makes of a batch.
+pub enum Decision {
+    Append {
+        copy: CopyId,
+        timestamps: TimestampKind,
+    },
+    AlreadyThere {
+        copy: CopyId,
+        base: Offset,
+    },
+    /// So long ago that its offset is forgotten.
+    LongSinceThere {
+        copy: CopyId,
+        before: Offset,
+    },
+    /// Final, if this copy really leads.
+    Reject {
+        copy: CopyId,
+        code: ErrorCode,
+    },
+    /// As its predecessor on the connection was.
+    TryAgain(ErrorCode),
+}
+
+pub fn decide(
+    broker: &mut Broker,
+    batch: &Submitted,
+    reply: &Reply,
+) -> Result<Decision, ErrorCode> {
+    let now = broker.clock.now();
+    let named = broker.find(&reply.topic, reply.index)?;
+    check_against_topic(batch, named)?;
+    let leading = broker.leading(named.partition)?;
+    let copy = leading.copy;
+    let verdict = leading.log.judge(&batch.contents);
+    if matches!(verdict, Verdict::OutOfOrder | Verdict::Unverifiable)
+        && let Some(code) = reply.inherited_setback(broker)
+    {
+        return Ok(Decision::TryAgain(code));
+    }
+    Ok(match verdict {
+        Verdict::Duplicate(base) => Decision::AlreadyThere { copy, base },
+        Verdict::OldDuplicate { before } => Decision::LongSinceThere { copy, before },
+        Verdict::Fenced => Decision::Reject { copy, code: ErrorCode::InvalidProducerEpoch },
+        _ if leading.leader.is_cut_off() => {
+            broker.connections.doubted(now);
+            return Err(ErrorCode::NotLeaderOrFollower);
+        }
+        _ if !leading.leader.has_enough_in_sync() => return Err(ErrorCode::NotEnoughReplicas),
+        _ if let Err(code) = broker.takes_records(copy) => return Err(code),
+        Verdict::OutOfOrder if may_have_overtaken(broker, &leading) => {
+            return Err(ErrorCode::NotLeaderOrFollower);
+        }
+        Verdict::OutOfOrder => Decision::Reject { copy, code: ErrorCode::OutOfOrderSequenceNumber },
+        _ if batch.contents.kind == Kind::Plain
+            && reply.stamp.is_some_and(|stamp| leading.log.in_transaction(stamp.id)) =>
+        {
+            Decision::Reject { copy, code: ErrorCode::InvalidTxnState }
+        }
+        Verdict::Next | Verdict::Unverifiable => {
+            Decision::Append { copy, timestamps: named.topic.settings.timestamps }
+        }
+    })
+}
+
+/// Whether the batches before this one may still be on their way back from an earlier leader.
+/// They may even if others have arrived, since each comes back by itself.
+fn may_have_overtaken(broker: &Broker, leading: &Leading) -> bool {
+    let Leading { copy, leader, .. } = *leading;
+    let assigned_at = broker.copies.get(copy).map(|held| held.leading_since);
+    leader.epoch() > LeaderEpoch::default()
+        && assigned_at.is_some_and(|since| broker.clock.now() - since < CHANGEOVER)
+}
+
+pub fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {
+    if topic.is_internal() {
+        Err(ErrorCode::InvalidTopicException)
+    } else if batch.size() > topic.settings.max_batch_bytes as usize {
+        Err(ErrorCode::MessageTooLarge)
+    } else if topic.settings.cleanup.compact && !batch.all_keyed {
+        Err(ErrorCode::InvalidRecord)
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! Answers one partition of a Produce, and remembers a refusal for the batches behind it.
+
+use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_protocol::batch::Stamp;
+use hawser_protocol::kafka::produce::{PartitionResult, Refusal, Written};
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+
+use crate::gather::Part;
+use crate::{Broker, ConnectionId};
+
+/// The answer that one partition of a request is owed.
+pub struct Reply {
+    pub connection: ConnectionId,
+    pub topic: TopicRef,
+    pub index: i32,
+    pub stamp: Option<Stamp>,
+    pub part: Part<PartitionResult>,
+}
+
+impl Reply {
+    pub fn inherited_setback(&self, broker: &Broker) -> Option<ErrorCode> {
+        let setbacks = &broker.connections.get(self.connection)?.setbacks;
+        setbacks.inherited(self.index, self.stamp?, broker.clock.now())
+    }
+
+    pub fn acknowledge(
+        self,
+        broker: &mut Broker,
+        copy: CopyId,
+        base: Offset,
+        time: Option<Timestamp>,
+    ) {
+        let log_start = broker.copies.get(copy).map_or(base, |held| held.replica.log.start());
+        self.send(broker, Ok(Written { base, log_start, log_append_time: time }));
+    }
+
+    pub fn refuse(self, broker: &mut Broker, code: ErrorCode) {
+        if let Some(stamp) = self.stamp.filter(|_| code.is_retriable())
+            && let Some(connection) = broker.connections.get_mut(self.connection)
+        {
+            connection.setbacks.record(self.index, stamp, code, broker.clock.now());
+        }
+        let named = broker.find(&self.topic, self.index).ok();
+        let leader = named.and_then(|named| broker.hint(named.partition, code));
+        self.send(broker, Err(Refusal { code, message: None, leader }));
+    }
+
+    pub fn send(self, broker: &mut Broker, result: Result<Written, Refusal>) {
+        broker.tally.batches_refused += u64::from(result.is_err());
+        self.part.fill(broker, PartitionResult { topic: self.topic, index: self.index, result });
+    }
+}

@@ -1,0 +1,50 @@
+//! Small translations between our types and Kafka's, which many requests share.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::NodeId;
+use hawser_model::metadata::Member;
+use hawser_protocol::kafka::messages::BrokerId;
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
+
+/// The isolation level of a reader that is shown nothing of open or aborted transactions.
+pub const READ_COMMITTED: i8 = 1;
+
+pub fn text(value: impl Into<String>) -> StrBytes {
+    StrBytes::from_string(value.into())
+}
+
+/// Groups a response's rows under their topics.
+pub fn by_topic<T>(
+    rows: impl Iterator<Item = (StrBytes, T)>,
+) -> impl Iterator<Item = (StrBytes, Vec<T>)> {
+    let mut topics = BTreeMap::<_, Vec<T>>::new();
+    rows.for_each(|(topic, row)| topics.entry(topic).or_default().push(row));
+    topics.into_iter()
+}
+
+pub fn code_of<T>(result: &Result<T, ErrorCode>) -> i16 {
+    result.as_ref().err().map_or(0, ErrorCode::code)
+}
+
+/// Keeps the first of each key, so that a small request cannot earn one large answer many times.
+pub fn distinct<T, K: Ord>(mut items: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
+    let mut seen = BTreeSet::new();
+    items.retain(|item| seen.insert(key(item)));
+    items
+}
+
+pub fn broker_id(node: NodeId) -> BrokerId {
+    BrokerId(node.to_wire())
+}
+
+/// Kafka's clients know of one copy to a broker, so two on one are shown as one.
+pub fn broker_ids<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<BrokerId> {
+    let mut ids = Vec::new();
+    for id in members.map(|member| broker_id(member.node)) {
+        if !ids.contains(&id) {
+            ids.push(id);
+        }
+    }
+    ids
+}

@@ -1,0 +1,26 @@
+//! What the broker needs in order to run a coordinator, and to find the right one.
+
+use hawser_model::Instant;
+
+use crate::{Context, Entry, Unreadable};
+
+/// A coordinator, whatever it coordinates.
+pub trait Machine: Default {
+    /// Applies the next entry of the log.
+    fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable>;
+
+    /// Starts the clocks, once the whole log is replayed.
+    fn resume(&mut self, context: &mut Context);
+
+    /// Does what has come due.
+    fn wake(&mut self, context: &mut Context);
+
+    fn next_wake(&self) -> Option<Instant>;
+}
+
+/// Which of a topic's partitions coordinates a group or a transactional id. The same as in Kafka,
+/// which goes by Java's string hash.
+pub fn partition_for(key: &str, partitions: u32) -> u32 {
+    let step = |hash: i32, unit: u16| hash.wrapping_mul(31).wrapping_add(unit.into());
+    key.encode_utf16().fold(0, step).checked_abs().unwrap_or(0).unsigned_abs() % partitions
+}

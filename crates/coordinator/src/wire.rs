@@ -1,0 +1,37 @@
+//! Small translations between our types and Kafka's.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_model::PartitionId;
+use hawser_model::metadata::{Cluster, Topic};
+use hawser_protocol::kafka::StrBytes;
+
+/// A name that a client chose, copied so that it does not pin the request that it came in.
+pub type Name = Arc<str>;
+
+pub fn name(text: &StrBytes) -> Name {
+    text.as_str().into()
+}
+
+pub fn text(name: &str) -> StrBytes {
+    name.to_owned().into()
+}
+
+/// `None` if negative.
+pub fn milliseconds(value: impl TryInto<u64>) -> Option<Duration> {
+    value.try_into().ok().map(Duration::from_millis)
+}
+
+/// Gathers partitions under their topics, as Kafka's messages list them. Skips deleted ones.
+pub fn by_topic(
+    partitions: impl IntoIterator<Item = PartitionId>,
+    cluster: &Cluster,
+) -> impl Iterator<Item = (&Topic, Vec<i32>)> {
+    let mut topics = BTreeMap::<_, Vec<_>>::new();
+    for partition in partitions {
+        topics.entry(partition.topic).or_default().push(partition.index.cast_signed());
+    }
+    topics.into_iter().filter_map(|(id, indexes)| Some((cluster.topic(id)?, indexes)))
+}
