@@ -1,6 +1,7 @@
 //! Disks that fail, hang, fill, rot, or come back without what they had.
 
-use hawser_model::metadata::DiskState;
+use hawser_model::metadata::{DiskState, Member};
+use hawser_protocol::peer::admin::Request;
 
 use crate::stage::*;
 
@@ -78,6 +79,26 @@ fn a_rotten_journal_is_not_taken_for_a_torn_tail() {
 
     sim.start(B);
     assert_eq!(sim.consume(scans), history);
+    sim.audit();
+}
+
+#[test]
+fn a_copy_that_rots_while_its_deletion_waits_for_the_disk_is_deleted_all_the_same() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let Member { disk, copy, .. } = sim.member_on(scans, A).unwrap();
+    let bay = sim.disk_holding(scans, A);
+    strand(&mut sim, A, &truck.pack("rotten"));
+    strand(&mut sim, A, &truck.pack("sound"));
+    sim.drive(bay).pace = Pace::Hung;
+    sim.ask(A, Request::DeleteTopics(vec![scans.topic]));
+    sim.run_for(millis(500));
+
+    sim.kill(A, Crash);
+    sim.rot_within(bay, ".journal", b"rotten");
+    sim.drive(bay).pace = Pace::Normal;
+    sim.start(A);
+
+    sim.run_until(|sim| sim.checks.durable_end(disk, copy).is_none());
     sim.audit();
 }
 
