@@ -51,12 +51,13 @@ A deposed coordinator's expiry of its members came back after its successor had 
 ([coordinators](coordinators.md)). A correct transactional write was refused along with a straggler ahead of it
 ([markers](transaction-markers.md)).
 
-## Seen, and left
+## A holder let go on the word of a dead follower
 
-A leader releases a suspect holder once the other in-sync copies are following it. But one that has died silently still
-looks as if it were, for up to a second or so. If that one's disk and the leader's are both lost within that time, the
-released copy has every record and may not lead, and the partition waits for an unclean election. Two seeds in 15,000 did
-this. Nothing wrong is ever answered. Asking the followers afresh before a release would narrow it; that was not tried.
+A leader released a suspect holder once the other in-sync copies were following it. But one that had died silently still
+looked as if it were, for up to a second or so. If that one's disk and the leader's were both lost within that time, the
+released copy had every record and might not lead. Two seeds in 15,000 did this, and nothing wrong was answered.
+The leader now [calls the roll](bugs-review.md) first. It does not when it puts out a follower for being late, or admits one,
+though that releases the suspects too: it goes by the others' progress with the latest records.
 
 ## Where the simulator was wrong
 
@@ -115,7 +116,7 @@ Tests: `a_new_controller_does_not_take_a_late_heartbeat_for_a_disk_that_was_put_
 
 **A log's start can go back** (23432315). A partition of one copy moved to a copy that had been stopped while the start moved
 on, and that joined before it had caught up with it. The earliest offset went from 908 to 742. A joiner now needs on disk
-any start that a client may have been told (`d9ad399`). That seed passes; there is no story for it yet.
+any start that a client may have been told (`d9ad399`). Test: `a_move_does_not_bring_back_records_that_a_client_was_told_are_gone`.
 
 With that mended, three of 200,500 fresh seeds failed, each in a way listed above: 32400583 (a full disk), 32200808 (rot in the last
 round just after a recovery) and 31407027 (rot in a copy about to be deleted).

@@ -55,6 +55,10 @@ disk is now waited for while its broker is down ([who may lead](who-may-lead.md)
 Test: `a_broker_with_older_disks_waits_for_those_whose_disks_failed_as_they_went_down`, which failed
 three times out of three before.
 
+That left the same loss where the two brokers outlive their disks. They now [bear witness](who-may-lead.md#witnesses).
+Test: `a_broker_with_older_disks_waits_for_those_that_outlive_their_disks_and_remember_more`. Without the witnesses, the one run that we
+made of it had the old copies lead, and give 155 stale end offsets.
+
 ## In the harness, or in a client
 
 Each of these first looked like a bug in the system.

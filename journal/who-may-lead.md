@@ -15,6 +15,7 @@ The leader is, in this order (`crates/controller/src/rules/election.rs`):
    shutdown mark names the last run that attached it. Healthy ones come before stalled, full or stopping ones.
 2. Otherwise the doubtful holder that has come furthest (epoch, then length), once every holder that is
    not known to be gone has reported. After 30 s two suffice. One does only if all others are gone.
+   It must not be short of any commit that a [witness](#witnesses) knew of.
 3. Otherwise nobody, and `hawser status` says for whom the partition waits.
 
 Gone means a replaced disk, a removed broker, or a failed disk whose broker still runs 5 s into the vacancy.
@@ -27,17 +28,41 @@ Only reasoned about: trusting any restarted copy, since we sync before we acknow
 then loses records, as the model shows); and always waiting for every holder (one dead machine then
 blocks a cluster's restart).
 
+## Witnesses
+
+Two disks fail under brokers that live on, and the third is put back by a second. It used to lead alone, though two running
+brokers knew better. Now a broker whose disk fails tells the controller what each copy on it knew to be committed. The furthest
+such position is the partition's **floor**. It is recorded in the change that gives the disk up, so it outlives the witness and
+the controller, and costs no write of its own. A running copy that is behind may not lead, but says the same when there is no
+leader, and a comparison waits for it. A copy that is short does not lead, `hawser status` gives both offsets, and an unclean
+election clears the floor.
+
+A sound holder has every commit, so no witness can bar it. That is why the floor is what was *committed*, and not what the witness
+*had*: followers often have records that a leader's disk never got. The model finds a sound copy barred by that.
+
+The price is that followers hear of a commit up to 50 ms after the producer. We first thought that too short to matter. But with many
+partitions, some quiet one has its only lost write in that moment. A disk goes back as a whole, so one doubtful copy that is short
+of its floor now discredits the other doubtful copies on its disk (`crates/controller/src/decider/old_disks.rs`). One that was
+already let go proves nothing, since it may simply have fallen behind.
+
+Only reasoned about: keeping the testimony in the controller's memory, as candidacies are (lost if the witness restarts, and a new
+controller could elect before it is repeated); and telling followers of a commit before the producer (a round trip on every write).
+
+The simulator now puts disks back while their peers fail, which about one seed in 17 reaches. With the floor ignored, two of its
+first 161 seeds failed.
+
 ## Exactly what cannot be caught
 
 Call a disk *quietly old* if it was put back to an earlier state that is not behind its noted position:
 it lost the last 2 s or so, or what was written while no controller was active. A disk that lies about
 its syncs is the same thing.
 
-Acknowledged records are lost without an operator's command only when no trusted holder can be reached
-and **every copy that is compared is quietly old**:
+Acknowledged records are lost without an operator's command only when no trusted holder can be reached,
+**every copy that is compared is quietly old**, and no witness shows that:
 
 1. All holders are quietly old.
-2. Some are quietly old, and all the others are gone or known to be old.
+2. Some are quietly old, and all the others are gone or known to be old. Either their brokers went down with their disks, or
+   the old disk lacks nothing that they had heard to be committed, in any partition that it is compared for.
 3. Two are quietly old, and the rest stay away for 30 s.
 
 Each takes two bad disks of one partition, unless the topic asked for one copy or for
@@ -50,21 +75,23 @@ keeps its bytes and is shown by `hawser status`.
 `testing/model-check` tries every order of events for one partition on three brokers. It calls the real
 election, proposal, move and commit functions; logs and messages are modelled. It checks that the leader
 has every acknowledged record, that no offset is acknowledged twice differently, and that two disks had
-each record.
+each record. And that no witness bars a sound holder.
 
 | writes | last epoch | restarts | bad disks | move | states | run |
 |---|---|---|---|---|---|---|
-| 2 | 2 | 1 | none | | 569,000 | in the tests |
-| 1 | 2 | 1 | one old | | 851,000 | in the tests |
-| 1 | 2 | 1 | one old | yes | 632,000 | in the tests |
-| 2 | 4 | 3 | none | | 19 million | once |
-| 2 | 3 | 1 | one old | | 32 million | once |
-| 2 | 3 | 1 | one old | yes | 22 million | once |
+| 2 | 2 | 1 | none | | 754,000 | in the tests |
+| 1 | 2 | 1 | one old | | 1,121,000 | in the tests |
+| 1 | 2 | 1 | one old | yes | 798,000 | in the tests |
+| 1 | 2 | 0 | one old, two that fail under living brokers | | 956,000 | in the tests |
+| 2 | 4 | 3 | none | | 19 million | once, before witnesses |
+| 2 | 3 | 1 | one old | | 32 million | the same |
+| 2 | 3 | 1 | one old | yes | 22 million | the same |
 
-No promise was broken, nor with two disks lost. With an old disk and a second bad one it finds the loss
+No promise was broken, nor with two disks lost. Beside failed disks, an old one must lose nothing that their
+brokers knew to be committed. With an old disk and a second that is old, or lost with its broker, it finds the loss
 described above, and a test keeps that so.
 
-It has teeth. The tests leave out seven rules in turn, and each gives a counterexample. Two more need
+It has teeth. The tests leave out nine rules in turn, and each gives a counterexample. Two more need
 wider bounds and were run once: comparing by length alone (found after 14 million states), and followers
 not recording the epoch that they follow (22 million).
 

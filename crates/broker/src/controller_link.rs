@@ -202,6 +202,7 @@ impl Broker {
             arrivals: self.disks.arrivals(&self.cluster),
             disks: self.disks.reports(self.registered()),
             unreadable: self.disks.unreadable(),
+            last_words: self.disks.last_words.still_due(self.cluster.broker(self.config.id)),
             proposals,
             candidates: self.copies.leaderless().filter_map(|copy| self.candidate(copy)).collect(),
             copies: self.take_figures(),
@@ -224,6 +225,7 @@ impl Broker {
             copy,
             epoch: self.cluster.partition(replica.partition)?.epoch,
             position: replica.log.position(),
+            committed: replica.log.committed_position(),
             complete: replica.log.is_complete(),
         })
     }

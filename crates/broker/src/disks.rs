@@ -9,6 +9,7 @@
 mod completions;
 mod found;
 mod health;
+mod last_words;
 mod reads;
 mod writes;
 
@@ -16,12 +17,13 @@ use std::collections::BTreeMap;
 
 use hawser_model::metadata::{self, Cluster, DiskState, Witness};
 use hawser_model::{DiskId, Nonce};
-use hawser_protocol::peer::control::{Arrival, DiskReport};
+use hawser_protocol::peer::control::{Arrival, DiskReport, LastWord};
 use hawser_storage::{Change, Command};
 
 use crate::{Broker, DiskEvent, DiskSlot};
 pub use found::Found;
 use health::Health;
+use last_words::LastWords;
 use reads::Reads;
 use writes::Writes;
 
@@ -31,6 +33,7 @@ pub struct Disks {
     /// To be submitted after this step's writes.
     commands: Vec<(DiskSlot, Command)>,
     reads: Reads,
+    pub last_words: LastWords,
 }
 
 struct Disk {
@@ -250,9 +253,13 @@ impl Broker {
         disk.stage = Stage::Failed { was_attached: disk.is_working() };
         disk.writes = Writes::default();
         self.controller.note_news();
+        let mut words = Vec::new();
         for (_, copy) in self.copies.on_disk(slot) {
+            let committed = self.copies.get(copy).map(|it| it.replica.log.committed_position());
+            words.extend(committed.map(|committed| LastWord { copy, committed }));
             self.drop_copy(copy);
         }
+        self.disks.last_words.keep(self.disks.opening_of(slot), words);
         self.abandon_reads(slot);
     }
 

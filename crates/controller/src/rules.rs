@@ -16,7 +16,7 @@ mod proposal;
 use hawser_model::metadata::{Member, Partition};
 use hawser_model::{CopyId, LogPosition};
 
-pub use election::{Comparison, Reopening, compare, reopen, review};
+pub use election::{Comparison, Reopening, compare, raise_floor, reopen, review};
 pub use moves::{advance_move, brokers_in_sync, retarget, target};
 pub use proposal::grant;
 
@@ -46,9 +46,11 @@ pub trait Surroundings {
     fn burden(&self, member: &Member) -> u32;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Report {
     pub position: LogPosition,
+    /// As far as this copy knows.
+    pub committed: LogPosition,
     pub complete: bool,
 }
 

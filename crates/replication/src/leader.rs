@@ -183,7 +183,7 @@ impl Leader {
 
     pub fn advance_commit(&self, log: &mut Log) {
         if let Some(limit) = self.commit_limit(log) {
-            log.commit(limit);
+            log.commit_as_leader(limit);
         }
     }
 

@@ -47,6 +47,8 @@ pub struct Log {
     /// The last start that closed a gap. A crash opens that again, until the disk has noted it.
     closing_start: Offset,
     committed: Offset,
+    /// The last epoch in which this copy, as leader, has committed anything.
+    committed_in: Option<LeaderEpoch>,
     adopted: Option<LeaderEpoch>,
     tail: Tail,
     gaps: Gaps,
@@ -92,6 +94,7 @@ impl Log {
             noted_start: start,
             closing_start: start,
             committed,
+            committed_in: None,
             adopted,
             durability: Durability::new(Extent { start, end: tail.end(), adopted }),
             tail,
@@ -167,6 +170,12 @@ impl Log {
     pub fn position(&self) -> LogPosition {
         let epoch = self.adopted.max(self.epochs().last()).unwrap_or_default();
         LogPosition { epoch, end: self.end() }
+    }
+
+    /// A position that every holder has reached on disk, as far as this copy knows.
+    pub fn committed_position(&self) -> LogPosition {
+        let epoch = self.committed_in.max(self.ledger.epochs.last()).unwrap_or_default();
+        LogPosition { epoch, end: self.committed }
     }
 
     pub fn epochs(&self) -> &Epochs {
@@ -269,6 +278,14 @@ impl Log {
             self.uncommitted.committed(&batch.header);
             self.committed = batch.header.end();
             self.committed_weight += batch.size() as u64 + BATCH_OVERHEAD_BYTES;
+        }
+    }
+
+    /// Every holder has adopted this log's epoch, and has all before `up_to` on disk.
+    pub(crate) fn commit_as_leader(&mut self, up_to: Offset) {
+        if up_to > self.committed {
+            self.committed_in = self.adopted;
+            self.commit(up_to);
         }
     }
 

@@ -60,6 +60,7 @@ impl Trio {
             leader: None,
             members: [A, B, C].map(member).into(),
             min_in_sync: 2,
+            floor: Default::default(),
             moving: None,
         };
         let create = |who| Replica::new(copy(who), SCANS, Log::create(copy(who), SCANS, LIMITS));

@@ -2,9 +2,9 @@
 
 use hawser_controller::rules::{self, Fitness, Reopening, Report, Surroundings};
 use hawser_model::metadata::{Member, Move, MoveReason, Partition, Standing};
-use hawser_model::{CopyId, DiskId, LeaderEpoch, LogPosition, NodeId, Offset};
+use hawser_model::{CopyId, DiskId, LeaderEpoch, LogPosition, NodeId};
 
-use crate::state::{Action, Broker, Disk, Replica, State, brokers};
+use crate::state::{Action, Broker, Disk, Position, Replica, State, brokers};
 use crate::{BROKERS, Check, Weakness};
 
 const ORIGINAL: [Broker; 2] = [0, 1];
@@ -16,6 +16,7 @@ pub struct Metadata {
     pub epoch: u8,
     pub leader: Option<Broker>,
     pub standings: [Option<Standing>; BROKERS],
+    pub floor: Position,
     target: Option<[Broker; 2]>,
 }
 
@@ -29,6 +30,7 @@ pub enum ControllerAction {
     Grant(Proposal),
     Restart(Broker, Restart),
     LoseDisk(Broker),
+    FailDisk(Broker),
     CancelMove,
 }
 
@@ -85,6 +87,9 @@ impl State {
             if self.left.lost_disks > 0 {
                 offer(ControllerAction::LoseDisk(broker));
             }
+            if self.left.failed_disks > 0 {
+                offer(ControllerAction::FailDisk(broker));
+            }
         }
     }
 
@@ -108,8 +113,13 @@ impl State {
             }
             ControllerAction::LoseDisk(broker) => {
                 self.left.lost_disks -= 1;
-                *self.copy(broker) = Replica { is_lost: true, ..Default::default() };
-                outlook.gone[usize::from(broker)] = true;
+                self.lose_disk(broker, &mut outlook);
+            }
+            ControllerAction::FailDisk(broker) => {
+                self.left.failed_disks -= 1;
+                let copy = self.lose_disk(broker, &mut outlook);
+                self.witnessed = self.witnessed.max(copy.committed.end);
+                rules::raise_floor(&mut partition, last_word(check, copy).unpack());
             }
             ControllerAction::CancelMove => {
                 let original = ORIGINAL.map(|it| *partition.member(copy_id(it)).expect("it stays"));
@@ -126,15 +136,21 @@ impl State {
         }
     }
 
+    fn lose_disk(&mut self, broker: Broker, outlook: &mut Outlook) -> Replica {
+        outlook.gone[usize::from(broker)] = true;
+        std::mem::replace(self.copy(broker), Replica { is_lost: true, ..Default::default() })
+    }
+
     /// To report, a copy must have learnt that there is no leader, and so stops following any.
     fn take_reports(&mut self, check: &Check, outlook: &mut Outlook) {
         if self.metadata.leader.is_some() {
             return;
         }
         for (slot, copy) in self.copies.iter_mut().enumerate() {
+            let standing = self.metadata.standings[slot].filter(|_| !copy.is_lost);
             if outlook.away[slot] {
                 outlook.gone[slot] |= check.has(Weakness::ElectALoneDoubtfulCopy);
-            } else if self.metadata.standings[slot] == Some(Standing::Doubtful) && !copy.is_lost {
+            } else if matches!(standing, Some(Standing::Doubtful | Standing::Behind)) {
                 (copy.epoch, copy.reign) = (self.metadata.epoch, None);
                 outlook.reports[slot] = Some(report(check, copy.disk));
             }
@@ -173,6 +189,7 @@ impl State {
         }
         // It registers before it does anything else, and so learns the latest epoch.
         (self.copy(broker).epoch, self.copy(broker).reign) = (self.metadata.epoch, None);
+        self.copy(broker).committed = Position::default();
         self.reigns().for_each(|reign| reign.follower_restarted(broker));
         match how == Restart::Clean || check.has(Weakness::TrustAnUncleanDisk) {
             true => Reopening::Intact,
@@ -181,11 +198,21 @@ impl State {
     }
 }
 
+/// What a running copy remembers could only bar more of the old disks, so it is left out.
 fn report(check: &Check, disk: Disk) -> Report {
-    let last = disk.log.records().last().map_or(0, |record| record.epoch);
-    let epoch = if check.has(Weakness::CompareByLengthAlone) { 0 } else { disk.adopted.max(last) };
-    let (epoch, end) = (LeaderEpoch::new(epoch.into()), Offset::new(disk.log.end.into()));
-    Report { position: LogPosition { epoch, end }, complete: true }
+    let mut position = disk.position();
+    if check.has(Weakness::CompareByLengthAlone) {
+        position.epoch = 0;
+    }
+    Report { position: position.unpack(), committed: LogPosition::default(), complete: true }
+}
+
+fn last_word(check: &Check, copy: Replica) -> Position {
+    match check.weakness {
+        Some(Weakness::IgnoreLastWords) => Position::default(),
+        Some(Weakness::WitnessTheUncommitted) => copy.disk.position(),
+        _ => copy.committed,
+    }
 }
 
 fn copy_id(broker: Broker) -> CopyId {
@@ -194,7 +221,8 @@ fn copy_id(broker: Broker) -> CopyId {
 
 impl Metadata {
     pub fn new(standings: [Option<Standing>; BROKERS], moving: bool) -> Self {
-        Self { epoch: 0, leader: Some(0), standings, target: moving.then_some(TARGET) }
+        let (floor, target) = (Position::default(), moving.then_some(TARGET));
+        Self { epoch: 0, leader: Some(0), standings, floor, target }
     }
 
     fn of(partition: &Partition) -> Self {
@@ -204,6 +232,7 @@ impl Metadata {
             epoch: partition.epoch.get() as u8,
             leader: partition.leader.map(broker),
             standings: std::array::from_fn(standing),
+            floor: Position::of(partition.floor),
             target: partition.moving.as_ref().map(|it| [it.target[0], it.target[1]].map(broker)),
         }
     }
@@ -224,6 +253,7 @@ impl Metadata {
             leader: self.leader.map(copy_id),
             members: brokers().zip(self.standings).filter_map(member).collect(),
             min_in_sync: 2,
+            floor: self.floor.unpack(),
             moving: self.target.map(moving).map(Box::new),
         }
     }

@@ -4,7 +4,7 @@ use hawser_model::Offset;
 use hawser_model::metadata::Standing;
 use hawser_replication::commit;
 
-use crate::state::{Action, Broker, Log, Record, State, brokers};
+use crate::state::{Action, Broker, Log, Position, Record, State, brokers};
 use crate::{BROKERS, Check, Weakness};
 
 /// What a leader holds in memory. It outlives its epoch for as long as the leader is not told.
@@ -97,16 +97,23 @@ impl State {
         for copy in &mut self.copies {
             let shunned = reigning.iter().flatten().filter(|&&epoch| epoch < copy.epoch);
             copy.epoch = shunned.max().map_or(0, |epoch| epoch + 1);
+            if self.left.failed_disks == 0 {
+                copy.committed = Position::default();
+            }
         }
     }
 
     /// Every leader acknowledges all that it may, as soon as it may.
     fn commit(&mut self) {
-        for reign in self.copies.iter_mut().filter_map(|copy| copy.reign.as_mut()) {
+        for copy in &mut self.copies {
+            let Some(reign) = &mut copy.reign else { continue };
             let awaited = reign.durable.iter().zip(reign.awaited).filter(|(_, awaited)| *awaited);
             let ends = awaited.map(|(end, _)| end.map(|end| Offset::new(end.into())));
             let limit = commit::limit(reign.ceiling, ends).map_or(0, |limit| limit.get() as u8);
             reign.committed = reign.committed.max(limit);
+            if limit > copy.committed.end {
+                copy.committed = Position { epoch: reign.epoch, end: limit };
+            }
             let committed = reign.log.up_to(reign.committed);
             if committed.starts_with(self.acknowledged) {
                 self.acknowledged = committed;
@@ -161,6 +168,8 @@ impl State {
             copy.disk.adopted = reign.epoch;
         }
         reign.durable[usize::from(broker)] = (has_adopted || is_hasty).then_some(log.end);
+        let told = log.up_to(reign.committed);
+        copy.committed = copy.committed.max(Position { epoch: told.last_epoch(), end: told.end });
         reign.is_outdated[usize::from(broker)] = false;
         self.copy(leader).reign = Some(reign);
     }

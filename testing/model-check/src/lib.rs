@@ -8,6 +8,7 @@
 //!   propose to drop anyone. Followers may hold records that it has not synced.
 //! - A broker may restart cleanly or not, with its disk intact, emptied, or put back to any earlier
 //!   state without the controller noticing.
+//! - A disk may fail under a broker that lives on, and remembers what it had heard to be committed.
 //!
 //! Time, gaps and producer state are left to the simulator.
 
@@ -34,9 +35,13 @@ pub struct Bounds {
     /// Disks that are put back to an earlier state.
     #[arg(long, default_value_t = 1)]
     pub old_disks: u8,
-    /// Disks that fail or are emptied.
+    /// Disks that are lost or emptied, with all that their brokers knew.
     #[arg(long, default_value_t = 0)]
     pub lost_disks: u8,
+    /// Disks that fail under a broker that lives on. Beside an old disk, only the records that such
+    /// a broker knew to be committed are promised.
+    #[arg(long, default_value_t = 0)]
+    pub failed_disks: u8,
     /// Starts with two copies, one of which is moved to the third broker, perhaps and back.
     #[arg(long)]
     pub moving: bool,
@@ -54,6 +59,8 @@ pub enum Weakness {
     TrustAnUncleanDisk,
     ElectALoneDoubtfulCopy,
     CompareByLengthAlone,
+    IgnoreLastWords,
+    WitnessTheUncommitted,
 }
 
 #[derive(Clone, Copy, clap::Parser)]
@@ -84,6 +91,14 @@ impl Check {
     fn has(&self, weakness: Weakness) -> bool {
         self.weakness == Some(weakness)
     }
+
+    /// An old disk leads beside a failed one, and lacks only records that no witness knew of.
+    fn is_beyond_the_promise(&self, state: &State) -> bool {
+        state.left.old_disks < self.bounds.old_disks
+            && state.left.failed_disks < self.bounds.failed_disks
+            && !state.leader_has(state.acknowledged)
+            && state.leader_has(state.acknowledged.up_to(state.witnessed))
+    }
 }
 
 impl Model for Check {
@@ -106,14 +121,17 @@ impl Model for Check {
             Action::Controller(action) => next.act_as_controller(self, action),
         }
         next.forget_the_irrelevant();
-        (next != *state && next.metadata.epoch <= self.bounds.last_epoch).then_some(next)
+        let is_in_bounds = next.metadata.epoch <= self.bounds.last_epoch;
+        (next != *state && is_in_bounds && !self.is_beyond_the_promise(&next)).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("the leader has every acknowledged record", |_, state: &State| {
-                let leader = state.metadata.leader.map(|leader| &state.copies[leader as usize]);
-                leader.is_none_or(|leader| leader.disk.log.starts_with(state.acknowledged))
+                state.leader_has(state.acknowledged)
+            }),
+            Property::always("no witness bars a sound holder", |check: &Self, state: &State| {
+                state.left.old_disks < check.bounds.old_disks || state.holders_reach_the_floor()
             }),
             Property::always("an offset is acknowledged with one record", |_, state: &State| {
                 !state.has_contradicted_itself
@@ -122,7 +140,8 @@ impl Model for Check {
                 "two disks had each acknowledged record",
                 |check: &Self, state: &State| {
                     let spoilt = (check.bounds.old_disks - state.left.old_disks)
-                        + (check.bounds.lost_disks - state.left.lost_disks);
+                        + (check.bounds.lost_disks - state.left.lost_disks)
+                        + (check.bounds.failed_disks - state.left.failed_disks);
                     state.disks_with_everything() + usize::from(spoilt) >= 2
                 },
             ),

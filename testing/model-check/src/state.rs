@@ -1,6 +1,7 @@
 //! One moment of the model, small enough to keep millions of.
 
 use hawser_model::metadata::Standing;
+use hawser_model::{LeaderEpoch, LogPosition, Offset};
 
 use crate::controller::{ControllerAction, Metadata};
 use crate::copy::{CopyAction, Reign};
@@ -16,6 +17,8 @@ pub struct State {
     pub metadata: Metadata,
     pub copies: [Replica; BROKERS],
     pub acknowledged: Log,
+    /// How many of those a broker knew of when its disk failed.
+    pub witnessed: u8,
     pub has_contradicted_itself: bool,
     /// An earlier state of one disk, which it may be put back to.
     pub image: Option<(Broker, Disk)>,
@@ -29,6 +32,15 @@ pub struct Replica {
     /// The latest epoch that it has heard of. It follows no earlier one.
     pub epoch: u8,
     pub reign: Option<Reign>,
+    /// What it has heard to be committed since it started. Kept only while its disk may yet fail.
+    pub committed: Position,
+}
+
+/// A [`LogPosition`], packed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Position {
+    pub epoch: u8,
+    pub end: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -56,6 +68,7 @@ pub struct Allowance {
     pub restarts: u8,
     pub old_disks: u8,
     pub lost_disks: u8,
+    pub failed_disks: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +83,7 @@ pub fn brokers() -> impl Iterator<Item = Broker> + Clone {
 
 impl State {
     pub fn new(bounds: Bounds) -> Self {
-        let Bounds { writes, restarts, old_disks, lost_disks, moving, .. } = bounds;
+        let Bounds { writes, restarts, old_disks, lost_disks, failed_disks, moving, .. } = bounds;
         assert!(usize::from(writes) <= LONGEST_LOG);
         let third = if moving { Standing::Behind } else { Standing::InSync };
         let standings = [Some(Standing::InSync), Some(Standing::InSync), Some(third)];
@@ -78,9 +91,10 @@ impl State {
             metadata: Metadata::new(standings, moving),
             copies: Default::default(),
             acknowledged: Log::default(),
+            witnessed: 0,
             has_contradicted_itself: false,
             image: None,
-            left: Allowance { writes, restarts, old_disks, lost_disks },
+            left: Allowance { writes, restarts, old_disks, lost_disks, failed_disks },
         }
     }
 
@@ -92,6 +106,19 @@ impl State {
         self.copies.iter_mut().filter_map(|copy| copy.reign.as_mut())
     }
 
+    /// Also true if there is no leader.
+    pub fn leader_has(&self, records: Log) -> bool {
+        let leader = self.metadata.leader.map(|leader| &self.copies[usize::from(leader)]);
+        leader.is_none_or(|leader| leader.disk.log.starts_with(records))
+    }
+
+    pub fn holders_reach_the_floor(&self) -> bool {
+        self.copies.iter().zip(self.metadata.standings).all(|(copy, standing)| {
+            let is_holder = !copy.is_lost && standing.is_some_and(Standing::is_holder);
+            !is_holder || copy.disk.position() >= self.metadata.floor
+        })
+    }
+
     /// Counts only members: a copy that has left is deleted.
     pub fn disks_with_everything(&self) -> usize {
         let members = self.copies.iter().zip(self.metadata.standings).filter(|it| it.1.is_some());
@@ -99,7 +126,30 @@ impl State {
     }
 }
 
+impl Disk {
+    pub fn position(&self) -> Position {
+        Position { epoch: self.adopted.max(self.log.last_epoch()), end: self.log.end }
+    }
+}
+
+impl Position {
+    pub fn of(position: LogPosition) -> Self {
+        Self { epoch: position.epoch.get() as u8, end: position.end.get() as u8 }
+    }
+
+    pub fn unpack(self) -> LogPosition {
+        LogPosition {
+            epoch: LeaderEpoch::new(self.epoch.into()),
+            end: Offset::new(self.end.into()),
+        }
+    }
+}
+
 impl Log {
+    pub fn last_epoch(&self) -> u8 {
+        self.records().last().map_or(0, |record| record.epoch)
+    }
+
     pub fn records(&self) -> &[Record] {
         &self.records[..self.end.into()]
     }

@@ -3,8 +3,15 @@
 use hawser_model_check::Weakness::*;
 use hawser_model_check::{Bounds, Check, Weakness};
 
-const NO_BAD_DISKS: Bounds =
-    Bounds { writes: 1, last_epoch: 2, restarts: 1, old_disks: 0, lost_disks: 0, moving: false };
+const NO_BAD_DISKS: Bounds = Bounds {
+    writes: 1,
+    last_epoch: 2,
+    restarts: 1,
+    old_disks: 0,
+    lost_disks: 0,
+    failed_disks: 0,
+    moving: false,
+};
 const ONE_OLD_DISK: Bounds = Bounds { old_disks: 1, ..NO_BAD_DISKS };
 
 fn holds(bounds: Bounds) {
@@ -37,7 +44,16 @@ fn the_promises_hold_through_a_move_and_its_cancellation() {
     holds(Bounds { moving: true, ..ONE_OLD_DISK });
 }
 
-/// The limit of the design: if every copy that is compared is old, nothing can tell.
+#[test]
+fn an_old_disk_loses_no_record_that_the_broker_of_a_failed_one_knew_to_be_committed() {
+    let bounds = Bounds { restarts: 0, failed_disks: 2, ..ONE_OLD_DISK };
+    holds(bounds);
+    breaks(bounds, Some(IgnoreLastWords));
+    breaks(bounds, Some(WitnessTheUncommitted));
+}
+
+/// The limit of the design: if every copy that is compared is old, and none else remembers, nothing
+/// can tell.
 #[test]
 fn an_old_disk_beside_another_bad_one_can_lose_a_record() {
     breaks(Bounds { restarts: 0, lost_disks: 1, ..ONE_OLD_DISK }, None);

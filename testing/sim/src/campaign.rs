@@ -18,11 +18,12 @@ const REPLAYED_ONE_IN: u64 = 50;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Besides the delicate moments.
-const RARE_EVENTS: [&str; 9] = [
+const RARE_EVENTS: [&str; 10] = [
     "disk: found rot",
     "disk: reopened with damage",
     "disk: reported full",
     "fault: older disk",
+    "fault: older disk that only a witness shows up",
     "fault: wipe",
     "fault: wipe of a controller",
     "move: cancelled",

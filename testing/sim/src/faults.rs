@@ -61,6 +61,7 @@ pub enum Fault {
     Rot,
     Wipe,
     PutBack,
+    PutBackAmidFailures,
 }
 
 impl Fault {
@@ -80,13 +81,14 @@ impl Fault {
     /// Those that leave every disk's contents alone.
     pub const OF_DISKS: [Self; 5] =
         [Self::DiskFailure, Self::DiskHang, Self::DiskSlow, Self::DiskFull, Self::DiskSwap];
-    pub const DESTRUCTIVE: [Self; 6] = [
+    pub const DESTRUCTIVE: [Self; 7] = [
         Self::DiskDeath,
         Self::DiskReplacement,
         Self::BrokerRemoval,
         Self::Rot,
         Self::Wipe,
         Self::PutBack,
+        Self::PutBackAmidFailures,
     ];
 }
 
@@ -177,6 +179,7 @@ impl Storm {
             Fault::Rot => self.losses.rot(sim, bay, lasts),
             Fault::Wipe => self.losses.wipe(sim, bay, lasts),
             Fault::PutBack => self.losses.put_back(sim, bay, lasts),
+            Fault::PutBackAmidFailures => self.losses.put_back_amid_failures(sim, bay, lasts),
             Fault::DiskSwap => self.losses.swap(sim, node, lasts),
             Fault::DiskDeath => self.losses.destroy(sim, bay),
             Fault::DiskReplacement => self.losses.replace(sim, bay),

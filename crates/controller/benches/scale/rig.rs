@@ -233,6 +233,7 @@ impl Rig {
                 .collect(),
             disks: disks.map(|disk| disk_report(disk, self.steps, self.free_bytes)).collect(),
             unreadable: Vec::new(),
+            last_words: Vec::new(),
             proposals,
             candidates: Vec::new(),
             copies: copies.collect(),

@@ -48,8 +48,8 @@ impl Decider {
         else {
             return;
         };
-        let report =
-            (opening, Report { position: candidate.position, complete: candidate.complete });
+        let &Candidate { position, committed, complete, .. } = candidate;
+        let report = (opening, Report { position, committed, complete });
         let is_news = vacancy.reports.insert(candidate.copy, report) != Some(report);
         let has_failed =
             |it: &Member| self.draft.cluster().disk_state(it) == Some(DiskState::Failed);

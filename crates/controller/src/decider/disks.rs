@@ -3,12 +3,13 @@
 //! # Invariant
 //!
 //! A disk serves only in an opening that was attached here, and attaching it first settles how far
-//! each of its copies can still be trusted.
+//! each of its copies can still be trusted. A disk is given up in the very change that records its
+//! copies' last words, so no election can come between the two.
 
 use std::collections::BTreeSet;
 
 use hawser_model::metadata::{Broker, Disk, DiskState};
-use hawser_model::{CopyId, DiskId, NodeId, PartitionId};
+use hawser_model::{CopyId, DiskId, LogPosition, Map, NodeId, PartitionId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{Arrival, DiskReport, Heartbeat};
 use hawser_storage::fs::Space;
@@ -74,7 +75,10 @@ impl Decider {
             self.positions.remove(&place);
             self.draft.note(Note::Position(place, arrival.position));
         }
-        affected.into_iter().for_each(|partition| self.reopen_copies(id, partition, arrivals));
+        let last_words = beat.last_words.iter().map(|word| (word.copy, word.committed)).collect();
+        for partition in affected {
+            self.revise_copies(id, partition, arrivals, &last_words);
+        }
     }
 
     /// A disk that opens as expected is routine. Any other change is an event.
@@ -104,13 +108,22 @@ impl Decider {
         }
     }
 
-    fn reopen_copies(&mut self, broker: NodeId, id: PartitionId, disks: &[(&Arrival, Reopening)]) {
+    fn revise_copies(
+        &mut self,
+        broker: NodeId,
+        id: PartitionId,
+        disks: &[(&Arrival, Reopening)],
+        last_words: &Map<CopyId, LogPosition>,
+    ) {
         let verdict = |disk: DiskId, copy: CopyId| {
             let (arrival, verdict) = disks.iter().find(|(arrival, _)| arrival.disk == disk)?;
             Some(if arrival.damaged.contains(&copy) { Reopening::Lossy } else { *verdict })
         };
         self.draft.revise(id, |partition, _| {
             for member in partition.members.clone().iter().filter(|member| member.node == broker) {
+                if let Some(&committed) = last_words.get(&member.copy) {
+                    rules::raise_floor(partition, committed);
+                }
                 if let Some(verdict) = verdict(member.disk, member.copy) {
                     rules::reopen(partition, member.copy, verdict);
                 }

@@ -103,6 +103,12 @@ impl Decider {
                 vec![advice.to_owned()]
             }
             Comparison::Awaiting(holders) => holders.iter().map(describe).collect(),
+            Comparison::Short { best, end, committed } => vec![format!(
+                "a lost disk to be brought back, or an unclean election: all before offset \
+                 {committed} was acknowledged, but the best copy left, on broker {}, is an older \
+                 state that ends at {end}",
+                best.node
+            )],
             Comparison::Winner(_) => vec!["an election, which is due".to_owned()],
         }
     }

@@ -257,6 +257,7 @@ fn empty_partition(first_copy: CopyId, places: &[Place]) -> Partition {
         leader: Some(first_copy),
         members: (first_copy.get()..).zip(places).map(member).collect(),
         min_in_sync: 1,
+        floor: Default::default(),
         moving: None,
     }
 }

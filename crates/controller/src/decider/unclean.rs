@@ -6,7 +6,7 @@
 //! committed records at offsets that the new leader is about to fill differently.
 
 use hawser_model::metadata::{Member, Partition, Standing};
-use hawser_model::{CopyId, PartitionId};
+use hawser_model::{CopyId, LogPosition, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
 
@@ -77,5 +77,6 @@ fn start_again(partition: &mut Partition, home: Place, survivor: Option<CopyId>,
     };
     partition.members = (fresh.get()..).zip(places).map(member).collect();
     partition.moving = None;
+    partition.floor = LogPosition::default();
     rules::set_leader(partition, Some(partition.members[slot].copy));
 }

@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::CopyId;
 use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::{CopyId, LogPosition, Offset};
 
 use super::{Fitness, Surroundings, set_leader};
 
@@ -22,8 +22,14 @@ pub enum Reopening {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Comparison {
     Winner(CopyId),
-    /// These holders may yet report. If there are none, no holder is left.
+    /// These members may yet report. If there are none, no holder is left.
     Awaiting(Vec<Member>),
+    /// All have reported, and even the best lacks records that are known to have been committed.
+    Short {
+        best: Member,
+        end: Offset,
+        committed: Offset,
+    },
 }
 
 /// Brings the leader and the in-sync set into line with the members' fitness.
@@ -59,24 +65,36 @@ fn choose_leader(partition: &Partition, around: &impl Surroundings) -> Option<Co
 }
 
 /// Every holder once had every committed record. If one of those compared still does, so does the
-/// one that has come furthest.
+/// one that has come furthest. If that is short of a commit that any member knew of, none does.
 pub fn compare(partition: &Partition, around: &impl Surroundings) -> Comparison {
-    let holders = partition.members.iter().filter(|member| member.standing.is_holder());
-    let (mut reported, mut awaited) = (Vec::new(), Vec::new());
-    for member in holders {
+    let (mut reported, mut awaited, mut floor) = (Vec::new(), Vec::new(), partition.floor);
+    for member in &partition.members {
         // A report counts only if it was made in an epoch that has no leader to add to it.
         let report = around.report(member).filter(|_| partition.leader.is_none());
-        match (around.fitness(member), report) {
-            (Fitness::Gone, _) => {}
-            (Fitness::Away, _) | (_, None) => awaited.push(*member),
-            (fitness, Some(report)) => reported.push((Reverse((report, fitness)), member)),
+        floor = report.map_or(floor, |report| floor.max(report.committed));
+        match (member.standing.is_holder(), around.fitness(member), report) {
+            // One that is behind is only a witness, and is waited for only if it is at hand.
+            (_, Fitness::Gone, _) | (false, Fitness::Away, _) | (false, _, Some(_)) => {}
+            (true, Fitness::Away, _) | (_, _, None) => awaited.push(*member),
+            (true, fitness, Some(it)) => {
+                reported.push(((it.position, it.complete, fitness), member))
+            }
         }
     }
     let is_enough = awaited.is_empty() || (reported.len() >= 2 && around.is_out_of_patience());
-    match reported.iter().min_by_key(|(claim, member)| (*claim, around.burden(member))) {
-        Some((_, winner)) if is_enough => Comparison::Winner(winner.copy),
+    let best = reported.iter().min_by_key(|(claim, it)| (Reverse(*claim), around.burden(it)));
+    match best.map(|&((position, ..), &best)| (position, best)) {
+        Some((position, best)) if is_enough && position >= floor => Comparison::Winner(best.copy),
+        Some((position, best)) if awaited.is_empty() => {
+            Comparison::Short { best, end: position.end, committed: floor.end }
+        }
         _ => Comparison::Awaiting(awaited),
     }
+}
+
+/// Takes note of what a member knew to be committed, now that it can no longer be asked.
+pub fn raise_floor(partition: &mut Partition, committed: LogPosition) {
+    partition.floor = partition.floor.max(committed);
 }
 
 /// A reopened copy has forgotten whatever it was doing, so it neither leads nor is in sync.

@@ -40,9 +40,16 @@ impl<M: Machine> Stage<M> {
     pub fn topic(&mut self, name: &str, partitions: u32) -> TopicId {
         let id = self.cluster.topic_named(name).map_or(self.cluster.next_topic(), |topic| topic.id);
         let settings = Box::default();
-        let (version, epoch, members) = Default::default();
-        let partition =
-            Partition { version, epoch, leader: None, members, min_in_sync: 1, moving: None };
+        let (version, epoch, members, floor) = Default::default();
+        let partition = Partition {
+            version,
+            epoch,
+            leader: None,
+            members,
+            min_in_sync: 1,
+            floor,
+            moving: None,
+        };
         self.cluster.apply(&Record::Topic { id, name: name.into(), settings });
         for index in 0..partitions {
             self.cluster.apply(&Record::Partition(at(id, index), partition.clone()));

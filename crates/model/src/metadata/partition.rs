@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CopyId, DiskId, LeaderEpoch, NodeId, PartitionVersion};
+use crate::{CopyId, DiskId, LeaderEpoch, LogPosition, NodeId, PartitionVersion};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
@@ -23,6 +23,9 @@ pub struct Partition {
     pub members: Vec<Member>,
     /// Nothing new is accepted or committed while fewer brokers than this are in sync.
     pub min_in_sync: u8,
+    /// The furthest commit that a broker remembered when its disk failed. A holder that is short
+    /// of this has lost records.
+    pub floor: LogPosition,
     pub moving: Option<Box<Move>>,
 }
 

@@ -94,6 +94,8 @@ pub struct Heartbeat {
     pub disks: Vec<DiskReport>,
     /// The paths that could not be opened.
     pub unreadable: Vec<String>,
+    /// Of each copy on a disk that has failed, until the metadata shows that disk as out of use.
+    pub last_words: Vec<LastWord>,
     /// New ones at once, and unsettled ones again with each periodic heartbeat.
     pub proposals: Vec<Proposal>,
     /// Every copy here whose partition has no leader.
@@ -125,6 +127,13 @@ pub struct DiskReport {
     pub position: u64,
     pub total_bytes: u64,
     pub free_bytes: u64,
+}
+
+/// What a copy knew to be committed when its disk failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastWord {
+    pub copy: CopyId,
+    pub committed: LogPosition,
 }
 
 /// A leader's wish for its in-sync set.
@@ -160,6 +169,7 @@ pub struct Candidate {
     pub copy: CopyId,
     pub epoch: LeaderEpoch,
     pub position: LogPosition,
+    pub committed: LogPosition,
     /// None of its history is missing.
     pub complete: bool,
 }

@@ -103,7 +103,11 @@ impl Checks {
         self.durable_log(disk, copy).map(Log::end)
     }
 
-    pub(super) fn durable_log(&self, disk: DiskId, copy: CopyId) -> Option<&Log> {
+    pub(crate) fn given_log(&self, disk: DiskId, copy: CopyId) -> Option<&Log> {
+        self.disks.get(&disk)?.given.get(&copy)
+    }
+
+    pub(crate) fn durable_log(&self, disk: DiskId, copy: CopyId) -> Option<&Log> {
         self.disks.get(&disk)?.durable.get(&copy)
     }
 

@@ -7,7 +7,8 @@
 //!   come back intact. During a move it keeps one among the old copies and one among the new.
 //! - A *silent* harm (an older disk put back, or rot) can pass for a sound copy, and only a
 //!   comparison shows it up. So while one is outstanding, the copies on other brokers are spared,
-//!   and it is done only when they are all unharmed.
+//!   and it is done only when they are all unharmed. But an older disk may be put back while they have
+//!   failed, if one of their brokers knew of a commit that it lacks, or if it lacks nothing.
 //! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
 //! - Of three or more controllers, one and the same may lose its disk, as often as chance has it,
 //!   but only while most brokers have the latest metadata on disk, and so can bear witness to it.
@@ -76,11 +77,23 @@ impl Budget {
 
     /// Books the harm, if it can be afforded.
     pub fn spend(&mut self, checks: &Checks, disk: DiskId, harm: Harm) -> bool {
+        self.spend_amid_failures(checks, disk, harm, &[])
+    }
+
+    /// In the `harmless` partitions, failed disks on other brokers do not stand in the way.
+    pub fn spend_amid_failures(
+        &mut self,
+        checks: &Checks,
+        disk: DiskId,
+        harm: Harm,
+        harmless: &[PartitionId],
+    ) -> bool {
         let cluster = checks.cluster();
         let (next_copy, openings) = (cluster.next_copy(), checks.openings(disk).len());
         self.debts.push(Debt { harm, disk, next_copy, openings });
         let mut partitions = cluster.partitions();
-        let affordable = partitions.all(|(id, it)| self.covers(checks, id, it))
+        let affordable = partitions
+            .all(|(id, it)| self.covers(checks, id, it, harmless.contains(&id)))
             && self.brokers_wiped_unnoticed(checks) <= 1 + usize::from(self.wipes_overlap);
         if !affordable {
             self.debts.pop();
@@ -104,7 +117,13 @@ impl Budget {
         checks.cluster().brokers().filter(hides_a_wipe).count()
     }
 
-    fn covers(&self, checks: &Checks, id: PartitionId, partition: &Partition) -> bool {
+    fn covers(
+        &self,
+        checks: &Checks,
+        id: PartitionId,
+        partition: &Partition,
+        may_have_failures: bool,
+    ) -> bool {
         let harms = |member: Member| {
             let debts = self.debts.iter().filter(move |debt| debt.weighs_on(&member, checks));
             debts.map(move |debt| (member.node, debt.harm))
@@ -113,7 +132,10 @@ impl Budget {
         let clashes = |&(node, harm): &(NodeId, Harm)| {
             let mut elsewhere = all.iter().filter(|(other, _)| *other != node);
             elsewhere.any(|&(_, other)| {
-                harm.is_silent() || !self.wipes_overlap && (harm, other) == (Harm::Wipe, Harm::Wipe)
+                let is_excused =
+                    may_have_failures && (harm, other) == (Harm::PutBack, Harm::Failure);
+                harm.is_silent() && !is_excused
+                    || !self.wipes_overlap && (harm, other) == (Harm::Wipe, Harm::Wipe)
             })
         };
         let is_intact = |member: &&Member| harms(**member).all(|(_, harm)| harm == Harm::Failure);

@@ -1,5 +1,7 @@
 //! Faults that may cost a disk its contents, and are therefore paid for from the budget.
 
+mod witnessed;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

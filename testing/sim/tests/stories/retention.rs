@@ -3,6 +3,7 @@
 use hawser_model::Offset;
 use hawser_model::metadata::DiskState;
 use hawser_protocol::batch::Builder;
+use hawser_protocol::peer::pull::Update;
 use hawser_sim::clients::requests::delete_records;
 
 use crate::stage::*;
@@ -48,6 +49,36 @@ fn a_copy_that_lacks_its_history_does_not_take_it_for_expired() {
 
     assert_eq!(sim.run_until_led_by_another_than(scans, A), D);
     assert_eq!(sim.consume(scans), ["of today", "two days late"]);
+    sim.audit();
+}
+
+fn reports_completion(packet: &Packet) -> bool {
+    let Some(Message::Pull(pull)) = &packet.message else { return false };
+    let mut updates = pull.updates.iter();
+    updates.any(|(_, it)| matches!(it, Update::Progress(it) if it.adopted && it.complete))
+}
+
+#[test]
+fn a_move_does_not_bring_back_records_that_a_client_was_told_are_gone() {
+    let mut sim = Sim::with_brokers(2);
+    let scans = sim.create_partition([A]);
+    let mut truck = sim.sender(scans);
+    write_history(&mut sim, &mut truck, 10);
+
+    // B has every record, but its word of that is late. It never hears that five were deleted.
+    let delay = sim.hold(|packet| packet.from == B && reports_completion(packet));
+    reassign(&mut sim, scans, [B]);
+    sim.run_until(|sim| !sim.held(delay).is_empty());
+    let unheard = sim.lose(is_feed);
+    let request = delete_records(&sim.target(scans), Offset::new(5)).with_timeout_ms(10_000);
+    sim.request(A, &request, 2).unwrap();
+    assert_eq!(sim.start_offset(scans), 5);
+    sim.clear(delay);
+    sim.run_for(seconds(1));
+    sim.clear(unheard);
+
+    assert_eq!(sim.run_until_led_by_another_than(scans, A), B);
+    assert_eq!(sim.start_offset(scans), 5);
     sim.audit();
 }
 

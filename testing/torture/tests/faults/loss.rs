@@ -85,6 +85,23 @@ fn a_broker_with_older_disks_waits_for_those_whose_disks_failed_as_they_went_dow
 }
 
 #[test]
+fn a_broker_with_older_disks_waits_for_those_that_outlive_their_disks_and_remember_more()
+-> Result<()> {
+    let rewind = Fault::Rewind { node: 1, from_clean_stop: false };
+    let failures = [(2, 0), (2, 1), (3, 0), (3, 1)]
+        .map(|(node, index)| Fault::Misbehave(DiskAt { node, index }, Misbehaviour::Eio));
+    tell(Setup::default(), |trial| {
+        trial.inject(&rewind)?;
+        trial.progress()?;
+        failures.iter().try_for_each(|failure| trial.inject(failure))?;
+        trial.lift(&rewind)?;
+        // Longer than the controller waits for a failed disk whose broker lives on.
+        trial.outage(seconds(8))?;
+        failures.iter().try_for_each(|failure| trial.lift(failure))
+    })
+}
+
+#[test]
 fn when_two_of_three_copies_are_wiped_the_third_wins() -> Result<()> {
     let wipes = [1, 2].map(Fault::Wipe);
     tell(Setup::default(), |trial| {

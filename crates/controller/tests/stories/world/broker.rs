@@ -113,6 +113,7 @@ impl Broker {
             arrivals: Vec::new(),
             disks: Vec::new(),
             unreadable: Vec::new(),
+            last_words: Vec::new(),
             proposals: Vec::new(),
             candidates: Vec::new(),
             copies: Vec::new(),
@@ -172,6 +173,7 @@ impl Broker {
                         copy,
                         epoch,
                         position,
+                        committed: LogPosition::default(),
                         complete,
                     });
                 }

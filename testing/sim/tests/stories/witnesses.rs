@@ -1,0 +1,121 @@
+//! The last holder left is an older state of itself, and only the other brokers' memory can tell.
+
+use hawser_model::metadata::DiskState;
+use hawser_protocol::peer::admin::{Reply, Request};
+use hawser_sim::world::Backup;
+
+use crate::stage::*;
+
+/// The controllers hear no more from this broker, so they will not notice if its disk is put back.
+fn back_up_unnoticed(sim: &mut Sim, partition: PartitionId, node: NodeId) -> Backup {
+    sim.lose(move |packet| {
+        packet.from == node && packet.message.as_ref().is_some_and(Message::is_for_controller)
+    });
+    sim.back_up(sim.disk_holding(partition, node))
+}
+
+fn put_back(sim: &mut Sim, partition: PartitionId, node: NodeId, backup: &Backup) {
+    sim.kill(node, PowerLoss);
+    sim.put_back(sim.disk_holding(partition, node), backup);
+    sim.clear_all();
+    sim.start(node);
+}
+
+/// A write that they cannot take makes their brokers notice.
+fn fail_disks(sim: &mut Sim, partition: PartitionId, nodes: [NodeId; 2]) -> [Bay; 2] {
+    let disks = nodes.map(|node| sim.disk_holding(partition, node));
+    disks.into_iter().for_each(|disk| sim.break_disk(disk, Fault::Eio));
+    sim.send(A, &Parcel::plain(partition, "the last straw"));
+    let members = nodes.map(|node| sim.member_on(partition, node).unwrap());
+    sim.run_until(|sim| {
+        members.iter().all(|it| sim.cluster().disk_state(it) == Some(DiskState::Failed))
+    });
+    disks
+}
+
+/// Two records are acknowledged. Then `old` forgets the second, and the disks of `others` fail.
+fn left_with_an_old_copy(old: NodeId, others: [NodeId; 2]) -> (Sim, PartitionId, [Bay; 2]) {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.write(&truck.pack("first"));
+    let backup = back_up_unnoticed(&mut sim, scans, old);
+    sim.write(&truck.pack("second"));
+    let failed = fail_disks(&mut sim, scans, others);
+    put_back(&mut sim, scans, old, &backup);
+    sim.run_for(seconds(60));
+    assert_eq!((sim.leader(scans), sim.standing(scans, old)), (None, Some(Doubtful)));
+    (sim, scans, failed)
+}
+
+#[test]
+fn an_old_copy_does_not_lead_while_brokers_whose_disks_failed_remember_more() {
+    for (old, others) in [(A, [B, C]), (C, [A, B])] {
+        let (mut sim, scans, failed) = left_with_an_old_copy(old, others);
+
+        for disk in failed {
+            sim.heal_disk(disk);
+            sim.reopen(disk);
+        }
+
+        assert_eq!(sim.consume(scans)[..2], ["first", "second"]);
+        sim.audit();
+    }
+}
+
+#[test]
+fn what_they_remembered_outlives_them_and_their_disks_and_the_status_tells_it() {
+    let (mut sim, scans, failed) = left_with_an_old_copy(A, [B, C]);
+    sim.kill(A, Blackout);
+    for disk in failed {
+        sim.heal_disk(disk);
+        sim.wipe(disk);
+    }
+    start_all(&mut sim);
+    sim.run_for(seconds(60));
+
+    let id = sim.ask(A, Request::Status);
+    sim.run_until(|sim| sim.answer_to(id).is_some());
+    let Some(Some(Reply::Status(status))) = sim.answer_to(id) else { panic!("no status") };
+    let why = status.endangered[0].waiting_for.concat();
+    assert!(why.contains("offset 2 was acknowledged") && why.ends_with("ends at 1"), "{why}");
+    assert_eq!(sim.leader(scans), None);
+}
+
+#[test]
+fn a_sound_copy_leads_alone_though_the_failed_disks_had_more_that_was_not_committed() {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.write(&truck.pack("kept"));
+    let leaders_disk = sim.disk_holding(scans, A);
+    sim.drive(leaders_disk).pace = Pace::Hung;
+    sim.send(A, &truck.pack("only on the followers"));
+    sim.run_until(|sim| [B, C].iter().all(|&node| sim.on_disk(scans, node) == 2));
+    fail_disks(&mut sim, scans, [B, C]);
+
+    sim.kill(A, PowerLoss);
+    sim.drive(leaders_disk).pace = Pace::Normal;
+    sim.start(A);
+    sim.run_until(|sim| sim.standing(scans, A) == Some(Doubtful));
+    sim.run_until(|sim| sim.leader(scans) == Some(A));
+
+    assert_eq!(sim.on_disk(scans, A), 1);
+}
+
+#[test]
+fn a_copy_that_may_not_lead_still_shows_up_an_old_one() {
+    let (mut sim, scans, mut truck) = three_copies();
+    lose_follower(&mut sim, scans, C);
+    let backup = back_up_unnoticed(&mut sim, scans, A);
+    sim.write(&truck.pack("kept"));
+    sim.start(C);
+    sim.run_until(|sim| sim.on_disk(scans, C) == 1);
+
+    let lost = sim.disk_holding(scans, B);
+    sim.kill(B, PowerLoss);
+    sim.wipe(lost);
+    sim.kill(A, PowerLoss);
+    sim.run_for(millis(100));
+    put_back(&mut sim, scans, A, &backup);
+    sim.start(B);
+    sim.run_for(seconds(60));
+
+    assert_eq!([A, C].map(|node| sim.standing(scans, node)), [Some(Doubtful), Some(Behind)]);
+}
