@@ -17,6 +17,7 @@ mod index;
 mod leadership;
 mod liveness;
 mod mover;
+mod old_disks;
 mod operations;
 mod overview;
 mod placement;

@@ -92,6 +92,7 @@ impl Decider {
             );
         }
         heartbeat.proposals.iter().for_each(|proposal| self.consider_proposal(id, proposal));
+        self.discredit_old_disks(id, &heartbeat.candidates);
         heartbeat.candidates.iter().for_each(|candidate| self.consider_candidate(id, candidate));
     }
 

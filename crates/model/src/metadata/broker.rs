@@ -56,12 +56,6 @@ pub enum DiskState {
     Replaced,
 }
 
-impl DiskState {
-    pub fn is_in_use(self) -> bool {
-        matches!(self, Self::Online | Self::Stalled | Self::Full)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address {
     pub host: String,

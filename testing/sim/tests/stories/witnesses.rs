@@ -33,6 +33,13 @@ fn fail_disks(sim: &mut Sim, partition: PartitionId, nodes: [NodeId; 2]) -> [Bay
     disks
 }
 
+fn mend(sim: &mut Sim, disks: [Bay; 2]) {
+    for disk in disks {
+        sim.heal_disk(disk);
+        sim.reopen(disk);
+    }
+}
+
 /// Two records are acknowledged. Then `old` forgets the second, and the disks of `others` fail.
 fn left_with_an_old_copy(old: NodeId, others: [NodeId; 2]) -> (Sim, PartitionId, [Bay; 2]) {
     let (mut sim, scans, mut truck) = three_copies();
@@ -51,10 +58,7 @@ fn an_old_copy_does_not_lead_while_brokers_whose_disks_failed_remember_more() {
     for (old, others) in [(A, [B, C]), (C, [A, B])] {
         let (mut sim, scans, failed) = left_with_an_old_copy(old, others);
 
-        for disk in failed {
-            sim.heal_disk(disk);
-            sim.reopen(disk);
-        }
+        mend(&mut sim, failed);
 
         assert_eq!(sim.consume(scans)[..2], ["first", "second"]);
         sim.audit();
@@ -78,6 +82,34 @@ fn what_they_remembered_outlives_them_and_their_disks_and_the_status_tells_it() 
     let why = status.endangered[0].waiting_for.concat();
     assert!(why.contains("offset 2 was acknowledged") && why.ends_with("ends at 1"), "{why}");
     assert_eq!(sim.leader(scans), None);
+}
+
+#[test]
+fn one_copy_that_is_shown_to_be_old_discredits_the_others_on_its_disk() {
+    let mut sim = Sim::with(Setup { disks_per_broker: 1, ..Setup::default() });
+    let [quiet, busy] = [(); 2].map(|()| sim.create_partition([A, B, C]));
+    let backup = back_up_unnoticed(&mut sim, busy, A);
+    sim.write(&Parcel::plain(busy, "witnessed"));
+    sim.run_for(millis(300));
+
+    // A acknowledges this one, and is gone before it has told anybody else.
+    let pending = sim.send(A, &Parcel::plain(quiet, "kept"));
+    sim.run_until(|sim| [B, C].iter().all(|&node| sim.on_disk(quiet, node) == 1));
+    sim.lose(is_feed);
+    assert_eq!(sim.receipt(&pending), Ok(0));
+    let failed = [B, C].map(|node| sim.disk_holding(quiet, node));
+    failed.into_iter().for_each(|disk| sim.break_disk(disk, Fault::Eio));
+    put_back(&mut sim, quiet, A, &backup);
+
+    // Nor do B and C get to let A go before they find that their disks have failed.
+    let unfollowed = sim.lose(is_pull);
+    sim.run_for(seconds(60));
+    assert_eq!(sim.leader(quiet), None);
+
+    sim.clear(unfollowed);
+    mend(&mut sim, failed);
+    assert_eq!(sim.consume(quiet), ["kept"]);
+    sim.audit();
 }
 
 #[test]

@@ -115,7 +115,7 @@ fn outline(checks: &Checks, member: &Member) -> Option<Outline> {
 /// The controller has heard of the failure from the very process that was using the disk.
 fn has_failed_under_its_broker(checks: &Checks, member: &Member) -> bool {
     checks.cluster().broker(member.node).is_some_and(|broker| {
-        let disk = &broker.disks[&member.disk];
-        disk.state == DiskState::Failed && disk.incarnation == broker.incarnation
+        let disk = broker.disks.get(&member.disk);
+        disk.is_some_and(|it| it.state == DiskState::Failed && it.incarnation == broker.incarnation)
     })
 }
