@@ -8,6 +8,7 @@
 mod access;
 mod balance;
 mod brokers;
+mod ceilings;
 mod chronicle;
 mod copies;
 mod disks;

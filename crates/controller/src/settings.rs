@@ -17,6 +17,12 @@ pub struct Settings {
     /// What topics get unless they say otherwise, under Kafka's names for topic settings, such as
     /// `min.insync.replicas` (2 if absent) and `retention.ms`. See [`Settings::check`].
     pub topic_defaults: BTreeMap<String, String>,
+    /// No topic is created beyond this many.
+    pub max_topics: usize,
+    /// No partition is created beyond this many copies in all, since every node knows of each.
+    pub max_copies: usize,
+    /// Nor beyond this many for each broker that there is.
+    pub max_copies_per_broker: usize,
     /// The least silence after which a broker is fenced. One that is often late is given longer.
     pub broker_timeout: Duration,
     /// The least silence after which the controllers replace their active one.
@@ -54,6 +60,9 @@ impl Default for Settings {
             default_partitions: 1,
             default_copies: 3,
             topic_defaults: BTreeMap::new(),
+            max_topics: 100_000,
+            max_copies: 1_000_000,
+            max_copies_per_broker: 50_000,
             broker_timeout: Duration::from_millis(1200),
             election_timeout: Duration::from_millis(400),
             comparison_wait: Duration::from_secs(30),

@@ -14,6 +14,7 @@ mod group;
 mod offsets;
 mod record;
 mod scope;
+mod weight;
 
 pub use admin::Progress;
 pub use commit::{Commit, Committer, Position};
@@ -37,6 +38,7 @@ use self::record::Key;
 use self::scope::Scope;
 use crate::alarms::Alarms;
 use crate::entry::Record;
+use crate::room::{self, Room};
 use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
 
 #[derive(Debug, Default)]
@@ -46,6 +48,7 @@ pub struct Groups {
     pending: BTreeMap<ProducerId, BTreeSet<(Name, PartitionId)>>,
     alarms: Alarms,
     member_ids_issued: u32,
+    room: Room,
 }
 
 /// Who is behind a member, for operators to see.
@@ -73,21 +76,26 @@ impl Groups {
         version: i16,
         request: &JoinGroupRequest,
     ) {
-        let result = self.with_group(context, &request.group_id, |group, scope| {
-            let join = classic::Join::new(ticket, client, version, request, scope.settings)?;
-            group.join(scope, join)
-        });
+        let id = &request.group_id;
+        let result =
+            self.find_room(context, id, weight::of_join(&client, request)).and_then(|bytes| {
+                self.with_group(context, id, |group, scope| {
+                    let join =
+                        classic::Join::new(ticket, client, version, request, scope.settings)?;
+                    group.join(scope, join).inspect(|()| group.member_bytes += bytes)
+                })
+            });
         context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
     }
 
     pub fn sync(&mut self, context: &mut Context, ticket: Ticket, request: &SyncGroupRequest) {
-        let result =
-            self.with_members(context, &request.group_id, |members, scope| match members {
-                Membership::Classic(group) => group.sync(scope, ticket, request),
-                Membership::Consumer(group) => {
-                    group.sync(scope, request).map(|it| scope.reply(ticket, Reply::Synced(it)))
-                }
-            });
+        let id = &request.group_id;
+        let room = check_group_id(id).and(self.find_room(context, id, weight::of_sync(request)));
+        let result = room.and_then(|bytes| {
+            self.with_group(context, id, |group, scope| {
+                group.sync(scope, ticket, request).inspect(|()| group.member_bytes += bytes)
+            })
+        });
         context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
     }
 
@@ -124,9 +132,13 @@ impl Groups {
         version: i16,
         request: &ConsumerGroupHeartbeatRequest,
     ) -> Result<ConsumerGroupHeartbeatResponse, Rejection> {
+        let claim = weight::of_heartbeat(&client, request);
         let heartbeat = consumer::Heartbeat::new(client, version, request, context.cluster)?;
+        let room = self.find_room(context, &request.group_id, claim);
+        let bytes = room.map_err(|code| Rejection::new(code, room::ADVICE))?;
         self.with_group(context, &request.group_id, |group, scope| {
-            group.for_consumer_heartbeat(scope, heartbeat.is_joining())?.heartbeat(scope, heartbeat)
+            let members = group.for_consumer_heartbeat(scope, heartbeat.is_joining())?;
+            members.heartbeat(scope, heartbeat).inspect(|_| group.member_bytes += bytes)
         })
     }
 
@@ -154,6 +166,9 @@ impl Groups {
         group.hand_back_guests(&mut scope);
         group.plan_sweep(&mut scope);
         scope.finish();
+        let weight = if group.is_blank() { 0 } else { group.weight(&id) };
+        self.room.used_bytes += weight;
+        self.room.used_bytes -= std::mem::replace(&mut group.booked_bytes, weight);
         if group.is_blank() {
             self.groups.remove(&id);
             self.alarms.cancel(&id);

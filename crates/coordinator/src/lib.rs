@@ -17,6 +17,7 @@ mod entry;
 pub mod groups;
 mod machine;
 mod pattern;
+mod room;
 mod settings;
 pub mod transactions;
 mod wire;

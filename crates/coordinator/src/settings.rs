@@ -23,6 +23,8 @@ pub struct Settings {
     pub max_transaction_timeout: Duration,
     /// How long an unused transactional id is remembered.
     pub transactional_id_expiry: Duration,
+    /// Beyond this, a coordinator takes no new group, member, offset or transactional id.
+    pub memory_bytes: usize,
 }
 
 impl Default for Settings {
@@ -37,6 +39,7 @@ impl Default for Settings {
             offset_retention: WEEK,
             max_transaction_timeout: 15 * MINUTE,
             transactional_id_expiry: WEEK,
+            memory_bytes: 128 << 20,
         }
     }
 }

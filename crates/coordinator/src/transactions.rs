@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use self::state::{Phase, State, Verdict};
 use crate::alarms::Alarms;
 use crate::entry::Record;
+use crate::room::{Claim, Room, TRANSACTION_BYTES};
 use crate::{Context, Entry, Granted, Machine, Name, Reply, Ticket, Unreadable};
 
 /// How soon markers that were not acknowledged go out again.
@@ -36,6 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub struct Transactions {
     ids: BTreeMap<Name, Transaction>,
     alarms: Alarms,
+    room: Room,
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +109,11 @@ impl Transactions {
             let Call::Init { timeout, .. } = call else {
                 return Err(ErrorCode::InvalidProducerIdMapping);
             };
+            let claim = Claim { bytes: weight(id), is_newcomer: true };
+            if !self.room.admits(context, id, claim) {
+                return Err(ErrorCode::PolicyViolation);
+            }
+            self.room.used_bytes += claim.bytes;
             let state = State::new(context, *timeout);
             let granted = state.granted();
             self.ids.insert(id.into(), Transaction::new(state));
@@ -199,6 +206,7 @@ impl Transactions {
             }
             Phase::Idle { .. } => {
                 self.ids.remove(id);
+                self.room.used_bytes -= weight(id);
                 let tombstone = Record::new(&Key::Transaction(id.clone()), None::<&Value>);
                 context.out.entries.push(Entry::Records(vec![tombstone]));
             }
@@ -210,6 +218,10 @@ impl Transaction {
     fn new(state: State) -> Self {
         Self { state, due_at: Instant::default(), waiting: Vec::new() }
     }
+}
+
+fn weight(id: &str) -> usize {
+    TRANSACTION_BYTES + id.len()
 }
 
 fn check(context: &Context, id: &str, call: &Call) -> Result<(), ErrorCode> {
@@ -239,6 +251,7 @@ impl Machine for Transactions {
     }
 
     fn resume(&mut self, context: &mut Context) {
+        self.room.used_bytes = self.ids.keys().map(|id| weight(id)).sum();
         for id in self.ids.keys().cloned().collect::<Vec<_>>() {
             self.schedule(context, &id);
         }

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use hawser_access::Operation::{Describe, Read};
 use hawser_access::Resource;
 use hawser_coordinator::groups::{Client, Rejection};
-use hawser_coordinator::{Groups, Reply};
+use hawser_coordinator::{Context, Groups, Reply};
 use hawser_protocol::kafka::messages::leave_group_response::MemberResponse;
 use hawser_protocol::kafka::messages::{
     ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest,
@@ -76,14 +76,18 @@ pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) 
     if let Err(code) = may_belong(broker, id, &request.group_id) {
         return broker.respond(id, HeartbeatResponse::default().with_error_code(code.code()));
     }
-    broker.consult(
-        &request.group_id,
-        Intent::Read,
-        |groups: &mut Groups, context| groups.heartbeat(context, &request),
-        move |broker, result| {
-            broker.respond(id, HeartbeatResponse::default().with_error_code(code_of(&result)));
-        },
-    );
+    let answer = move |broker: &mut Broker, result: Result<(), ErrorCode>| {
+        broker.respond(id, HeartbeatResponse::default().with_error_code(code_of(&result)));
+    };
+    // Java's consumer throws if a Heartbeat is told that the coordinator is loading. So it is told
+    // to carry on, as by Kafka: nobody else can expire it, and every session starts afresh here.
+    if let Some(copy) = broker.loading_copy::<Groups>(&request.group_id) {
+        return broker.when_confirmed(copy, move |broker, leads| {
+            answer(broker, if leads { Ok(()) } else { Err(ErrorCode::NotCoordinator) });
+        });
+    }
+    let beat = |groups: &mut Groups, context: &mut Context| groups.heartbeat(context, &request);
+    broker.consult(&request.group_id, Intent::Read, beat, answer);
 }
 
 pub fn leave(broker: &mut Broker, id: RequestId, version: i16, request: LeaveGroupRequest) {

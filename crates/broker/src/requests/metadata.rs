@@ -147,10 +147,11 @@ fn create_then_answer(
     let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };
     broker.ask(request, WAIT_FOR_CREATION, move |broker, reply| {
         let results = if let Some(Reply::Created(results)) = reply { results } else { Vec::new() };
-        let invalid = ErrorCode::InvalidTopicException;
-        let excuses = names.into_iter().enumerate().map(|(place, name)| match results.get(place) {
-            Some(Err(rejection)) if rejection.code == invalid.code() => (name, invalid),
-            _ => (name, ErrorCode::LeaderNotAvailable),
+        let excuses = names.into_iter().enumerate().map(|(place, name)| {
+            let refused = results.get(place).and_then(|it| Some(it.as_ref().err()?.code));
+            let lasting = [ErrorCode::InvalidTopicException, ErrorCode::PolicyViolation];
+            let excuse = lasting.into_iter().find(|code| Some(code.code()) == refused);
+            (name, excuse.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
         let response = extras.add_to(describe(broker, &question, &excuses.collect()));
         broker.respond(id, response);

@@ -30,6 +30,7 @@ pub struct Index {
     sizes: Map<PartitionId, Size>,
     topic_sizes: Map<TopicId, Size>,
     pub partitions: u32,
+    pub copies: usize,
     pub unprotected: u32,
     pub endangered: BTreeSet<PartitionId>,
     pub moving: BTreeSet<PartitionId>,
@@ -134,6 +135,7 @@ impl Index {
 
     fn count_layout(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
         direction.count(&mut self.partitions, 1);
+        direction.count(&mut self.copies, partition.members.len());
         if partition.moving.is_some() {
             direction.list(&mut self.moving, id);
         }

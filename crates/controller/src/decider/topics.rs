@@ -76,6 +76,11 @@ impl Decider {
             }
         };
         let placer = self.check_shape(&shape, budget)?;
+        // Groups and transactions must work in a cluster that is full.
+        if !Topic::is_internal_name(name) {
+            self.check_room_for_topic()?;
+            self.check_room_for_copies(shape.partitions * shape.copies)?;
+        }
         let id = (!validate_only).then(|| self.draft.cluster().next_topic());
         if let Some(id) = id {
             self.mention(News::topic_created(name, shape.partitions, shape.copies));
@@ -95,6 +100,7 @@ impl Decider {
             }
             let shape = Shape::of_growth(self.known_topic(growth.topic)?, growth)?;
             let placer = self.check_shape(&shape, &mut budget)?;
+            self.check_room_for_copies(shape.partitions * shape.copies)?;
             if !validate_only {
                 self.add_partitions(growth.topic, &shape, placer);
             }

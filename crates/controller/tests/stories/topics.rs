@@ -52,6 +52,28 @@ fn the_brokers_own_topics_are_compacted_whoever_creates_them() {
 }
 
 #[test]
+fn a_full_cluster_says_which_setting_to_raise_and_has_room_again_after_a_deletion() {
+    for (settings, setting) in [
+        (Settings { max_topics: 1, ..Settings::default() }, "max_topics"),
+        (Settings { max_copies: 14, ..Settings::default() }, "max_copies"),
+        (Settings { max_copies_per_broker: 4, ..Settings::default() }, "max_copies_per_broker"),
+    ] {
+        let mut world = World::new(0, 1, 3, settings);
+        let scans = world.create_topic("scans", 4)[0].topic;
+
+        let refusal = world.try_create("routes", counts(1, 3)).unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::PolicyViolation.code());
+        assert!(refusal.message.ends_with(setting), "{}", refusal.message);
+        let topics = vec![Growth { topic: scans, total: 5, assigned: None }];
+        let grown = world.ask(Request::CreatePartitions { topics, validate_only: true });
+        assert!(matches!(grown, Reply::Each(it) if it[0].is_ok() == (setting == "max_topics")));
+
+        world.ask(Request::DeleteTopics(vec![scans]));
+        world.try_create("routes", counts(4, 3)).unwrap();
+    }
+}
+
+#[test]
 fn a_default_topic_has_three_copies_even_while_a_broker_is_down() {
     for (brokers, copies, min_in_sync) in [(1, 1, 1), (2, 2, 2), (3, 3, 2), (5, 3, 2)] {
         let mut world = World::with_brokers(brokers);

@@ -76,6 +76,12 @@ impl Classic {
         Self { generation, ..Self::default() }
     }
 
+    /// What each member, or id handed out, has brought with it.
+    pub fn member_bytes(&self) -> impl Iterator<Item = usize> {
+        let members = self.members.values().map(|member| member.profile.bytes());
+        members.chain(self.invited.keys().map(|_| 0))
+    }
+
     pub fn restore(&mut self, generation: Generation) {
         self.generation = generation;
     }

@@ -11,7 +11,9 @@ use hawser_protocol::kafka::ErrorCode;
 use super::group::{Group, Membership};
 use super::record::{Item, Value};
 use super::scope::Scope;
+use super::weight::weigh_name;
 use super::{Committed, Groups, check_group_id};
+use crate::room::Claim;
 use crate::{Context, Entry};
 
 /// The group's id is repeated in every record, so a small request could write a huge batch.
@@ -64,7 +66,10 @@ impl Commit<'_> {
 
 impl Groups {
     pub fn commit(&mut self, context: &mut Context, commit: Commit) -> Result<(), ErrorCode> {
-        if commit.group.len() * commit.offsets.len() > MAX_COMMIT_BYTES {
+        let claim = self.claim_of(&commit);
+        if commit.group.len() * commit.offsets.len() > MAX_COMMIT_BYTES
+            || !self.room.admits(context, commit.group, claim)
+        {
             return Err(ErrorCode::InvalidCommitOffsetSize);
         }
         let producer = match commit.by {
@@ -89,6 +94,20 @@ impl Groups {
             }
         }
         Ok(())
+    }
+
+    /// To move an offset adds nothing, unless a transaction keeps the new one beside the old.
+    fn claim_of(&self, commit: &Commit) -> Claim {
+        let offsets = self.groups.get(commit.group).map(|group| &group.offsets);
+        let own = if offsets.is_none() { weigh_name(commit.group) } else { 0 };
+        let mut claim = Claim { bytes: own, is_newcomer: false };
+        for (partition, new) in &commit.offsets {
+            let old = offsets.and_then(|offsets| offsets.get(*partition));
+            let freed = old.filter(|_| !commit.is_transactional()).map_or(0, Committed::bytes);
+            claim.bytes += new.bytes().saturating_sub(freed);
+            claim.is_newcomer |= old.is_none();
+        }
+        claim
     }
 
     /// Refuses a reader that claims a membership which it does not hold.

@@ -59,6 +59,15 @@ pub struct Revision {
 }
 
 impl Consumer {
+    /// What each member has brought with it.
+    pub fn member_bytes(&self) -> impl Iterator<Item = usize> {
+        self.members.iter().map(|(id, member)| id.len() + member.profile.bytes())
+    }
+
+    pub fn partitions_held(&self) -> usize {
+        self.held.len()
+    }
+
     pub fn restore(&mut self, revision: Revision) {
         self.revision = revision;
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, ProducerId, Timestamp, TopicId};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::SyncGroupRequest;
 
 use super::check_group_id;
 use super::classic::{Classic, Join};
@@ -17,7 +18,7 @@ use super::consumer::{Consumer, Rejection};
 use super::offsets::Offsets;
 use super::record::{Item, Value};
 use super::scope::Scope;
-use crate::Unreadable;
+use crate::{Reply, Ticket, Unreadable};
 
 /// How late an offset may expire, unless the retention itself is shorter.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
@@ -26,6 +27,10 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 pub struct Group {
     pub membership: Membership,
     pub offsets: Offsets,
+    /// At least what its members weigh.
+    pub member_bytes: usize,
+    /// Its share of the coordinator's room.
+    pub booked_bytes: usize,
     sweep_at: Option<Instant>,
 }
 
@@ -62,6 +67,20 @@ impl Group {
         match &mut self.membership {
             Membership::Consumer(group) if group.has_members() => group.join(scope, join),
             _ => self.make_classic().join(scope, join),
+        }
+    }
+
+    pub fn sync(
+        &mut self,
+        scope: &mut Scope,
+        ticket: Ticket,
+        request: &SyncGroupRequest,
+    ) -> Result<(), ErrorCode> {
+        match &mut self.membership {
+            Membership::Classic(group) => group.sync(scope, ticket, request),
+            Membership::Consumer(group) => {
+                group.sync(scope, request).map(|it| scope.reply(ticket, Reply::Synced(it)))
+            }
         }
     }
 
@@ -147,6 +166,7 @@ impl Group {
             Membership::Classic(group) => group.resume(scope),
             Membership::Consumer(group) => group.resume(scope),
         }
+        self.member_bytes = self.weigh_members(scope.group);
     }
 
     pub fn wake(&mut self, scope: &mut Scope) {
@@ -154,6 +174,7 @@ impl Group {
             Membership::Classic(group) => group.wake(scope),
             Membership::Consumer(group) => group.wake(scope),
         }
+        self.member_bytes = self.weigh_members(scope.group);
         if self.sweep_at.take_if(|at| *at <= scope.now.instant).is_some() {
             self.sweep(scope);
         }

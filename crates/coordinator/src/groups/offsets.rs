@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::Item;
 use super::scope::Scope;
+use crate::room::OFFSET_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Committed {
@@ -31,9 +32,26 @@ pub struct Offsets {
     committed: BTreeMap<PartitionId, Committed>,
     /// In the order of the log, all later than the committed one. Never an empty list.
     pending: BTreeMap<PartitionId, Vec<(ProducerId, Committed)>>,
+    /// What all of them weigh.
+    bytes: usize,
+}
+
+impl Committed {
+    pub(super) fn bytes(&self) -> usize {
+        OFFSET_BYTES + self.metadata.len()
+    }
 }
 
 impl Offsets {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn bytes_at(&self, partition: PartitionId) -> usize {
+        let pending = self.pending.get(&partition).into_iter().flatten().map(|(_, offset)| offset);
+        pending.chain(self.get(partition)).map(Committed::bytes).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.committed.is_empty() && self.pending.is_empty()
     }
@@ -60,17 +78,21 @@ impl Offsets {
     }
 
     pub fn put(&mut self, partition: PartitionId, offset: Committed, by: Option<ProducerId>) {
+        self.bytes += offset.bytes();
         if let Some(producer) = by {
             let pending = self.pending.entry(partition).or_default();
-            pending.retain(|(earlier, _)| *earlier != producer);
+            let replaced = pending.extract_if(.., |(earlier, _)| *earlier == producer);
+            self.bytes -= replaced.map(|(_, offset)| offset.bytes()).sum::<usize>();
             pending.push((producer, offset));
         } else {
+            self.bytes -= self.bytes_at(partition);
             self.pending.remove(&partition);
             self.committed.insert(partition, offset);
         }
     }
 
     pub fn resolve(&mut self, partition: PartitionId, producer: ProducerId, outcome: Outcome) {
+        let before = self.bytes_at(partition);
         let Some(pending) = self.pending.get_mut(&partition) else { return };
         let Some(place) = pending.iter().position(|(by, _)| *by == producer) else { return };
         let (_, offset) = pending.remove(place);
@@ -81,9 +103,11 @@ impl Offsets {
         if pending.is_empty() {
             self.pending.remove(&partition);
         }
+        self.bytes -= before - self.bytes_at(partition);
     }
 
     pub fn remove(&mut self, partition: PartitionId) {
+        self.bytes -= self.bytes_at(partition);
         self.committed.remove(&partition);
         self.pending.remove(&partition);
     }

@@ -35,7 +35,7 @@ impl Member {
         Self { instance: Some(instance), ..Self::new() }
     }
 
-    fn join_request(&self) -> JoinGroupRequest {
+    pub fn join_request(&self) -> JoinGroupRequest {
         let owned = TopicPartition::default().with_topic(text(self.topic).into());
         let subscription = consumer::Subscription::default()
             .with_topics(vec![text(self.topic)])
@@ -58,7 +58,7 @@ impl Member {
 }
 
 impl Stage<Groups> {
-    fn send_join(&mut self, request: &JoinGroupRequest) -> Ticket {
+    pub fn send_join(&mut self, request: &JoinGroupRequest) -> Ticket {
         self.ask(|groups, context, ticket| groups.join(context, ticket, client(), 9, request))
     }
 

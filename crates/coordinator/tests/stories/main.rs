@@ -4,5 +4,6 @@ mod classic;
 mod consumer;
 mod migration;
 mod offsets;
+mod room;
 mod stage;
 mod transactions;

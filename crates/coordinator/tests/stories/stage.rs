@@ -21,6 +21,7 @@ pub const LINEAGE: Lineage = Lineage::new(7);
 pub struct Stage<M> {
     pub machine: M,
     pub cluster: Cluster,
+    pub settings: Settings,
     pub now: Now,
     pub log: Vec<Entry>,
     pub deliveries: Vec<Delivery>,
@@ -62,7 +63,7 @@ impl<M: Machine> Stage<M> {
         let mut context = Context {
             now: self.now,
             epoch: self.epoch,
-            settings: &Settings::default(),
+            settings: &self.settings,
             cluster: &self.cluster,
             new_producer_id: &mut || {
                 self.issued += 1;

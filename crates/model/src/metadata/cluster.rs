@@ -125,7 +125,7 @@ impl Cluster {
         self.brokers.get(&id)
     }
 
-    pub fn brokers(&self) -> impl Iterator<Item = &Broker> {
+    pub fn brokers(&self) -> impl ExactSizeIterator<Item = &Broker> {
         self.brokers.values()
     }
 
@@ -163,7 +163,7 @@ impl Cluster {
         topic.to_uuid(self.lineage.unwrap_or_default())
     }
 
-    pub fn topics(&self) -> impl Iterator<Item = &Topic> {
+    pub fn topics(&self) -> impl ExactSizeIterator<Item = &Topic> {
         self.topics.values()
     }
 

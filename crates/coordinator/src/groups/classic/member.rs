@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::groups::Client;
 use crate::groups::record::{Item, Value};
 use crate::groups::scope::Scope;
+use crate::groups::weight::of_item;
 use crate::wire::text;
 use crate::{Name, Reply, Ticket};
 
@@ -84,6 +85,12 @@ impl Member {
 }
 
 impl Profile {
+    pub fn bytes(&self) -> usize {
+        let names = self.instance.iter().chain([&self.client.id]).map(|name| name.len());
+        let protocols = self.protocols.iter().map(|(name, said)| of_item(name) + said.len());
+        names.chain(protocols).sum::<usize>() + self.assignment.len()
+    }
+
     pub fn metadata(&self, protocol: &str) -> Option<&Bytes> {
         self.protocols.iter().find(|(name, _)| **name == *protocol).map(|(_, metadata)| metadata)
     }

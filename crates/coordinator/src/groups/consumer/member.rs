@@ -20,6 +20,7 @@ use crate::Name;
 use crate::groups::Client;
 use crate::groups::record::{Item, Value};
 use crate::groups::scope::Scope;
+use crate::groups::weight::of_item;
 use crate::wire::{by_topic, text};
 
 /// Stands in place of the epoch of a static member that is restarting.
@@ -98,6 +99,15 @@ impl Member {
 }
 
 impl Profile {
+    /// Not counting its partitions.
+    pub fn bytes(&self) -> usize {
+        let names = self.instance.iter().chain(&self.rack).chain(&self.subscription.pattern);
+        let names = names.chain([&self.client.id]).chain(self.subscription.topics.iter());
+        let protocols = self.guest.iter().flat_map(|guest| &guest.protocols);
+        let protocols = protocols.map(|(name, said)| of_item(name) + said.len());
+        names.map(|name| of_item(name)).chain(protocols).sum()
+    }
+
     pub fn new(instance: Option<Name>, client: Client) -> Self {
         Self {
             instance,
