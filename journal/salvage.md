@@ -21,6 +21,10 @@ follows brokers and disks, and takes trust away from copies. So if only failover
 and its holders include all the true ones. Comparing them finds the committed records, as after any power cut. A copy that
 *joins* counts as a reshaping for that reason.
 
+At first so did any change of members. The restored story then failed on its third run: within 12 ms of a disk's
+failure, the two doomed controllers had begun to repair it. A new copy that has not joined holds nothing that others lack, so
+beginning a move no longer counts.
+
 ## How
 
 1. A controller that has had no leader for 3 s asks the others how far their logs go (`quorum/inquest.rs`). It acts only if
@@ -39,7 +43,7 @@ a holder again until its next leader has spoken, so if the true holders' disks a
 
 ## Checks
 
-Eight simulator stories (`salvage.rs`), each run once on 100 seeds. At first two of 40 seeds failed, through the stories'
+Nine simulator stories (`salvage.rs`), each run once on 100 seeds. At first two of 40 seeds failed, through the stories'
 own fault: they stopped the third controller before it had learnt of the topic, or even of the cluster. The check that no
 holder lacks committed records has one exception, which only these stories switch on: a doubtful holder in the salvaged
 state itself. The random faults still harm only one controller's disk. The torture story is back in its first form, beside

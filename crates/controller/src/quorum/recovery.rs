@@ -65,7 +65,7 @@ impl Quorum {
             return out.push(Effect::tell(broker, FromController::Recall));
         }
         if let Some(objection) = self.objection(now, &base.cluster, seen) {
-            // In place of the vaguer warning that would be due.
+            // Early, and so in place of the vaguer warning that would be due.
             if now + RECONSIDER_AFTER >= self.next_warning {
                 self.next_warning = now + WARNING_INTERVAL;
                 tracing::error!("the controllers have lost decisions; {objection}; {RUNBOOK}");

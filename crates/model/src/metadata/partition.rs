@@ -101,13 +101,12 @@ impl Partition {
         self.are_enough(self.members.iter().filter(|member| member.standing.is_holder()))
     }
 
-    /// Whether it has the same copies as `earlier`, and no new holder among them.
+    /// Whether it has no holder that `earlier` had not, and has dropped none that it had.
     pub fn trusts_no_more_than(&self, earlier: &Self) -> bool {
-        let is_known = |now: &Member| {
-            let before = earlier.member(now.copy);
-            before.is_some_and(|it| it.standing.is_holder() || !now.standing.is_holder())
-        };
-        self.members.len() == earlier.members.len() && self.members.iter().all(is_known)
+        let is_holder = |member: &&Member| member.standing.is_holder();
+        let was_holder = |member: &Member| earlier.member(member.copy).filter(is_holder).is_some();
+        self.members.iter().filter(is_holder).all(was_holder)
+            && earlier.members.iter().filter(is_holder).all(|it| self.member(it.copy).is_some())
     }
 
     /// How many brokers should be in sync. A partition that is gaining copies is not short of them.

@@ -18,7 +18,7 @@ pub struct Witness {
     pub lineage: Lineage,
     pub position: Position,
     /// The last change up to there that was more than a failover. Any later one only moved leaders,
-    /// distrusted copies, or followed the comings and goings of known brokers and their disks.
+    /// distrusted copies, began moves, or followed the fortunes of known brokers and their disks.
     pub reshaped: Position,
 }
 

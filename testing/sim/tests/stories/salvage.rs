@@ -88,6 +88,27 @@ fn a_copy_that_a_lost_decision_let_go_does_not_lead() {
 }
 
 #[test]
+fn a_repair_that_lost_decisions_had_only_begun_needs_no_operator() {
+    let mut setup = Setup::default();
+    setup.controller.self_heal = true;
+    let (mut sim, scans, mut truck) = three_copies_in(Setup { brokers: 4, ..setup });
+    sim.write(&truck.pack("before"));
+    let pair = leave_one_behind(&mut sim);
+    let no_catching_up = sim.lose(|packet| is_pull(packet) && ![A, B].contains(&packet.from));
+    sim.destroy_disk(sim.disk_holding(scans, C));
+    sim.write(&truck.pack("meanwhile"));
+    sim.run_until(|sim| sim.partition(scans).moving.is_some());
+    sim.write(&truck.pack("after"));
+
+    [A, B, C, D].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    lose(&mut sim, &pair);
+    sim.clear(no_catching_up);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    assert_eq!(sim.consume(scans), ["before", "meanwhile", "after"]);
+}
+
+#[test]
 fn no_incarnation_that_a_lost_decision_gave_out_is_given_again() {
     let mut sim = Sim::with_brokers(3);
     let pair = leave_one_behind(&mut sim);
