@@ -100,3 +100,24 @@ Tests: `requests_that_wait_for_others_do_not_use_up_the_memory_that_those_need`,
 
 **Fetch sessions had no bound in all.** Each connection could keep four, full of names that need not exist, and a name
 kept its whole request alive. They now share 256 MiB. Test: `sessions_share_a_bounded_memory_and_give_it_back`.
+
+## The whole product, read by a newcomer
+
+All four were found by reading. None had been seen in a run.
+
+**A client could create `__consumer_offsets` with retention.** The rule that the brokers' own topics stay compacted was
+kept when a topic was altered, and not when it was created. Whoever got there before the first group chose the policy,
+and the default one deletes. One check now serves both.
+Test: `the_brokers_own_topics_are_compacted_whoever_creates_them`.
+
+**The coordinators' settings were not checked.** With an offset retention of zero, an alarm would have been due again
+as soon as it had rung, and the broker's step would never have ended.
+Test: `coordinators_refuse_settings_that_no_group_could_live_with`.
+
+**A paused partition left its watch behind.** A fetch session's watches were dropped at the partition's next write. So
+a consumer that paused and resumed an idle one added a watch each time, for as long as nothing was written.
+Test: `pausing_and_resuming_an_idle_partition_leaves_nothing_behind`.
+
+**A sweep that was meant to be rare could run for every refusal.** A connection's list of refused producers was swept
+whenever its length was a power of two, and refusing the same ones again kept it at that length. It is now swept when
+it has doubled. No test: only the cost has changed.

@@ -49,7 +49,9 @@ impl BrokerLoop {
             self.metrics.broker_step_microseconds.inc_by(took.as_micros() as u64);
 
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
-            self.authenticator.iter().for_each(|it| it.learn(broker.access()));
+            if let Some(authenticator) = &self.authenticator {
+                authenticator.learn(broker.access());
+            }
             self.pace.end_round(&effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect));
             self.answers.end_step(took);

@@ -91,7 +91,9 @@ impl Disks {
         let started = threads::spawn_small(format!("open-{}", slot.0), move || {
             let released = if is_reopening { disks.folders.await_release(&path) } else { Ok(()) };
             let opened = released.and_then(|()| disks.recover(slot, &path));
-            opened.as_ref().err().inspect(|error| disks.give_up(slot, error.to_string()));
+            if let Err(error) = &opened {
+                disks.give_up(slot, error.to_string());
+            }
             // Nobody need be listening.
             let _ = sender.send(opened);
         });

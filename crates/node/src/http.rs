@@ -75,7 +75,12 @@ async fn metrics(State(node): Node, headers: HeaderMap) -> impl IntoResponse {
     let is_open = accepted.is_some_and(|formats| formats.contains("openmetrics"));
     let format = if is_open { OPEN_METRICS } else { PLAIN_METRICS };
     let thread = node.surveyor.thread.clone();
-    let text = thread.spawn(async move { node.metrics.text(&node.surveyor).await });
+    let text = thread.spawn(async move {
+        let surveyor = &node.surveyor;
+        let (vitals, lags, overview) =
+            tokio::join!(surveyor.own_vitals(), surveyor.own_lags(), surveyor.own_overview());
+        node.metrics.text(vitals, lags, overview)
+    });
     ([(header::CONTENT_TYPE, format)], text.await.unwrap_or_default())
 }
 

@@ -7,12 +7,13 @@ mod vitals;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use hawser_broker::Vitals;
+use hawser_protocol::peer::survey::{GroupLag, Overview};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::log;
-use crate::survey::Surveyor;
+use crate::{log, process};
 
 macro_rules! metrics {
     ($(#[doc = $help:literal] $name:ident: $kind:ty,)*) => {
@@ -86,10 +87,13 @@ metrics! {
 }
 
 impl Metrics {
-    /// In Prometheus's format.
-    pub async fn text(&self, surveyor: &Arc<Surveyor>) -> String {
-        let (vitals, lags, overview) =
-            tokio::join!(surveyor.own_vitals(), surveyor.own_lags(), surveyor.own_overview());
+    /// In Prometheus's format, with whatever this node's state machines had to show.
+    pub fn text(
+        &self,
+        vitals: Option<Vitals>,
+        lags: Option<Vec<GroupLag>>,
+        overview: Option<Arc<Overview>>,
+    ) -> String {
         self.log_lines_dropped.inner().store(log::dropped_lines(), Ordering::Relaxed);
         let mut registry = self.registry();
         if let Some(vitals) = vitals {
@@ -105,7 +109,7 @@ impl Metrics {
             "# HELP process_cpu_seconds Processor time used, by all threads.\n\
              # TYPE process_cpu_seconds counter\n\
              process_cpu_seconds_total {}\n",
-            crate::process::cpu_time().as_secs_f64()
+            process::processor_time().as_secs_f64()
         );
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to a string cannot fail");

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use hawser_storage::Owner;
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use self::broker_role::BrokerThreads;
@@ -21,6 +22,7 @@ use crate::config::{Config, Role};
 use crate::console::Console;
 use crate::controller_loop::ControllerLoop;
 use crate::crew::Crew;
+use crate::disks::Disks;
 use crate::disks::folders::Folders;
 use crate::http::{self, Guard, Http};
 use crate::inspector::Inspector;
@@ -29,6 +31,7 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
+use crate::relay::Relay;
 use crate::socket::Port;
 use crate::survey::{Machines, Surveyor};
 use crate::tls::Tls;
@@ -84,24 +87,7 @@ impl<'a> Node<'a> {
         node.start_controller()?;
         let broker = threads.zip(kafka_port);
         let broker = broker.map(|(threads, port)| node.start_broker(&threads, port, open_files));
-        let surveyor = node.start_surveyor()?;
-        let console =
-            Console::routes(node.owner.clone(), Arc::clone(&node.peers), Arc::clone(&surveyor));
-        let http = Http {
-            owner: node.owner.clone(),
-            lifecycle: node.lifecycle.clone(),
-            metrics: Arc::clone(&node.metrics),
-            folders: Arc::clone(&node.folders),
-            broker: broker.transpose()?,
-            surveyor,
-        };
-        let routes =
-            Guard::new(config, node.authenticator.clone()).around(http.routes().merge(console));
-        threads::spawn_event_loop("http")?.spawn(http::serve(
-            http_listener,
-            routes,
-            node.tls.clone(),
-        ));
+        node.start_http(http_listener, broker.transpose()?)?;
         Ok(node)
     }
 
@@ -148,6 +134,28 @@ impl<'a> Node<'a> {
             tls,
             metrics,
         })
+    }
+
+    fn start_http(
+        &self,
+        listener: TcpListener,
+        broker: Option<(Arc<Relay>, Arc<Disks>)>,
+    ) -> Result<()> {
+        let surveyor = self.start_surveyor()?;
+        let console =
+            Console::routes(self.owner.clone(), Arc::clone(&self.peers), Arc::clone(&surveyor));
+        let http = Http {
+            owner: self.owner.clone(),
+            lifecycle: self.lifecycle.clone(),
+            metrics: Arc::clone(&self.metrics),
+            folders: Arc::clone(&self.folders),
+            broker,
+            surveyor,
+        };
+        let guard = Guard::new(self.config, self.authenticator.clone());
+        let routes = guard.around(http.routes().merge(console));
+        threads::spawn_event_loop("http")?.spawn(http::serve(listener, routes, self.tls.clone()));
+        Ok(())
     }
 
     fn start_surveyor(&self) -> Result<Arc<Surveyor>> {

@@ -8,22 +8,22 @@
 //! Each edit takes effect here at once and is queued for the disk in the same order.
 
 mod compacting;
+mod disk;
+mod producers;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{
-    CopyId, LeaderEpoch, LogPosition, Offset, PartitionId, ProducerId, TransactionSerial,
-};
-use hawser_protocol::batch::{Batch, Contents};
+use hawser_model::{CopyId, LeaderEpoch, LogPosition, Offset, PartitionId};
+use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_protocol::peer::pull::LedgerState;
-use hawser_storage::{Change, RecoveredCopy, SavedState, Ticket};
+use hawser_storage::{Change, RecoveredCopy, SavedState};
 
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
-use crate::ledger::{Epochs, Ledger, Producer, Verdict};
+use crate::ledger::{Epochs, Ledger, Producer};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
 
@@ -129,12 +129,6 @@ impl Log {
             self.uncommitted.apply(&self.ledger, &batch.header);
         }
     }
-
-    fn folded(&self) -> &Uncommitted {
-        let folded = self.uncommitted.folded.max(self.committed);
-        assert_eq!(folded, self.end(), "only a leader is asked about producers");
-        &self.uncommitted
-    }
 }
 
 /// Where the log stands.
@@ -216,42 +210,6 @@ impl Log {
 
     pub(crate) fn is_in_memory(&self, offset: Offset) -> bool {
         offset >= self.tail.start()
-    }
-}
-
-/// What a leader knows of producers and transactions.
-impl Log {
-    /// Whether a batch may be appended, going by the whole log, committed or not.
-    pub fn judge(&self, batch: &Contents) -> Verdict {
-        let Some(stamp) = batch.producer else { return Verdict::Next };
-        if let Some(producer) = self.producer(stamp.id) {
-            return producer.judge(stamp, batch.span);
-        }
-        match Producer::new(stamp).judge(stamp, batch.span) {
-            Verdict::OutOfOrder if self.ledger.may_have_forgotten(stamp.id) => {
-                Verdict::Unverifiable
-            }
-            verdict => verdict,
-        }
-    }
-
-    /// Going by the whole log, committed or not.
-    pub fn producer(&self, id: ProducerId) -> Option<&Producer> {
-        self.folded().producer(&self.ledger, id)
-    }
-
-    /// Going by the whole log, committed or not.
-    pub fn in_transaction(&self, id: ProducerId) -> bool {
-        self.folded().in_transaction(&self.ledger, id)
-    }
-
-    /// Whether the marker of this transaction is still to come, going by the whole log.
-    pub fn awaits_marker(&self, id: ProducerId, serial: TransactionSerial) -> bool {
-        self.producer(id).and_then(Producer::last_marker).is_none_or(|last| serial.is_after(last))
-    }
-
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
     }
 }
 
@@ -397,59 +355,5 @@ impl Log {
     /// Frees the memory of the committed batches before `offset`.
     pub fn forget_before(&mut self, offset: Offset) {
         self.tail.forget_before(offset.min(self.committed));
-    }
-}
-
-/// Dealings with the disk.
-impl Log {
-    /// Each append tells the disk what is committed. This is true after the last of a burst.
-    pub fn has_unnoted_commit(&self) -> bool {
-        self.noted < self.committed
-    }
-
-    pub fn note_commit(&mut self) {
-        if self.has_unnoted_commit() {
-            self.queue_append(Vec::new());
-        }
-    }
-
-    /// Lets the disk free what has been trimmed, as far as `limit`. The ledger forgets no more
-    /// than that, since a restart brings back the rest.
-    pub(crate) fn note_start(&mut self, limit: Offset) {
-        let start = self.start.min(limit);
-        if start <= self.noted_start {
-            return;
-        }
-        self.noted_start = start;
-        self.ledger.trim(start);
-        self.epochs.0.retain(|run| self.ledger.epochs.0.first() <= Some(run));
-        if self.last_save.0 < start {
-            self.save();
-        }
-        self.note_commit();
-        self.changes.push(Change::Trim { copy: self.copy, start });
-    }
-
-    /// Moves the queued changes into the write that will have `ticket`. False if there were none.
-    pub fn take_changes(&mut self, ticket: Ticket, write: &mut Vec<Change>) -> bool {
-        if self.changes.is_empty() {
-            return false;
-        }
-        write.append(&mut self.changes);
-        let extent = Extent { start: self.noted_start, end: self.end(), adopted: self.adopted };
-        self.durability.writing(ticket, extent);
-        true
-    }
-
-    pub fn synced(&mut self, through: Ticket) {
-        self.durability.synced(through);
-    }
-
-    pub fn damaged(&mut self, range: Range<Offset>) {
-        self.gaps.add(range.start.max(self.start)..range.end.min(self.end()));
-    }
-
-    pub fn filled(&mut self, range: Range<Offset>) {
-        self.gaps.remove(range);
     }
 }

@@ -219,7 +219,9 @@ fn request_move(mover: &mut Mover, id: PartitionId, places: &[Place]) -> Plan {
 
 pub fn call_off(draft: &mut Draft, id: PartitionId) {
     draft.revise(id, |partition, _| {
-        partition.moving.iter_mut().for_each(|moving| moving.target = moving.original.clone());
+        if let Some(moving) = &mut partition.moving {
+            moving.target = moving.original.clone();
+        }
     });
 }
 

@@ -171,6 +171,8 @@ impl State {
     }
 
     fn wake(&self) {
-        self.task.iter().for_each(Waker::wake_by_ref);
+        if let Some(task) = &self.task {
+            task.wake_by_ref();
+        }
     }
 }

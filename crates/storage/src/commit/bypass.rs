@@ -72,9 +72,11 @@ impl Bypass {
                 Some(_) => {}
                 None => self.notice(&run[0].entry, &mut out),
             }
-            batch_owner(&run[0])
-                .filter(|_| placed < run.len())
-                .inspect(|&it| self.leave(it, &mut out));
+            if placed < run.len()
+                && let Some(copy) = batch_owner(&run[0])
+            {
+                self.leave(copy, &mut out);
+            }
             out.extend_from_slice(&run[placed..]);
         }
         Ok(out)

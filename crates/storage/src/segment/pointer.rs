@@ -64,7 +64,9 @@ impl<'a> PointerReader<'a> {
         };
         for run in bodies.chunk_by(are_close) {
             let positions: Range<u64> = run[0].0.position..end(&run[run.len() - 1]);
-            self.file(run[0].0.journal)?.inspect(|file| file.prefetch(positions));
+            if let Some(file) = self.file(run[0].0.journal)? {
+                file.prefetch(positions);
+            }
         }
         Ok(())
     }

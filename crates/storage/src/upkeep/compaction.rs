@@ -66,7 +66,9 @@ impl Compactor {
                 shared.note(Vec::new(), Purpose::Compaction(copy, Some(done)));
             }
             Ok(Progress::GivenUp) | Err(_) => {
-                pass.output.into_iter().for_each(|output| output.discard(shared));
+                if let Some(output) = pass.output {
+                    output.discard(shared);
+                }
                 out.push(Completion::Compacted { copy, done: None });
             }
         }
