@@ -17,22 +17,29 @@ import org.apache.kafka.common.serialization.*;
 public class Worker {
     static final String SCANS = "scans";
     static final String LEDGER = "ledger";
+    static final String LATEST = "latest";
+    static final String BALANCES = "balances";
+    static final List<String> CODECS = List.of("none", "gzip", "snappy", "lz4", "zstd");
     static final int PRODUCERS = 3;
     static final int TRANSACTORS = 2;
     static final int MEMBERS = 2;
 
     static String bootstrap;
+    static List<String> habits, furtherSettings;
     static volatile boolean stopping;
 
     public static void main(String[] arguments) throws Exception {
         bootstrap = arguments[0];
+        habits = List.of(arguments[1].split(","));
+        furtherSettings = List.of(arguments).subList(2, arguments.length);
         List<Thread> writers = new ArrayList<>();
         for (int i = 0; i < PRODUCERS; i++) writers.add(start("java-" + i, Worker::produce));
         for (int i = 0; i < TRANSACTORS; i++) writers.add(start("java-clerk-" + i, id -> new Clerk(id).run()));
         for (String topic : List.of(SCANS, LEDGER)) start("java-reader-" + topic, name -> readAlone(name, topic));
-        boolean mixesProtocols = Boolean.parseBoolean(arguments[1]);
+        if (habits.contains("idles")) writers.add(start("java-deserter", Worker::desert));
+        if (habits.contains("keeps_tables")) writers.add(start("java-tabulator", Worker::readTables));
         for (String protocol : List.of("classic", "consumer")) {
-            String group = "java-group-" + (mixesProtocols ? "mixed" : protocol);
+            String group = "java-group-" + (habits.contains("mixes_protocols") ? "mixed" : protocol);
             for (int i = 0; i < MEMBERS; i++) start("java-group-" + protocol + "-" + i, name -> readInGroup(name, group, protocol));
         }
 
@@ -86,6 +93,9 @@ public class Worker {
             try {
                 current.beginTransaction();
                 for (int i = random(5); i >= 0; i--) send(current, LEDGER, writer + "#" + records++, transaction);
+                if (habits.contains("keeps_tables")) {
+                    for (int i = random(5); i >= 0; i--) send(current, BALANCES, writer + "#" + records++, transaction);
+                }
                 current.sendOffsetsToTransaction(Map.of(BOOKMARK, new OffsetAndMetadata(number)), group());
                 int fate = random(20);
                 if (fate == 0) {
@@ -149,13 +159,35 @@ public class Worker {
         }
     }
 
+    /** Leaves one transaction after another open, under ids that nobody uses again. */
+    static void desert(String name) throws InterruptedException {
+        for (long number = 0; !stopping; number++) {
+            String id = name + "-" + number;
+            var producer = producer(Map.of("transactional.id", id, "transaction.timeout.ms", 1 + random(3_000), "max.block.ms", 10_000));
+            try {
+                producer.initTransactions();
+                producer.beginTransaction();
+                send(producer, LEDGER, id + "#0", id + "#1");
+                if (habits.contains("keeps_tables")) send(producer, BALANCES, id + "#1", id + "#1");
+            } catch (KafkaException | IllegalStateException error) {
+                System.err.println(id + " failed: " + error);
+            }
+            Thread.sleep(random(4_000));
+            producer.close(Duration.ZERO);
+            note("transaction_ended", "transaction", id + "#1", "outcome", "aborted");
+        }
+    }
+
     static void send(Producer<byte[], byte[]> producer, String topic, String tag, String transaction) {
         int partition = random(producer.partitionsFor(topic).size());
         byte[] value = new byte[1 + random(500)];
         ThreadLocalRandom.current().nextBytes(value);
-        var record = new ProducerRecord<byte[], byte[]>(topic, partition, null, value);
+        if (habits.contains("compresses")) Arrays.fill(value, value.length / 2, value.length, (byte) 0);
+        String key = topic.equals(BALANCES) ? "account-" + random(1 + random(300)) : null;
+        if (key != null && random(4) == 0) value = null;
+        var record = new ProducerRecord<>(topic, partition, key == null ? null : key.getBytes(StandardCharsets.UTF_8), value);
         record.headers().add("tag", tag.getBytes(StandardCharsets.UTF_8));
-        note("sent", "record", tag, "partition", topic + "/" + partition, "digest", digest(value), "transaction", transaction);
+        note("sent", "record", tag, "partition", topic + "/" + partition, "key", key, "digest", digest(value), "transaction", transaction);
         producer.send(record, (written, error) -> {
             if (error == null && !written.hasOffset()) note("acked_as_duplicate", "record", tag);
             else if (error == null) note("acked", "record", tag, "offset", written.offset());
@@ -170,6 +202,36 @@ public class Worker {
         consumer.assign(partitions);
         partitions.forEach(partition -> consumer.seek(partition, 0));
         while (true) poll(name, consumer);
+    }
+
+    /** Reads each compacted partition from its start, over and over, and once more at the end. */
+    static void readTables(String name) throws InterruptedException {
+        var consumer = consumer(Map.of("auto.offset.reset", "none"));
+        var partitions = List.of(LATEST, BALANCES).stream().flatMap(topic -> consumer.partitionsFor(topic).stream());
+        var all = partitions.map(it -> new TopicPartition(it.topic(), it.partition())).toList();
+        for (boolean isLast = false; !isLast; ) {
+            isLast = stopping;
+            for (var partition : all) {
+                try {
+                    int rows = readTable(name, consumer, partition);
+                    if (!stopping) Thread.sleep(Math.min(100 + rows, 10_000));
+                } catch (org.apache.kafka.common.errors.TimeoutException outage) {
+                    isLast = false;
+                }
+            }
+        }
+    }
+
+    static int readTable(String name, Consumer<byte[], byte[]> consumer, TopicPartition partition) {
+        consumer.assign(List.of(partition));
+        consumer.seekToBeginning(List.of(partition));
+        long end = consumer.endOffsets(List.of(partition)).get(partition);
+        var rows = new ArrayList<List<Object>>();
+        while (consumer.position(partition) < end) {
+            for (var it : consumer.poll(Duration.ofMillis(100))) rows.add(Arrays.asList(it.offset(), quote(tag(it)), digest(it.value())));
+        }
+        note("table", "reader", name, "partition", partition.topic() + "/" + partition.partition(), "end", end, "rows", rows);
+        return rows.size();
     }
 
     /** Leaves and joins again now and then, so that rebalances meet the faults. */
@@ -208,14 +270,19 @@ public class Worker {
 
     static void poll(String name, Consumer<byte[], byte[]> consumer) {
         for (var record : consumer.poll(Duration.ofMillis(100))) {
-            String tag = new String(record.headers().lastHeader("tag").value(), StandardCharsets.UTF_8);
             String partition = record.topic() + "/" + record.partition();
-            note("read", "reader", name, "partition", partition, "offset", record.offset(), "record", tag, "digest", digest(record.value()));
+            note("read", "reader", name, "partition", partition, "offset", record.offset(), "record", tag(record), "digest", digest(record.value()));
         }
     }
 
+    static String tag(ConsumerRecord<byte[], byte[]> record) {
+        return new String(record.headers().lastHeader("tag").value(), StandardCharsets.UTF_8);
+    }
+
     static KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
-        return new KafkaProducer<>(withTimeouts(settings), new ByteArraySerializer(), new ByteArraySerializer());
+        var all = withTimeouts(settings);
+        if (habits.contains("compresses")) all.put("compression.type", CODECS.get(random(CODECS.size())));
+        return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
     static KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> settings) {
@@ -230,6 +297,7 @@ public class Worker {
         all.put("request.timeout.ms", 2_000);
         all.put("socket.connection.setup.timeout.ms", 1_000);
         all.put("socket.connection.setup.timeout.max.ms", 2_000);
+        for (String setting : furtherSettings) all.put(setting.split("=")[0], setting.split("=", 2)[1]);
         return all;
     }
 
@@ -264,7 +332,8 @@ public class Worker {
         return "\"" + text.replaceAll("[\"\\\\\\p{Cntrl}]", " ") + "\"";
     }
 
-    static long digest(byte[] value) {
+    static Long digest(byte[] value) {
+        if (value == null) return null;
         var crc = new CRC32();
         crc.update(value);
         return crc.getValue();

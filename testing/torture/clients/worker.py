@@ -4,6 +4,7 @@ Requests give up early, so that faults cause retries, and deliveries never do, s
 failed write is the cluster's fault.
 """
 
+import collections
 import faulthandler
 import itertools
 import json
@@ -16,9 +17,18 @@ import traceback
 import zlib
 from concurrent import futures
 
-from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka import (
+    OFFSET_BEGINNING,
+    Consumer,
+    KafkaError,
+    KafkaException,
+    Producer,
+    TopicPartition,
+)
 
-SCANS, LEDGER = "scans", "ledger"
+SCANS, LEDGER, LATEST, BALANCES = "scans", "ledger", "latest", "balances"
+CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
+HABITS = sys.argv[2].split(",")
 PRODUCERS, MEMBERS = 2, 2
 REQUEST_TIMEOUT_S = 2
 COORDINATOR_MOVED = (KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_NOT_AVAILABLE)
@@ -29,7 +39,7 @@ COMMON = {
     "socket.timeout.ms": REQUEST_TIMEOUT_S * 1000,
     "socket.connection.setup.timeout.ms": 1000,
     "reconnect.backoff.max.ms": 1000,
-}
+} | dict(setting.split("=", 1) for setting in sys.argv[3:])
 READING = COMMON | {"check.crcs": True, "fetch.queue.backoff.ms": 50}
 
 stopping = threading.Event()
@@ -39,6 +49,19 @@ printing = threading.Lock()
 def note(event, **fields):
     with printing:
         print(json.dumps({"at": time.monotonic_ns(), event: fields}), flush=True)
+
+
+def make_producer(settings):
+    codec = random.choice(CODECS) if "compresses" in HABITS else "none"
+    return Producer(COMMON | settings | {"compression.type": codec})
+
+
+def digest(value):
+    return None if value is None else zlib.crc32(value)
+
+
+def tag_of(message):
+    return dict(message.headers())["tag"].decode()
 
 
 def count_partitions(client, topic):
@@ -60,15 +83,20 @@ def send(producer, topic, partition, tag, transaction=None):
             note("complaint", client=tag, error=str(error))
 
     value = random.randbytes(random.randint(1, 500))
+    if "compresses" in HABITS:
+        value = value[: len(value) // 2].ljust(len(value))
+    key = f"account-{random.randint(0, random.randrange(300))}" if topic == BALANCES else None
+    if key and random.randrange(4) == 0:
+        value = None
     place = f"{topic}/{partition}"
-    note("sent", record=tag, partition=place, digest=zlib.crc32(value), transaction=transaction)
-    producer.produce(topic, value, partition=partition, headers={"tag": tag}, on_delivery=delivered)
+    note("sent", record=tag, partition=place, key=key, digest=digest(value), transaction=transaction)
+    producer.produce(topic, value, key, partition, headers={"tag": tag}, on_delivery=delivered)
     producer.poll(0)
 
 
 def produce(name):
     settings = {"enable.idempotence": True, "message.timeout.ms": 0, "debug": "eos"}
-    producer = Producer(COMMON | settings)
+    producer = make_producer(settings)
     partitions = count_partitions(producer, SCANS)
     for number in itertools.count():
         if stopping.wait(random.uniform(0, 0.01)):
@@ -87,7 +115,8 @@ class Clerk:
         self.epochs, self.records = itertools.count(), itertools.count()
         self.producer = self.predecessor = self.writer = None
         self.group = Consumer(READING | {"group.id": name, "enable.auto.commit": False})
-        self.partitions = count_partitions(self.group, LEDGER)
+        topics = (LEDGER, BALANCES) if "keeps_tables" in HABITS else (LEDGER,)
+        self.partitions = {topic: count_partitions(self.group, topic) for topic in topics}
 
     def run(self):
         self.take_over()
@@ -124,8 +153,9 @@ class Clerk:
 
     def write(self, transaction, number):
         self.producer.begin_transaction()
-        for _ in range(random.randint(1, 5)):
-            self.send(self.producer, self.writer, transaction)
+        for topic in self.partitions:
+            for _ in range(random.randint(1, 5)):
+                self.send(self.producer, topic, self.writer, transaction)
         bookmark = [TopicPartition(LEDGER, 0, number)]
         group = self.group.consumer_group_metadata()
         # This call can ignore its timeout and hang for good when the group's coordinator dies
@@ -134,9 +164,9 @@ class Clerk:
         helper = futures.ThreadPoolExecutor(1)
         helper.submit(call, bookmark, group, self.PATIENCE_S).result(self.PATIENCE_S + 1)
 
-    def send(self, producer, writer, transaction):
+    def send(self, producer, topic, writer, transaction):
         tag = f"{writer}#{next(self.records)}"
-        send(producer, LEDGER, random.randrange(self.partitions), tag, transaction)
+        send(producer, topic, random.randrange(self.partitions[topic]), tag, transaction)
 
     def haunt(self, transaction):
         """A successor takes over in mid-transaction, and the old producer tries to carry on."""
@@ -145,7 +175,7 @@ class Clerk:
         self.take_over()
         try:
             if random.randrange(2):
-                self.send(zombie, name, transaction)
+                self.send(zombie, LEDGER, name, transaction)
             zombie.commit_transaction(self.PATIENCE_S)
             note("complaint", client=name, error=f"it committed {transaction} though fenced")
         except (KafkaException, SystemError):
@@ -162,9 +192,10 @@ class Clerk:
 
     def try_to_take_over(self):
         settings = {"transactional.id": self.id, "transaction.timeout.ms": self.PATIENCE_S * 1000}
-        self.producer = Producer(COMMON | settings)
+        self.producer = make_producer(settings)
         try:
-            self.producer.list_topics(LEDGER, timeout=self.PATIENCE_S)
+            for topic in self.partitions:
+                self.producer.list_topics(topic, timeout=self.PATIENCE_S)
             self.producer.init_transactions(self.PATIENCE_S)
             [found] = self.group.committed([TopicPartition(LEDGER, 0)], self.PATIENCE_S)
         except KafkaException as error:
@@ -173,6 +204,28 @@ class Clerk:
         if not found.error:
             note("resumed", owner=self.id, number=found.offset if found.offset >= 0 else None)
         return not found.error
+
+
+def desert(name):
+    """Leaves one transaction after another open, under ids that nobody uses again."""
+    # A fenced producer must not be destroyed while answers still come.
+    recent = collections.deque(maxlen=3)
+    for number in itertools.count():
+        id, timeout_ms = f"{name}-{number}", random.randint(1000, 3000)
+        settings = {"transactional.id": id, "transaction.timeout.ms": timeout_ms}
+        producer = make_producer(settings | {"socket.timeout.ms": 900})
+        recent.append(producer)
+        try:
+            producer.list_topics(LEDGER, timeout=Clerk.PATIENCE_S)
+            producer.init_transactions(Clerk.PATIENCE_S)
+            producer.begin_transaction()
+            send(producer, LEDGER, 0, f"{id}#0", f"{id}#1")
+            producer.flush(REQUEST_TIMEOUT_S)
+        except (KafkaException, SystemError) as error:
+            print(id, "failed:", error, file=sys.stderr)
+        note("transaction_ended", transaction=f"{id}#1", outcome="aborted")
+        if stopping.wait(random.uniform(1, 4)):
+            return
 
 
 class Reader:
@@ -209,6 +262,41 @@ def read_alone(name, topic):
             poll(name, reader.consumer, positions)
         reader.abandon()
         reader = Reader(READING | settings)
+
+
+def read_tables(name):
+    """Reads each compacted partition from its start, over and over, and once more at the end."""
+    settings = {"group.id": name, "enable.auto.commit": False, "auto.offset.reset": "error"}
+    settings = READING | settings | {"enable.partition.eof": True, "fetch.wait.max.ms": 10}
+    reader, is_last = Reader(settings), False
+    counts = {topic: count_partitions(reader.consumer, topic) for topic in (LATEST, BALANCES)}
+    while not is_last:
+        is_last = stopping.is_set()
+        for topic, count in counts.items():
+            for index in range(count):
+                while (rows := read_table(name, reader, topic, index)) is None:
+                    reader.abandon()
+                    reader = Reader(settings)
+                stopping.wait(0.1 + rows / 1000)
+                reader.beat(None)
+
+
+def read_table(name, reader, topic, index):
+    """Counts the rows, unless the consumer has deadlocked."""
+    reader.consumer.assign([TopicPartition(topic, index, OFFSET_BEGINNING)])
+    rows = []
+    while reader.is_alive():
+        if (message := reader.consumer.poll(0.1)) is None:
+            continue
+        if not message.error():
+            rows.append((message.offset(), tag_of(message), digest(message.value())))
+        elif message.error().code() == KafkaError._PARTITION_EOF:
+            note("table", reader=name, partition=f"{topic}/{index}", end=message.offset(), rows=rows)
+            reader.consumer.unassign()
+            return len(rows)
+        else:
+            note("complaint", client=name, error=str(message.error()))
+    return None
 
 
 def read_in_group(name, group):
@@ -254,8 +342,8 @@ def poll(name, consumer, positions):
         reader=name,
         partition=f"{message.topic()}/{message.partition()}",
         offset=message.offset(),
-        record=dict(message.headers())["tag"].decode(),
-        digest=zlib.crc32(message.value()),
+        record=tag_of(message),
+        digest=digest(message.value()),
     )
     return True
 
@@ -284,6 +372,10 @@ def finish(name, writers):
 def main():
     writers = [start(produce, f"rdkafka-{number}") for number in range(PRODUCERS)]
     writers.append(start(lambda name: Clerk(name).run(), "rdkafka-clerk"))
+    if "idles" in HABITS:
+        writers.append(start(desert, "rdkafka-deserter"))
+    if "keeps_tables" in HABITS:
+        writers.append(start(read_tables, "rdkafka-tabulator"))
     for topic in (SCANS, LEDGER):
         start(read_alone, f"rdkafka-reader-{topic}", topic)
     for number in range(MEMBERS):

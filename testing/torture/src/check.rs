@@ -10,6 +10,7 @@ mod copies;
 mod facts;
 mod readers;
 mod summary;
+mod tables;
 mod transactions;
 mod writes;
 
@@ -36,6 +37,7 @@ pub enum Promise {
     GroupOffsetsNeverGoBack,
     OneLeaderAnEpoch,
     TransactionsAreAtomic,
+    CompactionKeepsTheTable,
     EveryCopyIsWholeAndAlike,
     TheClusterHealsByItself,
     NoNodeCrashes,
@@ -44,7 +46,7 @@ pub enum Promise {
 /// Returns the evidence against a promise.
 type Check = fn(&Facts) -> Vec<String>;
 
-const CHECKS: [(Promise, Check); 14] = [
+const CHECKS: [(Promise, Check); 15] = [
     (Promise::AcknowledgedWritesSurvive, writes::lost),
     (Promise::EachWriteLandsOnceAndInOrder, writes::doubled_or_reordered),
     (Promise::NothingAppearsThatWasNotWritten, writes::invented),
@@ -56,6 +58,7 @@ const CHECKS: [(Promise, Check); 14] = [
     (Promise::GroupOffsetsNeverGoBack, answers::wrong_group_offsets),
     (Promise::OneLeaderAnEpoch, answers::rival_leaders),
     (Promise::TransactionsAreAtomic, transactions::torn),
+    (Promise::CompactionKeepsTheTable, tables::changed),
     (Promise::EveryCopyIsWholeAndAlike, copies::unsound),
     (Promise::TheClusterHealsByItself, stuck),
     (Promise::NoNodeCrashes, crashes),

@@ -35,6 +35,10 @@ pub enum Event {
         number: u32,
         cleanup: Cleanup,
     },
+    /// It was served for the last time before this.
+    Deleted {
+        topic: String,
+    },
 
     /// Noted before the first attempt. A tombstone has no digest.
     Sent {
@@ -89,6 +93,17 @@ pub enum Event {
         offset: i64,
         record: Tag,
         digest: Option<u32>,
+    },
+    /// All that a reader of committed records was given, from a compacted partition's start to `end`.
+    Table {
+        reader: String,
+        partition: Partition,
+        end: i64,
+        rows: Vec<Row>,
+    },
+    /// A new coordinator has known the group's member as it was.
+    Stayed {
+        group: String,
     },
 
     EndOffset {
@@ -178,6 +193,10 @@ pub enum Outcome {
     /// A commit was asked for, and not confirmed.
     Unknown,
 }
+
+/// A record's offset, tag and digest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Row(pub i64, pub Tag, pub Option<u32>);
 
 /// Reads one or more files as one history, in order of time.
 pub fn load(paths: &[impl AsRef<Path>]) -> Result<Vec<Entry>> {

@@ -13,6 +13,7 @@ use hawser_torture::history::{self, Moment};
 use hawser_torture::nemesis::operator::{Desk, Operator};
 use hawser_torture::record::{Clients, Load, Pen, Recorder, copies, history_path};
 use hawser_torture::trial::{self, Variety};
+use hawser_torture::wire::Survey;
 
 const ROUNDS: u32 = 12;
 
@@ -67,7 +68,7 @@ struct Soak {
         long,
         value_enum,
         value_delimiter = ',',
-        default_value = "usual,sorting,deferring,crowded"
+        default_value = "usual,sorting,deferring,crowded,compacting,changing,secure"
     )]
     varieties: Vec<Variety>,
     /// Clusters at once, if there are three cores for each
@@ -120,7 +121,8 @@ impl Soak {
             while Instant::now() < end && failed.lock().unwrap().len() < trial::FAILURES_KEPT {
                 let seed = next.fetch_add(1, Ordering::Relaxed);
                 // The seed's lowest digits choose the cluster's shape, so each variety meets all.
-                let variety = self.varieties[(seed + seed / 4) as usize % self.varieties.len()];
+                let count = self.varieties.len() as u64;
+                let variety = self.varieties[((seed + seed / count) % count) as usize];
                 match trial::random(seed, self.rounds, variety) {
                     Ok(summary) => {
                         println!("seed {seed} ({variety:?}) passed: {summary}");
@@ -155,7 +157,7 @@ impl Record {
 
     fn record(&self, pen: &Pen) -> Result<()> {
         let mut recorder = Recorder::start(
-            &self.brokers,
+            Survey::of(&self.brokers, None),
             &self.load,
             &Clients::install()?,
             pen.clone(),

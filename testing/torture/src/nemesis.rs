@@ -46,6 +46,8 @@ pub struct Nemesis {
     /// The nodes that are meant not to be running.
     stopped: BTreeSet<u32>,
     rots: usize,
+    /// What every command needs to be let in.
+    login: Vec<String>,
 }
 
 impl Nemesis {
@@ -55,6 +57,7 @@ impl Nemesis {
         dir: &Path,
         scope: Scope,
         sandbox: Option<&Sandbox>,
+        login: Vec<String>,
     ) -> Result<Self> {
         let disks = folder::all(dir, scope.brokers);
         let volumes = match (sandbox, scope.disks) {
@@ -70,7 +73,8 @@ impl Nemesis {
         let mut cluster = shape.set("testing.fault_injection", true).start()?;
         cluster.hide_logs();
         let network = sandbox.map(|sandbox| Network::new(sandbox, cluster.nodes()));
-        let mut nemesis = Self { cluster, volumes, network, stopped: BTreeSet::new(), rots: 0 };
+        let mut nemesis =
+            Self { cluster, volumes, network, stopped: BTreeSet::new(), rots: 0, login };
         // The network tells nodes apart by a mark that they get when we start them.
         nemesis.cluster.down()?;
         let ids: Vec<u32> = nemesis.cluster.nodes().iter().map(|node| node.id).collect();
@@ -81,6 +85,17 @@ impl Nemesis {
 
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
+    }
+
+    pub fn hawser(&self, arguments: &[&str]) -> Result<String> {
+        let login = self.login.iter().map(String::as_str);
+        self.cluster.hawser(&arguments.iter().copied().chain(login).collect::<Vec<_>>())
+    }
+
+    /// Refused until the controllers know that it has stopped.
+    pub fn remove(&self, broker: u32) -> Result<()> {
+        let (broker, bootstrap) = (broker.to_string(), self.cluster.bootstrap());
+        self.hawser(&["remove-broker", &broker, "--bootstrap", bootstrap]).map(drop)
     }
 
     pub fn inject(&mut self, fault: &Fault) -> Result<()> {
@@ -99,6 +114,10 @@ impl Nemesis {
                 Ok(())
             }
             Fault::Wipe(id) => self.kill(id).and_then(|()| self.cluster.wipe(id)),
+            Fault::Remove { node, keeps_disks } => {
+                self.kill(node)?;
+                if keeps_disks { Ok(()) } else { self.cluster.wipe(node) }
+            }
             Fault::WipeDisk(disk) => {
                 self.kill(disk.node)?;
                 self.cluster.wipe_disk(disk.node, disk.index)
@@ -137,6 +156,7 @@ impl Nemesis {
                 None => folder::unblock(&this.path(disk)),
             }),
             Fault::PowerLoss(ref ids) => ids.iter().try_for_each(|&id| self.start_node(id)),
+            Fault::Remove { node, .. } => self.start_node(node),
             Fault::Rewind { node, .. } => self.restore(node),
             Fault::Rot { .. } => Ok(()),
             Fault::Drain { node, disk } => {
@@ -192,7 +212,7 @@ impl Nemesis {
         let (broker, disk) = (node.to_string(), disk.map(|index| format!("--disk=disk-{index}")));
         let mut arguments = vec!["drain", &broker, option, "--bootstrap", self.cluster.bootstrap()];
         arguments.extend(disk.as_deref());
-        self.cluster.hawser(&arguments)
+        self.hawser(&arguments)
     }
 
     fn cut_power(&mut self, ids: &[u32]) -> Result<()> {
@@ -218,7 +238,7 @@ impl Nemesis {
 
     /// A node that is too early in its start to take the command is just killed.
     fn cut_own_power(&self, id: u32) -> Result<()> {
-        let _ = self.cluster.hawser(&["fault", "--http", &self.cluster.node(id).http, "power-cut"]);
+        let _ = self.hawser(&["fault", "--http", &self.cluster.node(id).http, "power-cut"]);
         let _ = self.cluster.send_kill(id);
         self.cluster.wait_for_exit(id)
     }

@@ -9,13 +9,16 @@ mod auditor;
 pub mod copies;
 mod gambler;
 mod health;
+mod intruder;
 mod layout;
 mod offsets;
 mod pen;
 mod produce;
 mod producer;
+mod resident;
 mod served;
 mod stock;
+mod tenant;
 mod topics;
 
 use std::path::{Path, PathBuf};
@@ -59,6 +62,18 @@ pub struct Load {
     /// The partitions of transactions get a producer that retries too, as all others have
     #[arg(long)]
     pub retries_everywhere: bool,
+    /// Batches are compressed, with every codec
+    #[arg(long)]
+    pub compresses: bool,
+    /// Transactions write to a compacted topic too, and stock clients keep reading such topics whole
+    #[arg(long)]
+    pub keeps_tables: bool,
+    /// Some topics are created, grown and deleted all the time
+    #[arg(long)]
+    pub churns: bool,
+    /// Some groups never change, and some transactions are left to time out
+    #[arg(long)]
+    pub idles: bool,
     /// The compacted topic keeps everything until [`Recorder::begin_compaction`].
     #[arg(skip)]
     pub compacts_late: bool,
@@ -72,6 +87,10 @@ impl Default for Load {
             value_bytes: 500,
             mixes_protocols: false,
             retries_everywhere: false,
+            compresses: false,
+            keeps_tables: false,
+            churns: false,
+            idles: false,
             compacts_late: false,
         }
     }
@@ -102,7 +121,7 @@ impl Site {
 impl Recorder {
     /// Creates the topics and starts every client. Their logs go into `dir`.
     pub fn start(
-        brokers: &[String],
+        survey: Survey,
         load: &Load,
         clients: &Clients,
         pen: Pen,
@@ -112,16 +131,14 @@ impl Recorder {
         setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let site = Site {
-            pen,
-            survey: Survey::of(brokers),
-            load: load.clone(),
-            is_stopping: Arc::default(),
-        };
+        let site = Site { pen, survey, load: load.clone(), is_stopping: Arc::default() };
         runtime.block_on(topics::create(&site))?;
         let mut recorder = Self { site, runtime, writers: Vec::new(), stock: Vec::new() };
         recorder.start_own_clients(load)?;
-        recorder.stock = clients.start(&brokers.join(","), load, &recorder.site.pen, dir)?;
+        recorder.stock = clients.start(recorder.survey(), load, &recorder.site.pen, dir)?;
+        if load.idles {
+            recorder.start_residents()?;
+        }
         recorder.wait("the stock clients to write", || recorder.stock_clients_are_silent())?;
         Ok(recorder)
     }
@@ -135,22 +152,36 @@ impl Recorder {
         self.wait("the topics", || Health::Settled.shortfall(&site.survey, since, &[]))?;
         for (broker, address) in site.survey.brokers() {
             self.runtime.spawn(auditor::question(site.clone(), broker, address.clone()));
-
+            if let Some(login) = site.survey.login() {
+                self.runtime.spawn(intruder::run(site.clone(), login.clone(), address.clone()));
+            }
             self.runtime.spawn(offsets::question(site.clone(), broker, address));
         }
         let pause = Duration::from_secs(load.producers as u64) / load.rounds_per_second;
         let usual = topics::without_transactions().cycle().take(load.producers);
         let others =
-            topics::all().filter(|it| load.retries_everywhere && it.topic == topics::LEDGER);
+            topics::all(load).filter(|it| load.retries_everywhere && topics::has_transactions(it));
         for (number, partition) in usual.chain(others).enumerate() {
             let producer = producer::run(site.clone(), number, partition, pause);
             self.writers.push(self.runtime.spawn(producer));
         }
         self.writers
-            .extend(topics::all().map(|it| self.runtime.spawn(gambler::run(site.clone(), it))));
+            .extend(topics::all(load).map(|it| self.runtime.spawn(gambler::run(site.clone(), it))));
         self.writers.extend(
             offsets::groups().map(|it| self.runtime.spawn(offsets::commit(site.clone(), it))),
         );
+        let tenants = tenant::names().filter(|_| load.churns);
+        self.writers.extend(tenants.map(|it| self.runtime.spawn(tenant::run(site.clone(), it))));
+        Ok(())
+    }
+
+    fn start_residents(&self) -> Result<()> {
+        for mut resident in resident::all(&self.site) {
+            self.wait("a resident to join its group", || {
+                self.runtime.block_on(resident.try_to_join()).err().map(|it| format!("{it:#}"))
+            })?;
+            self.runtime.spawn(resident.stay());
+        }
         Ok(())
     }
 
@@ -171,7 +202,7 @@ impl Recorder {
     pub fn stall(&self, since: Moment) -> Option<String> {
         let is_stalled =
             |it: &Partition| !self.site.pen.progress(|progress| progress.has_written(it, since));
-        let stalled = topics::all().find(is_stalled)?;
+        let stalled = topics::all(&self.site.load).find(is_stalled)?;
         Some(format!("{stalled} has not: {:?}", self.survey().placement(&stalled)))
     }
 
@@ -228,7 +259,7 @@ impl Recorder {
         })?;
         self.wait_for_rest()?;
         let mut last_visible = Vec::new();
-        for partition in topics::all() {
+        for partition in topics::all(&self.site.load) {
             self.wait("a final reading", || {
                 let outcome = self.runtime.block_on(served::read(&self.site, &partition));
                 let outcome = outcome.map(|last| last_visible.push((partition.clone(), last)));

@@ -3,6 +3,7 @@
 //! Whatever the story, a trial ends alike: the cluster must heal, every write must be answered,
 //! every reader must catch up, and then each copy is read off its stopped broker's disk.
 
+mod locks;
 mod setup;
 mod slots;
 mod variety;
@@ -11,13 +12,13 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use hawser_harness::Metrics;
-use hawser_harness::Sandbox;
+use hawser_harness::{Metrics, Node, Sandbox};
 use tokio::sync::OwnedMutexGuard;
 
+use locks::Locks;
 pub use setup::Setup;
 use slots::Slot;
 pub use variety::Variety;
@@ -28,8 +29,10 @@ use crate::nemesis::operator::{Desk, Operator};
 use crate::nemesis::plan::{self, Scope, Step};
 use crate::nemesis::{DiskAt, Disks, Fault, Nemesis};
 use crate::record::{Clients, Health, Pen, Recorder, copies, history_path};
+use crate::wire::Survey;
 
 const LOG_LINES_SHOWN: usize = 12;
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(3);
 /// Each takes hundreds of megabytes, and one bug may fail every story.
 pub const FAILURES_KEPT: usize = 5;
 
@@ -41,6 +44,7 @@ pub struct Trial {
     pen: Pen,
     scope: Scope,
     desk: Desk,
+    locks: Option<Locks>,
     /// Disks that have rotted and not yet been seen sound.
     rotten: Vec<DiskAt>,
 }
@@ -137,18 +141,25 @@ impl Trial {
         let network = sandbox.is_some();
         let disks = if network { setup.disks } else { Disks::Folders };
         let stacks = setup.variety != Variety::Usual;
-        let scope = Scope { brokers: setup.brokers, network, disks, stacks };
-        let nemesis = Nemesis::start(setup.shape(dir)?, dir, scope, sandbox)?;
+        let removals = setup.variety == Variety::Changing;
+        let scope = Scope { brokers: setup.brokers, network, disks, stacks, removals };
+        let locks = (setup.variety == Variety::Secure).then(|| Locks::forge(dir)).transpose()?;
+        let shape = locks.iter().fold(setup.shape(dir)?, |shape, locks| locks.fit(shape));
+        let arguments = locks.iter().flat_map(Locks::arguments).collect();
+        let nemesis = Nemesis::start(shape, dir, scope, sandbox, arguments)?;
+        let login = locks.as_ref().map(|it| it.admit_clients(nemesis.cluster())).transpose()?;
         let brokers: Vec<_> =
             nemesis.cluster().brokers().filter_map(|it| it.kafka.clone()).collect();
         pen.note(format!("the load starts at {:?} since 1970", std::time::UNIX_EPOCH.elapsed()?));
-        let recorder = Recorder::start(&brokers, &setup.load, clients, pen.clone(), dir)?;
+        let recorder =
+            Recorder::start(Survey::of(&brokers, login), &setup.load, clients, pen.clone(), dir)?;
         let desk = Desk::default();
         if let Some(seed) = setup.moves {
             let operator = Operator::new(recorder.survey().clone(), pen.clone(), seed);
             recorder.runtime().spawn(operator.work(desk.clone()));
         }
-        let trial = Self { recorder, nemesis, pen: pen.clone(), scope, desk, rotten: Vec::new() };
+        let trial =
+            Self { recorder, nemesis, pen: pen.clone(), scope, desk, locks, rotten: Vec::new() };
         trial.progress()?;
         trial.set_quotas(setup.variety.quotas())?;
         if setup.variety.defers() {
@@ -178,7 +189,21 @@ impl Trial {
     pub fn inject(&mut self, fault: &Fault) -> Result<()> {
         self.pen.note(format!("inject {fault:?}"));
         self.rotten.extend(fault.rotten_disk());
-        self.nemesis.inject(fault)
+        self.nemesis.inject(fault)?;
+        if let Fault::Remove { node, .. } = *fault {
+            self.try_to_remove(node);
+        }
+        Ok(())
+    }
+
+    /// Other faults may leave the controllers unable to.
+    fn try_to_remove(&self, broker: u32) {
+        let deadline = Instant::now() + REMOVAL_PATIENCE;
+        while Instant::now() < deadline {
+            if self.nemesis.remove(broker).is_ok() {
+                return self.pen.note(format!("broker {broker} is removed"));
+            }
+        }
     }
 
     pub fn lift(&mut self, fault: &Fault) -> Result<()> {
@@ -318,16 +343,20 @@ impl Trial {
             let is_online =
                 |metrics: Metrics| metrics.series("hawser_disk_online").all(|it| it.1 == 1.0);
             let mut brokers = self.nemesis.cluster().brokers();
-            let ailing = brokers.find(|broker| !broker.metrics().is_ok_and(is_online));
+            let ailing = brokers.find(|broker| !self.metrics(broker).is_ok_and(is_online));
             ailing.map(|broker| format!("broker {} has one that is not", broker.id))
         })
+    }
+
+    fn metrics(&self, node: &Node) -> Result<Metrics> {
+        Metrics::read(&self.locks.as_ref().map_or(node.http.clone(), |it| it.unlock(&node.http)))
     }
 
     /// The cluster's own comparison of its copies must find no fault where ours finds none.
     fn verify(&self) -> Result<()> {
         let cluster = self.nemesis.cluster();
         self.wait("`hawser verify` to pass", || {
-            let outcome = cluster.hawser(&["verify", "--bootstrap", cluster.bootstrap()]);
+            let outcome = self.nemesis.hawser(&["verify", "--bootstrap", cluster.bootstrap()]);
             outcome.err().map(|error| format!("{error:#}"))
         })
     }
@@ -353,6 +382,7 @@ impl Trial {
     fn keep_status(&self, dir: &Path) -> Result<()> {
         let cluster = self.nemesis.cluster();
         let mut status = Command::new(hawser_harness::binary()?);
+        status.args(self.locks.iter().flat_map(Locks::arguments));
         let said = status.args(["status", "--bootstrap", cluster.bootstrap()]).output()?;
         Ok(fs::write(dir.join("status.txt"), [said.stdout, said.stderr].concat())?)
     }

@@ -25,6 +25,10 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
         found.sort_unstable();
         named.sort_unstable();
         named.dedup();
+        if facts.deleted_topics.contains(partition.topic.as_str()) {
+            evidence.extend(copies.iter().map(|it| format!("{} outlives its topic", it.name())));
+            continue;
+        }
         if found != named || named.len() < COPIES {
             evidence.push(format!("{partition} is assigned to {named:?}, and lies on {found:?}"));
         }

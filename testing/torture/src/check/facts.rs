@@ -1,8 +1,8 @@
 //! A history, indexed for the checks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::history::{Cleanup, Entry, Event, Log, Moment, Partition, Tag};
+use crate::history::{Cleanup, Entry, Event, Log, Moment, Partition, Stored, Tag};
 
 #[derive(Default)]
 pub struct Facts<'a> {
@@ -13,6 +13,9 @@ pub struct Facts<'a> {
     pub copies: Vec<Copy<'a>>,
     /// Those of other topics, such as the coordinators' own, by partition.
     pub other_copies: BTreeMap<Partition, Vec<Copy<'a>>>,
+    pub deleted_topics: BTreeSet<&'a str>,
+    /// The transactions of which something is visible where nothing is compacted.
+    committed: BTreeSet<&'a Tag>,
     cleanups: BTreeMap<&'a str, Cleanup>,
     topics: BTreeMap<u32, &'a str>,
 }
@@ -46,7 +49,19 @@ impl<'a> Facts<'a> {
         let mut facts = Self { entries, ..Self::default() };
         entries.iter().for_each(|entry| facts.note_premise(entry));
         entries.iter().for_each(|entry| facts.note_result(entry));
+        facts.committed = facts.committed_transactions();
         facts
+    }
+
+    fn committed_transactions(&self) -> BTreeSet<&'a Tag> {
+        let whole = self.served.iter().filter(|(at, _)| self.cleanup(at) != Cleanup::Compact);
+        let visible = whole.flat_map(|(_, served)| served.log.visible()).filter_map(Stored::tag);
+        visible.filter_map(|record| self.writes.get(record)?.transaction).collect()
+    }
+
+    /// True also if it needed no commit.
+    pub fn is_committed(&self, write: &Write) -> bool {
+        write.transaction.is_none_or(|transaction| self.committed.contains(transaction))
     }
 
     fn note_premise(&mut self, entry: &'a Entry) {
@@ -54,6 +69,9 @@ impl<'a> Facts<'a> {
             Event::Topic { name, number, cleanup } => {
                 self.cleanups.insert(name, *cleanup);
                 self.topics.insert(*number, name);
+            }
+            Event::Deleted { topic } => {
+                self.deleted_topics.insert(topic);
             }
             Event::Sent { record, partition, key, digest, transaction } => {
                 let write = Write {
@@ -121,6 +139,12 @@ impl<'a> Facts<'a> {
     /// A moment as the fault timeline shows it.
     pub fn clock(&self, at: Moment) -> String {
         format!("{:.3} s", at.since(self.entries[0].at).as_secs_f64())
+    }
+}
+
+impl Write<'_> {
+    pub fn offset(&self) -> Option<i64> {
+        self.acks.first().map(|&(_, offset)| offset)
     }
 }
 

@@ -52,6 +52,12 @@ fn name_of(event: &Event) -> Option<&'static str> {
         Event::Refused { .. } => "refusals",
         Event::Fenced { .. } => "fences",
         Event::Read { .. } => "reads",
+        Event::Table { .. } => "tables",
+        Event::Deleted { .. } => "deleted topics",
+        Event::Stayed { .. } => "coordinators outlived",
+        Event::TransactionEnded { transaction, .. } if transaction.owner.contains("deserter") => {
+            "deserted transactions"
+        }
         Event::Assigned { .. } => "assignments",
         Event::EndOffset { .. } => "end offsets",
         Event::OffsetFetched { .. } => "group offsets",
@@ -59,6 +65,7 @@ fn name_of(event: &Event) -> Option<&'static str> {
         Event::TransactionEnded { outcome: Outcome::Committed, .. } => "commits",
         Event::TransactionEnded { .. } => "other transactions",
         Event::Note { text } if text.starts_with("inject") => "faults",
+        Event::Note { text } if text.ends_with("is removed") => "removals",
         Event::Note { text } if text.starts_with("operator") => "moves",
         _ => return None,
     })

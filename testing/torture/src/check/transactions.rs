@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::facts::Facts;
-use crate::history::{Event, Outcome, Stored, Tag};
+use crate::history::{Cleanup, Event, Outcome, Stored, Tag};
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -46,7 +46,9 @@ fn tally<'a>(facts: &Facts<'a>) -> BTreeMap<&'a Tag, Tally> {
         logs.flat_map(|it| it.log.visible()).filter_map(Stored::tag).collect();
     let mut tallies = BTreeMap::<_, Tally>::new();
     for (record, write) in &facts.writes {
-        if let Some(transaction) = write.transaction {
+        // What compaction may leave of one is judged with the tables.
+        let is_kept = facts.cleanup(write.partition) != Cleanup::Compact;
+        if let Some(transaction) = write.transaction.filter(|_| is_kept) {
             let tally = tallies.entry(transaction).or_default();
             tally.sent += 1;
             tally.visible += usize::from(visible.contains(record));

@@ -9,6 +9,7 @@ struct Acked<'a> {
     offset: i64,
     record: &'a Tag,
     write: &'a Write<'a>,
+    is_committed: bool,
 }
 
 /// Every acknowledged record is at its offset, in the served log and in each copy, unless
@@ -21,7 +22,7 @@ pub fn lost(facts: &Facts) -> Vec<String> {
     for (name, partition, log) in facts.logs() {
         let acked = acked.get(partition).map_or(&[][..], Vec::as_slice);
         let droppable = droppable(facts.cleanup(partition), acked, log);
-        for Acked { offset, record, write } in acked {
+        for Acked { offset, record, write, .. } in acked {
             let found = log.at(*offset);
             let is_excused = found.is_none() && *offset < log.end && droppable.contains(offset);
             if found.and_then(Stored::tag) != Some(record) && !is_excused {
@@ -49,8 +50,14 @@ fn false_duplicates(facts: &Facts) -> Vec<String> {
 fn acked_by_partition<'a>(facts: &'a Facts) -> BTreeMap<&'a Partition, Vec<Acked<'a>>> {
     let mut acked = BTreeMap::<_, Vec<_>>::new();
     for (record, write) in &facts.writes {
-        if let Some(&(_, offset)) = write.acks.first() {
-            acked.entry(write.partition).or_default().push(Acked { offset, record, write });
+        if let Some(offset) = write.offset() {
+            let is_committed = facts.is_committed(write);
+            acked.entry(write.partition).or_default().push(Acked {
+                offset,
+                record,
+                write,
+                is_committed,
+            });
         }
     }
     acked.values_mut().for_each(|acked| acked.sort_by_key(|acked| acked.offset));
@@ -62,18 +69,19 @@ fn droppable(cleanup: Cleanup, acked: &[Acked], log: &Log) -> HashSet<i64> {
         Cleanup::KeepAll => HashSet::new(),
         Cleanup::Expire => acked.iter().map(|it| it.offset).filter(|&at| at < log.start).collect(),
         Cleanup::Compact => {
-            let latest: HashMap<_, _> = acked.iter().map(|it| (it.write.key, it.offset)).collect();
+            let committed = acked.iter().filter(|it| it.is_committed);
+            let latest: HashMap<_, _> = committed.map(|it| (it.write.key, it.offset)).collect();
             let key_of = |stored| match stored {
                 &Stored { content: Content::Data { ref key, .. }, .. } => Some(key),
                 _ => None,
             };
-            let kept: HashSet<_> = log.records.iter().filter_map(key_of).collect();
+            let kept: HashSet<_> = log.visible().into_iter().filter_map(key_of).collect();
             // A tombstone that goes before the values under it brings one of them back to life.
             let is_spent = |it: &Acked| it.write.digest.is_none() && !kept.contains(it.write.key);
             let is_superseded = |it: &Acked| it.offset < latest[it.write.key];
             acked
                 .iter()
-                .filter(|it| is_superseded(it) || is_spent(it))
+                .filter(|it| !it.is_committed || is_superseded(it) || is_spent(it))
                 .map(|it| it.offset)
                 .collect()
         }

@@ -29,7 +29,7 @@ impl Nemesis {
         })?;
         self.command_disk(disk, &["heal"])?;
         let path = self.path(disk).display().to_string();
-        self.cluster.hawser(&["disk", "open", "--http", &node.http, &path]).map(drop)
+        self.hawser(&["disk", "open", "--http", &node.http, &path]).map(drop)
     }
 
     pub(super) fn start_with_dead(&mut self, disk: DiskAt) -> Result<()> {
@@ -91,7 +91,7 @@ impl Nemesis {
 
     fn try_disk_command(&self, disk: DiskAt, what: &[&str]) -> Result<String> {
         let (http, index) = (&self.cluster.node(disk.node).http, disk.index.to_string());
-        self.cluster.hawser(&[&["fault", "--http", http, "--disk", &index], what].concat())
+        self.hawser(&[&["fault", "--http", http, "--disk", &index], what].concat())
     }
 }
 

@@ -25,6 +25,12 @@ pub enum Fault {
     /// The node is killed, and returns with all its disks empty.
     Wipe(u32),
     WipeDisk(DiskAt),
+    /// The broker is killed, and an operator removes it if the cluster soon agrees. Later a broker
+    /// of its id starts: a new one, or the old one by mistake.
+    Remove {
+        node: u32,
+        keeps_disks: bool,
+    },
     /// Injecting it backs the node's disks up. Lifting it restarts the node from the backup.
     Rewind {
         node: u32,
@@ -97,8 +103,10 @@ pub enum FileKind {
 impl Fault {
     /// Whether it can destroy data that was synced. Two such faults together may exceed the promises.
     pub fn destroys_data(&self) -> bool {
-        matches!(self, Self::Wipe(_) | Self::WipeDisk(_) | Self::Rewind { .. })
-            || self.rotten_disk().is_some()
+        matches!(
+            self,
+            Self::Wipe(_) | Self::WipeDisk(_) | Self::Rewind { .. } | Self::Remove { .. }
+        ) || self.rotten_disk().is_some()
     }
 
     pub fn rotten_disk(&self) -> Option<DiskAt> {

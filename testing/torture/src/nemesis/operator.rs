@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use crate::history::Partition;
 use crate::record::Pen;
-use crate::wire::{Connection, Survey, topic_name};
+use crate::wire::{Survey, topic_name};
 
 const LONGEST_PAUSE_MS: u64 = 800;
 const BROKER_TIMEOUT_MS: i32 = 1_000;
@@ -94,7 +94,7 @@ impl Operator {
         let request = AlterPartitionReassignmentsRequest::default()
             .with_timeout_ms(BROKER_TIMEOUT_MS)
             .with_topics(vec![topic]);
-        let response = Connection::to(self.survey.any_address()).call(0, request).await?;
+        let response = self.survey.connect_to_any().call(0, request).await?;
         let mut answers = response.responses.iter().flat_map(|topic| &topic.partitions);
         ensure!(response.error_code == 0 && answers.all(|it| it.error_code == 0), "refused");
         self.pen.note(match brokers {
@@ -107,7 +107,8 @@ impl Operator {
     async fn move_between_disks(&mut self, partition: &Partition) -> Result<()> {
         let brokers = self.survey.placement(partition).context("it has gone")?.brokers;
         let broker = *brokers.choose(&mut self.rng).context("it has no copy")?;
-        let mut connection = Connection::to(self.survey.brokers().get(&broker).context("unknown")?);
+        let mut connection =
+            self.survey.connect(self.survey.brokers().get(&broker).context("unknown")?);
         let disks = connection.call(2, DescribeLogDirsRequest::default()).await?.results;
         let path = disks.choose(&mut self.rng).context("it has no disk")?.log_dir.clone();
         let topic = AlterReplicaLogDirTopic::default()
@@ -127,7 +128,7 @@ impl Operator {
         let request = ElectLeadersRequest::default()
             .with_topic_partitions(None)
             .with_timeout_ms(BROKER_TIMEOUT_MS);
-        Connection::to(self.survey.any_address()).call(2, request).await?;
+        self.survey.connect_to_any().call(2, request).await?;
         Ok(())
     }
 }

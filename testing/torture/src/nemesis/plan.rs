@@ -36,6 +36,8 @@ pub struct Scope {
     pub disks: Disks,
     /// Whether every round is followed by one of faults that are stacked on one another.
     pub stacks: bool,
+    /// Whether some are followed by one in which a broker is removed and replaced.
+    pub removals: bool,
 }
 
 struct Planner {
@@ -58,6 +60,9 @@ pub fn draw(seed: u64, scope: Scope, rounds: u32) -> Vec<Step> {
         planner.sleep();
         if scope.stacks {
             planner.stack();
+        }
+        if scope.removals && planner.rng.random() {
+            planner.removal();
         }
         planner.steps.extend(drain.map(Step::Lift));
     }
@@ -92,6 +97,16 @@ impl Planner {
         let (victims, others) = (self.victims(), self.rng.random_range(0..=2));
         let mut faults = vec![self.destructive_fault(victims[0])];
         faults.extend(victims[1..=others].iter().map(|&node| self.diskless_fault(node)));
+        self.steps.push(Step::Heal);
+        self.overlap(faults);
+    }
+
+    fn removal(&mut self) {
+        let node = self.rng.random_range(1..=self.scope.brokers);
+        let mut faults = vec![Fault::Remove { node, keeps_disks: self.rng.random() }];
+        let others = self.victims().into_iter().filter(|&other| other != node);
+        let others = others.take(self.rng.random_range(0..=2));
+        faults.extend(others.map(|other| self.diskless_fault(other)));
         self.steps.push(Step::Heal);
         self.overlap(faults);
     }
@@ -199,7 +214,8 @@ fn is_broker(node: u32) -> bool {
 mod tests {
     use super::*;
 
-    const SCOPE: Scope = Scope { brokers: 5, network: true, disks: Disks::Ext4, stacks: false };
+    const SCOPE: Scope =
+        Scope { brokers: 5, network: true, disks: Disks::Ext4, stacks: false, removals: false };
 
     #[test]
     fn a_seed_always_gives_the_same_schedule() {
@@ -210,7 +226,9 @@ mod tests {
     #[test]
     fn the_cluster_heals_between_any_two_destructive_faults_and_every_fault_is_lifted() {
         let (mut active, mut is_damaged) = (Vec::new(), false);
-        let stacked = [vec![Step::Heal], draw(1, Scope { stacks: true, ..SCOPE }, 2000)].concat();
+        let stacked =
+            [vec![Step::Heal], draw(1, Scope { stacks: true, removals: true, ..SCOPE }, 2000)]
+                .concat();
         for step in draw(1, SCOPE, 2000).into_iter().chain(stacked) {
             match step {
                 Step::Inject(fault) => {

@@ -34,14 +34,14 @@ pub(super) async fn watch_leaders(site: Site, address: String) {
 
 pub(super) async fn question(site: Site, broker: i32, address: String) {
     let ends = async {
-        let mut connection = Connection::to(&address).with_patience(FRESHNESS);
+        let mut connection = site.survey.connect(&address).with_patience(FRESHNESS);
         while !site.is_stopping() {
             let _ = ask_for_ends(&site, broker, &mut connection).await;
             tokio::time::sleep(INTERVAL).await;
         }
     };
     let reads = async {
-        let mut connection = Connection::to(&address).with_patience(FRESHNESS);
+        let mut connection = site.survey.connect(&address).with_patience(FRESHNESS);
         while !site.is_stopping() {
             let _ = read_at_the_ends(&site, broker, &mut connection).await;
             tokio::time::sleep(INTERVAL).await;
@@ -51,7 +51,7 @@ pub(super) async fn question(site: Site, broker: i32, address: String) {
 }
 
 async fn ask_for_ends(site: &Site, broker: i32, connection: &mut Connection) -> Result<()> {
-    let partitions: Vec<Partition> = topics::all().collect();
+    let partitions: Vec<Partition> = topics::all(&site.load).collect();
     let asked = Moment::now();
     let answers =
         list_offsets(connection, &partitions, LATEST_OFFSET, Isolation::Uncommitted).await?;

@@ -25,7 +25,7 @@ impl Health {
     }
 
     fn flaw(self, survey: &Survey, view: &View) -> Option<String> {
-        if let Some(unknown) = topics::all().find(|it| !view.placements.contains_key(it)) {
+        if let Some(unknown) = topics::usual().find(|it| !view.placements.contains_key(it)) {
             return Some(format!("nothing of {unknown}"));
         }
         let (partition, placement) = view.placements.iter().find(|(partition, placement)| {

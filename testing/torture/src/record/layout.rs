@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use kafka_protocol::messages::{DescribeLogDirsRequest, ListPartitionReassignmentsRequest};
 
 use crate::history::Partition;
-use crate::wire::{Connection, Survey};
+use crate::wire::Survey;
 
 const DESCRIBE_LOG_DIRS_VERSION: i16 = 2;
 /// Longer than the balancer waits in a trial.
@@ -38,7 +38,7 @@ impl Rest {
 /// One may wait for seconds with every copy in sync, and the balancer waits for it.
 async fn expect_no_reassignment(survey: &Survey) -> Result<()> {
     let request = ListPartitionReassignmentsRequest::default().with_topics(None);
-    let response = Connection::to(survey.any_address()).call(0, request).await?;
+    let response = survey.connect_to_any().call(0, request).await?;
     ensure!(response.error_code == 0, "the moves cannot be listed");
     ensure!(response.topics.is_empty(), "{:?} is still moving", response.topics[0].name);
     Ok(())
@@ -48,7 +48,7 @@ async fn describe(survey: &Survey) -> Result<Layout> {
     let mut layout = Layout::new();
     for address in survey.addresses() {
         let request = DescribeLogDirsRequest::default().with_topics(None);
-        for disk in Connection::to(address).call(DESCRIBE_LOG_DIRS_VERSION, request).await?.results
+        for disk in survey.connect(address).call(DESCRIBE_LOG_DIRS_VERSION, request).await?.results
         {
             ensure!(disk.error_code == 0, "{} of {address} has failed by itself", disk.log_dir);
             for topic in &disk.topics {

@@ -33,11 +33,11 @@ pub fn groups() -> impl Iterator<Item = String> {
 pub(super) async fn commit(site: Site, group: String) {
     let mut offset = 0;
     while !site.is_stopping() {
-        let Ok(address) = find_coordinator(site.survey.any_address(), &group).await else {
+        let Ok(address) = find_coordinator(&site, &group).await else {
             sleep(INTERVAL).await;
             continue;
         };
-        let mut connection = Connection::to(&address);
+        let mut connection = site.survey.connect(&address);
         for _ in 0..rand::random_range(1..10) {
             offset += 1;
             site.pen.write(Event::OffsetSent { group: group.clone(), offset });
@@ -50,9 +50,9 @@ pub(super) async fn commit(site: Site, group: String) {
     }
 }
 
-async fn find_coordinator(address: &str, group: &str) -> Result<String> {
+pub(super) async fn find_coordinator(site: &Site, group: &str) -> Result<String> {
     let request = FindCoordinatorRequest::default().with_key(text(group));
-    let found = Connection::to(address).call(FIND_COORDINATOR_VERSION, request).await?;
+    let found = site.survey.connect_to_any().call(FIND_COORDINATOR_VERSION, request).await?;
     ensure!(found.error_code == 0, "no coordinator is known");
     Ok(format!("{}:{}", found.host, found.port))
 }
@@ -73,7 +73,7 @@ async fn try_commit(connection: &mut Connection, group: &str, offset: i64) -> Re
 }
 
 pub(super) async fn question(site: Site, broker: i32, address: String) {
-    let mut connection = Connection::to(&address).with_patience(FRESHNESS);
+    let mut connection = site.survey.connect(&address).with_patience(FRESHNESS);
     while !site.is_stopping() {
         let _ = fetch_all(&site, broker, &mut connection).await;
         sleep(INTERVAL).await;

@@ -4,14 +4,18 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
+use kafka_protocol::records::Compression;
 use rand::Rng;
+use rand::seq::IndexedRandom;
+use uuid::Uuid;
 
 use super::{Pen, Site, topics};
 use crate::history::{Event, Partition, Tag};
 use crate::wire::records::{self, Payload, Stamp};
-use crate::wire::{Connection, topic_name};
+use crate::wire::{Connection, codecs, topic_name};
 
 const PRODUCE_VERSION: i16 = 9;
+const PRODUCE_BY_ID_VERSION: i16 = 13;
 const BROKER_TIMEOUT_MS: i32 = 1_500;
 const KEYS: f64 = 500.0;
 /// How often a write goes to any broker, as from a client with old metadata.
@@ -39,6 +43,8 @@ pub enum Answer {
 pub struct Channel {
     pub site: Site,
     partition: Partition,
+    /// If it has one, the topic is named by this.
+    topic_id: Option<Uuid>,
     connection: Connection,
     acks: i16,
     records_made: u64,
@@ -46,8 +52,12 @@ pub struct Channel {
 
 impl Channel {
     pub fn new(site: Site, partition: Partition, acks: i16) -> Self {
-        let connection = Connection::to(site.survey.any_address());
-        Self { site, partition, connection, acks, records_made: 0 }
+        let connection = site.survey.connect_to_any();
+        Self { site, partition, topic_id: None, connection, acks, records_made: 0 }
+    }
+
+    pub fn with_topic_id(self, id: Uuid) -> Self {
+        Self { topic_id: Some(id), ..self }
     }
 
     /// Notes its records as sent.
@@ -63,19 +73,21 @@ impl Channel {
                 transaction: None,
             });
         }
-        let bytes = records::encode(stamp, &payloads);
+        let codec = codecs::ALL.choose(&mut rand::rng()).filter(|_| self.site.load.compresses);
+        let bytes = records::encode(stamp, &payloads, *codec.unwrap_or(&Compression::None));
         Batch { tags: payloads.into_iter().map(|payload| payload.tag).collect(), bytes }
     }
 
     fn make_payload(&mut self, writer: &str, stamp: Stamp) -> Payload {
         let mut rng = rand::rng();
         self.records_made += 1;
-        let is_keyed = self.partition.topic == topics::LATEST;
+        let is_keyed = topics::has_keys(&self.partition);
         // Now and then one is large enough to take another path to the disk.
         let most_bytes =
             if rng.random_ratio(1, 1000) { 300_000 } else { self.site.load.value_bytes };
         let mut value = vec![0; rng.random_range(1..most_bytes)];
-        rng.fill(&mut value[..]);
+        let random_bytes = if self.site.load.compresses { value.len() / 2 } else { value.len() };
+        rng.fill(&mut value[..random_bytes]);
         let tag = Tag::new(writer, self.records_made);
         // A write that is never retried may land unseen, and so must not replace another's value.
         let is_retried = stamp.producer != Stamp::NONE.producer;
@@ -94,7 +106,8 @@ impl Channel {
         let leader = leader.filter(|_| !rand::random_bool(STRAY_CHANCE));
         self.connection.point_at(leader.as_deref().unwrap_or(self.site.survey.any_address()));
         let requests: Vec<_> = batches.iter().map(|batch| self.request(batch)).collect();
-        match self.connection.pipeline(PRODUCE_VERSION, &requests).await {
+        let version = self.topic_id.map_or(PRODUCE_VERSION, |_| PRODUCE_BY_ID_VERSION);
+        match self.connection.pipeline(version, &requests).await {
             Ok(responses) => responses.iter().map(Answer::from).collect(),
             Err(_) => vec![Answer::MaybeWritten; batches.len()],
         }
@@ -104,9 +117,11 @@ impl Channel {
         let partition = PartitionProduceData::default()
             .with_index(self.partition.index)
             .with_records(Some(batch.bytes.clone()));
-        let topic = TopicProduceData::default()
-            .with_name(topic_name(&self.partition.topic))
-            .with_partition_data(vec![partition]);
+        let topic = TopicProduceData::default().with_partition_data(vec![partition]);
+        let topic = match self.topic_id {
+            Some(id) => topic.with_topic_id(id),
+            None => topic.with_name(topic_name(&self.partition.topic)),
+        };
         ProduceRequest::default()
             .with_acks(self.acks)
             .with_timeout_ms(BROKER_TIMEOUT_MS)
@@ -153,6 +168,9 @@ impl From<&ProduceResponse> for Answer {
                 | KafkaStorageError
                 | UnknownTopicOrPartition),
             ) => Self::Refused(error),
+            Some(UnknownTopicId) if !response.responses[0].topic_id.is_nil() => {
+                Self::Refused(UnknownTopicId)
+            }
             Some(error) => Self::Rejected(error),
         }
     }

@@ -9,11 +9,11 @@ use std::time::Duration;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::InitProducerIdRequest;
 use tokio::time::sleep;
+use uuid::Uuid;
 
 use super::produce::{Answer, Batch, Channel};
 use super::{BACKOFF, Site};
 use crate::history::{Event, Partition};
-use crate::wire::Connection;
 use crate::wire::records::Stamp;
 
 const INIT_PRODUCER_ID_VERSION: i16 = 4;
@@ -26,9 +26,9 @@ const REPEATABLE: usize = 8;
 /// Every so manyth producer is this much slower, so that its batches age out between its rounds.
 const SLEEPER_RATIO: usize = 10;
 
-struct Producer {
+pub struct Producer {
     channel: Channel,
-    number: usize,
+    family: String,
     next: Stamp,
     remembered: VecDeque<Batch>,
     /// Its name and next stamp in the epoch before.
@@ -44,9 +44,7 @@ pub(super) async fn run(site: Site, number: usize, partition: Partition, mut pau
     }
     let next = first_stamp(&site).await;
     let channel = Channel::new(site.clone(), partition, ALL_IN_SYNC);
-    let mut producer =
-        Producer { channel, number, next, remembered: VecDeque::new(), old_self: None };
-    while rest(&site, pause).await && producer.round().await.is_ok() {}
+    Producer::new(channel, format!("fleet-{number}"), next).work(usize::MAX, pause).await;
 }
 
 /// False if the run is ending.
@@ -60,10 +58,10 @@ async fn rest(site: &Site, mean: Duration) -> bool {
     !site.is_stopping()
 }
 
-async fn first_stamp(site: &Site) -> Stamp {
+pub(super) async fn first_stamp(site: &Site) -> Stamp {
     loop {
         let request = InitProducerIdRequest::default().with_transactional_id(None);
-        let mut connection = Connection::to(site.survey.any_address());
+        let mut connection = site.survey.connect_to_any();
         match connection.call(INIT_PRODUCER_ID_VERSION, request).await {
             Ok(granted) if granted.error_code == 0 => {
                 let (producer, epoch) = (granted.producer_id.0, granted.producer_epoch);
@@ -75,8 +73,38 @@ async fn first_stamp(site: &Site) -> Stamp {
 }
 
 impl Producer {
+    fn new(channel: Channel, family: String, next: Stamp) -> Self {
+        Self { channel, family, next, remembered: VecDeque::new(), old_self: None }
+    }
+
+    /// For one life of a topic whose name is used again.
+    pub(super) fn by_id(site: Site, partition: Partition, topic: Uuid, first: Stamp) -> Self {
+        let family = partition.to_string();
+        Self::new(Channel::new(site, partition, ALL_IN_SYNC).with_topic_id(topic), family, first)
+    }
+
+    /// Stops sooner if the run ends.
+    pub async fn work(mut self, rounds: usize, pause: Duration) -> Self {
+        for _ in 0..rounds {
+            if !rest(&self.channel.site, pause).await || self.round().await.is_err() {
+                break;
+            }
+        }
+        self
+    }
+
+    /// Keeps writing, whatever the answers.
+    pub async fn straggle(mut self) {
+        loop {
+            let batch = self.channel.make_batch(&self.name(), Stamp::NONE);
+            if !matches!(self.channel.send(&[batch]).await[0], Answer::Written { .. }) {
+                sleep(BACKOFF).await;
+            }
+        }
+    }
+
     fn name(&self) -> String {
-        format!("fleet-{}.{}", self.number, self.next.epoch)
+        format!("{}.{}", self.family, self.next.epoch)
     }
 
     async fn round(&mut self) -> Result<(), Rejected> {

@@ -32,7 +32,7 @@ type Answers<T> = Vec<(Partition, Result<T, ResponseError>)>;
 /// Fails while a transaction is open in it.
 pub(super) async fn read(site: &Site, partition: &Partition) -> Result<Option<i64>> {
     let address = site.survey.leader_address(partition).context("it has no leader")?;
-    let connection = &mut Connection::to(&address);
+    let connection = &mut site.survey.connect(&address);
     let mut ask = async |which, isolation| {
         only(list_offsets(connection, std::slice::from_ref(partition), which, isolation).await?)
     };

@@ -1,6 +1,7 @@
 //! Runs the programs in `clients/`, which drive unmodified Java and librdkafka clients.
 //!
-//! Each prints its history, stops writing when it reads a line, and exits when its input closes.
+//! Each takes the brokers, its habits, and any further client settings as `key=value`. It
+//! prints its history, stops writing when it reads a line, and exits when its input closes.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
@@ -14,6 +15,7 @@ use anyhow::{Context, Result};
 
 use super::{Load, Pen};
 use crate::history::{Entry, Event};
+use crate::wire::{Login, Survey};
 
 const JAVA_PROGRAM: &str = include_str!("../../clients/Worker.java");
 const PYTHON_PROGRAM: &str = include_str!("../../clients/worker.py");
@@ -50,24 +52,36 @@ impl Clients {
 
     pub(super) fn start(
         &self,
-        bootstrap: &str,
+        survey: &Survey,
         load: &Load,
         pen: &Pen,
         dir: &Path,
     ) -> Result<Vec<StockClient>> {
         std::fs::write(dir.join("Worker.java"), JAVA_PROGRAM)?;
+        let (bootstrap, habits) = (&survey.addresses().join(","), &habits(load));
         let mut java = Command::new("java");
         java.args(["-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp"]);
-        java.arg(&self.class_path).arg(dir.join("Worker.java")).arg(bootstrap);
-        java.arg(load.mixes_protocols.to_string());
+        java.arg(&self.class_path).arg(dir.join("Worker.java")).args([bootstrap, habits]);
+        java.args(survey.login().into_iter().flat_map(Login::java_settings));
         let mut python = Command::new("python3");
-        python.env("PYTHONPATH", &self.python_path).args(["-c", PYTHON_PROGRAM, bootstrap]);
+        python.env("PYTHONPATH", &self.python_path).args(["-c", PYTHON_PROGRAM, bootstrap, habits]);
+        python.args(survey.login().into_iter().flat_map(Login::rdkafka_settings));
         let programs = [("java", java), ("rdkafka", python)];
         programs
             .into_iter()
             .map(|(name, command)| StockClient::start(name, command, pen, dir))
             .collect()
     }
+}
+
+fn habits(load: &Load) -> String {
+    let all = [
+        ("mixes_protocols", load.mixes_protocols),
+        ("compresses", load.compresses),
+        ("keeps_tables", load.keeps_tables),
+        ("idles", load.idles),
+    ];
+    all.iter().filter(|(_, is_on)| *is_on).map(|(name, _)| *name).collect::<Vec<_>>().join(",")
 }
 
 impl StockClient {

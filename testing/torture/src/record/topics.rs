@@ -10,9 +10,9 @@ use kafka_protocol::messages::incremental_alter_configs_request::{
 };
 use kafka_protocol::messages::{CreateTopicsRequest, IncrementalAlterConfigsRequest};
 
-use super::{BACKOFF, PATIENCE, Site};
+use super::{BACKOFF, Load, PATIENCE, Site};
 use crate::history::{Cleanup, Event, Moment, Partition};
-use crate::wire::{Connection, View, text, topic_name};
+use crate::wire::{Connection, View, text, topic_name, topic_number};
 
 /// Kept whole, and used by every kind of client.
 pub const SCANS: &str = "scans";
@@ -20,6 +20,8 @@ pub const SCANS: &str = "scans";
 pub const LEDGER: &str = "ledger";
 /// Compacted.
 pub const LATEST: &str = "latest";
+/// Compacted, and written in transactions. Only some loads have it.
+pub const BALANCES: &str = "balances";
 
 const COPIES: i16 = 3;
 const CREATE_TOPICS_VERSION: i16 = 5;
@@ -38,25 +40,46 @@ const TOPICS: &[Topic] = &[
     Topic { name: LEDGER, partitions: 4, cleanup: Cleanup::KeepAll },
     Topic { name: "recent", partitions: 3, cleanup: Cleanup::Expire },
     Topic { name: LATEST, partitions: 3, cleanup: Cleanup::Compact },
+    Topic { name: BALANCES, partitions: 2, cleanup: Cleanup::Compact },
 ];
 
-pub fn all() -> impl Iterator<Item = Partition> + Clone {
-    TOPICS
-        .iter()
-        .flat_map(|topic| (0..topic.partitions).map(|index| Partition::new(topic.name, index)))
+pub fn all(load: &Load) -> impl Iterator<Item = Partition> + Clone + use<> {
+    partitions(load.keeps_tables)
+}
+
+/// Those that every load has.
+pub fn usual() -> impl Iterator<Item = Partition> + Clone {
+    partitions(false)
 }
 
 pub fn without_transactions() -> impl Iterator<Item = Partition> + Clone {
-    all().filter(|partition| partition.topic != LEDGER)
+    usual().filter(|partition| !has_transactions(partition))
 }
 
 pub fn kept_whole() -> impl Iterator<Item = Partition> {
-    all().filter(|partition| [SCANS, LEDGER].contains(&partition.topic.as_str()))
+    usual().filter(|partition| [SCANS, LEDGER].contains(&partition.topic.as_str()))
+}
+
+pub fn has_transactions(partition: &Partition) -> bool {
+    [LEDGER, BALANCES].contains(&partition.topic.as_str())
+}
+
+pub fn has_keys(partition: &Partition) -> bool {
+    [LATEST, BALANCES].contains(&partition.topic.as_str())
+}
+
+fn topics(with_balances: bool) -> impl Iterator<Item = &'static Topic> + Clone {
+    TOPICS.iter().filter(move |topic| with_balances || topic.name != BALANCES)
+}
+
+fn partitions(with_balances: bool) -> impl Iterator<Item = Partition> + Clone {
+    topics(with_balances)
+        .flat_map(|topic| (0..topic.partitions).map(|index| Partition::new(topic.name, index)))
 }
 
 pub(super) async fn create(site: &Site) -> Result<()> {
     let start = Instant::now();
-    for topic in TOPICS {
+    for topic in topics(site.load.keeps_tables) {
         let number = loop {
             match topic.create(site).await {
                 Ok(number) => break number,
@@ -77,7 +100,7 @@ pub(super) async fn begin_compaction(site: &Site) -> Result<()> {
         .with_resource_name(text(LATEST))
         .with_configs(vec![config]);
     let request = IncrementalAlterConfigsRequest::default().with_resources(vec![topic]);
-    let mut connection = Connection::to(site.survey.any_address());
+    let mut connection = site.survey.connect_to_any();
     let response = connection.call(ALTER_CONFIGS_VERSION, request).await?;
     let result = response.responses.first().context("the answer names no topic")?;
     ensure!(result.error_code == 0, "cannot alter {LATEST}: {:?}", result.error_message);
@@ -86,11 +109,20 @@ pub(super) async fn begin_compaction(site: &Site) -> Result<()> {
 
 /// Only the controllers can say whether it exists, since its name is new.
 pub(super) async fn create_spare(site: &Site) -> Result<()> {
+    let name = format!("spare-{}", Moment::now().0);
+    create_plain(&mut site.survey.connect_to_any(), &name, 1).await
+}
+
+pub(super) async fn create_plain(
+    connection: &mut Connection,
+    name: &str,
+    partitions: i32,
+) -> Result<()> {
     let topic = CreatableTopic::default()
-        .with_name(topic_name(&format!("spare-{}", Moment::now().0)))
-        .with_num_partitions(1)
+        .with_name(topic_name(name))
+        .with_num_partitions(partitions)
         .with_replication_factor(COPIES);
-    create_one(&mut Connection::to(site.survey.any_address()), topic).await
+    create_one(connection, topic).await
 }
 
 /// Succeeds also if it is there already.
@@ -106,9 +138,9 @@ async fn create_one(connection: &mut Connection, topic: CreatableTopic) -> Resul
 impl Topic {
     async fn create(&self, site: &Site) -> Result<u32> {
         let address = site.survey.any_address();
-        let settings =
-            self.settings().iter().filter(|&&it| it != COMPACT || !site.load.compacts_late);
-        let mut connection = Connection::to(address).with_patience(Duration::from_secs(10));
+        let compacts_late = site.load.compacts_late && self.name == LATEST;
+        let settings = self.settings().iter().filter(|&&it| it != COMPACT || !compacts_late);
+        let mut connection = site.survey.connect(address).with_patience(Duration::from_secs(10));
         let config = |&(name, value): &(&str, &str)| {
             CreatableTopicConfig::default().with_name(text(name)).with_value(Some(text(value)))
         };
@@ -119,7 +151,11 @@ impl Topic {
             .with_configs(settings.map(config).collect());
         create_one(&mut connection, topic).await?;
         let view = View::ask(&mut connection).await?;
-        view.topic_numbers.get(self.name).copied().context("the new topic is not listed")
+        view.topic_ids
+            .get(self.name)
+            .copied()
+            .map(topic_number)
+            .context("the new topic is not listed")
     }
 
     fn settings(&self) -> &'static [(&'static str, &'static str)] {

@@ -33,6 +33,12 @@ pub enum Variety {
     Deferring,
     /// Little memory for clients, quotas, and links that need the node secret
     Crowded,
+    /// Every codec, and transactions on a compacted topic that stock clients keep reading whole
+    Compacting,
+    /// Topics come, grow and go, and brokers are removed and replaced, while disks defer
+    Changing,
+    /// TLS on every link, and clients that need a password and ACLs
+    Secure,
     /// Default settings, and enough bytes that a slow disk defers by itself. Takes gigabytes
     Heavy,
 }
@@ -40,8 +46,8 @@ pub enum Variety {
 impl Variety {
     pub(super) fn settings(self) -> Vec<(&'static str, &'static str)> {
         match self {
-            Self::Usual | Self::Heavy => Vec::new(),
-            Self::Sorting => [EAGER_TO_DEFER, SORTING].concat(),
+            Self::Usual | Self::Compacting | Self::Secure | Self::Heavy => Vec::new(),
+            Self::Sorting | Self::Changing => [EAGER_TO_DEFER, SORTING].concat(),
             Self::Deferring => [EAGER_TO_DEFER, DEFERRING].concat(),
             Self::Crowded => CROWDED.to_vec(),
         }
@@ -52,7 +58,7 @@ impl Variety {
     }
 
     pub(super) fn defers(self) -> bool {
-        matches!(self, Self::Sorting | Self::Deferring | Self::Heavy)
+        matches!(self, Self::Sorting | Self::Deferring | Self::Changing | Self::Heavy)
     }
 
     pub(super) fn load(self) -> Load {
@@ -67,6 +73,9 @@ impl Variety {
             Self::Heavy => {
                 Load { producers: 300, rounds_per_second: 600, value_bytes: 12_000, ..load }
             }
+            Self::Compacting => Load { compresses: true, idles: true, keeps_tables: true, ..load },
+            Self::Changing => Load { compresses: true, idles: true, churns: true, ..load },
+            Self::Secure => Load { compresses: true, idles: true, ..load },
             _ => load,
         }
     }

@@ -8,28 +8,36 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{BufMut, Bytes, BytesMut};
-use kafka_protocol::messages::{RequestHeader, ResponseHeader};
+use kafka_protocol::messages::{
+    RequestHeader, ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest,
+};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::text;
+use super::{Login, text};
 
 /// Shorter than most faults, so that they cause retries.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_RESPONSE_BYTES: u32 = 64 << 20;
+const SASL_VERSION: i16 = 1;
 
-#[derive(Debug)]
+trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for T {}
+
+type Socket = Box<dyn Stream>;
+
 pub struct Connection {
     address: String,
-    socket: Option<TcpStream>,
+    socket: Option<Socket>,
+    login: Option<Login>,
     patience: Duration,
 }
 
 impl Connection {
-    pub fn to(address: &str) -> Self {
-        Self { address: address.to_owned(), socket: None, patience: REQUEST_TIMEOUT }
+    pub fn to(address: &str, login: Option<Login>) -> Self {
+        Self { address: address.to_owned(), socket: None, login, patience: REQUEST_TIMEOUT }
     }
 
     pub fn with_patience(self, patience: Duration) -> Self {
@@ -53,26 +61,48 @@ impl Connection {
         version: i16,
         requests: &[R],
     ) -> Result<Vec<R::Response>> {
-        let (socket, address) = (self.socket.take(), &self.address);
-        let exchange = async {
+        let socket = self.socket.take();
+        let attempt = async {
             let mut socket = match socket {
                 Some(socket) => socket,
-                None => TcpStream::connect(address).await?,
+                None => self.open().await?,
             };
-            socket.set_nodelay(true)?;
-            socket.write_all(&encode(version, requests)?).await?;
-            let mut responses = Vec::new();
-            for correlation_id in 0..requests.len() {
-                responses.push(receive::<R>(&mut socket, version, correlation_id as i32).await?);
-            }
+            let responses = exchange(&mut socket, version, requests).await?;
             anyhow::Ok((socket, responses))
         };
-        let outcome = timeout(self.patience, exchange).await;
+        let outcome = timeout(self.patience, attempt).await;
         let (socket, responses) =
-            outcome.with_context(|| format!("{address} did not answer"))??;
+            outcome.with_context(|| format!("{} did not answer", self.address))??;
         self.socket = Some(socket);
         Ok(responses)
     }
+
+    async fn open(&self) -> Result<Socket> {
+        let socket = TcpStream::connect(&self.address).await?;
+        socket.set_nodelay(true)?;
+        let Some(login) = &self.login else { return Ok(Box::new(socket)) };
+        let mut socket: Socket = Box::new(login.encrypt(socket).await?);
+        let offer = SaslHandshakeRequest::default().with_mechanism(text("PLAIN"));
+        exchange(&mut socket, SASL_VERSION, &[offer]).await?;
+        let greeting = SaslAuthenticateRequest::default().with_auth_bytes(login.greeting().into());
+        let code = exchange(&mut socket, SASL_VERSION, &[greeting]).await?[0].error_code;
+        ensure!(code == 0, "{} cannot log in: {code}", login.user);
+        Ok(socket)
+    }
+}
+
+async fn exchange<R: Request>(
+    socket: &mut Socket,
+    version: i16,
+    requests: &[R],
+) -> Result<Vec<R::Response>> {
+    socket.write_all(&encode(version, requests)?).await?;
+    socket.flush().await?;
+    let mut responses = Vec::new();
+    for correlation_id in 0..requests.len() {
+        responses.push(receive::<R>(socket, version, correlation_id as i32).await?);
+    }
+    Ok(responses)
 }
 
 fn encode<R: Request>(version: i16, requests: &[R]) -> Result<BytesMut> {
@@ -93,7 +123,7 @@ fn encode<R: Request>(version: i16, requests: &[R]) -> Result<BytesMut> {
 }
 
 async fn receive<R: Request>(
-    socket: &mut TcpStream,
+    socket: &mut Socket,
     version: i16,
     correlation_id: i32,
 ) -> Result<R::Response> {

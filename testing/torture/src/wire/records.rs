@@ -6,7 +6,7 @@ use kafka_protocol::records::{
     Compression, Record, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions, TimestampType,
 };
 
-use super::text;
+use super::{codecs, text};
 use crate::history::{Content, Stored, Tag};
 
 /// The key of a control record: version 0, type 1.
@@ -36,7 +36,7 @@ pub fn digest(value: Option<&Bytes>) -> Option<u32> {
     value.map(|bytes| crc_fast::crc32_iso_hdlc(bytes))
 }
 
-pub fn encode(stamp: Stamp, payloads: &[Payload]) -> Bytes {
+pub fn encode(stamp: Stamp, payloads: &[Payload], compression: Compression) -> Bytes {
     let timestamp = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
     let record = |(place, payload): (i32, &Payload)| Record {
         transactional: false,
@@ -54,9 +54,15 @@ pub fn encode(stamp: Stamp, payloads: &[Payload]) -> Bytes {
         headers: [(text(Tag::HEADER), Some(payload.tag.to_string().into()))].into(),
     };
     let records: Vec<Record> = (0..).zip(payloads).map(record).collect();
-    let options = RecordEncodeOptions { version: 2, compression: Compression::None };
+    let options = RecordEncodeOptions { version: 2, compression };
     let mut batch = BytesMut::new();
-    RecordBatchEncoder::encode(&mut batch, &records, &options).expect("our own records encode");
+    RecordBatchEncoder::encode_with_custom_compression(
+        &mut batch,
+        &records,
+        &options,
+        Some(codecs::compress),
+    )
+    .expect("our own records encode");
     batch.freeze()
 }
 
@@ -74,7 +80,10 @@ pub fn take_batch(bytes: &mut Bytes) -> Result<Option<(Vec<Stored>, i64)>> {
         return Ok(None);
     }
     let base = i64::from_be_bytes(*bytes.first_chunk().expect("the header is there"));
-    let set = RecordBatchDecoder::decode(&mut bytes.split_to(size))?;
+    let set = RecordBatchDecoder::decode_with_custom_compression(
+        &mut bytes.split_to(size),
+        Some(codecs::decompress),
+    )?;
     let records = set.records.iter().map(stored).collect::<Result<_>>()?;
     Ok(Some((records, base + i64::from(last_delta) + 1)))
 }

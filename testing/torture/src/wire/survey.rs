@@ -1,14 +1,15 @@
 //! What each broker says about the cluster, asked for again and again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
 use kafka_protocol::messages::MetadataRequest;
 use rand::seq::IndexedRandom;
+use uuid::Uuid;
 
-use super::Connection;
+use super::{Connection, Login, life_name};
 use crate::history::{Moment, Partition};
 
 const METADATA_VERSION: i16 = 12;
@@ -17,6 +18,7 @@ const INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug)]
 pub struct Survey {
     addresses: Arc<[String]>,
+    login: Option<Login>,
     state: Arc<Mutex<State>>,
 }
 
@@ -27,6 +29,7 @@ struct State {
     brokers: BTreeMap<i32, String>,
     /// Of the highest epoch that anyone has named.
     placements: BTreeMap<Partition, Placement>,
+    deleted_topics: BTreeSet<String>,
 }
 
 /// One broker's answer.
@@ -36,8 +39,7 @@ pub struct View {
     cluster_name: String,
     pub brokers: BTreeMap<i32, String>,
     pub placements: BTreeMap<Partition, Placement>,
-    /// The low half of each topic's id.
-    pub topic_numbers: BTreeMap<String, u32>,
+    pub topic_ids: BTreeMap<String, Uuid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,8 +52,8 @@ pub struct Placement {
 
 impl Survey {
     /// `addresses` must be those of all the brokers.
-    pub fn of(addresses: &[String]) -> Self {
-        Self { addresses: addresses.into(), state: Arc::default() }
+    pub fn of(addresses: &[String], login: Option<Login>) -> Self {
+        Self { addresses: addresses.into(), login, state: Arc::default() }
     }
 
     pub fn addresses(&self) -> &[String] {
@@ -62,9 +64,21 @@ impl Survey {
         self.addresses.choose(&mut rand::rng()).expect("a cluster has brokers")
     }
 
+    pub fn login(&self) -> Option<&Login> {
+        self.login.as_ref()
+    }
+
+    pub fn connect(&self, address: &str) -> Connection {
+        Connection::to(address, self.login.clone())
+    }
+
+    pub fn connect_to_any(&self) -> Connection {
+        self.connect(self.any_address())
+    }
+
     /// Keeps asking one broker, and shows each answer to `watch`.
     pub async fn keep_asking(self, address: String, mut watch: impl FnMut(&View)) {
-        let mut connection = Connection::to(&address);
+        let mut connection = self.connect(&address);
         loop {
             if let Ok(view) = View::ask(&mut connection).await {
                 watch(&view);
@@ -78,11 +92,20 @@ impl Survey {
         let mut state = self.state.lock().unwrap();
         state.brokers.extend(view.brokers.clone());
         for (partition, placement) in &view.placements {
-            if state.placements.get(partition).is_none_or(|known| known.epoch <= placement.epoch) {
+            let known = state.placements.get(partition);
+            let is_news = known.is_none_or(|known| known.epoch <= placement.epoch);
+            if is_news && !state.deleted_topics.contains(&partition.topic) {
                 state.placements.insert(partition.clone(), placement.clone());
             }
         }
         state.views.insert(address.to_owned(), Arc::new(view));
+    }
+
+    /// It has been deleted, whatever a broker may still say.
+    pub fn forget(&self, topic: &str) {
+        let mut state = self.state.lock().unwrap();
+        state.placements.retain(|partition, _| partition.topic != topic);
+        state.deleted_topics.insert(topic.to_owned());
     }
 
     pub fn placement(&self, partition: &Partition) -> Option<Placement> {
@@ -124,7 +147,8 @@ impl View {
         }
         for topic in &response.topics {
             let Some(name) = &topic.name else { continue };
-            view.topic_numbers.insert(name.to_string(), topic.topic_id.as_u128() as u32);
+            view.topic_ids.insert(name.to_string(), topic.topic_id);
+            let name = &life_name(name, topic.topic_id);
             for partition in &topic.partitions {
                 let placement = Placement {
                     leader: Some(partition.leader_id.0).filter(|&id| id >= 0),

@@ -1,0 +1,80 @@
+//! Puts TLS on every link of a cluster, and lets clients in only by password and ACL.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use hawser_harness::{Builder, Cluster, run};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+
+use crate::wire::Login;
+
+const ADMIN: &str = "admin";
+/// Not a super user, so its password and rights must outlast whatever befalls the controllers.
+const CLIENT: &str = "fleet";
+
+pub struct Locks {
+    admin: Login,
+}
+
+impl Locks {
+    /// Writes the keys into `dir`.
+    pub fn forge(dir: &Path) -> Result<Self> {
+        let mut subject = CertificateParams::default();
+        subject.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        subject.distinguished_name.push(DnType::CommonName, "authority");
+        let authority = CertifiedIssuer::self_signed(subject, KeyPair::generate()?)?;
+        let (key, subject) = (KeyPair::generate()?, CertificateParams::new(["127.0.0.1".into()])?);
+        let certificate = subject.signed_by(&key, &authority)?;
+        fs::write(dir.join("node.pem"), key.serialize_pem() + &certificate.pem())?;
+        fs::write(dir.join("authority.pem"), authority.pem())?;
+        fs::write(dir.join("admin.password"), Login::PASSWORD)?;
+        Ok(Self { admin: Login::new(ADMIN, &dir.join("authority.pem"))? })
+    }
+
+    pub fn fit(&self, shape: Builder) -> Builder {
+        shape
+            .set("tls.certificate", self.file("node.pem"))
+            .set("tls.key", self.file("node.pem"))
+            .set("tls.peer_ca", self.file("authority.pem"))
+            .set("security.sasl", r#"["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"]"#)
+            .set("security.admin_password_file", self.file("admin.password"))
+    }
+
+    /// What a `hawser` command needs.
+    pub fn arguments(&self) -> Vec<String> {
+        vec![
+            format!("--user={ADMIN}"),
+            format!("--password-file={}", self.file("admin.password")),
+            format!("--tls-ca={}", self.file("authority.pem")),
+        ]
+    }
+
+    /// An HTTP address with the password in it.
+    pub fn unlock(&self, http: &str) -> String {
+        format!("{ADMIN}:{}@{http}", Login::PASSWORD)
+    }
+
+    /// Makes the users with Kafka's own tools.
+    pub fn admit_clients(&self, cluster: &Cluster) -> Result<Login> {
+        fs::write(self.file("admin.properties"), self.admin.java_settings().join("\n"))?;
+        let tool = |line: String| {
+            let mut java = hawser_stock::java()?;
+            java.args(format!("-XX:TieredStopAtLevel=1 org.apache.kafka.tools.{line}").split(' '));
+            java.args(["--bootstrap-server", cluster.bootstrap()]);
+            run(java.args(["--command-config", &self.file("admin.properties")]))
+        };
+        let passwords =
+            format!("SCRAM-SHA-256=[password={0}],SCRAM-SHA-512=[password={0}]", Login::PASSWORD);
+        for user in [Login::STRANGER, CLIENT] {
+            tool(format!("ConfigCommand --alter --user {user} --add-config {passwords}"))?;
+        }
+        let everything = "--operation All --cluster --topic * --group * --transactional-id *";
+        tool(format!("AclCommand --add --allow-principal User:{CLIENT} {everything}"))?;
+        Ok(self.admin.as_user(CLIENT))
+    }
+
+    fn file(&self, name: &str) -> String {
+        self.admin.authority.with_file_name(name).display().to_string()
+    }
+}
