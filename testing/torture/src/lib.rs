@@ -1,6 +1,6 @@
 //! Breaks a real cluster under load, records what clients saw, and checks every promise.
 //!
-//! Three parts know nothing of one another. [`record`] runs the clients and writes a [`history`],
+//! [`record`] runs the clients and writes a [`history`],
 //! [`nemesis`] injects the faults, and [`check`] judges a history. A [`trial`] puts them together.
 
 pub mod check;
@@ -8,4 +8,4 @@ pub mod history;
 pub mod nemesis;
 pub mod record;
 pub mod trial;
-mod wire;
+pub mod wire;

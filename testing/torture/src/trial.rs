@@ -6,37 +6,32 @@
 mod locks;
 mod setup;
 mod slots;
+mod telling;
 mod variety;
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use hawser_harness::{Metrics, Node, Sandbox};
+use anyhow::{Result, bail, ensure};
+use hawser_harness::{Metrics, Node, Sandbox, retry_for};
 use tokio::sync::OwnedMutexGuard;
 
 use locks::Locks;
 pub use setup::Setup;
-use slots::Slot;
+pub use telling::{FAILURES_KEPT, random, run};
 pub use variety::Variety;
 
-use crate::check::{Summary, check};
-use crate::history::{self, Event, Moment, Partition};
+use crate::history::{Event, Moment, Partition};
 use crate::nemesis::operator::{Desk, Operator};
-use crate::nemesis::plan::{self, Scope, Step};
+use crate::nemesis::plan::{Scope, Step};
 use crate::nemesis::{DiskAt, Disks, Fault, Nemesis};
-use crate::record::{Clients, Health, Pen, Recorder, copies, history_path};
+use crate::record::{Clients, Health, Pen, Recorder, copies};
 use crate::wire::Survey;
 
 const LOG_LINES_SHOWN: usize = 12;
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(3);
-/// Each takes hundreds of megabytes, and one bug may fail every story.
-pub const FAILURES_KEPT: usize = 5;
-
-static FAILURES: AtomicUsize = AtomicUsize::new(0);
 
 pub struct Trial {
     recorder: Recorder,
@@ -47,87 +42,6 @@ pub struct Trial {
     locks: Option<Locks>,
     /// Disks that have rotted and not yet been seen sound.
     rotten: Vec<DiskAt>,
-}
-
-#[derive(PartialEq)]
-enum Story {
-    Told,
-    /// It needs root, and leaves no history to judge.
-    Skipped,
-}
-
-/// Runs the faults that `seed` draws.
-pub fn random(seed: u64, rounds: u32, variety: Variety) -> Result<Summary> {
-    let outcome = run(Setup::from_seed(seed).varied(variety), |trial| {
-        let steps = plan::draw(seed, trial.scope, rounds);
-        let (early, late) = steps.split_at(steps.len() / 2);
-        early.iter().try_for_each(|step| trial.take(step))?;
-        if variety != Variety::Usual {
-            trial.begin_compaction();
-        }
-        late.iter().try_for_each(|step| trial.take(step))
-    });
-    outcome.with_context(|| {
-        let variety = format!("{variety:?}").to_lowercase();
-        let command = format!("torture run --seed {seed} --rounds {rounds} --variety {variety}");
-        format!("seed {seed} failed; to run it again: {command}")
-    })
-}
-
-/// Fails with the fault timeline and the evidence, and then keeps the run's folder.
-pub fn run(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) -> Result<Summary> {
-    let clients = Clients::install()?;
-    Sandbox::install_tools()?;
-    hawser_harness::binary()?;
-    let _slot = Slot::take();
-    let dir = tempfile::Builder::new().prefix("hawser-torture-").tempdir()?.keep();
-    let pen = Pen::create(&history_path(&dir))?;
-    // A thread of its own, since a sandbox is never left.
-    let told = std::thread::scope(|scope| {
-        scope.spawn(|| tell(&setup, &clients, &pen, &dir, story)).join()
-    });
-    pen.flush()?;
-    let entries = history::load(&[history_path(&dir)])?;
-    let verdict = check(&entries);
-    let told = told.unwrap_or_else(|_| Err(anyhow!("the harness panicked")));
-    if told.as_ref().is_ok_and(|told| *told == Story::Skipped || verdict.broken.is_empty()) {
-        fs::remove_dir_all(&dir)?;
-        return Ok(verdict.summary);
-    }
-    let timeline = history::timeline(&entries);
-    let report = match told {
-        Ok(_) => format!("{setup:?}\n{timeline}{verdict}"),
-        Err(error) => format!("{setup:?}\n{timeline}{verdict}\nCUT SHORT: {error:#}"),
-    };
-    fs::write(dir.join("report.txt"), &report)?;
-    if FAILURES.fetch_add(1, Ordering::Relaxed) >= FAILURES_KEPT {
-        fs::remove_dir_all(&dir)?;
-        bail!(
-            "{report}\nIts files are not kept, since those of {FAILURES_KEPT} failures already are"
-        );
-    }
-    bail!("{report}\nThe history, logs and disks are kept in {}", dir.display())
-}
-
-fn tell(
-    setup: &Setup,
-    clients: &Clients,
-    pen: &Pen,
-    dir: &Path,
-    story: impl FnOnce(&mut Trial) -> Result<()>,
-) -> Result<Story> {
-    let sandbox = Sandbox::enter()?;
-    if setup.needs_root && sandbox.is_none() {
-        eprintln!("SKIPPED: only root can cut networks and mount file systems");
-        return Ok(Story::Skipped);
-    }
-    let mut trial = Trial::start(setup, clients, pen, dir, sandbox.as_ref())?;
-    let outcome = story(&mut trial).and_then(|()| trial.conclude());
-    if outcome.is_err() {
-        let _ = trial.keep_status(dir);
-    }
-    trial.note_crashes();
-    outcome.map(|()| Story::Told)
 }
 
 impl Trial {
@@ -190,20 +104,13 @@ impl Trial {
         self.pen.note(format!("inject {fault:?}"));
         self.rotten.extend(fault.rotten_disk());
         self.nemesis.inject(fault)?;
-        if let Fault::Remove { node, .. } = *fault {
-            self.try_to_remove(node);
+        // Other faults may leave the controllers unable to remove it.
+        if let Fault::Remove { node, .. } = *fault
+            && retry_for(REMOVAL_PATIENCE, || self.nemesis.remove(node)).is_ok()
+        {
+            self.pen.note(format!("broker {node} is removed"));
         }
         Ok(())
-    }
-
-    /// Other faults may leave the controllers unable to.
-    fn try_to_remove(&self, broker: u32) {
-        let deadline = Instant::now() + REMOVAL_PATIENCE;
-        while Instant::now() < deadline {
-            if self.nemesis.remove(broker).is_ok() {
-                return self.pen.note(format!("broker {broker} is removed"));
-            }
-        }
     }
 
     pub fn lift(&mut self, fault: &Fault) -> Result<()> {

@@ -97,9 +97,8 @@ impl Producer {
     pub async fn straggle(mut self) {
         loop {
             let batch = self.channel.make_batch(&self.name(), Stamp::NONE);
-            if !matches!(self.channel.send(&[batch]).await[0], Answer::Written { .. }) {
-                sleep(BACKOFF).await;
-            }
+            self.channel.send(&[batch]).await;
+            sleep(Duration::from_millis(5)).await;
         }
     }
 

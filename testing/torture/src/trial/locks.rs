@@ -1,11 +1,10 @@
 //! Puts TLS on every link of a cluster, and lets clients in only by password and ACL.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use hawser_harness::{Builder, Cluster, run};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use hawser_harness::{Authority, Builder, Cluster, run};
 
 use crate::wire::Login;
 
@@ -14,29 +13,26 @@ const ADMIN: &str = "admin";
 const CLIENT: &str = "fleet";
 
 pub struct Locks {
+    authority: Authority,
     admin: Login,
+    dir: PathBuf,
 }
 
 impl Locks {
-    /// Writes the keys into `dir`.
+    /// Its files go into `dir`.
     pub fn forge(dir: &Path) -> Result<Self> {
-        let mut subject = CertificateParams::default();
-        subject.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        subject.distinguished_name.push(DnType::CommonName, "authority");
-        let authority = CertifiedIssuer::self_signed(subject, KeyPair::generate()?)?;
-        let (key, subject) = (KeyPair::generate()?, CertificateParams::new(["127.0.0.1".into()])?);
-        let certificate = subject.signed_by(&key, &authority)?;
-        fs::write(dir.join("node.pem"), key.serialize_pem() + &certificate.pem())?;
-        fs::write(dir.join("authority.pem"), authority.pem())?;
+        let authority = Authority::new()?;
+        fs::copy(authority.issue("node")?, dir.join("node.pem"))?;
         fs::write(dir.join("admin.password"), Login::PASSWORD)?;
-        Ok(Self { admin: Login::new(ADMIN, &dir.join("authority.pem"))? })
+        let admin = Login::new(ADMIN, authority.root().as_ref())?;
+        Ok(Self { authority, admin, dir: dir.to_owned() })
     }
 
     pub fn fit(&self, shape: Builder) -> Builder {
         shape
             .set("tls.certificate", self.file("node.pem"))
             .set("tls.key", self.file("node.pem"))
-            .set("tls.peer_ca", self.file("authority.pem"))
+            .set("tls.peer_ca", self.authority.root())
             .set("security.sasl", r#"["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"]"#)
             .set("security.admin_password_file", self.file("admin.password"))
     }
@@ -46,7 +42,7 @@ impl Locks {
         vec![
             format!("--user={ADMIN}"),
             format!("--password-file={}", self.file("admin.password")),
-            format!("--tls-ca={}", self.file("authority.pem")),
+            format!("--tls-ca={}", self.authority.root()),
         ]
     }
 
@@ -75,6 +71,6 @@ impl Locks {
     }
 
     fn file(&self, name: &str) -> String {
-        self.admin.authority.with_file_name(name).display().to_string()
+        self.dir.join(name).display().to_string()
     }
 }

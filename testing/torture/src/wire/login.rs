@@ -15,7 +15,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 pub struct Login {
     pub user: &'static str,
     /// The file of the authority that vouches for the brokers.
-    pub authority: PathBuf,
+    authority: PathBuf,
     tls: Arc<ClientConfig>,
 }
 
@@ -25,6 +25,7 @@ impl Login {
     /// A user that has a password, and no right to anything.
     pub const STRANGER: &str = "stranger";
 
+    #[expect(deprecated, reason = "the nodes offer no post-quantum key exchange either")]
     pub fn new(user: &'static str, authority: &Path) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_file(authority)?)?;
