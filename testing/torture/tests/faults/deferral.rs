@@ -3,21 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_torture::nemesis::{CONTROLLERS, DiskAt, Disks, Fault, FileKind, Mishap};
+use hawser_torture::nemesis::{DiskAt, Disks, Fault, FileKind, Mishap};
 use hawser_torture::trial::{Setup, Variety};
 
-use crate::{seconds, tell};
-
-/// A mixed group would only add a session's length to each story.
-fn varied(setup: Setup, variety: Variety) -> Setup {
-    let mut setup = setup.varied(variety);
-    setup.load.mixes_protocols = false;
-    setup
-}
-
-fn blackout() -> Fault {
-    Fault::PowerLoss([1, 2, 3].into_iter().chain(CONTROLLERS).collect())
-}
+use crate::{blackout, seconds, tell, varied};
 
 #[test]
 fn the_power_fails_while_batches_are_deferred_sorted_moved_and_compacted() -> Result<()> {
@@ -25,8 +14,8 @@ fn the_power_fails_while_batches_are_deferred_sorted_moved_and_compacted() -> Re
     tell(varied(setup, Variety::Sorting), |trial| {
         for (turn, after_ms) in [3000, 100, 4000, 2500].into_iter().enumerate() {
             trial.sleep(Duration::from_millis(after_ms))?;
-            trial.inject(&blackout())?;
-            trial.lift(&blackout())?;
+            trial.inject(&blackout(3))?;
+            trial.lift(&blackout(3))?;
             if turn == 2 {
                 trial.begin_compaction();
             }
@@ -42,8 +31,8 @@ fn deferring_disks_fill_up_and_then_lose_power() -> Result<()> {
     tell(varied(Setup::on_real_disks(), Variety::Deferring), |trial| {
         fills.iter().try_for_each(|fill| trial.inject(fill))?;
         trial.sleep(seconds(4))?;
-        trial.inject(&blackout())?;
-        trial.lift(&blackout())?;
+        trial.inject(&blackout(3))?;
+        trial.lift(&blackout(3))?;
         trial.sleep(seconds(2))?;
         fills.iter().try_for_each(|fill| trial.lift(fill))
     })

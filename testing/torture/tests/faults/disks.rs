@@ -66,6 +66,17 @@ fn the_copies_of_a_dead_disk_are_rebuilt_while_its_broker_serves_on() -> Result<
     })
 }
 
+/// With a second broker dead, every acknowledgement needs that other disk.
+#[test]
+fn a_broker_with_a_hung_disk_still_counts_with_its_other_one() -> Result<()> {
+    let faults = [Fault::Misbehave(DISK, Misbehaviour::Hang), Fault::Kill(2)];
+    tell(Setup::default(), |trial| {
+        faults.iter().try_for_each(|fault| trial.inject(fault))?;
+        trial.progress()?;
+        faults.iter().try_for_each(|fault| trial.lift(fault))
+    })
+}
+
 #[test]
 fn with_only_one_broker_able_to_sync_nothing_is_acknowledged() -> Result<()> {
     let disks = [(1, 0), (1, 1), (2, 0), (2, 1)].map(|(node, index)| DiskAt { node, index });

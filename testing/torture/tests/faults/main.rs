@@ -11,17 +11,29 @@ mod network;
 mod piles;
 mod processes;
 mod seeds;
+mod varieties;
 
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_torture::nemesis::{DiskAt, Fault};
-use hawser_torture::trial::{self, Setup, Trial};
+use hawser_torture::nemesis::{CONTROLLERS, DiskAt, Fault};
+use hawser_torture::trial::{self, Setup, Trial, Variety};
 
 const DISK: DiskAt = DiskAt { node: 1, index: 0 };
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
+}
+
+fn blackout(brokers: u32) -> Fault {
+    Fault::PowerLoss((1..=brokers).chain(CONTROLLERS).collect())
+}
+
+/// A mixed group would only add a session's length to each story.
+fn varied(setup: Setup, variety: Variety) -> Setup {
+    let mut setup = setup.varied(variety);
+    setup.load.mixes_protocols = false;
+    setup
 }
 
 fn tell(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) -> Result<()> {

@@ -1,188 +1,12 @@
 //! Shows that each check can fail: a sound history passes, and each lie told in it is caught.
 
+mod story;
+mod tables;
+
 use hawser_torture::check::Promise::{self, *};
-use hawser_torture::check::check;
-use hawser_torture::history::{
-    Cleanup, Content, Entry, Event, Log, Moment, Outcome, Partition, Stored, Tag,
-};
+use hawser_torture::history::{Content, Event, Log, Moment, Outcome};
 
-const TOPICS: [(&str, Cleanup); 4] = [
-    ("scans", Cleanup::KeepAll),
-    ("ledger", Cleanup::KeepAll),
-    ("recent", Cleanup::Expire),
-    ("latest", Cleanup::Compact),
-];
-const SCANS: usize = 0;
-const LEDGER: usize = 1;
-const RECENT: usize = 2;
-const LATEST: usize = 3;
-const DIGEST: Option<u32> = Some(7);
-
-/// A history in the making. Each topic has one partition.
-#[derive(Default)]
-struct Story {
-    events: Vec<Event>,
-    logs: [Log; 4],
-}
-
-fn tag(text: &str) -> Tag {
-    text.to_owned().try_into().unwrap()
-}
-
-fn partition(topic: usize) -> Partition {
-    Partition::new(TOPICS[topic].0, 0)
-}
-
-impl Story {
-    fn sound() -> Self {
-        let mut story = Self::default();
-        for (number, (name, cleanup)) in (0..).zip(TOPICS) {
-            story.say(Event::Topic { name: name.into(), number, cleanup });
-        }
-        for (reader, topic) in [("biller", "scans"), ("banker", "ledger")] {
-            story.say(Event::Reader {
-                reader: reader.into(),
-                team: reader.into(),
-                topic: topic.into(),
-            });
-        }
-        story.say(Event::Leader { partition: partition(SCANS), epoch: 1, broker: 1 });
-        for record in ["truck#0", "truck#1", "truck#2"] {
-            let offset = story.write(SCANS, record, None, DIGEST, None);
-            story.read("biller", SCANS, offset, record);
-        }
-        story.transact("clerk#1", ["clerk.0#0", "clerk.0#1"], Outcome::Committed, Content::Commit);
-        story.read("banker", LEDGER, 0, "clerk.0#0");
-        story.read("banker", LEDGER, 1, "clerk.0#1");
-        story.transact("clerk#2", ["clerk.0#2", "clerk.0#3"], Outcome::Aborted, Content::Abort);
-        story.write(RECENT, "van#0", None, DIGEST, None);
-        story.write(RECENT, "van#1", None, DIGEST, None);
-        story.write(LATEST, "bike#0", Some("a"), DIGEST, None);
-        story.write(LATEST, "bike#1", Some("a"), None, None);
-        story.write(LATEST, "bike#2", Some("b"), DIGEST, None);
-        for offset in [1, 2] {
-            story.say(Event::OffsetSent { group: "billing".into(), offset });
-            story.say(Event::OffsetAcked { group: "billing".into(), offset });
-        }
-        story
-    }
-
-    fn say(&mut self, event: Event) {
-        self.events.push(event);
-    }
-
-    /// The moment of the next event.
-    fn now(&self) -> Moment {
-        Moment(self.events.len() as u64)
-    }
-
-    fn send(
-        &mut self,
-        topic: usize,
-        record: &str,
-        key: Option<&str>,
-        digest: Option<u32>,
-        transaction: Option<&str>,
-    ) -> Content {
-        let (record, key, transaction) = (tag(record), key.map(String::from), transaction.map(tag));
-        let transactional = transaction.is_some();
-        let content =
-            Content::Data { record: record.clone(), key: key.clone(), digest, transactional };
-        self.say(Event::Sent { record, partition: partition(topic), key, digest, transaction });
-        content
-    }
-
-    fn store(&mut self, topic: usize, content: Content) -> i64 {
-        let log = &mut self.logs[topic];
-        log.records.push(Stored {
-            offset: log.end,
-            leader_epoch: 1,
-            producer: 1,
-            producer_epoch: 0,
-            content,
-        });
-        log.end += 1;
-        log.end - 1
-    }
-
-    fn write(
-        &mut self,
-        topic: usize,
-        record: &str,
-        key: Option<&str>,
-        digest: Option<u32>,
-        transaction: Option<&str>,
-    ) -> i64 {
-        let content = self.send(topic, record, key, digest, transaction);
-        let offset = self.store(topic, content);
-        self.say(Event::Acked { record: tag(record), offset });
-        offset
-    }
-
-    fn scan(&mut self, record: &str) -> i64 {
-        self.write(SCANS, record, None, DIGEST, None)
-    }
-
-    fn transact(
-        &mut self,
-        transaction: &str,
-        records: [&str; 2],
-        outcome: Outcome,
-        marker: Content,
-    ) {
-        for record in records {
-            self.write(LEDGER, record, None, DIGEST, Some(transaction));
-        }
-        self.store(LEDGER, marker);
-        self.say(Event::TransactionEnded { transaction: tag(transaction), outcome });
-    }
-
-    fn read(&mut self, reader: &str, topic: usize, offset: i64, record: &str) {
-        let (reader, partition) = (reader.into(), partition(topic));
-        self.say(Event::Read { reader, partition, offset, record: tag(record), digest: DIGEST });
-    }
-
-    fn end_offset(&mut self, asked: Moment, offset: i64) {
-        self.say(Event::EndOffset { asked, broker: 1, partition: partition(SCANS), offset });
-    }
-
-    fn group_offset(&mut self, offset: Option<i64>) {
-        self.say(Event::OffsetFetched {
-            asked: self.now(),
-            broker: 1,
-            group: "billing".into(),
-            offset,
-        });
-    }
-
-    /// Ends with each log served, and lying alike on three brokers.
-    fn ending(&self) -> Vec<Event> {
-        let mut events = Vec::new();
-        for (topic, log) in self.logs.iter().enumerate() {
-            events.push(Event::Served {
-                partition: partition(topic),
-                brokers: vec![1, 2, 3],
-                log: log.clone(),
-            });
-            events.extend((1..=3).map(|broker| Event::Copy {
-                topic: topic as u32,
-                index: 0,
-                broker,
-                disk: "disk-0".into(),
-                committed: log.end,
-                log: log.clone(),
-            }));
-        }
-        events
-    }
-
-    fn broken(self, ending: Vec<Event>) -> Vec<Promise> {
-        let events = self.events.into_iter().chain(ending);
-        let entries: Vec<_> =
-            (0..).zip(events).map(|(at, event)| Entry { at: Moment(at), event }).collect();
-        check(&entries).broken.into_iter().map(|(promise, _)| promise).collect()
-    }
-}
+use story::*;
 
 fn broken_after(doctor: impl FnOnce(&mut Story)) -> Vec<Promise> {
     let mut story = Story::sound();
@@ -433,6 +257,17 @@ fn a_copy_that_differs_in_any_way_is_caught() {
 fn a_missing_copy_and_an_orphan_are_caught() {
     catches_in_the_ending(EveryCopyIsWholeAndAlike, |ending| drop(ending.remove(1)));
     catches_in_the_ending(EveryCopyIsWholeAndAlike, |ending| ending.push(ending[1].clone()));
+}
+
+#[test]
+fn a_copy_that_outlives_its_topic_is_caught() {
+    let deleted = || Event::Deleted { topic: "scans".into() };
+    catches(EveryCopyIsWholeAndAlike, |story| story.say(deleted()));
+    let mut story = Story::sound();
+    story.say(deleted());
+    let mut ending = story.ending();
+    ending.drain(1..=3);
+    assert_eq!(story.broken(ending), []);
 }
 
 #[test]

@@ -1,0 +1,38 @@
+//! One short story for each variety that the fixed seeds and the other stories leave out.
+//!
+//! In all of them batches are compressed, some groups must outlive their coordinators without a
+//! rebalance, and some transactions are left to their timeouts.
+
+use anyhow::Result;
+use hawser_torture::nemesis::Fault;
+use hawser_torture::trial::{Setup, Variety};
+
+use crate::{blackout, ride_out, tell, varied};
+
+fn moving(brokers: u32, variety: Variety) -> Setup {
+    varied(Setup { brokers, moves: Some(1), ..Setup::default() }, variety)
+}
+
+#[test]
+fn transactions_are_compacted_while_copies_move_and_are_rebuilt() -> Result<()> {
+    ride_out(moving(3, Variety::Compacting), &[Fault::Kill(1), Fault::Wipe(2)])
+}
+
+#[test]
+fn topics_come_and_go_while_brokers_are_removed_and_replaced() -> Result<()> {
+    let faults =
+        [(1, false), (2, true)].map(|(node, keeps_disks)| Fault::Remove { node, keeps_disks });
+    ride_out(moving(4, Variety::Changing), &faults)
+}
+
+#[test]
+fn passwords_and_rights_hold_through_an_empty_broker_and_a_blackout() -> Result<()> {
+    tell(moving(3, Variety::Secure), |trial| {
+        for fault in [Fault::Wipe(1), Fault::Wipe(1001), blackout(3)] {
+            trial.inject(&fault)?;
+            trial.lift(&fault)?;
+            trial.heal()?;
+        }
+        Ok(())
+    })
+}
