@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! A check is a pure function of the history, and knows nothing of how Hawser works. Each way in
-//! which one can fail is shown by a doctored history in `tests/doctored.rs`.
+//! which one can fail is shown by a doctored history in `tests/doctored`.
 
 mod answers;
 mod copies;
