@@ -114,6 +114,11 @@ impl Nemesis {
                 Ok(())
             }
             Fault::Wipe(id) => self.kill(id).and_then(|()| self.cluster.wipe(id)),
+            Fault::WipeControllers(ref ids) => {
+                self.cluster.kill_together(ids)?;
+                self.stopped.extend(ids);
+                ids.iter().try_for_each(|&id| self.cluster.wipe(id))
+            }
             Fault::Remove { node, keeps_disks } => {
                 self.kill(node)?;
                 if keeps_disks { Ok(()) } else { self.cluster.wipe(node) }
@@ -155,7 +160,9 @@ impl Nemesis {
                 Some(volumes) => volumes.remount(&this.path(disk)),
                 None => folder::unblock(&this.path(disk)),
             }),
-            Fault::PowerLoss(ref ids) => ids.iter().try_for_each(|&id| self.start_node(id)),
+            Fault::PowerLoss(ref ids) | Fault::WipeControllers(ref ids) => {
+                ids.iter().try_for_each(|&id| self.start_node(id))
+            }
             Fault::Remove { node, .. } => self.start_node(node),
             Fault::Rewind { node, .. } => self.restore(node),
             Fault::Rot { .. } => Ok(()),

@@ -55,8 +55,8 @@ impl Trial {
         let network = sandbox.is_some();
         let disks = if network { setup.disks } else { Disks::Folders };
         let stacks = setup.variety != Variety::Usual;
-        let removals = setup.variety == Variety::Changing;
-        let scope = Scope { brokers: setup.brokers, network, disks, stacks, removals };
+        let turnover = setup.variety == Variety::Changing;
+        let scope = Scope { brokers: setup.brokers, network, disks, stacks, turnover };
         let locks = (setup.variety == Variety::Secure).then(|| Locks::forge(dir)).transpose()?;
         let shape = locks.iter().fold(setup.shape(dir)?, |shape, locks| locks.fit(shape));
         let arguments = locks.iter().flat_map(Locks::arguments).collect();
@@ -97,6 +97,7 @@ impl Trial {
             Step::Sleep(time) => self.sleep(*time),
             Step::Progress => self.progress(),
             Step::Heal => self.heal(),
+            Step::Quorum => self.quorum(),
         }
     }
 

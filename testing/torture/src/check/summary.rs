@@ -64,6 +64,7 @@ fn name_of(event: &Event) -> Option<&'static str> {
         Event::Leader { .. } => "leaderships",
         Event::TransactionEnded { outcome: Outcome::Committed, .. } => "commits",
         Event::TransactionEnded { .. } => "other transactions",
+        Event::Note { text } if text.starts_with("lift   WipeControllers") => "salvages",
         Event::Note { text } if text.starts_with("inject") => "faults",
         Event::Note { text } if text.ends_with("is removed") => "removals",
         Event::Note { text } if text.starts_with("operator") => "moves",

@@ -25,6 +25,8 @@ pub enum Fault {
     /// The node is killed, and returns with all its disks empty.
     Wipe(u32),
     WipeDisk(DiskAt),
+    /// More than the controllers can spare, so that they must turn to the brokers.
+    WipeControllers(Vec<u32>),
     /// The broker is killed, and an operator removes it if the cluster soon agrees. Later a broker
     /// of its id starts: a new one, or the old one by mistake.
     Remove {
@@ -105,7 +107,11 @@ impl Fault {
     pub fn destroys_data(&self) -> bool {
         matches!(
             self,
-            Self::Wipe(_) | Self::WipeDisk(_) | Self::Rewind { .. } | Self::Remove { .. }
+            Self::Wipe(_)
+                | Self::WipeDisk(_)
+                | Self::WipeControllers(_)
+                | Self::Rewind { .. }
+                | Self::Remove { .. }
         ) || self.rotten_disk().is_some()
     }
 

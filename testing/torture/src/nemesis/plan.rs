@@ -2,10 +2,11 @@
 //!
 //! # Invariant
 //!
-//! No schedule exceeds the promises. Data is destroyed on one node at a time, only once the
+//! No schedule exceeds the promises. Data is destroyed on one broker at a time, only once the
 //! cluster has healed, and while no other disk is failing. All else may happen together.
 
 mod stacks;
+mod turnover;
 
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub enum Step {
     Progress,
     /// Every partition must get back to three sound copies.
     Heal,
+    /// The controllers must be able to make a change.
+    Quorum,
 }
 
 /// What there is to break.
@@ -36,8 +39,8 @@ pub struct Scope {
     pub disks: Disks,
     /// Whether every round is followed by one of faults that are stacked on one another.
     pub stacks: bool,
-    /// Whether some are followed by one in which a broker is removed and replaced.
-    pub removals: bool,
+    /// Whether some are followed by one in which machines are replaced.
+    pub turnover: bool,
 }
 
 struct Planner {
@@ -61,8 +64,8 @@ pub fn draw(seed: u64, scope: Scope, rounds: u32) -> Vec<Step> {
         if scope.stacks {
             planner.stack();
         }
-        if scope.removals && planner.rng.random() {
-            planner.removal();
+        if scope.turnover {
+            planner.turnover();
         }
         planner.steps.extend(drain.map(Step::Lift));
     }
@@ -97,16 +100,6 @@ impl Planner {
         let (victims, others) = (self.victims(), self.rng.random_range(0..=2));
         let mut faults = vec![self.destructive_fault(victims[0])];
         faults.extend(victims[1..=others].iter().map(|&node| self.diskless_fault(node)));
-        self.steps.push(Step::Heal);
-        self.overlap(faults);
-    }
-
-    fn removal(&mut self) {
-        let node = self.rng.random_range(1..=self.scope.brokers);
-        let mut faults = vec![Fault::Remove { node, keeps_disks: self.rng.random() }];
-        let others = self.victims().into_iter().filter(|&other| other != node);
-        let others = others.take(self.rng.random_range(0..=2));
-        faults.extend(others.map(|other| self.diskless_fault(other)));
         self.steps.push(Step::Heal);
         self.overlap(faults);
     }
@@ -215,7 +208,7 @@ mod tests {
     use super::*;
 
     const SCOPE: Scope =
-        Scope { brokers: 5, network: true, disks: Disks::Ext4, stacks: false, removals: false };
+        Scope { brokers: 5, network: true, disks: Disks::Ext4, stacks: false, turnover: false };
 
     #[test]
     fn a_seed_always_gives_the_same_schedule() {
@@ -227,7 +220,7 @@ mod tests {
     fn the_cluster_heals_between_any_two_destructive_faults_and_every_fault_is_lifted() {
         let (mut active, mut is_damaged) = (Vec::new(), false);
         let stacked =
-            [vec![Step::Heal], draw(1, Scope { stacks: true, removals: true, ..SCOPE }, 2000)]
+            [vec![Step::Heal], draw(1, Scope { stacks: true, turnover: true, ..SCOPE }, 2000)]
                 .concat();
         for step in draw(1, SCOPE, 2000).into_iter().chain(stacked) {
             match step {
@@ -243,7 +236,7 @@ mod tests {
                     assert!(active.iter().all(|it| matches!(it, Fault::Drain { .. })));
                     is_damaged = false;
                 }
-                Step::Sleep(_) | Step::Progress => {}
+                Step::Sleep(_) | Step::Progress | Step::Quorum => {}
             }
         }
         assert_eq!(active, []);

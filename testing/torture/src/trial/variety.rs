@@ -35,7 +35,7 @@ pub enum Variety {
     Crowded,
     /// Every codec, and transactions on a compacted topic that stock clients keep reading whole
     Compacting,
-    /// Topics come, grow and go, and brokers are removed and replaced, while disks defer
+    /// Topics come, grow and go, and brokers or most of the controllers are replaced, while disks defer
     Changing,
     /// TLS on every link, and clients that need a password and ACLs
     Secure,
