@@ -9,6 +9,10 @@ use crate::history::{Cleanup, Event, Partition, Row, Stored, Tag};
 type Newest<'a> = BTreeMap<&'a Option<String>, (i64, &'a Tag)>;
 
 pub fn changed(facts: &Facts) -> Vec<String> {
+    if facts.served.is_empty() {
+        // Nothing then tells which transactions were committed, and the run has failed anyway.
+        return Vec::new();
+    }
     let mut tables = HashMap::<&Partition, Newest>::new();
     let mut evidence = facts.evidence(|_, event| match event {
         Event::Sent { record, partition, key, .. } if key.is_some() => {
