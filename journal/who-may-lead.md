@@ -70,6 +70,18 @@ Each takes two bad disks of one partition, unless the topic asked for one copy o
 leader. In the third case, and with a failed disk that returns, a copy that knows more was committed stops,
 keeps its bytes and is shown by `hawser status`.
 
+## An unclean election of a copy with gaps
+
+A check by hand found this. The only copy left had jumped to the tail, and had not backfilled. `hawser elect-unclean` said that nothing
+before the end was lost, when 298,000 of 300,010 records were. Readers failed at the gap, and no follower could ever become complete,
+so the partition never took a write again.
+
+A candidate now reports its gaps, and the operator is told of them. The election marks them as *written off*, and the leader fills them
+with nothing, as if compaction had dropped their records. The mark goes once the leader is complete, so rot that comes later is
+repaired as usual. A copy with gaps is also chosen over a complete one that has fewer records.
+
+Only reasoned about: moving the log's start past the last gap. That is simpler, but one rotten batch near the end would cost the whole log.
+
 ## The model check
 
 `testing/model-check` tries every order of events for one partition on three brokers. It calls the real

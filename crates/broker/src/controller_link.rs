@@ -227,6 +227,7 @@ impl Broker {
             position: replica.log.position(),
             committed: replica.log.committed_position(),
             complete: replica.log.is_complete(),
+            lack: replica.log.lack(),
         })
     }
 }

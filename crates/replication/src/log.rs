@@ -17,6 +17,7 @@ use std::time::Duration;
 use hawser_model::{CopyId, LeaderEpoch, LogPosition, Offset, PartitionId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
+use hawser_protocol::peer::control::Lack;
 use hawser_protocol::peer::pull::LedgerState;
 use hawser_storage::{Change, RecoveredCopy, SavedState};
 
@@ -182,6 +183,10 @@ impl Log {
 
     pub fn gaps(&self) -> &[Range<Offset>] {
         self.gaps.ranges()
+    }
+
+    pub fn lack(&self) -> Option<Lack> {
+        self.gaps.in_brief()
     }
 
     pub fn ledger_is_lost(&self) -> bool {

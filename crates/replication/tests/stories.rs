@@ -5,9 +5,9 @@ use std::time::Duration;
 use hawser_model::metadata::{Member, Partition, Standing};
 use hawser_model::{
     CopyId, DiskId, Incarnation, LeaderEpoch, NodeId, Nonce, Offset, PartitionId, PartitionVersion,
-    ProducerEpoch, ProducerId, Sequence, Timestamp, TopicId,
+    ProducerEpoch, ProducerId, Sequence, Timestamp, TopicId, TransactionSerial,
 };
-use hawser_protocol::batch::{Builder, Stamp, Submitted};
+use hawser_protocol::batch::{Builder, Outcome, Stamp, Submitted};
 use hawser_replication::{Limits, Log, News, Replica, Verdict};
 use hawser_storage::{Change, RecoveredCopy, RecoveredState, SavedState, Ticket};
 use proptest::prelude::*;
@@ -61,6 +61,7 @@ impl Trio {
             members: [A, B, C].map(member).into(),
             min_in_sync: 2,
             floor: Default::default(),
+            written_off: None,
             moving: None,
         };
         let create = |who| Replica::new(copy(who), SCANS, Log::create(copy(who), SCANS, LIMITS));
@@ -371,6 +372,28 @@ fn a_copy_that_jumps_keeps_nothing_stale_of_a_producer_that_went_on_and_was_forg
 
     trio.let_c_jump();
     assert_eq!(trio.log(C).judge(&scan(2).contents), Verdict::Unverifiable);
+}
+
+#[test]
+fn a_reader_is_not_led_past_an_abort_marker_that_was_written_off() {
+    let (mut trio, id, epoch) = (Trio::led_by_a(), ProducerId::new(7), ProducerEpoch::new(0));
+    for (number, outcome) in [(0, Outcome::Abort), (1, Outcome::Commit)] {
+        let stamp = Stamp { id, epoch, sequence: Some(Sequence::new(number)) };
+        trio.commit(Builder::new().transactional(stamp).record(trio.wall, None, None).finish());
+        let serial = TransactionSerial::new(number + 1);
+        trio.commit(Submitted::marker(id, epoch, outcome, serial, trio.wall));
+    }
+    let log = trio.log(A);
+    let read = |from: u64| {
+        let all = log.in_memory(at(from)..log.end()).unwrap();
+        let mut batches = all.filter(|batch| batch.header.base != at(1)).cloned().collect();
+        let aborted = log.aborted_among(at(from), &mut batches);
+        (batches.iter().map(|batch| batch.header.base.get()).collect(), aborted)
+    };
+
+    // With no marker to end it, the reader would take the second transaction for aborted too.
+    assert_eq!(read(0), (vec![0], vec![(id, at(0))]));
+    assert_eq!(read(1), (vec![2, 3], vec![]));
 }
 
 #[test]

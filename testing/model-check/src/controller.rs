@@ -204,7 +204,8 @@ fn report(check: &Check, disk: Disk) -> Report {
     if check.has(Weakness::CompareByLengthAlone) {
         position.epoch = 0;
     }
-    Report { position: position.unpack(), committed: LogPosition::default(), complete: true }
+    let (position, committed) = (position.unpack(), LogPosition::default());
+    Report { position, committed, complete: true, lack: None }
 }
 
 fn last_word(check: &Check, copy: Replica) -> Position {
@@ -254,6 +255,7 @@ impl Metadata {
             members: brokers().zip(self.standings).filter_map(member).collect(),
             min_in_sync: 2,
             floor: self.floor.unpack(),
+            written_off: None,
             moving: self.target.map(moving).map(Box::new),
         }
     }

@@ -18,6 +18,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 impl Broker {
     /// False if there was nothing to ask for just now, or nobody to ask.
     pub(super) fn ask_for_chunk(&mut self, copy: CopyId) -> bool {
+        if self.write_off_gap(copy) {
+            return true;
+        }
         self.note_urgency_of(copy);
         let now = self.clock.now();
         let held = self.copies.get(copy).expect("a job ends with its copy");
@@ -49,6 +52,24 @@ impl Broker {
             return false;
         };
         self.ask_within_caps(id, copy, source, range)
+    }
+
+    /// After an unclean election nobody has what the leader lacks. False if there is no such gap.
+    fn write_off_gap(&mut self, copy: CopyId) -> bool {
+        let held = self.copies.get(copy).expect("a job ends with its copy");
+        let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
+        let led =
+            self.cluster.partition(held.replica.partition).filter(|it| it.leader == Some(copy));
+        let Some(before) = led.and_then(|it| it.written_off).filter(|_| job.storing.is_none())
+        else {
+            return false;
+        };
+        let log = &mut self.copies.edit(copy).expect("it was just found").replica.log;
+        let Some(chunk) = log.write_off(before) else { return false };
+        tracing::warn!(%copy, range = ?chunk.range, "giving up records after an unclean election");
+        (job.storing, job.stage) = (Some(self.clock.now()), Stage::HeldUp(None));
+        self.disks.command(job.slot, Command::Fill { copy, chunk });
+        true
     }
 
     /// False if an operator's throttle makes it wait.

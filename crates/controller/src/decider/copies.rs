@@ -48,8 +48,8 @@ impl Decider {
         else {
             return;
         };
-        let &Candidate { position, committed, complete, .. } = candidate;
-        let report = (opening, Report { position, committed, complete });
+        let &Candidate { position, committed, complete, lack, .. } = candidate;
+        let report = (opening, Report { position, committed, complete, lack });
         let is_news = vacancy.reports.insert(candidate.copy, report) != Some(report);
         let has_failed =
             |it: &Member| self.draft.cluster().disk_state(it) == Some(DiskState::Failed);

@@ -41,7 +41,7 @@ impl<M: Machine> Stage<M> {
     pub fn topic(&mut self, name: &str, partitions: u32) -> TopicId {
         let id = self.cluster.topic_named(name).map_or(self.cluster.next_topic(), |topic| topic.id);
         let settings = Box::default();
-        let (version, epoch, members, floor) = Default::default();
+        let (version, epoch, members, floor, written_off) = Default::default();
         let partition = Partition {
             version,
             epoch,
@@ -49,6 +49,7 @@ impl<M: Machine> Stage<M> {
             members,
             min_in_sync: 1,
             floor,
+            written_off,
             moving: None,
         };
         self.cluster.apply(&Record::Topic { id, name: name.into(), settings });

@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CopyId, DiskId, LeaderEpoch, LogPosition, NodeId, PartitionVersion};
+use crate::{CopyId, DiskId, LeaderEpoch, LogPosition, NodeId, Offset, PartitionVersion};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
@@ -26,6 +26,9 @@ pub struct Partition {
     /// The furthest commit that a broker remembered when its disk failed. A holder that is short
     /// of this has lost records.
     pub floor: LogPosition,
+    /// An unclean election gave up what its leader lacks before this offset. Set until the leader,
+    /// which is the only holder meanwhile, has closed those gaps with nothing.
+    pub written_off: Option<Offset>,
     pub moving: Option<Box<Move>>,
 }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Address, Change, Cluster, DiskState, Position, Witness};
 use hawser_model::{
-    CopyId, DiskId, Incarnation, LeaderEpoch, LogPosition, Nonce, PartitionId, PartitionVersion,
+    CopyId, DiskId, Incarnation, LeaderEpoch, LogPosition, Nonce, Offset, PartitionId,
+    PartitionVersion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -170,8 +171,18 @@ pub struct Candidate {
     pub epoch: LeaderEpoch,
     pub position: LogPosition,
     pub committed: LogPosition,
-    /// None of its history is missing.
+    /// None of its history is missing, nor what it knew of producers.
     pub complete: bool,
+    pub lack: Option<Lack>,
+}
+
+/// The gaps in a copy's history, in brief.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lack {
+    pub offsets: u64,
+    /// Where the first gap begins, and where the last ends.
+    pub from: Offset,
+    pub to: Offset,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -81,14 +81,40 @@ impl Log {
         true
     }
 
+    /// An empty chunk for a gap that an operator has given up. To be stored once the changes that
+    /// this queues have been. Readers then pass over it, as over what compaction has dropped.
+    pub fn write_off(&mut self, before: Offset) -> Option<Chunk> {
+        let gap = self.gaps().first()?;
+        let range = gap.start..gap.end.min(before).min(self.stored_end());
+        if range.is_empty() {
+            return None;
+        }
+        self.save_beyond(range.end);
+        let chunk = Chunk { range, batches: Vec::new() };
+        self.admit(&chunk, &self.provenance(self.marks())).then_some(chunk)
+    }
+
     /// What a reader of committed records must be told along with these batches. A transaction
-    /// whose marker may have been purged would seem never to end, so it is named only if need be.
-    pub fn aborted_among(&self, from: Offset, batches: &[Batch]) -> Vec<(ProducerId, Offset)> {
+    /// whose marker was purged or written off would seem never to end. So it is named only if need
+    /// be, and the batches are then cut short where its marker was.
+    pub fn aborted_among(
+        &self,
+        from: Offset,
+        batches: &mut Vec<Batch>,
+    ) -> Vec<(ProducerId, Offset)> {
         let served = from..batches.last().map_or(from, |last| last.header.end());
         let mut aborted = self.ledger.transactions.aborted_within(served);
         aborted.retain(|it| {
-            it.marker >= self.marks().purged
-                || batches.iter().any(|batch| it.includes(&batch.header))
+            let before = batches.partition_point(|batch| batch.header.base < it.marker);
+            let lacks_marker = batches.get(before).is_some_and(|next| next.header.base > it.marker);
+            if !lacks_marker && it.marker >= self.marks().purged {
+                return true;
+            }
+            let is_needed = batches.iter().any(|batch| it.includes(&batch.header));
+            if is_needed && lacks_marker {
+                batches.truncate(before);
+            }
+            is_needed
         });
         aborted.iter().map(|it| (it.producer, it.first)).collect()
     }

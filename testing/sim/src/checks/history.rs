@@ -52,6 +52,8 @@ pub struct History {
     pub expired_end: Offset,
     /// A client has been told that all before this is gone.
     pub told_start: Offset,
+    /// An unclean election may choose a copy with gaps up to here. Only a story sets this.
+    pub(super) given_up: Option<Offset>,
 }
 
 #[derive(Default)]
@@ -120,6 +122,12 @@ impl History {
 }
 
 impl Checks {
+    /// For a story in which an operator gives up some of the records before `offset`.
+    pub fn expect_loss_before(&mut self, partition: PartitionId, offset: Offset) {
+        let history = self.histories.entry(partition).or_default();
+        (history.expired_end, history.given_up) = (offset, Some(offset));
+    }
+
     /// Some copy has been told to store this.
     pub(super) fn appended(&mut self, partition: PartitionId, entry: Entry) {
         let history = self.histories.entry(partition).or_default();

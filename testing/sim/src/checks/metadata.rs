@@ -167,7 +167,10 @@ impl Checks {
         }
 
         let committed = self.history(id).map_or(Offset::ZERO, super::History::end);
-        for member in after.members.iter().filter(|member| member.standing.is_holder()) {
+        let given_up = self.history(id).and_then(|history| history.given_up);
+        let survivor = after.leader.filter(|_| given_up.is_some() && after.written_off == given_up);
+        let holders = after.members.iter().filter(|member| member.standing.is_holder());
+        for member in holders.filter(|member| Some(member.copy) != survivor) {
             let was_holder = before.member(member.copy).is_some_and(|it| it.standing.is_holder());
             let whole = self.reaches.get(&member.copy).map_or(Offset::ZERO, |reach| reach.whole);
             let is_salvaged =

@@ -15,6 +15,7 @@ mod stage;
 mod stalls;
 mod transactions;
 mod truncation;
+mod unclean;
 mod witnesses;
 
 use std::fs;

@@ -174,6 +174,7 @@ impl Broker {
                         epoch,
                         position,
                         committed: LogPosition::default(),
+                        lack: None,
                         complete,
                     });
                 }

@@ -1,0 +1,61 @@
+//! An operator gives a partition to the copy that is left, though that has gaps.
+
+use hawser_model::Offset;
+use hawser_protocol::peer::admin::{Reply, Request};
+
+use crate::stage::*;
+
+/// [`C`] comes back, jumps over what it has missed, and gets one more record before the others go.
+fn leave_only_a_copy_with_a_gap(sim: &mut Sim, partition: PartitionId) {
+    let gap_end = sim.on_disk(partition, A);
+    sim.lose(is_backfill);
+    sim.start(C);
+    sim.run_until(|sim| sim.on_disk(partition, C) == gap_end);
+    sim.write(&Parcel::plain(partition, "after the gap"));
+    sim.run_for(seconds(2));
+    for node in [A, B] {
+        let disk = sim.disk_holding(partition, node);
+        sim.kill(node, PowerLoss);
+        sim.wipe(disk);
+    }
+    sim.clear_all();
+    start_all(sim);
+    sim.run_for(seconds(5));
+    sim.checks.expect_loss_before(partition, Offset::new(gap_end));
+}
+
+/// Returns what the operator is told.
+fn elect_unclean(sim: &mut Sim, partition: PartitionId) -> String {
+    let operations = vec![Operation::ElectUnclean(partition)];
+    let id = sim.ask(C, Request::Operate { operations, dry_run: false });
+    sim.run_until(|sim| sim.answer_to(id).is_some());
+    let Some(Some(Reply::Plans(plans))) = sim.answer_to(id) else { panic!("no plan") };
+    plans[0].as_ref().unwrap().remarks.concat()
+}
+
+#[test]
+fn an_unclean_election_names_the_gap_that_it_gives_up_and_the_partition_carries_on() {
+    for power_cut_after in [None, Some(0), Some(1), Some(2), Some(4), Some(8)] {
+        let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+        sim.write(&truck.pack("before the gap"));
+        sim.run_for(seconds(2));
+        lose_follower(&mut sim, scans, C);
+        write_history(&mut sim, &mut truck, 10);
+        leave_only_a_copy_with_a_gap(&mut sim, scans);
+
+        let told = elect_unclean(&mut sim, scans);
+        assert!(told.contains("10 records between offsets 1 and 11 are lost"), "{told}");
+        if let Some(moment) = power_cut_after {
+            sim.run_for(millis(moment));
+            sim.kill(C, PowerLoss);
+            sim.start(C);
+        }
+
+        sim.write(&truck.pack("new"));
+        sim.run_until_settled();
+        assert_eq!(sim.partition(scans).written_off, None);
+        assert_eq!(sim.consume(scans), ["before the gap", "after the gap", "new"]);
+        sim.kill(C, Crash);
+        assert_eq!(sim.consume(scans), ["before the gap", "after the gap", "new"]);
+    }
+}
