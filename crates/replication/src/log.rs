@@ -10,6 +10,7 @@
 mod compacting;
 mod disk;
 mod producers;
+mod saving;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use hawser_storage::{Change, RecoveredCopy, SavedState};
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
-use crate::ledger::{Epochs, Ledger, Producer};
+use crate::ledger::{Epochs, Ledger};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
 
@@ -249,48 +250,6 @@ impl Log {
         if up_to > self.committed {
             self.committed_in = self.adopted;
             self.commit(up_to);
-        }
-    }
-
-    /// Whether a recovery would replay more than it should.
-    pub fn is_save_due(&self) -> bool {
-        // With very many producers, wait until the delta is small beside the log that it spares.
-        let delta_bytes = self.ledger.producers.changed_count() * size_of::<Producer>();
-        let unsaved = self.committed_weight - self.last_save.1;
-        let is_long = unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64);
-        !self.ledger_is_lost && (is_long || self.ledger.is_sweep_due(self.limits.producer_expiry))
-    }
-
-    /// Saves the ledger, so that recovery replays nothing that is committed now. Returns what
-    /// that cost, as bytes encoded.
-    pub fn save(&mut self) -> usize {
-        if self.ledger_is_lost {
-            return 0;
-        }
-        let mut cost = 0;
-        if self.ledger.is_sweep_due(self.limits.producer_expiry) {
-            cost += self.ledger.search_cost();
-            self.ledger.sweep(self.limits.producer_expiry, self.committed);
-        }
-        let state = self.ledger.save(self.last_save.0);
-        let (SavedState::Full(bytes) | SavedState::Delta(bytes)) = &state;
-        cost += bytes.len();
-        self.changes.push(Change::Save { copy: self.copy, at: self.committed, state });
-        self.last_save = (self.committed, self.committed_weight);
-        self.noted = self.committed;
-        cost
-    }
-
-    /// Replaces all that was saved, some of which has rotted.
-    pub fn save_in_full(&mut self) {
-        self.ledger.forget_saves();
-        self.save();
-    }
-
-    /// Carries on without the ledger that was lost. Only an operator's unclean election does this.
-    pub(crate) fn accept_lost_ledger(&mut self) {
-        if std::mem::take(&mut self.ledger_is_lost) {
-            self.save();
         }
     }
 

@@ -1,0 +1,50 @@
+//! When a log's ledger is saved, so that a recovery has little to replay.
+
+use hawser_storage::{Change, SavedState};
+
+use super::Log;
+use crate::ledger::Producer;
+
+impl Log {
+    /// Whether a recovery would replay more than it should.
+    pub fn is_save_due(&self) -> bool {
+        // With very many producers, wait until the delta is small beside the log that it spares.
+        let delta_bytes = self.ledger.producers.changed_count() * size_of::<Producer>();
+        let unsaved = self.committed_weight - self.last_save.1;
+        let is_long = unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64);
+        !self.ledger_is_lost && (is_long || self.ledger.is_sweep_due(self.limits.producer_expiry))
+    }
+
+    /// Saves the ledger, so that recovery replays nothing that is committed now. Returns what
+    /// that cost, as bytes encoded.
+    pub fn save(&mut self) -> usize {
+        if self.ledger_is_lost {
+            return 0;
+        }
+        let mut cost = 0;
+        if self.ledger.is_sweep_due(self.limits.producer_expiry) {
+            cost += self.ledger.search_cost();
+            self.ledger.sweep(self.limits.producer_expiry, self.committed);
+        }
+        let state = self.ledger.save(self.last_save.0);
+        let (SavedState::Full(bytes) | SavedState::Delta(bytes)) = &state;
+        cost += bytes.len();
+        self.changes.push(Change::Save { copy: self.copy, at: self.committed, state });
+        self.last_save = (self.committed, self.committed_weight);
+        self.noted = self.committed;
+        cost
+    }
+
+    /// Replaces all that was saved, some of which has rotted.
+    pub fn save_in_full(&mut self) {
+        self.ledger.forget_saves();
+        self.save();
+    }
+
+    /// Carries on without the ledger that was lost. Only an operator's unclean election does this.
+    pub(crate) fn accept_lost_ledger(&mut self) {
+        if std::mem::take(&mut self.ledger_is_lost) {
+            self.save();
+        }
+    }
+}
