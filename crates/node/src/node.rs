@@ -75,7 +75,9 @@ struct Node<'a> {
 impl<'a> Node<'a> {
     fn start(config: &'a Config, open_files: u64) -> Result<Self> {
         let is_broker = config.has_role(Role::Broker);
-        let http_listener = Port::bind(&config.listen.http, "listen.http")?.open()?;
+        let http_thread = threads::spawn_event_loop("http")?;
+        let http_listener =
+            Port::bind(&config.listen.http, "listen.http")?.open_on(&http_thread)?;
         let peer_port = Port::bind(&config.listen.peer, "listen.peer")?;
         let kafka_port = is_broker.then(|| Port::bind(&config.listen.kafka, "listen.kafka"));
         let kafka_port = kafka_port.transpose()?;
@@ -87,7 +89,7 @@ impl<'a> Node<'a> {
         node.start_controller()?;
         let broker = threads.zip(kafka_port);
         let broker = broker.map(|(threads, port)| node.start_broker(&threads, port, open_files));
-        node.start_http(http_listener, broker.transpose()?)?;
+        node.start_http(&http_thread, http_listener, broker.transpose()?)?;
         Ok(node)
     }
 
@@ -138,6 +140,7 @@ impl<'a> Node<'a> {
 
     fn start_http(
         &self,
+        thread: &Handle,
         listener: TcpListener,
         broker: Option<(Arc<Relay>, Arc<Disks>)>,
     ) -> Result<()> {
@@ -154,7 +157,7 @@ impl<'a> Node<'a> {
         };
         let guard = Guard::new(self.config, self.authenticator.clone());
         let routes = guard.around(http.routes().merge(console));
-        threads::spawn_event_loop("http")?.spawn(http::serve(listener, routes, self.tls.clone()));
+        thread.spawn(http::serve(listener, routes, self.tls.clone()));
         Ok(())
     }
 

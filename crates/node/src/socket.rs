@@ -15,6 +15,7 @@ use hawser_model::metadata::Address;
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 
 pub use roving::Socket;
 
@@ -66,6 +67,12 @@ impl Port {
     pub fn open(self) -> Result<TcpListener> {
         let listening = self.socket.listen(BACKLOG);
         listening.and_then(|()| TcpListener::from_std(self.socket.into())).context(self.complaint)
+    }
+
+    /// Like [`Self::open`], but it is `thread` that a new connection wakes, and not this one.
+    pub fn open_on(self, thread: &Handle) -> Result<TcpListener> {
+        let _entered = thread.enter();
+        self.open()
     }
 }
 
