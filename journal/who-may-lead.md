@@ -95,6 +95,7 @@ each record. And that no witness bars a sound holder.
 | 1 | 2 | 1 | one old | | 1,121,000 | in the tests |
 | 1 | 2 | 1 | one old | yes | 798,000 | in the tests |
 | 1 | 2 | 0 | one old, two that fail under living brokers | | 956,000 | in the tests |
+| 2 | 3 | 0 | the same | | 53 million | once |
 | 2 | 4 | 3 | none | | 19 million | once, before witnesses |
 | 2 | 3 | 1 | one old | | 32 million | the same |
 | 2 | 3 | 1 | one old | yes | 22 million | the same |
