@@ -35,7 +35,11 @@ fn costs(brokers: u32) {
     let rig = &mut rig;
     measure(rig, "register, 2 s", |rig| rig.run_for(2 * SECOND));
     measure(rig, "idle, 1 s", |rig| rig.run_for(SECOND));
+    let idle = rig.cost.cpu;
     measure(rig, "create all partitions", |rig| create(rig, brokers * PARTITIONS_PER_BROKER));
+    let seconds = rig.cost.elapsed.as_secs_f64();
+    let what = format!("  of which idling, {seconds:.1} s");
+    println!("{what:<38}{:>10.1}", idle.as_secs_f64() * seconds * 1e3);
     rig.start_reporting();
     rig.run_for(2 * SECOND);
     measure(rig, "every copy growing, 2 s", |rig| rig.run_for(2 * SECOND));
@@ -63,7 +67,7 @@ fn costs(brokers: u32) {
 fn measure(rig: &mut Rig, what: &str, work: impl FnOnce(&mut Rig)) {
     rig.cost = Cost::default();
     work(rig);
-    let Cost { cpu, longest_step, bytes_to_each_broker } = rig.cost;
+    let Cost { cpu, longest_step, bytes_to_each_broker, .. } = rig.cost;
     let [cpu, longest] = [cpu, longest_step].map(|time| time.as_secs_f64() * 1e3);
     println!("{what:<38}{cpu:>10.1}{longest:>18.1}{:>20}", bytes_to_each_broker / 1000);
 }

@@ -45,6 +45,8 @@ pub struct Rig {
 #[derive(Clone, Copy, Default)]
 pub struct Cost {
     pub cpu: Duration,
+    /// Of the made-up time, all through which heartbeats go on.
+    pub elapsed: Duration,
     pub longest_step: Duration,
     pub bytes_to_each_broker: usize,
 }
@@ -143,6 +145,7 @@ impl Rig {
             }
         }
         self.cost.cpu += spent;
+        self.cost.elapsed += STEP;
         self.cost.longest_step = self.cost.longest_step.max(spent);
     }
 

@@ -80,7 +80,7 @@ impl Decider {
             return;
         }
         self.contact(id).hear(now, heartbeat.unanswered_for);
-        heartbeat.copies.iter().for_each(|report| self.take_figures(report));
+        self.take_figures(&heartbeat.copies);
         if heartbeat.applied < self.took_over_at {
             return;
         }

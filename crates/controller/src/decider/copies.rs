@@ -59,14 +59,20 @@ impl Decider {
         }
     }
 
-    /// Every busy copy reports every second, so the usual case must cost next to nothing.
-    pub(super) fn take_figures(&mut self, report: &CopyReport) {
+    /// Every busy copy reports every second, so the usual case must cost next to nothing. Its
+    /// known sizes are fetched in a loop of their own, where the cache's misses overlap.
+    pub(super) fn take_figures(&mut self, reports: &[CopyReport]) {
+        let known: Vec<_> = reports.iter().map(|it| self.draft.index.size(it.partition)).collect();
+        reports.iter().zip(known).for_each(|(report, known)| self.take_report(report, known));
+    }
+
+    fn take_report(&mut self, report: &CopyReport, known: Size) {
         if report.backfill.is_some() || report.in_conflict {
             self.progress.insert(report.copy, *report);
         } else {
             self.progress.remove(&report.copy);
         }
-        let (id, known) = (report.partition, self.draft.index.size(report.partition));
+        let id = report.partition;
         let size = Size { bytes: report.bytes, bytes_per_second: report.bytes_per_second };
         let speaks_for = |partition: &Partition| match partition.leader {
             Some(leader) if known != Size::default() => leader == report.copy,

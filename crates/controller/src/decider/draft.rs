@@ -186,6 +186,7 @@ impl Draft {
                     self.index.replace(id, Some(old), None);
                     self.watch(id, None);
                 }
+                self.index.forget_topic(topic.id);
             }
             Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
             Record::Genesis(_)

@@ -25,10 +25,8 @@ const SIZE_PRECISION: u64 = 32;
 
 #[derive(Default)]
 pub struct Index {
-    disks: BTreeMap<Place, DiskTally>,
     brokers: Map<NodeId, BrokerTally>,
-    sizes: Map<PartitionId, Size>,
-    topic_sizes: Map<TopicId, Size>,
+    topics: Map<TopicId, TopicTally>,
     pub partitions: u32,
     pub copies: usize,
     pub unprotected: u32,
@@ -53,6 +51,15 @@ pub struct BrokerTally {
     pub peers: BTreeMap<NodeId, u32>,
     /// How many partitions lie on each sorted set of brokers that includes this one.
     pub copysets: BTreeMap<Vec<NodeId>, u32>,
+    disks: BTreeMap<DiskId, DiskTally>,
+}
+
+/// Every busy copy's report is compared with these, so they are packed to stay in the cache.
+#[derive(Default)]
+struct TopicTally {
+    /// By partition, as far as any has been reported.
+    sizes: Vec<Size>,
+    total: Size,
 }
 
 /// One copy's share of a disk.
@@ -107,20 +114,21 @@ impl Index {
                 self.count_load(id, partition, direction);
             }
         }
-        if new.is_none() {
-            self.sizes.remove(&id);
-            // Partitions go only with their whole topic.
-            self.topic_sizes.remove(&id.topic);
-        }
+    }
+
+    /// Call once its partitions have gone.
+    pub fn forget_topic(&mut self, id: TopicId) {
+        self.topics.remove(&id);
     }
 
     pub fn resize(&mut self, id: PartitionId, partition: &Partition, size: Size) {
         self.count_load(id, partition, Direction::Out);
-        let old = self.sizes.insert(id, size).unwrap_or_default();
-        let topic = self.topic_sizes.entry(id.topic).or_default();
-        topic.bytes = topic.bytes + size.bytes - old.bytes;
-        topic.bytes_per_second =
-            topic.bytes_per_second + size.bytes_per_second - old.bytes_per_second;
+        let TopicTally { sizes, total } = self.topics.entry(id.topic).or_default();
+        sizes.resize(sizes.len().max(id.index as usize + 1), Size::default());
+        let old = std::mem::replace(&mut sizes[id.index as usize], size);
+        total.bytes = total.bytes + size.bytes - old.bytes;
+        total.bytes_per_second =
+            total.bytes_per_second + size.bytes_per_second - old.bytes_per_second;
         self.count_load(id, partition, Direction::In);
     }
 
@@ -140,7 +148,8 @@ impl Index {
             direction.list(&mut self.moving, id);
         }
         for member in &partition.members {
-            direction.list(&mut self.disks.entry(place(member)).or_default().partitions, id);
+            let disks = &mut self.brokers.entry(member.node).or_default().disks;
+            direction.list(&mut disks.entry(member.disk).or_default().partitions, id);
         }
         let mut nodes: Vec<_> = target(partition).iter().map(|member| member.node).collect();
         direction.count(&mut self.unprotected, u32::from(nodes.len() == 1));
@@ -158,20 +167,22 @@ impl Index {
     fn count_load(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
         let size = self.size(id);
         for member in &target(partition) {
-            let disk = self.disks.entry(place(member)).or_default();
+            let broker = self.brokers.entry(member.node).or_default();
+            let disk = broker.disks.entry(member.disk).or_default();
             direction.count(&mut disk.load, size.weight());
             direction.count(&mut disk.bytes, size.bytes);
-            direction.count(&mut self.brokers.entry(member.node).or_default().load, size.weight());
+            direction.count(&mut broker.load, size.weight());
         }
     }
 
     pub fn size(&self, id: PartitionId) -> Size {
-        self.sizes.get(&id).copied().unwrap_or_default()
+        let size = self.topics.get(&id.topic).and_then(|topic| topic.sizes.get(id.index as usize));
+        size.copied().unwrap_or_default()
     }
 
     /// The sum over its partitions.
     pub fn topic_size(&self, id: TopicId) -> Size {
-        self.topic_sizes.get(&id).copied().unwrap_or_default()
+        self.topics.get(&id).map(|topic| topic.total).unwrap_or_default()
     }
 
     pub fn broker(&self, id: NodeId) -> &BrokerTally {
@@ -181,24 +192,26 @@ impl Index {
             load: 0,
             peers: BTreeMap::new(),
             copysets: BTreeMap::new(),
+            disks: BTreeMap::new(),
         };
         self.brokers.get(&id).unwrap_or(&NONE)
     }
 
     pub fn disk(&self, place: Place) -> &DiskTally {
         static NONE: DiskTally = DiskTally { partitions: BTreeSet::new(), load: 0, bytes: 0 };
-        self.disks.get(&place).unwrap_or(&NONE)
+        self.broker(place.broker).disks.get(&place.disk).unwrap_or(&NONE)
     }
 
     /// Every disk that holds a member, whether or not its broker still lists it.
     pub fn occupied_disks(&self) -> impl Iterator<Item = (Place, &DiskTally)> {
-        let occupied = self.disks.iter().filter(|(_, disk)| !disk.partitions.is_empty());
-        occupied.map(|(&place, disk)| (place, disk))
+        let disks = self.brokers.iter().flat_map(|(&broker, tally)| {
+            tally.disks.iter().map(move |(&disk, tally)| (Place { broker, disk }, tally))
+        });
+        disks.filter(|(_, disk)| !disk.partitions.is_empty())
     }
 
     pub fn partitions_on(&self, broker: NodeId) -> BTreeSet<PartitionId> {
-        let [first, last] = [0, u64::MAX].map(|disk| Place { broker, disk: DiskId::new(disk) });
-        self.disks.range(first..=last).flat_map(|(_, disk)| &disk.partitions).copied().collect()
+        self.broker(broker).disks.values().flat_map(|disk| &disk.partitions).copied().collect()
     }
 }
 

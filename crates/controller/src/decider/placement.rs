@@ -4,7 +4,8 @@
 //! the brokers, and what does not divide goes to the least loaded. Once a broker shares partitions
 //! with as many others as it should, it reuses the sets of brokers that it is already part of.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Broker, BrokerState, DiskState};
 use hawser_model::{Map, NodeId};
@@ -25,8 +26,20 @@ pub struct Placer {
     order: BTreeSet<(Rank, NodeId)>,
     /// How many different racks a partition can be given.
     racks: usize,
+    /// Numbered, so that comparing two reads neither broker. One without a rack has its own.
+    rack_of: Map<NodeId, usize>,
     led: Map<NodeId, u32>,
-    on_disk: Map<Place, u32>,
+    /// Each broker's disks, ranked when it is first chosen.
+    disks: Map<NodeId, Vec<DiskRank>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct DiskRank {
+    fitness: Reverse<Fitness>,
+    is_filling: bool,
+    placed: u32,
+    load: u64,
+    place: Place,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,15 +58,16 @@ impl Placer {
         };
         let has_disks = |broker: &&Broker| listed_disks(draft, broker).next().is_some();
         let ranks: Map<_, _> = draft.cluster().brokers().filter(has_disks).map(rank).collect();
-        let well = ranks.iter().filter(|(_, rank)| !rank.is_unwell).map(|(&id, _)| id);
-
+        let rack_of = number_racks(draft);
+        let well = ranks.iter().filter(|(_, rank)| !rank.is_unwell).map(|(id, _)| rack_of[id]);
         Self {
             peer_limit: peer_limit(copyset_peers, ranks.len()),
             order: ranks.iter().map(|(&id, &rank)| (rank, id)).collect(),
-            racks: count_racks(draft, well),
+            racks: well.collect::<BTreeSet<_>>().len(),
+            rack_of,
             ranks,
             led: Map::default(),
-            on_disk: Map::default(),
+            disks: Map::default(),
         }
     }
 
@@ -106,7 +120,7 @@ impl Placer {
         let sets = tally.copysets.iter().filter(|(set, _)| {
             set.len() == copies
                 && set.iter().all(is_well)
-                && count_racks(draft, set.iter().copied()) >= copies.min(self.racks)
+                && self.count_racks(set) >= copies.min(self.racks)
         });
         let least_used = sets.min_by_key(|&(set, &partitions)| {
             (set.iter().map(|id| self.ranks[id].placed).sum::<u32>(), partitions)
@@ -115,11 +129,11 @@ impl Placer {
     }
 
     fn choose_another(&self, draft: &Draft, chosen: &[NodeId]) -> NodeId {
-        let has_spare_rack = count_racks(draft, chosen.iter().copied()) < self.racks;
+        let has_spare_rack = self.count_racks(chosen) < self.racks;
         let mut best = None;
         let others = self.order.iter().filter(|(_, id)| !chosen.contains(id));
         for (seen, &(rank, id)) in others.enumerate() {
-            let clashes = rack_clashes(draft, id, chosen);
+            let clashes = self.in_rack_of(id, chosen);
             let peers = &draft.index.broker(id).peers;
             let shared: u32 = chosen.iter().filter_map(|other| peers.get(other)).sum();
             let is_crowded = self.peer_limit.is_some_and(|limit| peers.len() >= limit);
@@ -134,14 +148,27 @@ impl Placer {
 
     /// `None` if the broker is unknown, is being drained, or has never opened a disk.
     pub fn choose_disk(&mut self, draft: &Draft, broker: NodeId) -> Option<Place> {
-        let best = listed_disks(draft, draft.cluster().broker(broker)?).min_by_key(|place| {
-            let placed = self.on_disk.get(place).copied().unwrap_or(0);
-            let is_filling = used_percent(draft, *place) >= FILLING_PERCENT;
-            let load = draft.index.disk(*place).load;
-            (std::cmp::Reverse(draft.fitness(*place)), is_filling, placed, load)
-        })?;
-        *self.on_disk.entry(best).or_default() += 1;
-        Some(best)
+        let rank = |place| DiskRank {
+            fitness: Reverse(draft.fitness(place)),
+            is_filling: used_percent(draft, place) >= FILLING_PERCENT,
+            placed: 0,
+            load: draft.index.disk(place).load,
+            place,
+        };
+        let known = draft.cluster().broker(broker)?;
+        let ranked = || listed_disks(draft, known).map(rank).collect();
+        let best = self.disks.entry(broker).or_insert_with(ranked).iter_mut().min()?;
+        best.placed += 1;
+        Some(best.place)
+    }
+
+    /// How many of `others` are in the same rack as `broker`.
+    fn in_rack_of(&self, broker: NodeId, others: &[NodeId]) -> usize {
+        others.iter().filter(|other| self.rack_of[other] == self.rack_of[&broker]).count()
+    }
+
+    fn count_racks(&self, brokers: &[NodeId]) -> usize {
+        (0..brokers.len()).filter(|&at| self.in_rack_of(brokers[at], &brokers[..at]) == 0).count()
     }
 }
 
@@ -158,7 +185,11 @@ pub fn listed_disks<'a>(draft: &'a Draft, broker: &'a Broker) -> impl Iterator<I
 }
 
 pub fn healthy_disks<'a>(draft: &'a Draft, broker: &'a Broker) -> impl Iterator<Item = Place> + 'a {
-    listed_disks(draft, broker).filter(|&place| draft.fitness(place) == Fitness::Healthy)
+    let is_live = broker.state == BrokerState::Live;
+    let online =
+        broker.disks.iter().filter(move |(_, it)| is_live && it.state == DiskState::Online);
+    let places = online.map(|(&disk, _)| Place { broker: broker.id, disk });
+    places.filter(|&place| !draft.notes().is_draining(place))
 }
 
 /// How many brokers a default topic should spread over. One that is still opening its disks counts,
@@ -186,7 +217,11 @@ pub fn rack_clashes(draft: &Draft, broker: NodeId, others: &[NodeId]) -> usize {
     others.iter().filter(|&&other| rack(draft, other) == Some(own)).count()
 }
 
-/// A broker without a rack is a rack of its own.
-fn count_racks(draft: &Draft, brokers: impl Iterator<Item = NodeId>) -> usize {
-    brokers.map(|id| rack(draft, id).ok_or(id)).collect::<BTreeSet<_>>().len()
+fn number_racks(draft: &Draft) -> Map<NodeId, usize> {
+    let mut numbers = BTreeMap::new();
+    let brokers = draft.cluster().brokers().enumerate().map(|(unused, broker)| {
+        let number = broker.rack.as_deref().map(|rack| *numbers.entry(rack).or_insert(unused));
+        (broker.id, number.unwrap_or(unused))
+    });
+    brokers.collect()
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -21,7 +23,8 @@ pub struct Cluster {
     /// As in a [`Witness`]. `None` while such a change is being applied.
     reshaped: Option<Position>,
     lineage: Option<Lineage>,
-    brokers: BTreeMap<NodeId, Broker>,
+    /// In the order of their ids. Nearly every decision looks brokers up, so they are hashed too.
+    brokers: IndexMap<NodeId, Broker, FxBuildHasher>,
     topics: BTreeMap<TopicId, Topic>,
     topic_ids: BTreeMap<String, TopicId>,
     throttles: Throttles,
@@ -50,10 +53,10 @@ impl Cluster {
             Record::Genesis(lineage) => self.lineage = Some(*lineage),
             Record::Broker(broker) => {
                 self.last_incarnation = self.last_incarnation.max(broker.incarnation);
-                self.brokers.insert(broker.id, Broker::clone(broker));
+                self.brokers.insert_sorted(broker.id, Broker::clone(broker));
             }
             Record::RemoveBroker(id) => {
-                self.brokers.remove(id);
+                self.brokers.shift_remove(id);
             }
             Record::Topic { id, name, settings } => self.put_topic(*id, name, settings),
             Record::RemoveTopic(id) => {
