@@ -6,6 +6,7 @@ mod cold_reads;
 mod crowd;
 mod generator;
 mod group;
+mod link;
 mod load;
 mod measurement;
 mod moves;
@@ -19,6 +20,7 @@ mod search;
 mod secure;
 mod speed;
 mod stalls;
+mod storm;
 mod table;
 mod traffic;
 mod unrest;
@@ -60,6 +62,8 @@ enum Benchmark {
     Move(moves::Move),
     /// What happens when far more is offered than the cluster can take.
     Overload(overload::Overload),
+    /// How soon impatient producers get through a narrow link after an outage. It needs root.
+    Storm(storm::Storm),
     /// How much writers feel readers that replay cold history.
     Replay(cold_reads::Replay),
     /// Draws the curves of several speed runs together.
@@ -94,6 +98,7 @@ fn main() -> Result<()> {
         Benchmark::Crowd(crowd) => crowd.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
         Benchmark::Overload(overload) => overload.run(&out),
+        Benchmark::Storm(storm) => storm.run(&out),
         Benchmark::Replay(replay) => replay.run(&out),
         Benchmark::Plot(plot) => plot.run(&out),
         Benchmark::Group(group) => group.run(&out),

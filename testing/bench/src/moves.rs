@@ -1,7 +1,6 @@
 //! The move benchmark: how fast a large, busy copy moves, and what that does to the fleet.
 
 mod device;
-mod link;
 
 use std::path::Path;
 use std::thread;
@@ -14,8 +13,8 @@ use kafka_protocol::messages::BrokerId;
 use serde::Serialize;
 
 use self::device::Device;
-use self::link::Link;
 use crate::generator::{Generator, Pace, Second, Shared};
+use crate::link::Link;
 use crate::load::Load;
 use crate::rig::{Rig, RigOptions, System};
 use crate::table::{Table, number};
@@ -61,6 +60,18 @@ trait Bottleneck {
     /// its live stream.
     fn live_need(&self, watch: Duration, stream_bytes_per_second: f64) -> Result<f64>;
     fn cap(&self, bytes_per_second: f64) -> Result<()>;
+}
+
+impl Bottleneck for Link {
+    fn live_need(&self, watch: Duration, stream_bytes_per_second: f64) -> Result<f64> {
+        let before = self.bytes_carried()?;
+        thread::sleep(watch);
+        Ok((self.bytes_carried()? - before) / watch.as_secs_f64() + stream_bytes_per_second)
+    }
+
+    fn cap(&self, bytes_per_second: f64) -> Result<()> {
+        self.narrow(bytes_per_second)
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -138,7 +149,7 @@ impl Move {
         let (holders, leaver) = with_a_follower_replaced(busy.shared())?;
         let target = holders[MOVED].0.cast_unsigned();
         let bottleneck: Option<Box<dyn Bottleneck>> = match (sandbox, self.disk_spare) {
-            (Some(sandbox), _) => Some(Box::new(Link::to(&sandbox, rig.peer_port(target)?)?)),
+            (Some(sandbox), _) => Some(Box::new(Link::to(&sandbox, &[rig.peer_port(target)?])?)),
             (None, Some(_)) => {
                 Some(Box::new(Device::under(dir.path(), rig.pid(target)?, rig.pid(leaver)?)?))
             }
