@@ -14,6 +14,7 @@ mod records;
 mod replay;
 mod routes;
 mod socket;
+mod straggler;
 mod tally;
 mod worker;
 
@@ -34,6 +35,7 @@ pub use self::reader::Overtaken;
 use self::reader::Reader;
 pub use self::replay::replay;
 use self::routes::Routes;
+pub use self::straggler::Straggler;
 pub use self::tally::{Second, Tally};
 use self::worker::Worker;
 use crate::admin::{Admin, persist};

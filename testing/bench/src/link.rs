@@ -16,7 +16,9 @@ impl Link {
         tc("qdisc add dev lo root handle 1: htb")?;
         link.narrow(WIDE_OPEN_BYTES_PER_SECOND)?;
         for port in ports {
-            tc(&format!("filter add dev lo parent 1: u32 match ip dport {port} 0xffff flowid 1:1"))?;
+            tc(&format!(
+                "filter add dev lo parent 1: u32 match ip dport {port} 0xffff flowid 1:1"
+            ))?;
         }
         Ok(link)
     }

@@ -177,7 +177,7 @@ impl Scale {
         })?;
         let healing_s = began.elapsed().as_secs_f64();
         let phase = Phase { trouble, seen, cluster_cores, controller_cores, healing_s };
-        eprintln!("{}", phase.cells().join("  "));
+        eprintln!("{}\n  {}", phase.cells().join("  "), phase.seen.slowest);
         Ok(phase)
     }
 }

@@ -103,6 +103,7 @@ impl Storm {
             self.report_progress(shared, &link, cluster.node(VICTIM))
         })?;
         cluster.finish()?;
+        eprintln!("{}", tally.slowest);
 
         let p99_ms_by_second = Vec::from_iter(tally.seconds.iter().map(|it| it.ack_ms(0.99)));
         Ok(Outcome {

@@ -12,6 +12,7 @@ use kafka_protocol::messages::BrokerId;
 
 use super::Micros;
 use super::event::Event;
+use super::straggler::Setback;
 
 #[derive(Debug, Default)]
 pub struct Lane {
@@ -26,6 +27,8 @@ pub struct Lane {
     destination: BrokerId,
     /// Whether it is in the queue of one of its producer's links.
     pub is_queued: bool,
+    /// Since its oldest event was due.
+    pub setbacks: Vec<Setback>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -84,6 +87,11 @@ impl Lane {
         self.events(producer, start, count)
     }
 
+    /// When the batch that a success would now complete was first due, and its size.
+    pub fn awaited(&self) -> Option<(Micros, usize)> {
+        Some((*self.due.front()?, *self.batches.front()?)).filter(|_| self.retry_at.is_none())
+    }
+
     /// Takes a success for the oldest batch in flight. If one before it failed, it will be sent
     /// again, and is not done with yet.
     pub fn succeed(
@@ -97,6 +105,7 @@ impl Lane {
             done(&mut self.events(producer, 0, count));
             self.due.drain(..count);
             self.first_sequence += count as u32;
+            self.setbacks.retain(|it| self.due.front().is_some_and(|&due| due < it.at));
         }
     }
 

@@ -19,6 +19,7 @@ use super::Micros;
 use super::lane::Lane;
 use super::records::{self, Sender};
 use super::socket::Socket;
+use super::straggler::{Setback, Straggler};
 use super::worker::{Context, LinkId};
 use crate::wire;
 
@@ -213,11 +214,29 @@ impl Producer {
             let sent = self.link(broker).in_flight.pop_front().context("an unasked answer")?;
             for partition in sent.partitions {
                 let answer = answers.iter().find(|answer| answer.index == partition as i32);
+                if answer.is_some_and(|answer| answer.error_code == 0) {
+                    self.note_wait(broker, partition, sent.at, context);
+                }
                 self.settle(broker, partition, answer, context);
             }
         }
         ensure!(!event.is_read_closed() && !event.is_error(), "the connection has ended");
         Ok(())
+    }
+
+    fn note_wait(&self, broker: BrokerId, partition: u32, sent: Micros, context: &mut Context) {
+        let lane = &self.lanes[&partition];
+        let Some((due, batch_events)) = lane.awaited() else { return };
+        context.tally.note_wait(due, context.now, || Straggler {
+            producer: self.identity.number,
+            topic: context.topic.to_string(),
+            partition,
+            broker: broker.0,
+            batch_events,
+            last_attempt: context.now - sent,
+            setbacks: Setback::count(&lane.setbacks),
+            ..Straggler::default()
+        });
     }
 
     fn disconnect(&mut self, broker: BrokerId, context: &mut Context) {
@@ -249,7 +268,10 @@ impl Producer {
             routes.doubt();
             let backoff = if routes.leader(partition) == broker { RETRY_BACKOFF } else { 0 };
             self.lane(partition).fail(context.now + backoff);
-            context.tally.note_retry(answer.and_then(|answer| answer.error_code.err()));
+            let error = answer.and_then(|answer| answer.error_code.err());
+            let setback = Setback { at: context.now, broker, error };
+            context.tally.note_retry(&setback);
+            self.lane(partition).setbacks.push(setback);
         }
         self.schedule(partition, context);
     }

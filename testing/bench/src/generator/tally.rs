@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hdrhistogram::Histogram;
-use kafka_protocol::error::ResponseError;
 use serde::{Deserialize, Serialize};
 
+use super::straggler::{Setback, Straggler};
 use super::{Micros, SECOND};
 
 const SIGNIFICANT_DIGITS: u8 = 2;
@@ -28,6 +28,7 @@ pub struct Tally {
     /// Acknowledged within the window, whenever they were due.
     pub acknowledged: u64,
     pub worst_stall: Micros,
+    pub slowest: Straggler,
     /// Batches that had to be sent again, by reason.
     pub retries: BTreeMap<String, u64>,
 }
@@ -57,6 +58,7 @@ impl Tally {
             requests: 0,
             acknowledged: 0,
             worst_stall: 0,
+            slowest: Straggler::default(),
             retries: BTreeMap::new(),
         }
     }
@@ -97,9 +99,15 @@ impl Tally {
         }
     }
 
-    pub fn note_retry(&mut self, error: Option<ResponseError>) {
-        let reason = error.map_or("no answer".into(), |error| format!("{error:?}"));
-        *self.retries.entry(reason).or_default() += 1;
+    /// Asks for the story of an event only if none has waited as long.
+    pub fn note_wait(&mut self, due: Micros, now: Micros, story: impl FnOnce() -> Straggler) {
+        if now - due > self.slowest.wait && self.window.contains(&due) {
+            self.slowest = Straggler { wait: now - due, due: due - self.window.start, ..story() };
+        }
+    }
+
+    pub fn note_retry(&mut self, setback: &Setback) {
+        *self.retries.entry(setback.reason()).or_default() += 1;
     }
 
     pub fn merge(mut self, other: Self) -> Self {
@@ -108,6 +116,7 @@ impl Tally {
         self.requests += other.requests;
         self.acknowledged += other.acknowledged;
         self.worst_stall = self.worst_stall.max(other.worst_stall);
+        self.slowest = self.slowest.slower(other.slowest);
         for (reason, count) in other.retries {
             *self.retries.entry(reason).or_default() += count;
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::counters::{Counters, Rates};
 use super::order::Order;
 use super::overseer::Course;
-use crate::generator::{Second, Tally};
+use crate::generator::{Second, Straggler, Tally};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Seen {
@@ -21,7 +21,8 @@ pub struct Seen {
     pub seconds: Vec<Second>,
     acknowledged: u64,
     requests: u64,
-    /// These three are the worst of any part.
+    /// These four are the worst of any part.
+    slowest: Straggler,
     stall_ms: f64,
     generator_lag_p99_ms: f64,
     late_s: f64,
@@ -43,6 +44,8 @@ pub struct Figures {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub longest_ms: f64,
+    #[serde(default)]
+    pub slowest: Straggler,
     /// Of the partitions that had no copy on a victim.
     pub untouched_p99_ms: f64,
     pub read_p99_ms: f64,
@@ -76,6 +79,7 @@ impl Seen {
             stall_ms: tally.worst_stall as f64 / 1e3,
             generator_lag_p99_ms: tally.lag.recorded_milliseconds(0.99),
             late_s: late.as_secs_f64(),
+            slowest: tally.slowest,
             seconds: tally.seconds,
             retries: tally.retries,
             course,
@@ -90,6 +94,7 @@ impl Seen {
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(ours, theirs)| ours.add(theirs));
         self.acknowledged += other.acknowledged;
         self.requests += other.requests;
+        self.slowest = self.slowest.slower(other.slowest);
         self.stall_ms = self.stall_ms.max(other.stall_ms);
         self.generator_lag_p99_ms = self.generator_lag_p99_ms.max(other.generator_lag_p99_ms);
         self.late_s = self.late_s.max(other.late_s);
@@ -114,6 +119,7 @@ impl Seen {
             p99_ms: whole.ack_ms(0.99),
             p999_ms: whole.ack_ms(0.999),
             longest_ms: whole.ack_ms(1.0),
+            slowest: self.slowest.clone(),
             untouched_p99_ms: whole.untouched_ack.recorded_milliseconds(0.99),
             read_p99_ms: whole.read_ms(0.99),
             stall_ms: self.stall_ms,

@@ -34,6 +34,7 @@ impl Sum {
             plot::draw_all(&curves(seen), out, &format!("{}-{}", self.name, seen.name))?;
         }
         let figures = Vec::from_iter(orders.iter().map(Seen::figures));
+        figures.iter().for_each(|it| eprintln!("{}: {}", it.name, it.slowest));
         crate::publish(out, &self.name, &self.table(&figures), &figures)
     }
 
