@@ -12,6 +12,7 @@ mod budget;
 mod connection;
 mod decode;
 mod frames;
+mod intake;
 mod lane;
 mod login;
 mod newcomers;
@@ -31,6 +32,7 @@ pub use self::answers::Outbox;
 use self::budget::Budget;
 use self::connection::Connection;
 use self::decode::Decoder;
+use self::intake::Intake;
 use self::lane::Lane;
 use self::newcomers::Newcomers;
 use self::pipeline::Pipeline;
@@ -50,6 +52,7 @@ pub struct Clients {
     limits: ClientLimits,
     crew: Arc<Crew>,
     budget: Budget,
+    intake: Intake,
     lane: Lane,
     limiter: Limiter,
     newcomers: Newcomers,
@@ -81,6 +84,7 @@ impl Clients {
             limits,
             crew,
             budget,
+            intake: Intake::default(),
             lane: Lane::default(),
             limiter: Limiter::default(),
             decoder,
@@ -95,11 +99,16 @@ impl Clients {
 
     /// Connections may take `spare_files` of the process's open files.
     pub async fn accept(self: Arc<Self>, listener: TcpListener, spare_files: u64) {
+        let watching = self.intake.watch(&listener, &self.metrics);
+        tokio::join!(self.seat_all(&listener, spare_files), watching);
+    }
+
+    async fn seat_all(self: &Arc<Self>, listener: &TcpListener, spare_files: u64) {
         let admission = Admission::new(&self.limits, spare_files, Arc::clone(&self.metrics));
         for id in (0..).map(ConnectionId) {
-            let (stream, from) = socket::accept(&listener).await;
+            let (stream, from) = socket::accept(listener).await;
             let Some(seat) = admission.admit(from.ip().to_canonical()) else { continue };
-            self.crew.spawn(id.0, Arc::clone(&self).serve(id, stream, seat));
+            self.crew.spawn(id.0, Arc::clone(self).serve(id, stream, seat));
         }
     }
 

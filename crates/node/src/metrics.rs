@@ -68,6 +68,8 @@ metrics! {
     client_requests_delayed: Counter,
     /// Requests that were left unread for a while, because their client was over a quota.
     client_requests_throttled: Counter,
+    /// 1 while large writes must take turns on the link, because they were timing out on their way.
+    client_link_jammed: Gauge,
     /// Bytes of requests.
     client_received_bytes: Counter,
     /// Bytes of responses.

@@ -1,5 +1,6 @@
 //! Listening, and reading without keeping a buffer for every quiet connection.
 
+mod first_window;
 mod roving;
 
 use std::cell::RefCell;
@@ -17,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
+pub use first_window::FirstWindow;
 pub use roving::Socket;
 
 /// The kernel lowers this to its own limit.

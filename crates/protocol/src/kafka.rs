@@ -15,7 +15,10 @@ mod versions;
 mod wire;
 
 pub use api::{Header, Request, RequestBody, Response, SERVED};
-pub use frame::{Malformed, Unencodable, request_heading, request_size, split_request};
+pub use frame::{
+    Malformed, Unencodable, WRITE_HEADING_BYTES, request_heading, request_size, split_request,
+    write_timeout,
+};
 pub use kafka_protocol::error::ResponseError as ErrorCode;
 pub use kafka_protocol::messages;
 pub use kafka_protocol::protocol::StrBytes;

@@ -51,7 +51,7 @@ pub struct Storm {
     /// After this long without an answer, a producer hangs up and sends everything again.
     #[arg(long, default_value_t = 1000)]
     request_timeout_ms: u64,
-    /// Where the disks are.
+    /// Where the disks are. They grow to about 20 GB.
     #[arg(long, default_value = "/dev/shm")]
     data: PathBuf,
     /// A setting for every node.
@@ -72,7 +72,7 @@ struct Outcome {
 
 impl Storm {
     pub fn run(&self, out: &Path) -> Result<()> {
-        Sandbox::install_tools()?;
+        hawser_stock::require("ip", "iproute2")?;
         hawser_harness::binary()?;
         let it = crate::in_own_thread(|| self.trial())?;
         let mut table = Table::new(["calm after, s", "longest wait, s", "link MB", "acked MB"]);

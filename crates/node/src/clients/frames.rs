@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use hawser_protocol::kafka::messages::ApiKey;
-use hawser_protocol::kafka::{self, Malformed};
+use hawser_protocol::kafka::{self, Malformed, WRITE_HEADING_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep_until};
 
 use super::Clients;
 use super::budget::{Account, Advance, Charge};
+use super::intake::Write;
 use crate::socket;
 
 const LENGTH_BYTES: usize = 4;
@@ -38,6 +39,8 @@ pub enum End {
     TooLarge(usize),
     #[error("its request was arriving too slowly, in memory that others needed")]
     TooSlow,
+    #[error("its write outlasted its own timeout on a jammed link")]
+    Overdue,
     #[error("its address is over clients.new_producers_per_second; do its clients reuse theirs?")]
     TooManyProducers,
 }
@@ -46,6 +49,7 @@ pub struct Frames<'a, R> {
     socket: R,
     unread: BytesMut,
     account: Account,
+    has_sent_large_write: bool,
     clients: &'a Clients,
 }
 
@@ -63,7 +67,13 @@ impl Frame {
 
 impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     pub fn new(socket: R, clients: &'a Clients) -> Self {
-        Self { socket, unread: BytesMut::new(), account: Account::default(), clients }
+        Self {
+            socket,
+            unread: BytesMut::new(),
+            account: Account::default(),
+            has_sent_large_write: false,
+            clients,
+        }
     }
 
     /// Returns once some of the next frame has come.
@@ -92,8 +102,8 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
                     return Ok(Frame { bytes: self.cut(size), _advance: Advance::default() });
                 }
                 // Boxed, like every rare wait, so that idle connections stay small.
-                Some(size) if self.unread.len() >= CHUNK_BYTES => {
-                    return Box::pin(self.finish_large(size)).await;
+                Some(size) if size > CHUNK_BYTES && self.unread.len() >= WRITE_HEADING_BYTES => {
+                    return Box::pin(self.finish_in_turn(size)).await;
                 }
                 _ => socket::read_little(&mut self.socket, &mut self.unread).await?,
             }
@@ -135,7 +145,30 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         std::future::pending().await
     }
 
-    async fn finish_large(&mut self, size: usize) -> Result<Frame, End> {
+    async fn finish_in_turn(&mut self, size: usize) -> Result<Frame, End> {
+        let Some(patience) = kafka::write_timeout(&self.unread) else {
+            return self.finish_large(size, |_| {}).await;
+        };
+        let missing_bytes = LENGTH_BYTES + size - self.unread.len();
+        let is_first = !std::mem::replace(&mut self.has_sent_large_write, true);
+        let write = Write { missing_bytes, patience, is_first };
+        let arrival = self.clients.intake.admit(write).await.ok_or(End::Overdue)?;
+        tokio::select! {
+            biased;
+            frame = self.finish_large(size, |bytes| arrival.note(bytes)) => frame,
+            () = arrival.overdue() => Err(End::Overdue),
+        }
+    }
+
+    async fn finish_large(&mut self, size: usize, on_read: impl Fn(usize)) -> Result<Frame, End> {
+        while self.unread.len() < CHUNK_BYTES {
+            let before = self.unread.len();
+            socket::read_little(&mut self.socket, &mut self.unread).await?;
+            on_read(self.unread.len() - before);
+        }
+        if LENGTH_BYTES + size <= self.unread.len() {
+            return Ok(Frame { bytes: self.cut(size), _advance: Advance::default() });
+        }
         let budget = &self.clients.budget;
         let mut bytes = std::mem::take(&mut self.unread)[LENGTH_BYTES..].to_vec();
         let mut advance = Advance::default();
@@ -159,6 +192,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
             if read == 0 {
                 return Err(End::Closed(io::ErrorKind::UnexpectedEof.into()));
             }
+            on_read(read);
             deadline = (deadline + SLOWEST_BYTE * read as u32).min(Instant::now() + PACE_SLACK);
         }
         Ok(Frame { bytes: bytes.into(), _advance: advance })

@@ -3,6 +3,8 @@
 //! A frame is a length of four bytes, a header and a body. Kafka has no answer for one that it
 //! cannot read, so any [`Malformed`] closes the connection.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::{Decodable, Encodable};
@@ -19,6 +21,8 @@ pub const MAX_PRODUCE_BYTES: usize = 100 << 20;
 pub const MAX_OTHER_BYTES: usize = 16 << 20;
 /// A key, a version, a correlation id and a null client id.
 const MIN_REQUEST_BYTES: usize = 10;
+/// A Produce has said its timeout by here, unless its ids are enormous.
+pub const WRITE_HEADING_BYTES: usize = 1024;
 /// Headers of this version and later end in tagged fields.
 const FLEXIBLE_REQUEST_HEADER: i16 = 2;
 const FLEXIBLE_RESPONSE_HEADER: i16 = 1;
@@ -71,6 +75,22 @@ pub fn request_heading(buffer: &[u8]) -> Result<Option<Heading<'_>>, Malformed> 
     let length = usize::try_from(i16::from_be_bytes([length_high, length_low])).unwrap_or(0);
     let key = i16::from_be_bytes([key_high, key_low]).try_into().ok();
     Ok(buffer.get(start..size.min(start + length)).map(|client_id| (key, client_id)))
+}
+
+/// The timeout of the Produce that begins `buffer`, if that much has come and it wants an answer.
+pub fn write_timeout(buffer: &[u8]) -> Option<Duration> {
+    let beginning = buffer.get(LENGTH_BYTES..buffer.len().min(WRITE_HEADING_BYTES))?;
+    let mut reader = Reader { bytes: Bytes::copy_from_slice(beginning), flexible: false };
+    let (key, version, _correlation_id) = (reader.i16()?, reader.i16()?, reader.i32()?);
+    if key != ApiKey::Produce as i16 {
+        return None;
+    }
+    let _client_id = reader.nullable_string()?;
+    reader.flexible = ApiKey::Produce.request_header_version(version) >= FLEXIBLE_REQUEST_HEADER;
+    reader.skip_tags()?;
+    let (_transactional_id, acks) = (reader.nullable_string()?, reader.i16()?);
+    let timeout = Duration::from_millis(reader.i32()?.try_into().unwrap_or(0));
+    (acks != 0).then_some(timeout)
 }
 
 /// Takes the next frame, without its length, if all of it has come.

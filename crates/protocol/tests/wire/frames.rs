@@ -53,6 +53,24 @@ fn the_library_knows_every_version_that_we_serve_but_the_one_that_we_rewrite() {
 }
 
 #[test]
+fn a_write_tells_its_timeout_before_its_records_unless_it_wants_no_answer() {
+    fn framed<C: Call>(request: &C, version: i16) -> BytesMut {
+        let mut bytes = BytesMut::new();
+        client::encode_request(request, version, 42, &mut bytes).unwrap();
+        bytes
+    }
+    let id = TransactionalId(StrBytes::from_static_str("ledger"));
+    let write = ProduceRequest::default().with_timeout_ms(1500).with_transactional_id(Some(id));
+    for version in versions(ApiKey::Produce) {
+        let frame = framed(&write.clone().with_acks(-1), version);
+        assert_eq!(write_timeout(&frame).map(|it| it.as_millis()), Some(1500));
+        assert_eq!(write_timeout(&frame[..20]), None);
+        assert_eq!(write_timeout(&framed(&write.clone().with_acks(0), version)), None);
+    }
+    assert_eq!(write_timeout(&framed(&FetchRequest::default(), 4)), None);
+}
+
+#[test]
 fn an_offset_commit_of_version_one_is_read_as_one_of_version_two() {
     let (one, text) = (&1i32.to_be_bytes()[..], &b"\0\x01x"[..]);
     let header = [&[0, 8, 0, 1], one, text].concat();

@@ -1,0 +1,205 @@
+//! Lets large writes cross a jammed link a few at a time.
+//!
+//! Writes that share a full link all arrive late together. Their clients give up, connect again
+//! and send the same again, while their kernels go on sending what was given up. That queue is in
+//! the network, but a socket that is not read stops its sender, so it can be ordered from here.
+//!
+//! # Invariant
+//!
+//! Unless there is a [jam], no write waits here and none is dropped. In one, a connection's
+//! first large write waits for its turn. The newest goes first, since its client is the likeliest
+//! still to be there. Any that outlasts its own timeout loses its connection, and is sent again, as
+//! it was about to be anyway.
+
+mod jam;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use self::jam::{Jam, SPELL, Spell};
+use crate::metrics::Metrics;
+use crate::socket::FirstWindow;
+
+/// Some clients ask for next to no time, and wait much longer.
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+/// A size is only a claim, so no write counts for more than this.
+const MOST_EXPECTED_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+pub struct Intake {
+    state: Mutex<State>,
+    /// Told of each write that begins to arrive.
+    activity: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    jam: Option<Jam>,
+    spell: Spell,
+    /// Of the writes that have their turn, what is yet to come.
+    expected_bytes: u64,
+    /// By arrival, with what is yet to come of each.
+    waiting: BTreeMap<u64, (u64, oneshot::Sender<()>)>,
+    arrivals: u64,
+}
+
+/// What the first bytes of a large write tell.
+pub struct Write {
+    pub missing_bytes: usize,
+    pub patience: Duration,
+    /// Its connection has not yet brought a large write to its end.
+    pub is_first: bool,
+}
+
+/// One large write, from its first bytes until this is dropped.
+pub struct Arrival<'a> {
+    intake: &'a Intake,
+    serial: u64,
+    deadline: Instant,
+    progress: Mutex<Progress>,
+}
+
+struct Progress {
+    received_bytes: u64,
+    missing_bytes: u64,
+    is_lost: bool,
+}
+
+impl Intake {
+    /// Returns once the rest may be read, or with `None` once the write has run out of time.
+    pub async fn admit(&self, write: Write) -> Option<Arrival<'_>> {
+        let deadline = Instant::now() + write.patience.max(LEAST_PATIENCE);
+        let progress = Progress {
+            received_bytes: 0,
+            missing_bytes: write.missing_bytes as u64,
+            is_lost: false,
+        };
+        let (sender, turn) = oneshot::channel();
+        let serial = self.change(|state| {
+            state.arrivals += 1;
+            if write.is_first {
+                state.waiting.insert(state.arrivals, (progress.expected_bytes(), sender));
+            } else {
+                state.give_turn(progress.expected_bytes(), sender);
+            }
+            state.arrivals
+        });
+        self.activity.notify_one();
+        let arrival = Arrival { intake: self, serial, deadline, progress: Mutex::new(progress) };
+        timeout_at(deadline, turn).await.ok().map(|_| arrival)
+    }
+
+    /// Judges spell after spell, for as long as anything happens.
+    pub async fn watch(&self, listener: &TcpListener, metrics: &Metrics) {
+        let first_window = FirstWindow::of(listener);
+        loop {
+            sleep(SPELL).await;
+            let (is_jammed, is_idle) = self.change(|state| {
+                state.end_spell();
+                (state.jam.is_some(), state.jam.is_none() && state.expected_bytes == 0)
+            });
+            if metrics.client_link_jammed.set(is_jammed.into()) != i64::from(is_jammed) {
+                report(is_jammed);
+                if let Err(error) = first_window.narrow(is_jammed) {
+                    tracing::warn!(%error, "cannot resize new windows; that takes Linux 5.14");
+                }
+            }
+            if is_idle {
+                self.activity.notified().await;
+            }
+        }
+    }
+
+    /// Makes a change, and gives turns to whoever then fits.
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let outcome = change(&mut state);
+        while state.jam.as_ref().is_none_or(|jam| state.expected_bytes < jam.window_bytes())
+            && let Some((_, (bytes, turn))) = state.waiting.pop_last()
+        {
+            state.give_turn(bytes, turn);
+        }
+        outcome
+    }
+}
+
+impl State {
+    fn give_turn(&mut self, expected_bytes: u64, turn: oneshot::Sender<()>) {
+        self.expected_bytes += expected_bytes;
+        // If it has stopped waiting, it is about to give the bytes back.
+        let _ = turn.send(());
+    }
+
+    fn end_spell(&mut self) {
+        let spell =
+            Spell { has_queue: !self.waiting.is_empty(), ..std::mem::take(&mut self.spell) };
+        self.jam = Jam::after(self.jam.take(), spell);
+    }
+}
+
+impl Arrival<'_> {
+    pub fn note(&self, bytes: usize) {
+        let (mut progress, bytes) = (self.progress.lock(), bytes as u64);
+        let expected_before = progress.expected_bytes();
+        progress.received_bytes += bytes;
+        progress.missing_bytes = progress.missing_bytes.saturating_sub(bytes);
+        self.intake.change(|state| {
+            state.spell.received_bytes += bytes;
+            state.expected_bytes -= expected_before - progress.expected_bytes();
+        });
+    }
+
+    /// Returns once it has run out of time, and the link is needed for others.
+    pub async fn overdue(&self) {
+        sleep_until(self.deadline).await;
+        self.progress.lock().count_as_lost(&mut self.intake.state.lock().spell);
+        while self.intake.state.lock().jam.is_none() {
+            sleep(SPELL).await;
+        }
+    }
+}
+
+impl Progress {
+    fn expected_bytes(&self) -> u64 {
+        self.missing_bytes.min(MOST_EXPECTED_BYTES)
+    }
+
+    fn count_as_lost(&mut self, spell: &mut Spell) {
+        if !std::mem::replace(&mut self.is_lost, true) {
+            spell.lost_writes += 1;
+            spell.wasted_bytes += self.received_bytes;
+        }
+    }
+}
+
+impl Drop for Arrival<'_> {
+    fn drop(&mut self) {
+        let progress = self.progress.get_mut();
+        self.intake.change(|state| {
+            if state.waiting.remove(&self.serial).is_some() {
+                state.spell.expired_writes += 1;
+            } else if progress.missing_bytes > 0 {
+                state.expected_bytes -= progress.expected_bytes();
+                progress.count_as_lost(&mut state.spell);
+            }
+        });
+    }
+}
+
+fn report(is_jammed: bool) {
+    match is_jammed {
+        true => tracing::warn!(
+            "large writes are timing out on their way here, so they now take turns; \
+             is the clients' link too narrow, or their request timeout too short?"
+        ),
+        false => tracing::info!("large writes arrive in time again"),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,129 @@
+//! Whether the clients' link is jammed, and if so how much may be on its way at once.
+//!
+//! # Invariant
+//!
+//! Nothing is limited until many writes have been lost on their way, and with them a good share
+//! of the bytes that came. The limit then follows what the link delivers, widens for as long as
+//! it leaves the link idle, and is lifted once writes are no longer lost.
+
+use std::time::Duration;
+
+/// The limit is reconsidered this often.
+pub const SPELL: Duration = Duration::from_millis(250);
+/// Fewer in a spell are their clients' own trouble.
+const MANY_LOST_WRITES: u32 = 8;
+const LEAST_WASTED_BYTES: u64 = 256 << 10;
+const WASTED_ONE_IN: u64 = 8;
+/// Ten seconds.
+const CALM_SPELLS: u32 = 40;
+/// What may be on its way, as a share of what the link delivers in a spell.
+const WINDOW_SHARE: f64 = 0.5;
+const LEAST_WINDOW_BYTES: f64 = (2 << 20) as f64;
+/// Of the best spell. Below this the link is taken to have room.
+const BUSY_SHARE: f64 = 0.75;
+/// What is left of the best spell after each later one.
+const MEMORY: f64 = 0.99;
+const GROWTH: f64 = 1.25;
+
+/// What became of large writes in one spell.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spell {
+    pub received_bytes: u64,
+    /// They began to arrive, and then ran out of time or lost their connection.
+    pub lost_writes: u32,
+    /// What had come of those.
+    pub wasted_bytes: u64,
+    /// They ran out of time before their turn came.
+    pub expired_writes: u32,
+    /// At its end.
+    pub has_queue: bool,
+}
+
+pub struct Jam {
+    best_spell_bytes: f64,
+    window_bytes: f64,
+    calm_spells: u32,
+}
+
+impl Jam {
+    /// The jam that there is after one more spell.
+    pub fn after(before: Option<Self>, spell: Spell) -> Option<Self> {
+        let received = spell.received_bytes as f64;
+        if spell.is_wasteful() {
+            let window_bytes = window_for(received);
+            return Some(Self { best_spell_bytes: received, window_bytes, calm_spells: 0 });
+        }
+        let before = before?;
+        let best_spell_bytes = received.max(before.best_spell_bytes * MEMORY);
+        let window_bytes = match spell.has_queue && received <= best_spell_bytes * BUSY_SHARE {
+            true => before.window_bytes * GROWTH,
+            false => window_for(best_spell_bytes).max(before.window_bytes / GROWTH),
+        };
+        let is_calm = spell.lost_writes + spell.expired_writes == 0;
+        let calm_spells = if is_calm { before.calm_spells + 1 } else { 0 };
+        (calm_spells < CALM_SPELLS).then_some(Self { best_spell_bytes, window_bytes, calm_spells })
+    }
+
+    pub fn window_bytes(&self) -> u64 {
+        self.window_bytes as u64
+    }
+}
+
+impl Spell {
+    fn is_wasteful(&self) -> bool {
+        self.lost_writes >= MANY_LOST_WRITES
+            && self.wasted_bytes >= LEAST_WASTED_BYTES.max(self.received_bytes / WASTED_ONE_IN)
+    }
+}
+
+fn window_for(spell_bytes: f64) -> f64 {
+    (spell_bytes * WINDOW_SHARE).max(LEAST_WINDOW_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1_000_000;
+
+    fn losing(lost_writes: u32, wasted_bytes: u64, received_bytes: u64) -> Spell {
+        Spell { lost_writes, wasted_bytes, received_bytes, ..Spell::default() }
+    }
+
+    fn queueing(received_bytes: u64) -> Spell {
+        Spell { received_bytes, expired_writes: 50, has_queue: true, ..Spell::default() }
+    }
+
+    /// Of a link that jammed while it delivered 20 MB in a spell.
+    fn window_after(spells: &[Spell]) -> Option<u64> {
+        let jam = Jam::after(None, losing(100, 10 * MB, 20 * MB));
+        spells.iter().fold(jam, |jam, &spell| Jam::after(jam, spell)).map(|it| it.window_bytes())
+    }
+
+    #[test]
+    fn one_slow_client_or_a_few_on_a_busy_link_or_empty_claims_are_no_jam() {
+        for spell in [losing(1, MB, MB), losing(20, MB, 100 * MB), losing(1000, 0, 0)] {
+            assert!(Jam::after(None, spell).is_none(), "{spell:?}");
+        }
+    }
+
+    #[test]
+    fn the_window_follows_a_busy_link() {
+        assert_eq!(window_after(&[queueing(20 * MB); 100]), Some(10 * MB));
+        assert_eq!(window_after(&[queueing(60 * MB)]), Some(30 * MB));
+        assert_eq!(window_after(&[losing(100, 5 * MB, 6 * MB)]), Some(3 * MB));
+    }
+
+    #[test]
+    fn writes_that_take_their_turns_and_send_nothing_cannot_keep_others_out() {
+        assert!(window_after(&[queueing(0); 12]) > Some(100 * MB));
+        let recovered = [[queueing(0); 12], [queueing(20 * MB); 12]].concat();
+        assert_eq!(window_after(&recovered), Some(10 * MB));
+    }
+
+    #[test]
+    fn a_jam_ends_once_nothing_has_been_lost_for_ten_seconds() {
+        assert!(window_after(&[losing(0, 0, 20 * MB); 39]).is_some());
+        assert!(window_after(&[losing(0, 0, 20 * MB); 40]).is_none());
+    }
+}
