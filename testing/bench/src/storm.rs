@@ -37,7 +37,7 @@ pub struct Storm {
     #[arg(long)]
     shared_link: bool,
     /// The link drops packets while this much time's worth waits.
-    #[arg(long, default_value_t = 100.0)]
+    #[arg(long, default_value_t = 400.0)]
     queue_ms: f64,
     /// The largest packet, in bytes.
     #[arg(long, default_value_t = 60_000)]
