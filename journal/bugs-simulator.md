@@ -90,14 +90,14 @@ Nine failed, on `16ede6f`. One was a bug.
 disk had the trim. It took over a partition of one copy, and crashed. The gap came back, nobody could fill it, and a move never ended.
 The records in it had expired. Test: `a_copy_whose_gap_has_expired_is_complete_only_once_its_disk_knows`.
 
-In the other eight the checks demanded more than is promised. They have been left as they are, so about one seed in 30,000 fails so.
+In the other eight we judged that the checks demanded more than is promised. [Half of that was wrong](#the-false-alarms-again).
 
 | seeds | what happened |
 |---|---|
-| 13137395, 13212028, 13434443 | A full disk lost power with a trim waiting, and its copy lost its state. That is a [stated limit](../docs/guarantees.md#limits) |
+| 13137395, 13212028, 13434443 | A full disk lost power with a trim waiting, and its copy lost its state. That was a stated limit |
 | 13107097, 13127625 | One controller's disk died for good before another had received anything. An empty controller waits for both others, which is stated too |
 | 13311536 | The journal's last round rotted just after a recovery, and passed for [a torn tail](../docs/storage.md#recovery) |
-| 13038156, 13200668 | Rot struck a copy that was about to be deleted, and it reopened shorter. The check overlooks a report of damage for such a copy |
+| 13038156, 13200668 | Rot struck a copy that was about to be deleted, and it reopened shorter. The check overlooked a report of damage for such a copy |
 
 ## In 204,000 more
 
@@ -120,3 +120,23 @@ any start that a client may have been told (`d9ad399`). Test: `a_move_does_not_b
 
 With that mended, three of 200,500 fresh seeds failed, each in a way listed above: 32400583 (a full disk), 32200808 (rot in the last
 round just after a recovery) and 31407027 (rot in a copy about to be deleted).
+
+## The false alarms again
+
+Two of those four kinds were weaknesses of storage, which we had written down as limits instead of mending.
+
+- **A full disk's state.** It now keeps the headers of what it frees early ([the options](disk-recovery.md#choices)). The storage
+  model and a story had excused this loss, and no longer do. Without the cure the model fails by its sixth seed.
+  Test: `a_crash_costs_no_state_although_a_full_disk_has_freed_the_batches_that_it_rests_on`.
+- **Rot just after a recovery.** Recovery queued its sealing round, but reported what it held before that was written.
+  It now writes it first. Test: `nor_is_rot_in_what_a_recovery_has_reported`.
+
+Two were the simulator's. With only these corrections, their five seeds pass on the commits where they failed.
+
+- The shadow excused a lost state in a copy that is being deleted, and by the same condition ignored its report of a lost
+  tail. Test: `a_copy_that_rots_while_its_deletion_waits_for_the_disk_is_deleted_all_the_same`.
+- A controller that has never received anything cannot be told from a wiped one, and rightly waits for both others. The
+  budget now lets one of three die for good only once the others have joined.
+
+A story that fills every disk also failed on 20 of 200 timings, before it came to its point. The disks had deferred, and
+made room by sorting. It now takes that room too.
