@@ -124,7 +124,12 @@ Test: `where_each_pointer_costs_a_seek_no_piece_of_work_follows_many`.
 **The journal got one new file for each turn of all upkeep's jobs** (`sorting` 7205 and 7210, the same faults, with a
 journal of 2 MiB). Some partitions went over a minute without an acknowledgement. Growing the journal, and a checkpoint that writes
 wait for, now go out of turn. 7205 then passed. In 7210 most partitions then had their answers every 10 to 20 s: such a disk is
-overloaded. One flush of all its copies is still one turn, of over 2 s, so it is now and then called stalled for a moment.
+overloaded. One flush of all its copies was still one turn, of over 2 s, so it was now and then called stalled for a moment. A flush now
+pauses between copies. Tests: `no_other_work_comes_before_the_file_that_the_journal_is_waiting_for`, and the one after it.
+
+**Small segments did the same as pointers** (`compacting` seed 31010, and a long-lived cluster). Each costs three or four operations,
+and a copy had over a hundred, so one read took 15 to 40 s. The first cure had been too narrow. A read now also ends between
+segments. Test: `a_read_over_many_small_segments_of_a_slow_disk_ends_early`.
 
 The harness had two faults of its own. The partitions of transactions had only writers that give up within 10 s, so on those
 disks "takes a write" had become a test of speed; in these runs they now have a producer that retries, as the others do. And a power

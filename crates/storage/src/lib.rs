@@ -32,6 +32,7 @@ mod remnants;
 mod segment;
 mod shared;
 mod state_file;
+mod turn;
 mod upkeep;
 mod volume;
 mod walk;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::encoder::Encoder;
 pub use self::index::{Index, Slots};
-pub use self::pointer::{LONGEST_FOLLOWING, Pointer, PointerReader, Spot};
+pub use self::pointer::{Pointer, PointerReader, Spot};
 pub use self::scanner::{Cursor, Scanner, Step};
 use crate::name::{FileId, Name};
 use crate::volume::Generation;

@@ -23,7 +23,6 @@ mod unsynced;
 
 use std::io;
 use std::mem::take;
-use std::time::Duration;
 
 use hawser_model::{CopyId, Instant, Now};
 
@@ -43,9 +42,6 @@ use crate::record::{Entry, Record};
 use crate::shared::{Purpose, Shared};
 use crate::volume::Volume;
 use crate::{Completion, Lane};
-
-/// Work over many copies pauses after this long, or a disk that is merely slow would seem to hang.
-const LONGEST_TURN: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 enum Job {

@@ -8,15 +8,15 @@
 
 use std::io;
 use std::ops::{ControlFlow, Range};
-use std::time::Duration;
 
 use hawser_model::{CopyId, Offset, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
 
 use crate::catalog::Location;
 use crate::fs::Access;
-use crate::segment::{BEFORE_ALL_TIME, Index, LONGEST_FOLLOWING, Scanner, Segment, Step};
+use crate::segment::{BEFORE_ALL_TIME, Index, Scanner, Segment, Step};
 use crate::shared::Shared;
+use crate::turn::Turn;
 use crate::{Lane, ReadError};
 
 const MOST_READ_AHEAD_BYTES: u64 = 4 << 20;
@@ -28,14 +28,15 @@ pub struct Walk<'a> {
     pub range: Range<Offset>,
     pub access: Access,
     /// It stops before exceeding this, but hands over at least one batch. A walk with such a limit
-    /// also stops once it has followed pointers for long.
+    /// also stops once it has spent long on pointers, or on one segment after another.
     pub max_bytes: u64,
     /// Batches with no record this late are passed over.
     pub earliest: Timestamp,
     /// Whether to go by what is still there, rather than by the log's start.
     pub includes_trimmed: bool,
     bytes: u64,
-    first_followed_at: Option<Duration>,
+    /// Begins at the first pointer.
+    following: Option<Turn<'a>>,
 }
 
 /// Breaks when the walk is over.
@@ -52,7 +53,7 @@ impl<'a> Walk<'a> {
             earliest: BEFORE_ALL_TIME,
             includes_trimmed: false,
             bytes: 0,
-            first_followed_at: None,
+            following: None,
         }
     }
 
@@ -71,6 +72,7 @@ impl<'a> Walk<'a> {
         &mut self,
         mut visit: impl FnMut(Batch) -> Flow,
     ) -> io::Result<Result<(), ReadError>> {
+        let turn = Turn::begin(&self.shared.folder);
         while !self.range.is_empty() {
             let flow = match self.locate() {
                 Ok(Location::Memory(batches)) => self.walk_memory(batches, &mut visit),
@@ -79,7 +81,7 @@ impl<'a> Walk<'a> {
                 }
                 Err(error) => return Ok(Err(error)),
             };
-            if flow.is_break() {
+            if flow.is_break() || self.may_stop() && turn.is_over() {
                 break;
             }
         }
@@ -185,9 +187,12 @@ impl<'a> Walk<'a> {
     }
 
     fn has_followed_for_long(&mut self) -> bool {
-        let now = self.shared.folder.fs.stopwatch();
-        let spent = now - *self.first_followed_at.get_or_insert(now);
-        spent > LONGEST_FOLLOWING && self.bytes > 0 && self.max_bytes < u64::MAX
+        let turn = self.following.get_or_insert_with(|| Turn::begin(&self.shared.folder));
+        turn.is_over() && self.may_stop()
+    }
+
+    fn may_stop(&self) -> bool {
+        self.bytes > 0 && self.max_bytes < u64::MAX
     }
 
     /// Whether to hand over the next batch, to pass over it, or to stop before it.

@@ -8,7 +8,6 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,10 +16,6 @@ use crate::folder::Folder;
 use crate::fs::{Access, BLOCK_BYTES, File};
 use crate::name::{FileId, Name};
 use crate::volume::Volume;
-
-/// Each pointer may cost a seek, so bytes are no measure of how long following them takes. A piece
-/// of work ends after this long instead, or a disk that is merely slow would be taken to hang.
-pub const LONGEST_FOLLOWING: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pointer {

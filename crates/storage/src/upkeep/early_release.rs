@@ -10,9 +10,9 @@ use std::io;
 
 use hawser_model::{CopyId, Offset};
 
-use super::LONGEST_TURN;
 use crate::remnants::Remnants;
 use crate::shared::Shared;
+use crate::turn::Turn;
 
 /// All of this copy before this offset.
 type Release = (CopyId, Offset);
@@ -33,7 +33,7 @@ pub fn free_room(shared: &Shared) -> io::Result<()> {
 /// Returns what may go now. Any others have their turn at the next tick.
 fn keep_remnants(shared: &Shared, releases: Vec<Release>) -> io::Result<Vec<Release>> {
     let (mut remnants, mut ready) = (Remnants::load(shared)?, Vec::new());
-    let began_at = shared.folder.fs.stopwatch();
+    let turn = Turn::begin(&shared.folder);
     for (copy, before) in releases {
         let catalog = shared.catalog.lock();
         let Some(log) = catalog.logs().get(&copy) else { continue };
@@ -42,7 +42,7 @@ fn keep_remnants(shared: &Shared, releases: Vec<Release>) -> io::Result<Vec<Rele
         if before == Offset::MAX {
             // Nobody will ask for the state of a copy that is being deleted.
             ready.push((copy, before));
-        } else if shared.folder.fs.stopwatch() - began_at <= LONGEST_TURN {
+        } else if !turn.is_over() {
             ready.push((copy, unsaved.end));
             remnants.gather(shared, life, unsaved)?;
         }

@@ -11,7 +11,6 @@ use std::io;
 
 use hawser_model::{CopyId, Offset};
 
-use super::LONGEST_TURN;
 use super::unsynced::Unsynced;
 use crate::Lane;
 use crate::catalog::{Log, Shelf, Unwritten};
@@ -21,6 +20,7 @@ use crate::record::Life;
 use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::Shared;
 use crate::state_file::StateFile;
+use crate::turn::Turn;
 
 /// Small enough to stay in the processor's cache between encoding and writing.
 const WRITE_BYTES: u64 = 512 << 10;
@@ -70,13 +70,14 @@ impl Flusher {
     }
 
     fn take_turn(&mut self, shared: &Shared) -> io::Result<()> {
-        let began_at = shared.folder.fs.stopwatch();
-        while let Some(&copy) = self.remaining.first()
-            && shared.folder.fs.stopwatch() - began_at <= LONGEST_TURN
-        {
+        let turn = Turn::begin(&shared.folder);
+        while let Some(&copy) = self.remaining.first() {
             self.flush_batches(shared, copy)?;
             self.flush_state(shared, copy)?;
             self.remaining.remove(&copy);
+            if turn.is_over() {
+                break;
+            }
         }
         self.finished += u64::from(!self.is_paused());
         Ok(())

@@ -20,8 +20,9 @@ use crate::checkpoint::Twins;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
 use crate::journal::{Audit, Finding};
 use crate::name::FileId;
-use crate::segment::{Cursor, LONGEST_FOLLOWING, Scanner, Segment, Slots, Step};
+use crate::segment::{Cursor, Scanner, Segment, Slots, Step};
 use crate::shared::Shared;
+use crate::turn::Turn;
 use crate::volume::Generation;
 use crate::{Completion, Options};
 
@@ -222,12 +223,12 @@ impl Check {
         let density = (self.segment.size() / self.segment.bytes.max(1)).max(1);
         let cost_per_byte = if self.follows_pointers { density } else { 1 };
         let end = from + bytes.div_ceil(cost_per_byte);
-        let began_at = folder.fs.stopwatch();
+        let turn = Turn::begin(folder);
         while self.cursor.position < self.segment.bytes.min(end) {
             scanner.read_ahead_bytes = (end - self.cursor.position) * density;
             self.check_frame(shared, &mut scanner, &mut slots)?;
             self.cursor = scanner.cursor;
-            if self.follows_pointers && folder.fs.stopwatch() - began_at > LONGEST_FOLLOWING {
+            if self.follows_pointers && turn.is_over() {
                 break;
             }
         }

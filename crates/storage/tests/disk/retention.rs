@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use hawser_model::{Offset, Retention, Timestamp};
-use hawser_storage::{Change, Command, Completion, ReadError, SavedState};
+use hawser_storage::{Change, Command, Completion, Lane, Priority, ReadError, ReadId, SavedState};
 
-use crate::rig::{COPY, Rig, batch, batches};
+use crate::rig::{COPY, Rig, batch, batches, offsets};
 
 const SECOND: Duration = Duration::from_secs(1);
 const FOR_EVER: Retention =
@@ -112,4 +112,21 @@ fn sizes_are_reported_when_they_change_and_only_then() {
 
     rig.pass(SECOND);
     assert!(rig.heard.is_empty());
+}
+
+#[test]
+fn a_read_over_many_small_segments_of_a_slow_disk_ends_early() {
+    let mut rig = retaining(Retention { segment_age: SECOND, ..FOR_EVER });
+    (0..100).for_each(|n| append_at(&mut rig, n, 0, 1000 * n as i64));
+    rig.checkpoint();
+    assert_eq!(rig.files(".segment").len(), 100);
+    rig.memory.set_time_per_operation(Duration::from_millis(10));
+
+    let (id, range, priority) = (ReadId(0), offsets(0..100), Priority::Client);
+    rig.submit(Command::Read { id, copy: COPY, range, max_bytes: 1 << 20, priority });
+    let before = rig.memory.operations();
+    rig.work(Lane::Reads);
+
+    assert!(rig.memory.operations() - before < 30);
+    assert_eq!(rig.read(0..100).unwrap().len(), 100);
 }

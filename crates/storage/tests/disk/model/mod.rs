@@ -56,19 +56,30 @@ fn rot_is_never_served_and_never_hidden() {
 fn all_of_that_holds_while_the_disk_defers_whenever_it_may() {
     for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Rot] {
         for sort_delay in [Duration::ZERO, Duration::from_secs(3600)] {
-            run_seeds_with(trouble, &Options { sort_delay, ..deferring() });
+            run_seeds_with(trouble, &Options { sort_delay, ..deferring() }, Duration::ZERO);
         }
     }
 }
 
-fn run_seeds(trouble: Trouble) {
-    run_seeds_with(trouble, &Options::tiny());
+#[test]
+fn all_of_that_holds_on_a_disk_so_slow_that_its_work_takes_many_turns() {
+    for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Rot] {
+        run_seeds_with(trouble, &Options::tiny(), Duration::from_millis(100));
+    }
 }
 
-fn run_seeds_with(trouble: Trouble, options: &Options) {
+fn run_seeds(trouble: Trouble) {
+    run_seeds_with(trouble, &Options::tiny(), Duration::ZERO);
+}
+
+fn run_seeds_with(trouble: Trouble, options: &Options, time_per_operation: Duration) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     for seed in number("SEED").map_or(0..number("SEEDS").unwrap_or(300), |seed| seed..seed + 1) {
-        let outcome = std::panic::catch_unwind(|| World::new(seed, trouble, options.clone()).run());
+        let outcome = std::panic::catch_unwind(|| {
+            let world = World::new(seed, trouble, options.clone());
+            world.fs.set_time_per_operation(time_per_operation);
+            world.run()
+        });
         assert!(outcome.is_ok(), "SEED={seed} failed");
     }
 }
