@@ -76,7 +76,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
     });
 
     let wait = kafka::timeout(request.max_wait_ms);
-    if wait.is_zero() || is_ready(broker, key) {
+    if wait.is_zero() || request.min_bytes <= 0 || is_ready(broker, key) {
         return answer::answer(broker, key, false);
     }
     let due = broker.clock.now() + wait.min(LONGEST_WAIT);

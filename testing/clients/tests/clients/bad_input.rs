@@ -91,3 +91,19 @@ fn a_fetch_session_that_switches_from_names_to_ids_is_told_to_start_again() -> R
     assert_eq!(connection.call(13, &by_id)?.error_code, ErrorCode::FetchSessionTopicIdError.code());
     cluster.finish()
 }
+
+#[test]
+fn a_fetch_that_asks_for_no_bytes_is_not_kept_waiting_in_an_idle_session() -> Result<()> {
+    let cluster = Subject::start(1)?;
+    cluster.admin().create_topic("scans", 1)?;
+    let mut connection = cluster.admin().connect(1)?;
+    let opened = connection.call(12, &fetch("scans", 0).with_session_epoch(0))?;
+    let idle = fetch("scans", 0).with_topics(Vec::new()).with_session_id(opened.session_id);
+    // A fetch that waits is answered after a minute.
+    connection.set_patience(std::time::Duration::from_secs(50))?;
+    let waiting = idle.clone().with_session_epoch(1).with_min_bytes(1).with_max_wait_ms(10);
+    assert_eq!(connection.call(12, &waiting)?.error_code, 0);
+    let eager = idle.with_session_epoch(2).with_min_bytes(0).with_max_wait_ms(i32::MAX);
+    assert_eq!(connection.call(12, &eager)?.error_code, 0);
+    cluster.finish()
+}
