@@ -84,3 +84,14 @@ Two things were decided by reasoning, and not compared with Kafka by test:
 
 The stock clients found one bug that the model of a client did not: their SyncGroup names a protocol, and a group
 that had only just turned classic had none yet, so it refused them for good.
+
+## Later: heartbeats while loading, and a limit on memory
+
+A classic Heartbeat was told `COORDINATOR_LOAD_IN_PROGRESS`. Kafka's source answers it with no error then, so clients
+have no reason to expect that code. We now do the same, but only once leadership is confirmed: a deposed coordinator that
+is stuck loading must not keep a member content while its successor expires it.
+
+Nothing bounded groups. Counts of groups and members were the other option, only reasoned about: they bound nothing, since one
+member may bring megabytes. So each coordinator has a budget in bytes (`room.rs`). Weighing a group exactly walks its
+members, so a request books all that it brings, and the books are put right at the group's next alarm. The fixed costs in
+that budget are estimates; we have not measured them.

@@ -43,8 +43,11 @@ a holder again until its next leader has spoken, so if the true holders' disks a
 
 ## Checks
 
-Nine simulator stories (`salvage.rs`), each run once on 100 seeds. At first two of 40 seeds failed, through the stories'
+Ten simulator stories (`salvage.rs`), each run once on 100 seeds. At first two of 40 seeds failed, through the stories'
 own fault: they stopped the third controller before it had learnt of the topic, or even of the cluster. The check that no
 holder lacks committed records has one exception, which only these stories switch on: a doubtful holder in the salvaged
 state itself. The random faults still harm only one controller's disk. The torture story is back in its first form, beside
-the narrow one.
+the narrow one, and passed 45 runs of 45 on a machine at a load of 200.
+
+Following the runbook by hand found one more fault. A copy of a controller's disk lost its last topic, because that entry
+was not yet marked as committed. When a loss must be accepted anyway, the whole log is now kept.

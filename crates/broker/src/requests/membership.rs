@@ -79,8 +79,8 @@ pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) 
     let answer = move |broker: &mut Broker, result: Result<(), ErrorCode>| {
         broker.respond(id, HeartbeatResponse::default().with_error_code(code_of(&result)));
     };
-    // Java's consumer throws if a Heartbeat is told that the coordinator is loading. So it is told
-    // to carry on, as by Kafka: nobody else can expire it, and every session starts afresh here.
+    // Clients do not expect a Heartbeat to hear that the coordinator is loading: Kafka says to carry
+    // on. That is safe while nobody else can expire the member, as every session starts afresh here.
     if let Some(copy) = broker.loading_copy::<Groups>(&request.group_id) {
         return broker.when_confirmed(copy, move |broker, leads| {
             answer(broker, if leads { Ok(()) } else { Err(ErrorCode::NotCoordinator) });

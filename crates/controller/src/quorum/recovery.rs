@@ -82,10 +82,11 @@ impl Quorum {
         self.start_from(now, Stored { snapshot, ballot, entries: Vec::new() }, out);
     }
 
-    /// Our own log, less any tail that a later leader may have replaced.
+    /// Our own log, less any tail that a later leader may have replaced. If even the whole of it
+    /// falls short, an operator will have to decide, and is best served by all that there is.
     fn replay_for(&self, seen: Witness) -> Ledger {
         let log = &self.node.raft.raft_log;
-        let through = if self.last().term >= seen.position.term {
+        let through = if self.last().term >= seen.position.term || self.last() < seen.reshaped {
             self.last().index
         } else if log.match_term(seen.reshaped.index, seen.reshaped.term) {
             seen.reshaped.index

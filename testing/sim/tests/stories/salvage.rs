@@ -192,3 +192,25 @@ fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very
     assert!(sim.create_partition([A, B, C]).topic > forgotten.topic);
     sim.audit();
 }
+
+#[test]
+fn a_copy_of_one_controllers_disk_is_good_for_its_very_last_decision() {
+    let mut sim = Sim::with_brokers(3);
+    let [copied, _] = leave_one_behind(&mut sim);
+    let scans = sim.create_partition([A, B, C]);
+    let copy = sim.back_up(Bay::Store(copied));
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    let mut truck = sim.sender(scans);
+    sim.write(&truck.pack("kept"));
+    sim.create_partition([A, B, C]);
+    sim.controller_settings().accept_loss = Some(sim.cluster().position.index);
+
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+    sim.put_back(Bay::Store(copied), &copy);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    assert_eq!(sim.consume(scans), ["kept"]);
+}
