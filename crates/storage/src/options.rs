@@ -52,7 +52,7 @@ pub struct Options {
     pub tick: Duration,
     /// Zero turns the scrub off.
     pub scrub_bytes_per_second: u64,
-    /// The rest between one pass of the scrub and the next.
+    /// The longest rest between one pass of the scrub and the next.
     pub scrub_pause: Duration,
 }
 

@@ -180,6 +180,11 @@ impl Shared {
         }
         *has_rung = false;
     }
+
+    /// From half to all of it. Disks that were opened together must not do their chores together.
+    pub fn own_share_of(&self, interval: Duration) -> Duration {
+        interval - interval / 512 * u32::from(self.folder.label.disk.get() as u8)
+    }
 }
 
 impl Inbox {

@@ -6,9 +6,8 @@
 //! to has been synced, and the journal before it is freed only after that.
 
 use std::io;
-use std::time::Duration;
 
-use hawser_model::{DiskId, Instant, Now};
+use hawser_model::{Instant, Now};
 
 use super::Flusher;
 use crate::Lane;
@@ -95,7 +94,7 @@ impl Checkpointer {
     fn is_due(&self, shared: &Shared, now: Instant) -> bool {
         let pool = shared.pool.lock();
         let journaled_bytes = pool.written_bytes - self.journaled_bytes_at_last;
-        let interval = own_share(shared.options.checkpoint_interval, shared.folder.label.disk);
+        let interval = shared.own_share_of(shared.options.checkpoint_interval);
         self.is_wanted
             || pool.awaits_checkpoint()
             || journaled_bytes >= shared.options.checkpoint_bytes.max(1)
@@ -115,11 +114,6 @@ impl Checkpointer {
         let to_sync = flusher.unsynced.names();
         self.underway = Some(Underway { encoded, oldest_needed, released, to_sync });
     }
-}
-
-/// From half to all of it. Disks that were opened together must not take their checkpoints together.
-fn own_share(interval: Duration, disk: DiskId) -> Duration {
-    interval - interval / 512 * u32::from(disk.get() as u8)
 }
 
 /// A file may have been on the shelf for long, and a crash may have interrupted its removal.

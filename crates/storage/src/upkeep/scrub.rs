@@ -101,7 +101,7 @@ impl Scrub {
             spent_bytes += check_state(shared, copy, out)?;
         } else {
             checkpointer.is_wanted |= !Twins::are_sound(&*shared.folder.fs)?;
-            self.resting_until = now.instant + shared.options.scrub_pause;
+            self.resting_until = now.instant + shared.own_share_of(shared.options.scrub_pause);
             self.is_underway = false;
             self.hurried.clear();
         }
