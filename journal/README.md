@@ -44,6 +44,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
 - [Pushing back on clients](pushing-back.md)
+- [A retry storm, and taking turns on the link](retry-storm.md)
 - [How a broker's work is dealt to threads](threads.md)
 - [Network threads that come with the load](network-threads.md)
 - [How long a round lasts](rounds.md)

@@ -45,5 +45,5 @@ requests had waited for admission.
 
 Our reading: the producers give up on a request after 1 s, reconnect, and send their backlog again. Together that
 fills the VM's link, so no answer arrives within a second, so they all do it again. The queue is in the network, where
-the broker cannot order it. **This is not fixed, and was not run again.** Accepting connections more slowly, or with a
-small receive window, while many are being abandoned, might cure it. Neither was tried.
+the broker cannot order it. We later reproduced it, and found that it can:
+[a retry storm, and taking turns on the link](retry-storm.md).
