@@ -9,7 +9,7 @@ Its producers give up on a request after 1 s.
 
 Six brokers take Tidewater's load for each, and all are down for 12 s. The link from the clients to one of them carries
 30 MB/s, which is what the swamped broker was reading, and queues 400 ms' worth. That broker's producers offer 11 MB/s, so
-by arithmetic their backlog takes at least 7 s. Instead the link stayed full and about 6 MB/s were acknowledged, for as long
+by arithmetic their backlog takes at least 7 s. Instead the link stayed full and about 5 MB/s were acknowledged, for as long
 as we watched, while the connections of its 400 producers grew to 2,300.
 
 Our first try narrowed a link that replication shared, and found no storm: the broker lost its leaders to the others.

@@ -1,3 +1,5 @@
+//! The test plays the writes, and ends each spell by hand.
+
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
