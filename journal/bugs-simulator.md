@@ -140,3 +140,6 @@ Two were the simulator's. With only these corrections, their five seeds pass on 
 
 A story that fills every disk also failed on 20 of 200 timings, before it came to its point. The disks had deferred, and
 made room by sorting. It now takes that room too.
+
+One alarm was new (43003250). A coordinator that is loading had begun to let any heartbeat pass, as Kafka's does, and the
+simulated member took that for proof that it had not expired. After a whole session of silence it now waits for a commit or a join.
