@@ -43,7 +43,7 @@ What still grows faster than the work:
 - Every broker holds all the metadata. A death sends 72 KB to each, 72 MB in all, and a restart of the
   whole cluster 1,000 snapshots. Clients may ask any broker about any topic, so we accept it.
 - Creating a partition costs 15 µs in the small cluster and 20 µs in the large, and a size report about
-  twice as much. We suspect cache misses, and have not profiled it.
+  twice as much. We suspected cache misses; [the profile](#what-grew-faster-than-the-cluster) came later.
 
 ## Five hundred real brokers
 
@@ -62,3 +62,33 @@ one near the limit of 100,000 probably would.
 The next run held no election until we killed the active controller, together with a broker. Writes stalled for 1.6 s. Both standbys
 had seen the broker's process end, 90 ms before one of them took over, and had done nothing with that. So the broker was fenced only
 for its silence. A standby now remembers such an end for 2 s.
+
+## What grew faster than the cluster
+
+The machine was too busy to trust a clock alone, so we counted with callgrind, giving it a cache of 8 MiB.
+(`cargo bench -p hawser-controller --bench scale -- 1000` runs one size. Under valgrind it needs
+`--features rustix/use-libc-auxv`.) Times are medians of five runs, old and new in turn, at a load of 100.
+
+| with 150 brokers, and 1,000 | before | after |
+|---|---|---|
+| instructions for each partition created | 60,500 and 91,600 | 27,000 and 50,000 |
+| the same, less the heartbeats that go on meanwhile | | 25,400 and 38,300 |
+| cache misses for each | 6 and 48 | 6 and 64 |
+| CPU for each, µs | 11.3 and 22.1 | 3.6 and 12.0 |
+| instructions for each size report, with the rest of the controller's work | 570 and 630 | 460 and 480 |
+| cache misses for each | 0.4 and 1.7 | 0.3 and 1.2 |
+| CPU for a second of reports, ms | 5.6 and 85 | 3.9 and 52 |
+
+So the guess was right for size reports, and half right for creation. What we changed:
+
+- A broker was found by searching a tree, which took 12% of the whole benchmark. Brokers are now hashed too.
+- Each disk's tally was in one tree of 12,000. It is now under its broker's.
+- Each copy placed ranked its broker's twelve disks afresh, and compared racks by name. Both are now done once for a topic.
+  The benchmark's figures for placement are exactly as before.
+- Sizes were in a hash table of all partitions. They are now in an array for each topic, and a heartbeat's are fetched together.
+
+Everything is cheaper, but **the growth is not mended**: creation gained more in the small cluster, so its ratio is worse. A topic
+of 1,000 partitions puts 20 copies on each of 150 brokers, and 3 on each of 1,000, so ranking the brokers and their
+disks is shared among fewer. Keeping the ranks from one topic to the next would mend that, and brokers that report only
+sizes which have moved by 3% would mend the other. Neither was tried: at 1,000 brokers a topic takes 12 ms, and the
+reports 3% of a core.

@@ -88,8 +88,9 @@ that had only just turned classic had none yet, so it refused them for good.
 ## Later: heartbeats while loading, and a limit on memory
 
 A classic Heartbeat was told `COORDINATOR_LOAD_IN_PROGRESS`. Kafka's source answers it with no error then, so clients
-have no reason to expect that code. We now do the same, but only once leadership is confirmed: a deposed coordinator that
-is stuck loading must not keep a member content while its successor expires it.
+have no reason to expect that code. First we did the same, once leadership was confirmed. The simulator objected within
+3,400 seeds: a member that had been expired was told that all was well. So a heartbeat now waits up to a second for the load, and
+is then told `COORDINATOR_NOT_AVAILABLE`, on which clients look for the coordinator again and keep their place.
 
 Nothing bounded groups. Counts of groups and members were the other option, only reasoned about: they bound nothing, since one
 member may bring megabytes. So each coordinator has a budget in bytes (`room.rs`). Weighing a group exactly walks its

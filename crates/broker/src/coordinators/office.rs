@@ -77,12 +77,6 @@ impl Broker {
         self.open_office::<M>(partition.index, intent)
     }
 
-    /// The copy that this broker is still loading, if it is the new coordinator of `key`.
-    pub(crate) fn loading_copy<M: Kind>(&mut self, key: &str) -> Option<CopyId> {
-        let tenure = self.current_tenure::<M>(self.coordinating_partition::<M>(key)?.index)?;
-        self.office::<M>(tenure).is_none_or(|office| !office.is_open).then_some(tenure.copy)
-    }
-
     pub(super) fn open_office<M: Kind>(
         &mut self,
         index: u32,

@@ -1,11 +1,13 @@
 //! JoinGroup, SyncGroup, Heartbeat and LeaveGroup, and ConsumerGroupHeartbeat which replaces them.
 
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use hawser_access::Operation::{Describe, Read};
 use hawser_access::Resource;
 use hawser_coordinator::groups::{Client, Rejection};
-use hawser_coordinator::{Context, Groups, Reply};
+use hawser_coordinator::{Groups, Reply};
+use hawser_model::Instant;
 use hawser_protocol::kafka::messages::leave_group_response::MemberResponse;
 use hawser_protocol::kafka::messages::{
     ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest,
@@ -20,6 +22,9 @@ use crate::{Broker, RequestId};
 
 /// From this version on, LeaveGroup has a list of members.
 const LEAVE_BATCH_VERSION: i16 = 3;
+/// Far shorter than any session.
+const WAIT_FOR_LOAD: Duration = Duration::from_secs(1);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 pub fn join(broker: &mut Broker, id: RequestId, header: &Header, request: JoinGroupRequest) {
     let (client, member) = (client(broker, id, header), request.member_id.clone());
@@ -76,18 +81,37 @@ pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) 
     if let Err(code) = may_belong(broker, id, &request.group_id) {
         return broker.respond(id, HeartbeatResponse::default().with_error_code(code.code()));
     }
-    let answer = move |broker: &mut Broker, result: Result<(), ErrorCode>| {
-        broker.respond(id, HeartbeatResponse::default().with_error_code(code_of(&result)));
-    };
-    // Clients do not expect a Heartbeat to hear that the coordinator is loading: Kafka says to carry
-    // on. That is safe while nobody else can expire the member, as every session starts afresh here.
-    if let Some(copy) = broker.loading_copy::<Groups>(&request.group_id) {
-        return broker.when_confirmed(copy, move |broker, leads| {
-            answer(broker, if leads { Ok(()) } else { Err(ErrorCode::NotCoordinator) });
-        });
+    let until = broker.clock.now() + WAIT_FOR_LOAD;
+    heartbeat_once_loaded(broker, id, request, until);
+}
+
+/// Clients do not expect a Heartbeat to hear that the coordinator is loading: Kafka tells them that
+/// all is well, which it cannot know. We keep it waiting, and at last send it to look again.
+fn heartbeat_once_loaded(
+    broker: &mut Broker,
+    id: RequestId,
+    request: HeartbeatRequest,
+    until: Instant,
+) {
+    let now = broker.clock.now();
+    let office = broker.office_for::<Groups>(&request.group_id, Intent::Read);
+    if office == Err(ErrorCode::CoordinatorLoadInProgress) && now < until {
+        let again = move |broker: &mut Broker| heartbeat_once_loaded(broker, id, request, until);
+        broker.timers.set(now + LOOK_AGAIN_AFTER, again);
+        return;
     }
-    let beat = |groups: &mut Groups, context: &mut Context| groups.heartbeat(context, &request);
-    broker.consult(&request.group_id, Intent::Read, beat, answer);
+    broker.consult(
+        &request.group_id,
+        Intent::Read,
+        |groups: &mut Groups, context| groups.heartbeat(context, &request),
+        move |broker, result| {
+            let result = result.map_err(|code| match code {
+                ErrorCode::CoordinatorLoadInProgress => ErrorCode::CoordinatorNotAvailable,
+                other => other,
+            });
+            broker.respond(id, HeartbeatResponse::default().with_error_code(code_of(&result)));
+        },
+    );
 }
 
 pub fn leave(broker: &mut Broker, id: RequestId, version: i16, request: LeaveGroupRequest) {

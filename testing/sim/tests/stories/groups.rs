@@ -169,21 +169,24 @@ fn a_member_that_syncs_with_a_loading_coordinator_is_told_to_join_again() {
 }
 
 #[test]
-fn a_loading_coordinator_tells_members_to_carry_on_but_only_while_it_surely_leads() {
+fn a_heartbeat_waits_for_a_loading_coordinator_and_is_never_told_what_may_be_false() {
     let (mut sim, scans, offsets, old) = billing();
     commit_offset(&mut sim, old, scans, 10).unwrap();
     sim.run_for(seconds(1));
     let [ally, heir] = brokers_of(&sim, offsets)[1..] else { panic!("it has three copies") };
-    sim.lose(move |it| [old, ally].contains(&it.from) != [old, ally].contains(&it.to));
+    let split = sim.lose(move |it| [old, ally].contains(&it.from) != [old, ally].contains(&it.to));
     sim.run_until(|sim| sim.leader(offsets) == Some(heir));
     sim.run_for(seconds(1));
     assert_eq!(fetch_offset(&mut sim, heir, scans), Err(ErrorCode::CoordinatorLoadInProgress));
 
     let beat = HeartbeatRequest::default().with_group_id(GROUP.into());
-    assert_eq!(sim.request(heir, &beat, 3).unwrap().error_code, 0);
+    let code = sim.request(heir, &beat, 3).unwrap().error_code;
+    assert_eq!(code, ErrorCode::CoordinatorNotAvailable.code());
 
-    cut_off(&mut sim, heir);
-    assert_eq!(sim.request(heir, &beat, 3).unwrap().error_code, ErrorCode::NotCoordinator.code());
+    sim.clear(split);
+    sim.run_until(|sim| sim.partition(offsets).has_enough_in_sync());
+    let code = sim.request(heir, &beat, 3).unwrap().error_code;
+    assert_eq!(code, ErrorCode::UnknownMemberId.code());
 }
 
 #[test]
