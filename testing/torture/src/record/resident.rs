@@ -83,6 +83,10 @@ impl Resident {
             .with_protocols(vec![JoinGroupRequestProtocol::default().with_name(text("alone"))]);
         let joined = connection.call(JOIN_GROUP_VERSION, request).await?;
         (self.member, self.epoch) = (joined.member_id, joined.generation_id);
+        // A new coordinator knows nothing of an id that the old one had only offered.
+        if joined.error_code == UnknownMemberId.code() {
+            self.member = text("");
+        }
         ensure!(joined.error_code == 0, "joining gives {}", joined.error_code);
         let request = SyncGroupRequest::default()
             .with_group_id(GroupId(text(&self.group)))
@@ -99,8 +103,8 @@ impl Resident {
             .with_rebalance_timeout_ms(CLASSIC_SESSION_MS)
             .with_subscribed_topic_names(Some(vec![topic_name(SCANS)]));
         let answer = connection.call(CONSUMER_HEARTBEAT_VERSION, request).await?;
+        self.epoch = if answer.error_code == 0 { answer.member_epoch } else { 0 };
         ensure!(answer.error_code == 0, "joining gives {}", answer.error_code);
-        self.epoch = answer.member_epoch;
         let given = answer.assignment.into_iter().flat_map(|it| it.topic_partitions);
         self.owned.extend(given.map(|it| {
             TopicPartitions::default().with_topic_id(it.topic_id).with_partitions(it.partitions)
