@@ -11,6 +11,7 @@ mod network;
 mod piles;
 mod processes;
 mod seeds;
+mod unclean;
 mod varieties;
 
 use std::time::Duration;
