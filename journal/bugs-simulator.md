@@ -142,4 +142,5 @@ A story that fills every disk also failed on 20 of 200 timings, before it came t
 made room by sorting. It now takes that room too.
 
 One alarm was new (43003250). A coordinator that is loading had begun to let any heartbeat pass, as Kafka's does, and the
-simulated member took that for proof that it had not expired. After a whole session of silence it now waits for a commit or a join.
+simulated member took that for proof that it had not expired. We loosened the check at first, and then restored it,
+since [the broker was mended](coordinators.md#later-heartbeats-while-loading-and-a-limit-on-memory) instead.

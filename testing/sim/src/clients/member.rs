@@ -35,9 +35,6 @@ struct Member {
     generation: Option<i32>,
     /// When it sent the last heartbeat that succeeded.
     heard_at: Option<Time>,
-    /// A heartbeat has succeeded after a whole session of silence. That proves nothing, since a
-    /// coordinator that is loading lets any pass. A commit or a join settles it.
-    may_have_expired: bool,
     owned: Vec<heartbeat::TopicPartitions>,
 }
 
@@ -47,18 +44,9 @@ pub fn member(group: &str, is_classic: bool, dice: &mut Dice) -> Script {
     Script::new("group member", dice, async move |mut actor| {
         let (_, target) = actor.partitions().await.swap_remove(0);
         let coordinator = Role::GroupCoordinator(group.clone());
-        let (id, generation, heard_at, may_have_expired, owned) = Default::default();
-        let mut member = Member {
-            actor,
-            group,
-            coordinator,
-            target,
-            id,
-            generation,
-            heard_at,
-            may_have_expired,
-            owned,
-        };
+        let (id, generation, heard_at, owned) = Default::default();
+        let mut member =
+            Member { actor, group, coordinator, target, id, generation, heard_at, owned };
         loop {
             let is_last = member.actor.is_finishing();
             let beat = if is_classic { member.beat_classic().await } else { member.beat().await };
@@ -100,7 +88,7 @@ impl Member {
         if code == UnknownMemberId {
             let silence = self.heard_at.take().map(|at| self.actor.now() - at);
             assert!(
-                self.may_have_expired || silence.is_none_or(|it| it >= SESSION),
+                silence.is_none_or(|it| it >= SESSION),
                 "a member was removed after {silence:?}"
             );
             self.id = StrBytes::new();
@@ -113,12 +101,9 @@ impl Member {
     }
 
     async fn beat_classic(&mut self) -> Result<(), ErrorCode> {
-        let (generation, silent_since) = match self.generation.zip(self.heard_at) {
-            Some(known) => known,
-            None => {
-                let asked_at = self.actor.now();
-                (self.join().await?, asked_at)
-            }
+        let generation = match self.generation {
+            Some(generation) => generation,
+            None => self.join().await?,
         };
         let request = HeartbeatRequest::default()
             .with_group_id(self.group.clone().into())
@@ -126,7 +111,6 @@ impl Member {
             .with_generation_id(generation);
         let (sent_at, version) = (self.actor.now(), self.actor.dice.number(0..=4));
         self.actor.insist(&self.coordinator, &request, version, |it| it.error_code).await?;
-        self.may_have_expired |= self.actor.now() - silent_since >= SESSION;
         (self.generation, self.heard_at) = (Some(generation), Some(sent_at));
         Ok(())
     }
@@ -152,7 +136,6 @@ impl Member {
                 break joined;
             }
         };
-        self.may_have_expired = false;
         let (group, generation, leader) =
             (self.group.clone(), joined.generation_id, joined.leader.clone());
         self.actor
@@ -218,7 +201,6 @@ impl Member {
             .with_generation_id_or_member_epoch(self.generation.expect("it has just been heard"));
         let response = self.actor.attempt(&self.coordinator, &request, 9).await;
         let code = response.map(|it| it.topics[0].partitions[0].error_code);
-        self.may_have_expired &= code != Some(0);
         if let Some(code) = code {
             self.actor.with(move |port| port.sim.checks.commit_answered(offset, code)).await;
         }
