@@ -47,3 +47,11 @@ Our reading: the producers give up on a request after 1 s, reconnect, and send t
 fills the VM's link, so no answer arrives within a second, so they all do it again. The queue is in the network, where
 the broker cannot order it. We later reproduced it, and found that it can:
 [a retry storm, and taking turns on the link](retry-storm.md).
+
+## Spikes every twenty seconds
+
+With 50 brokers on one machine at light load, a five-second spell now and then had a p99 of over 100 ms, where 15 is usual.
+A profile had pointed at timed checkpoints, so we spread those out, and did not measure again. When we did, on two quiet
+8-core VMs, 7 spells of 32 still had a p99 of 111 to 295 ms. But they were the same spells on both, and those were the ones that held a
+multiple of 20 s. That is the scrub's rest between passes: 600 disks with little on them all woke in the same tick. Each
+disk now rests for its own share of that. Of 44 spells since, the worst had 82 ms.
