@@ -158,3 +158,23 @@ join again. Test: `a_member_that_syncs_with_a_loading_coordinator_is_told_to_joi
 batches came back from the old leader one by one, and it sent the new one the first and the third. A gap early in an epoch got a
 retriable answer only until the producer had written in that epoch. Now it does for all of the first ten seconds.
 Story: `a_batch_that_overtakes_another_on_the_way_to_a_new_leader_may_try_again`.
+
+## Once clusters lived long, and operators did more
+
+Compressed batches, transactions on a compacted topic, topics that come and go, removed brokers, lost controllers, TLS and clock
+jumps were new to these runs. None of them showed a bug. These did, and so did the small segments above.
+
+**An unclean election hid nearly all that it lost.** We guessed it from the code, which only *preferred* a complete survivor, and
+then tried it. A copy had jumped to the tail and was filling its gap when the other two disks failed. The command said that records
+"from offset 300010 on" were lost, which meant none. In truth 298,000 were. Readers stopped at the gap for good, no follower could
+complete, so writes never resumed, and the two intact copies were deleted when their disks came back. The gap is now named and written
+off. Story: `so_is_a_gap_that_the_survivor_had_yet_to_fill`.
+
+**A failed disk could not be reopened at once** (`sorting` seed 90007, after six minutes). It was reported as failed while one of its
+threads still held the folder's lock, so `hawser disk open` said to stop the node. Opening now waits for those threads.
+
+**A controller's memory grew steadily**, from 3 to 12 MB in 48 minutes of moves. That looked like a leak, but it keeps its last
+50,000 records for brokers that fall behind.
+
+The harness had one fault of its own (seeds 31014 and 32005). Its new group member kept asking to join under an id that an earlier
+coordinator had only offered, where a real client starts over.
