@@ -17,7 +17,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 pub use log::{Content, Log, Stored};
-pub use names::{Moment, Partition, Tag};
+pub use names::{Moment, PASSING, Partition, Tag};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {

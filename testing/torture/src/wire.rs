@@ -16,8 +16,7 @@ use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
 use uuid::Uuid;
 
-/// Topics whose names begin so are deleted and made again. A history tells their lives apart.
-pub const PASSING: &str = "passing-";
+use crate::history::PASSING;
 
 pub fn text(text: &str) -> StrBytes {
     StrBytes::from_string(text.to_owned())

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::history::{Cleanup, Entry, Event, Log, Moment, Partition, Stored, Tag};
+use crate::history::{Cleanup, Entry, Event, Log, Moment, PASSING, Partition, Stored, Tag};
 
 #[derive(Default)]
 pub struct Facts<'a> {
@@ -57,6 +57,11 @@ impl<'a> Facts<'a> {
         let whole = self.served.iter().filter(|(at, _)| self.cleanup(at) != Cleanup::Compact);
         let visible = whole.flat_map(|(_, served)| served.log.visible()).filter_map(Stored::tag);
         visible.filter_map(|record| self.writes.get(record)?.transaction).collect()
+    }
+
+    /// No final reading was made. Passing topics do not count, since they are read all along.
+    pub fn was_cut_short(&self) -> bool {
+        self.served.keys().all(|partition| partition.topic.starts_with(PASSING))
     }
 
     /// True also if it needed no commit.

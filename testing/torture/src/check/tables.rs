@@ -9,7 +9,7 @@ use crate::history::{Cleanup, Event, Partition, Row, Stored, Tag};
 type Newest<'a> = BTreeMap<&'a Option<String>, (i64, &'a Tag)>;
 
 pub fn changed(facts: &Facts) -> Vec<String> {
-    if facts.served.is_empty() {
+    if facts.was_cut_short() {
         // Nothing then tells which transactions were committed, and the run has failed anyway.
         return Vec::new();
     }

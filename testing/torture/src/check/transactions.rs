@@ -12,7 +12,7 @@ struct Tally {
 }
 
 pub fn torn(facts: &Facts) -> Vec<String> {
-    if facts.served.is_empty() {
+    if facts.was_cut_short() {
         // That no log could be read is evidence enough, and is given elsewhere.
         return Vec::new();
     }

@@ -7,6 +7,9 @@ use anyhow::{Context, Error, Result};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+/// Topics whose names begin so are deleted and made again. Each life is written `passing-0@17`.
+pub const PASSING: &str = "passing-";
+
 /// Nanoseconds on the machine's monotonic clock, which Java and Python read too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment(pub u64);

@@ -14,9 +14,9 @@ use uuid::Uuid;
 
 use super::producer::{self, Producer};
 use super::{BACKOFF, Site, served, topics};
-use crate::history::{Cleanup, Event, Partition};
+use crate::history::{Cleanup, Event, PASSING, Partition};
 use crate::wire::records::Stamp;
-use crate::wire::{PASSING, View, life_name, topic_name, topic_number};
+use crate::wire::{View, life_name, topic_name, topic_number};
 
 const TENANTS: usize = 2;
 const FIRST_PARTITIONS: i32 = 2;
