@@ -141,6 +141,9 @@ Two were the simulator's. With only these corrections, their five seeds pass on 
 A story that fills every disk also failed on 20 of 200 timings, before it came to its point. The disks had deferred, and
 made room by sorting. It now takes that room too.
 
+After these cures, 55,000 fresh seeds over five commits had no failure. At the old rate that would happen one time in three,
+so it is the tests, not that count, that show them to work.
+
 One alarm was new (43003250). A coordinator that is loading had begun to let any heartbeat pass, as Kafka's does, and the
 simulated member took that for proof that it had not expired. We loosened the check at first, and then restored it,
 since [the broker was mended](coordinators.md#later-heartbeats-while-loading-and-a-limit-on-memory) instead.
