@@ -94,14 +94,17 @@ fn grant_all(
     wishes: Vec<Wish>,
     then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
 ) {
-    let begin = move |broker: &mut Broker, wish, part| grant(broker, &rights, wish, part);
-    controller::with_fresh_metadata(broker, |broker| broker.gather(wishes, begin, then));
+    controller::with_fresh_metadata(broker, |broker, freshness| {
+        let begin = move |broker: &mut Broker, wish, part| {
+            grant(broker, freshness.qualify(request_for(broker, &rights, wish)), part);
+        };
+        broker.gather(wishes, begin, then);
+    });
 }
 
-fn grant(broker: &mut Broker, rights: &Rights, wish: Wish, part: Part<Checked<()>>) {
-    let request = vec![request_for(broker, rights, wish)];
+fn grant(broker: &mut Broker, request: Checked<Request>, part: Part<Checked<()>>) {
     let only = |mut requests: Vec<Request>| requests.remove(0);
-    controller::forward(broker, request, NO_TIMEOUT, only, |broker, mut results| {
+    controller::forward(broker, vec![request], NO_TIMEOUT, only, |broker, mut results| {
         part.fill(broker, results.remove(0));
     });
 }

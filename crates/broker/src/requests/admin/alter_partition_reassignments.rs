@@ -20,12 +20,12 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
         let refusal = Response::default().with_error_message(Some(why.message.into()));
         return broker.respond(id, refusal.with_error_code(why.code));
     }
-    controller::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker, freshness| {
         let may_change_copies = request.allow_replication_factor_change;
         let asked = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |p| (it, p)));
         let operations =
             asked.map(|(topic, asked)| operation(broker, &topic.name, asked, may_change_copies));
-        let operations = operations.collect();
+        let operations = operations.map(|it| freshness.qualify(it)).collect();
         controller::operate(broker, operations, request.timeout_ms, move |broker, results| {
             broker.respond(id, response(request, results));
         });

@@ -18,14 +18,14 @@ use crate::{Broker, RequestId};
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: AlterReplicaLogDirsRequest) {
     let permitted = broker.rights(id).demand(Alter, Resource::Cluster);
-    controller::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker, freshness| {
         let (mut asked, mut operations) = (Vec::new(), Vec::new());
         for dir in &request.dirs {
             for topic in &dir.topics {
                 for &index in &topic.partitions {
                     asked.push((topic.name.0.clone(), index));
                     let operation = |()| operation(broker, &dir.path, &topic.name, index);
-                    operations.push(permitted.clone().and_then(operation));
+                    operations.push(freshness.qualify(permitted.clone().and_then(operation)));
                 }
             }
         }

@@ -29,7 +29,7 @@ const ADDRESS: &str = "ip";
 
 pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeClientQuotasRequest) {
     let permitted = broker.rights(id).demand(DescribeConfigs, Resource::Cluster);
-    controller::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker, _| {
         let valid = permitted.and_then(|()| request.components.iter().try_for_each(check_filter));
         let entries = valid.map(|()| {
             let found = broker.cluster.quotas().iter().filter(|(it, _)| passes(it, &request));

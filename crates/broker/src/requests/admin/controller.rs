@@ -91,6 +91,10 @@ fn unanswered() -> Rejection {
     Rejection::new(ErrorCode::RequestTimedOut, advice)
 }
 
+fn silence() -> Rejection {
+    Rejection::new(ErrorCode::RequestTimedOut, "no controller answers")
+}
+
 /// The error code and message that stand for a result on the wire.
 pub fn on_the_wire<T>(result: &Checked<T>) -> (i16, Option<StrBytes>) {
     result.as_ref().err().map_or((0, None), |it| (it.code, Some(text(&it.message))))
@@ -101,10 +105,30 @@ pub fn nodes(brokers: &[BrokerId]) -> Checked<Vec<NodeId>> {
     nodes.ok_or(Rejection::new(ErrorCode::InvalidReplicaAssignment, "a broker id is negative"))
 }
 
-/// Catches up with the controller first, so that a topic just made through another broker is
-/// known here. If no controller answers, the request that follows will say so.
-pub fn with_fresh_metadata(broker: &mut Broker, then: impl FnOnce(&mut Broker) + Send + 'static) {
-    broker.ask(Request::Barrier, WAIT_FOR_METADATA, |broker, _| then(broker));
+/// Whether the metadata here is known to have caught up with the controller's.
+#[derive(Clone, Copy)]
+pub struct Freshness {
+    is_confirmed: bool,
+}
+
+impl Freshness {
+    /// Old metadata cannot show that a topic does not exist.
+    pub fn qualify<T>(self, checked: Checked<T>) -> Checked<T> {
+        let absences = [ErrorCode::UnknownTopicOrPartition, ErrorCode::UnknownTopicId];
+        let is_absence = |why: &Rejection| absences.iter().any(|it| it.code() == why.code);
+        checked.map_err(|why| if !self.is_confirmed && is_absence(&why) { silence() } else { why })
+    }
+}
+
+/// Tries to catch up with the controller first, so that a topic just made through another broker
+/// is known here.
+pub fn with_fresh_metadata(
+    broker: &mut Broker,
+    then: impl FnOnce(&mut Broker, Freshness) + Send + 'static,
+) {
+    broker.ask(Request::Barrier, WAIT_FOR_METADATA, |broker, reply| {
+        then(broker, Freshness { is_confirmed: reply.is_some() });
+    });
 }
 
 /// For what must never be answered from old metadata. `then` is told why it may not go on.
@@ -117,7 +141,6 @@ pub fn if_up_to_date(
         return then(broker, permitted);
     }
     broker.ask(Request::Barrier, LEAST_PATIENCE, |broker, reply| {
-        let silence = || Rejection::new(ErrorCode::RequestTimedOut, "no controller answers");
         then(broker, reply.map(drop).ok_or_else(silence));
     });
 }

@@ -14,8 +14,9 @@ use crate::{Broker, RequestId};
 pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsRequest) {
     let CreatePartitionsRequest { topics: asked, timeout_ms, validate_only, .. } = request;
     let rights = broker.rights(id);
-    controller::with_fresh_metadata(broker, move |broker| {
-        let topics = asked.iter().map(|topic| growth(broker, &rights, topic)).collect();
+    controller::with_fresh_metadata(broker, move |broker, freshness| {
+        let topics = asked.iter().map(|topic| growth(broker, &rights, topic));
+        let topics = topics.map(|it| freshness.qualify(it)).collect();
         let request = |topics| Request::CreatePartitions { topics, validate_only };
         controller::forward(broker, topics, timeout_ms, request, move |broker, results| {
             let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));

@@ -26,14 +26,14 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) 
         }
     }
     let rights = broker.rights(id);
-    controller::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker, freshness| {
         let resolve = |topic| match mentions[topic] {
             1 => (broker.name_of(topic).into_iter())
                 .try_for_each(|name| rights.demand_of_topic_or_cluster(Delete, name))
                 .and_then(|()| controller::topic_id(broker, topic)),
             _ => Err(Rejection::new(ErrorCode::InvalidRequest, "name each topic only once")),
         };
-        let topics = asked.iter().map(resolve).collect();
+        let topics = asked.iter().map(|topic| freshness.qualify(resolve(topic))).collect();
         let answer = move |broker: &mut Broker, results: Vec<_>| {
             let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
             broker.respond(id, DeleteTopicsResponse::default().with_responses(rows.collect()));

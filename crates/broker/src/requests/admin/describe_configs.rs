@@ -12,7 +12,7 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::admin::Rejection;
 
 use super::broker_settings::{self, HTTP_PORT, THROTTLES};
-use super::controller::{self, Checked};
+use super::controller::{self, Checked, Freshness};
 use crate::requests::wire::{distinct, text};
 use crate::{Broker, RequestId};
 
@@ -33,20 +33,24 @@ pub fn handle(broker: &mut Broker, id: RequestId, mut request: DescribeConfigsRe
     request.resources =
         distinct(request.resources, |it| (it.resource_type, it.resource_name.clone()));
     let rights = broker.rights(id);
-    controller::with_fresh_metadata(broker, move |broker| {
-        let results =
-            request.resources.iter().map(|resource| row(broker, &rights, &request, resource));
+    controller::with_fresh_metadata(broker, move |broker, freshness| {
+        let results = request
+            .resources
+            .iter()
+            .map(|resource| row(broker, freshness, &rights, &request, resource));
         broker.respond(id, DescribeConfigsResponse::default().with_results(results.collect()));
     });
 }
 
 fn row(
     broker: &Broker,
+    freshness: Freshness,
     rights: &Rights,
     request: &DescribeConfigsRequest,
     resource: &DescribeConfigsResource,
 ) -> DescribeConfigsResult {
     let found = authorize(rights, resource).and_then(|()| settings_of(broker, resource));
+    let found = freshness.qualify(found);
     let (code, message) = controller::on_the_wire(&found);
     let mut settings = found.unwrap_or_default();
     if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {

@@ -28,13 +28,13 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: Ele
         request.topic_partitions.get_or_insert_default();
         response.error_code = if version >= ERROR_CODE_VERSION { rejection.code } else { 0 };
     }
-    controller::with_fresh_metadata(broker, move |broker| {
+    controller::with_fresh_metadata(broker, move |broker, freshness| {
         let asked = partitions(broker, &request);
         let operations = asked.iter().map(|(topic, index)| {
             permitted.clone()?;
             operation(request.election_type, controller::partition_id(broker, topic, *index)?)
         });
-        let operations = operations.collect();
+        let operations = operations.map(|it| freshness.qualify(it)).collect();
         controller::operate(broker, operations, request.timeout_ms, move |broker, results| {
             broker.respond(id, response.with_replica_election_results(rows(asked, results)));
         });
