@@ -10,13 +10,16 @@ const RECORDS: &str = "50000";
 /// of them. It fails against Kafka too.
 const RACY: &str = "Test848RegexBrokerResolves";
 
+/// It uses no broker. If the collector runs, it closes a decoder that the test is using, which hangs.
+const HANGS: &str = "TestDecompressPools";
+
 #[test]
 fn passes() -> Result<()> {
     let cluster = Subject::start(3)?;
     let mut suite = hawser_stock::go()?;
     let records = std::env::var("KGO_TEST_RECORDS").unwrap_or(RECORDS.into());
     suite.env("KGO_SEEDS", cluster.bootstrap()).env("KGO_TEST_RECORDS", records);
-    suite.args(["test", "-skip", RACY, "-count=1", "-timeout=20m"]);
+    suite.args(["test", "-skip", &format!("{RACY}|{HANGS}"), "-count=1", "-timeout=20m"]);
     hawser_harness::run(suite.arg("github.com/twmb/franz-go/pkg/kgo"))?;
     cluster.finish()
 }
