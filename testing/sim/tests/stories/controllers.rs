@@ -1,5 +1,7 @@
 //! Controllers that are down, gone for good, or back with less than they had.
 
+use hawser_protocol::kafka::messages::{DeleteTopicsRequest, TopicName};
+
 use crate::stage::*;
 
 const CONTROLLERS: [NodeId; 3] = [NodeId::new(1001), NodeId::new(1002), NodeId::new(1003)];
@@ -81,4 +83,16 @@ fn an_emptied_controller_waits_for_the_missing_one_though_most_brokers_saw_nothi
     start_all(&mut sim);
     assert_eq!(sim.consume(scans), ["kept"]);
     sim.audit();
+}
+
+#[test]
+fn a_broker_that_hears_no_controller_does_not_say_that_a_topic_is_unknown() {
+    let mut sim = Sim::with_brokers(3);
+    let request = DeleteTopicsRequest::default().with_topic_names(vec![TopicName("late".into())]);
+    let refusal = |sim: &mut Sim| sim.request(A, &request, 5).unwrap().responses[0].error_code;
+    assert_eq!(refusal(&mut sim), ErrorCode::UnknownTopicOrPartition.code());
+
+    // For all that it knows now, the topic has been made since.
+    cut_off(&mut sim, A);
+    assert_eq!(refusal(&mut sim), ErrorCode::RequestTimedOut.code());
 }
