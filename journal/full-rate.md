@@ -52,6 +52,28 @@ the broker cannot order it. We later reproduced it, and found that it can:
 
 With 50 brokers on one machine at light load, a five-second spell now and then had a p99 of over 100 ms, where 15 is usual.
 A profile had pointed at timed checkpoints, so we spread those out, and did not measure again. When we did, on two quiet
-8-core VMs, 7 spells of 32 still had a p99 of 111 to 295 ms. But they were the same spells on both, and those were the ones that held a
+8-core VMs, 7 spells of 32 still had a p99 of 111 to 295 ms. But they were nearly the same spells on both, and those were the ones that held a
 multiple of 20 s. That is the scrub's rest between passes: 600 disks with little on them all woke in the same tick. Each
 disk now rests for its own share of that. Of 44 spells since, the worst had 82 ms.
+
+## The event that waited 22 s
+
+In the five minutes on 150 machines, no partition stood still for over 0.8 s, yet one event waited 22 s. The run kept no
+record of which. **We have not found the cause.** What follows is from reading the generator and its counts.
+
+- Each partition has three producers, on one machine. The others were being answered, so it was not a paused VM, a lost route or a leaderless partition.
+- It was not a connection to the dead broker that hung: a request that has waited 1 s closes its connection, opened or not.
+- We found no way for the generator to forget a lane that has something to send.
+- A producer with five requests of up to 1 MB in flight cannot fall 22 s behind without retries. The run had 1,156 batches without an answer,
+  about what one broker's death costs, and 2,600 refusals for its 1,573 moves. So at most a handful of producers were in trouble.
+
+Our guess is a storm of one. The busiest producer offers 1.4 MB/s, so after a stall its batches are full, and a full batch on a new connection
+may miss its second again and again while a repair fills the link. The slowest events of [the storm benchmark](retry-storm.md) look much like that when replication
+shares the link. Taking turns does not help a lone producer.
+
+The generator now keeps the story of its slowest event. In the next run on 150 machines the longest wait was 1.6 s, but that run had next to nothing to repair.
+
+## The second run on 150 machines
+
+We had planned on three minutes for the VMs to start, and they took nine. So we stopped the five-minute run just after it began, which
+left no figures, emptied the disks, and ran 45 s and the restart in the time that remained. [Scale](../docs/scale.md#the-later-run) has the results.

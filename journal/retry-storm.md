@@ -68,3 +68,5 @@ as the means of eight runs that ranged from 820,000 to 1,090,000.
 - The small window needs `SO_BUF_LOCK`, from Linux 5.14. Without it, a size that is set holds for the connection's whole life,
   so on older kernels we set none, and are left with the third row.
 - A client can feign a jam. [Limits](../docs/limits.md#what-is-not-limited) says what that does.
+
+Not measured: a jam on a link with a long round trip, with TLS, or with stock clients; and any jam among 150 brokers.
