@@ -25,3 +25,9 @@ had caused were still going on in the later runs. Now it climbs by a tenth and s
 were idle. We blamed the kernel's deadline scheduler, which may starve a write for 5 s, and online
 discard. At 180,000 a second p99 was 35 ms with the scheduler off and 43 ms with discard off, and both
 collapsed at 260,000. The plainer cause is that three copies written twice fill the one device.
+
+## Where a search starts decides what it finds
+
+We once reported 200,000 events a second against the baseline's 132,000 to 159,000. But our searches had begun at 200,000, and the baseline's
+at 90,000, and the device slows after so many gigabytes whoever writes them. Begun together at 130,000, the two came out at 143,000 to 173,000 and
+143,000 to 157,000. A short search on this device measures how long its fast spell lasts. Only the long runs tell the two apart.
