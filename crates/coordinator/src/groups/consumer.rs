@@ -224,9 +224,10 @@ impl Consumer {
         }
     }
 
+    /// An earlier epoch will do: the question may have crossed a heartbeat, and changes nothing.
     pub fn admit_reader(&self, member: &str, epoch: i32) -> Result<(), ErrorCode> {
-        let current = self.identify(member, None)?.epoch == epoch;
-        if current { Ok(()) } else { Err(ErrorCode::StaleMemberEpoch) }
+        let has_had_it = epoch <= self.identify(member, None)?.epoch;
+        if has_had_it { Ok(()) } else { Err(ErrorCode::StaleMemberEpoch) }
     }
 
     pub fn member_count(&self) -> usize {
