@@ -161,8 +161,8 @@ Story: `a_batch_that_overtakes_another_on_the_way_to_a_new_leader_may_try_again`
 
 ## Once clusters lived long, and operators did more
 
-Compressed batches, transactions on a compacted topic, topics that come and go, removed brokers, lost controllers, TLS and clock
-jumps were new to these runs. None of them showed a bug. These did, and so did the small segments above.
+Compressed batches, transactions on a compacted topic, topics that come and go, removed brokers, lost controllers and TLS
+were new to these runs. They found these, and the small segments above.
 
 **An unclean election hid nearly all that it lost.** We guessed it from the code, which only *preferred* a complete survivor, and
 then tried it. A copy had jumped to the tail and was filling its gap when the other two disks failed. The command said that records
@@ -173,8 +173,27 @@ off. Story: `so_is_a_gap_that_the_survivor_had_yet_to_fill`.
 **A failed disk could not be reopened at once** (`sorting` seed 90007, after six minutes). It was reported as failed while one of its
 threads still held the folder's lock, so `hawser disk open` said to stop the node. Opening now waits for those threads.
 
+**A broker that was cut off said that a topic did not exist** (`changing` seed 33001). It was asked to delete one that had been made
+since it last heard from the controllers. The client took it for gone, and it lived on. Such a broker now answers that it timed out.
+
 **A controller's memory grew steadily**, from 3 to 12 MB in 48 minutes of moves. That looked like a leak, but it keeps its last
-50,000 records for brokers that fall behind.
+50,000 records for brokers that fall behind. In a longer run it levelled off at 19 MB.
 
 The harness had one fault of its own (seeds 31014 and 32005). Its new group member kept asking to join under an id that an earlier
 coordinator had only offered, where a real client starts over.
+
+## On the last code
+
+**Clocks that were days wrong lost and doubled records.** This is not mended. Each of five brokers was set two days ahead, or a month or a year behind, for
+a few seconds at a time. Eighteen partitions of young topics, with a retention of seven days, had their start moved past records that
+were seconds old. Some retries were stored twice, and six producers were told that they were out of order. We read the causes from the
+code, and did not isolate them. A record counts as at most an hour later than its broker's clock was, so what is appended during a
+jump back is old once the clock is right. And producers expire by the same clock. Jumps shorter than both settings did no harm.
+
+Our first runs with clock jumps passed, and we believed them. But the script had failed on negative numbers, and no clock had
+jumped. We noticed only from its count of jumps. The later script logs the jump that it reads back from the clock.
+
+**A Java consumer threw `StaleMemberEpochException`** (`secure` seed 41049, one of 130). Its log shows that it asked for offsets in
+epoch 30 while the group went on to 32, and unsubscribed before the refusal came. The client retries that only while it is a member, so
+its next poll threw. Reading offsets fences nothing, so the coordinator now accepts an earlier epoch.
+Test: `a_member_whose_question_crossed_a_heartbeat_may_still_read_offsets`.
