@@ -147,3 +147,17 @@ so it is the tests, not that count, that show them to work.
 One alarm was new (43003250). A coordinator that is loading had begun to let any heartbeat pass, as Kafka's does, and the
 simulated member took that for proof that it had not expired. We loosened the check at first, and then restored it,
 since [the broker was mended](coordinators.md#later-heartbeats-while-loading-and-a-limit-on-memory) instead.
+
+## In 408,000 after those cures
+
+None of 204,000 failed on `6e069c3`. Three of 204,000 others did on `bb88fe7`, which differs by two lines in the group coordinator. **None of the three is mended.**
+
+**A log's start can still go back** (70107385). A leader moved the start from 11 to 19 while one follower was being restarted, and was then stopped itself.
+That follower joined and took over in one change, and gave 11 as the earliest offset. So `d9ad399` does not cover every way in. We have not found which way this is.
+
+The other two are the simulator's own.
+
+| seed | what happened |
+|---|---|
+| 71308948 | A broker that had not yet heard of a topic's deletion appended a batch, and compacted it. The checks had stopped keeping originals for that topic, and took the thinned batch for a different one |
+| 70904671 | A new topic was placed on one disk that was dead, one that had just been wiped and one that had just been put back. Its partition rightly waits, and the budget should not have allowed it |
