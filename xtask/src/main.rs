@@ -1,15 +1,20 @@
 //! The project's own chores. Run them with `cargo xtask`.
 
+mod tally;
 mod tidy;
 
-use std::env;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Instant;
+use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use hawser_harness::SKIP_LIST_VARIABLE;
 use hawser_stock::cargo;
+
+use tally::Tally;
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -59,7 +64,7 @@ fn lint() -> Result<()> {
 
 fn tests_without_a_cluster() -> Result<()> {
     let excluded = CLUSTER_PACKAGES.join(" --exclude ");
-    run(&mut cargo(&format!("test --workspace --exclude {excluded}")))
+    run_tests(&mut cargo(&format!("test --workspace --exclude {excluded}")))
 }
 
 /// Every step selects the whole workspace, so that it is compiled only once.
@@ -70,18 +75,39 @@ fn all_tests() -> Result<()> {
     run(&mut cargo("build --release --workspace --all-targets"))?;
     run(Command::new(binaries.join("hawser-sim")).args(["run", "--seeds", SIMULATOR_SEEDS]))?;
     let mut tests = cargo("test --release --workspace --no-fail-fast");
-    run(tests.env("HAWSER_BIN", binaries.join("hawser")))
+    run_tests(tests.env("HAWSER_BIN", binaries.join("hawser")))
 }
 
 fn run(command: &mut Command) -> Result<()> {
-    let program = Path::new(command.get_program()).file_name().unwrap_or_default();
-    let words: Vec<_> = [program].into_iter().chain(command.get_args()).collect();
-    let name = words.join(" ".as_ref()).display().to_string();
-    step(&name, || {
+    step(&name_of(command), || {
         let status = command.current_dir(hawser_stock::root()).status()?;
         ensure!(status.success(), "{status}");
         Ok(())
     })
+}
+
+/// Ends with how many tests passed and failed, and with each one that was skipped.
+fn run_tests(command: &mut Command) -> Result<()> {
+    let (skip_list, mut tally) = (tempfile::NamedTempFile::new()?, Tally::default());
+    let outcome = step(&name_of(command), || {
+        command.current_dir(hawser_stock::root()).env(SKIP_LIST_VARIABLE, skip_list.path());
+        let mut runner = command.stdout(Stdio::piped()).spawn()?;
+        for line in BufReader::new(runner.stdout.take().expect("it is piped")).split(b'\n') {
+            let line = String::from_utf8_lossy(&line?).into_owned();
+            println!("{}", tally.correct(&line, &fs::read_to_string(&skip_list)?));
+        }
+        let status = runner.wait()?;
+        ensure!(status.success(), "{status}");
+        Ok(())
+    });
+    eprintln!("==> {tally}");
+    outcome
+}
+
+fn name_of(command: &Command) -> String {
+    let program = Path::new(command.get_program()).file_name().unwrap_or_default();
+    let words: Vec<_> = [program].into_iter().chain(command.get_args()).collect();
+    words.join(" ".as_ref()).display().to_string()
 }
 
 fn step(name: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {

@@ -132,8 +132,7 @@ impl Move {
 
     fn trial(&self, system: System) -> Result<Outcome> {
         let (load, dir) = (Load::fleet(6), self.rig.scratch()?);
-        let sandbox =
-            self.link_spare.map(|_| Sandbox::enter()?.context("this needs root")).transpose()?;
+        let sandbox = self.link_spare.map(|_| Sandbox::enter()).transpose()?;
         let rig = Rig::start(system, &load, &self.rig, dir.path())?;
         let start = |load, retention| {
             traffic::generator(&rig, load, retention, traffic::STOCK_REQUEST_TIMEOUT)

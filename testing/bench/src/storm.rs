@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use hawser_harness::{Cluster, Node, Sandbox};
 use serde::Serialize;
@@ -83,7 +83,7 @@ impl Storm {
     }
 
     fn trial(&self) -> Result<Outcome> {
-        let sandbox = Sandbox::enter()?.context("this needs root")?;
+        let sandbox = Sandbox::enter()?;
         link::limit_packets(&sandbox, self.mtu)?;
         let load = LoadName::Tidewater.load(BROKERS);
         let dir = TempDir::with_prefix_in("bench-", std::path::absolute(&self.data)?)?;

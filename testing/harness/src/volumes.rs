@@ -14,7 +14,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::Result;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
-use crate::{Sandbox, run};
+use crate::{Refused, Sandbox, run};
 
 /// The images are sparse.
 const IMAGE_BYTES: u64 = 2 << 30;
@@ -53,6 +53,8 @@ impl Volumes {
     }
 
     fn mount_with(disks: Vec<PathBuf>, options: &'static str, bytes: u64) -> Result<Self> {
+        File::open("/dev/loop-control")
+            .map_err(|error| Refused(format!("loop devices are refused: {error}")))?;
         let mut shell = Command::new("sh");
         shell.args(["-c", THAW_SCRIPT, "sh"]).args(&disks).process_group(0);
         let thawer =

@@ -19,7 +19,7 @@ use hawser_harness::{Metrics, Node, Sandbox, retry_for};
 use tokio::sync::OwnedMutexGuard;
 
 use locks::Locks;
-pub use setup::Setup;
+pub use setup::{Root, Setup};
 pub use telling::{FAILURES_KEPT, random, run};
 pub use variety::Variety;
 

@@ -4,7 +4,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::ValueEnum;
 use hawser_harness::{Mishap, Sandbox, Volumes, run};
 use rustix::process::Signal;
@@ -46,11 +46,10 @@ impl Trap {
     /// For a fault that needs root, this thread gets a network and mounts of its own for good.
     pub fn set(fault: Fault, dir: &Path) -> Result<Self> {
         let disk = dir.join(format!("node-{VICTIM}/disk-0"));
-        let sandbox = || Sandbox::enter()?.context("this fault needs root");
         let volume = match fault {
             Fault::Kill | Fault::Stop | Fault::Pause => None,
-            Fault::Cut => sandbox().map(|_| None)?,
-            _ => Some(Volumes::mount(&sandbox()?, vec![disk.clone()])?),
+            Fault::Cut => Sandbox::enter().map(|_| None)?,
+            _ => Some(Volumes::mount(&Sandbox::enter()?, vec![disk.clone()])?),
         };
         if volume.is_some() {
             // Kafka will not start beside it.

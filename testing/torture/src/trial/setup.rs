@@ -38,12 +38,21 @@ pub struct Setup {
     pub cramped: bool,
     /// Without root they are folders.
     pub disks: Disks,
-    /// Without root, the story is skipped.
-    pub needs_root: bool,
+    pub root: Root,
     /// The seed of an operator who keeps moving copies.
     pub moves: Option<u64>,
     pub load: Load,
     pub variety: Variety,
+}
+
+/// What becomes of a story on a machine that refuses namespaces or mounts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Root {
+    Needless,
+    /// It runs without network cuts and real file systems, and then counts as skipped.
+    Preferred,
+    /// It is skipped.
+    Required,
 }
 
 impl Default for Setup {
@@ -54,7 +63,7 @@ impl Default for Setup {
             brokers: 3,
             cramped: true,
             disks: Disks::Folders,
-            needs_root: false,
+            root: Root::Needless,
             moves: None,
             load,
             variety: Variety::Usual,
@@ -69,6 +78,7 @@ impl Setup {
             cramped: !seed.is_multiple_of(3),
             disks: [Disks::Ext4, Disks::Folders, Disks::BufferedExt4, Disks::Folders]
                 [seed as usize % 4],
+            root: Root::Preferred,
             moves: Some(seed),
             ..Self::default()
         }
@@ -85,7 +95,7 @@ impl Setup {
     }
 
     pub fn as_root() -> Self {
-        Self { needs_root: true, ..Self::default() }
+        Self { root: Root::Required, ..Self::default() }
     }
 
     pub fn on_real_disks() -> Self {

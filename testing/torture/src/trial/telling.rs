@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, anyhow, bail};
-use hawser_harness::Sandbox;
+use hawser_harness::{Refused, Sandbox, skip};
 
 use super::slots::Slot;
-use super::{Setup, Trial, Variety};
+use super::{Root, Setup, Trial, Variety};
 use crate::check::{Summary, check};
 use crate::history;
 use crate::nemesis::plan;
@@ -18,13 +18,6 @@ use crate::record::{Clients, Pen, history_path};
 pub const FAILURES_KEPT: usize = 5;
 
 static FAILURES: AtomicUsize = AtomicUsize::new(0);
-
-#[derive(PartialEq)]
-enum Story {
-    Told,
-    /// It needs root, and leaves no history to judge.
-    Skipped,
-}
 
 /// Runs the faults that `seed` draws.
 pub fn random(seed: u64, rounds: u32, variety: Variety) -> Result<Summary> {
@@ -60,8 +53,15 @@ pub fn run(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) ->
     let entries = history::load(&[history_path(&dir)])?;
     let verdict = check(&entries);
     let told = told.unwrap_or_else(|_| Err(anyhow!("the harness panicked")));
-    if told.as_ref().is_ok_and(|told| *told == Story::Skipped || verdict.broken.is_empty()) {
+    if let Some(refusal) = told.as_ref().err().and_then(|error| error.downcast_ref::<Refused>()) {
         fs::remove_dir_all(&dir)?;
+        return skip(&refusal.to_string()).map(|()| Summary::default());
+    }
+    if let (Ok(had_root), []) = (&told, &verdict.broken[..]) {
+        fs::remove_dir_all(&dir)?;
+        if !had_root && setup.root == Root::Preferred {
+            skip("only part of it ran, since network cuts and real file systems need root")?;
+        }
         return Ok(verdict.summary);
     }
     let timeline = history::timeline(&entries);
@@ -79,23 +79,23 @@ pub fn run(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) ->
     bail!("{report}\nThe history, logs and disks are kept in {}", dir.display())
 }
 
+/// Says whether the story had a sandbox.
 fn tell(
     setup: &Setup,
     clients: &Clients,
     pen: &Pen,
     dir: &Path,
     story: impl FnOnce(&mut Trial) -> Result<()>,
-) -> Result<Story> {
-    let sandbox = Sandbox::enter()?;
-    if setup.needs_root && sandbox.is_none() {
-        eprintln!("SKIPPED: only root can cut networks and mount file systems");
-        return Ok(Story::Skipped);
-    }
+) -> Result<bool> {
+    let sandbox = match Sandbox::enter() {
+        Err(error) if error.is::<Refused>() && setup.root != Root::Required => None,
+        entered => Some(entered?),
+    };
     let mut trial = Trial::start(setup, clients, pen, dir, sandbox.as_ref())?;
     let outcome = story(&mut trial).and_then(|()| trial.conclude());
     if outcome.is_err() {
         let _ = trial.keep_status(dir);
     }
     trial.note_crashes();
-    outcome.map(|()| Story::Told)
+    outcome.map(|()| sandbox.is_some())
 }

@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_torture::nemesis::{DiskAt, Disks, Fault, FileKind, Mishap};
-use hawser_torture::trial::{Setup, Variety};
+use hawser_torture::trial::{Root, Setup, Variety};
 
 use crate::{blackout, seconds, tell, varied};
 
 #[test]
 fn the_power_fails_while_batches_are_deferred_sorted_moved_and_compacted() -> Result<()> {
-    let setup = Setup { disks: Disks::BufferedExt4, moves: Some(1), ..Setup::default() };
+    let setup = Setup {
+        disks: Disks::BufferedExt4,
+        root: Root::Preferred,
+        moves: Some(1),
+        ..Setup::default()
+    };
     tell(varied(setup, Variety::Sorting), |trial| {
         for (turn, after_ms) in [3000, 100, 4000, 2500].into_iter().enumerate() {
             trial.sleep(Duration::from_millis(after_ms))?;
