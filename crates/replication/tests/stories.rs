@@ -387,13 +387,31 @@ fn a_reader_is_not_led_past_an_abort_marker_that_was_written_off() {
     let read = |from: u64| {
         let all = log.in_memory(at(from)..log.end()).unwrap();
         let mut batches = all.filter(|batch| batch.header.base != at(1)).cloned().collect();
-        let aborted = log.aborted_among(at(from), &mut batches);
+        let aborted = log.aborted_among(&mut batches);
         (batches.iter().map(|batch| batch.header.base.get()).collect(), aborted)
     };
 
     // With no marker to end it, the reader would take the second transaction for aborted too.
     assert_eq!(read(0), (vec![0], vec![(id, at(0))]));
     assert_eq!(read(1), (vec![2, 3], vec![]));
+}
+
+#[test]
+fn the_aborted_transactions_looked_up_for_a_fetch_are_no_more_than_its_batches() {
+    let (mut trio, epoch) = (Trio::led_by_a(), ProducerEpoch::new(0));
+    let producers = || (0..500).map(ProducerId::new);
+    for id in producers() {
+        let stamp = Stamp { id, epoch, sequence: Some(Sequence::new(0)) };
+        trio.commit(Builder::new().transactional(stamp).record(trio.wall, None, None).finish());
+    }
+    for id in producers() {
+        let serial = TransactionSerial::new(1);
+        trio.commit(Submitted::marker(id, epoch, Outcome::Abort, serial, trio.wall));
+    }
+
+    // All 500 were open at this offset, and only one has a batch there.
+    let mut batches = trio.log(A).in_memory(at(499)..at(500)).unwrap().cloned().collect();
+    assert_eq!(trio.log(A).aborted_among(&mut batches), [(ProducerId::new(499), at(499))]);
 }
 
 #[test]

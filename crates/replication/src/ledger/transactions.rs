@@ -18,6 +18,8 @@ pub struct Transactions {
     first_offsets: BTreeSet<Offset>,
     /// In the order of their markers.
     aborted: Vec<Aborted>,
+    /// The same transactions: the first offset of each, by its producer and its marker's offset.
+    aborted_by_producer: BTreeMap<(ProducerId, Offset), Offset>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -27,13 +29,6 @@ pub struct Aborted {
     pub marker: Offset,
     /// No transaction that was aborted later began before this.
     stable: Offset,
-}
-
-impl Aborted {
-    pub fn includes(&self, batch: &BatchHeader) -> bool {
-        let producer = batch.contents.producer.map(|stamp| stamp.id);
-        producer == Some(self.producer) && (self.first..self.marker).contains(&batch.base)
-    }
 }
 
 impl Transactions {
@@ -49,10 +44,15 @@ impl Transactions {
                 self.first_offsets.remove(&first);
                 if outcome == Outcome::Abort {
                     let stable = self.first_open().unwrap_or(batch.end());
-                    self.aborted.push(Aborted { producer, first, marker: batch.base, stable });
+                    self.add_aborted(Aborted { producer, first, marker: batch.base, stable });
                 }
             }
         }
+    }
+
+    fn add_aborted(&mut self, aborted: Aborted) {
+        self.aborted_by_producer.insert((aborted.producer, aborted.marker), aborted.first);
+        self.aborted.push(aborted);
     }
 
     pub fn first_open(&self) -> Option<Offset> {
@@ -72,6 +72,14 @@ impl Transactions {
         &self.aborted[self.aborted.partition_point(|aborted| aborted.marker < offset)..]
     }
 
+    /// The producer's aborted transaction that has a batch or its marker at `offset`, as the
+    /// offsets of its first batch and of its marker.
+    pub fn aborted_at(&self, producer: ProducerId, offset: Offset) -> Option<(Offset, Offset)> {
+        let (&(next, marker), &first) =
+            self.aborted_by_producer.range((producer, offset)..).next()?;
+        (next == producer && first <= offset).then_some((first, marker))
+    }
+
     /// The aborted transactions that reach into `range`, ascending by first offset.
     pub fn aborted_within(&self, range: Range<Offset>) -> Vec<Aborted> {
         let mut found = Vec::new();
@@ -89,13 +97,18 @@ impl Transactions {
 
     pub fn trim(&mut self, start: Offset) {
         let kept = self.aborted_from(start).len();
-        self.aborted.drain(..self.aborted.len() - kept);
+        for gone in self.aborted.drain(..self.aborted.len() - kept) {
+            self.aborted_by_producer.remove(&(gone.producer, gone.marker));
+        }
     }
 
     pub fn restore(&mut self, open: Vec<(ProducerId, Offset)>, aborted: Vec<Aborted>) {
         self.first_offsets = open.iter().map(|&(_, first)| first).collect();
         self.open = open.into_iter().collect();
         let known = self.aborted.last().map(|last| last.marker);
-        self.aborted.extend(aborted.into_iter().filter(|it| Some(it.marker) > known));
+        aborted
+            .into_iter()
+            .filter(|it| Some(it.marker) > known)
+            .for_each(|it| self.add_aborted(it));
     }
 }

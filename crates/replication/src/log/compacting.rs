@@ -1,5 +1,6 @@
 //! What compaction asks of a log. The rules themselves are in [`crate::compaction`].
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -94,29 +95,30 @@ impl Log {
         self.admit(&chunk, &self.provenance(self.marks())).then_some(chunk)
     }
 
-    /// What a reader of committed records must be told along with these batches. A transaction
-    /// whose marker was purged or written off would seem never to end. So it is named only if need
-    /// be, and the batches are then cut short where its marker was.
-    pub fn aborted_among(
-        &self,
-        from: Offset,
-        batches: &mut Vec<Batch>,
-    ) -> Vec<(ProducerId, Offset)> {
-        let served = from..batches.last().map_or(from, |last| last.header.end());
-        let mut aborted = self.ledger.transactions.aborted_within(served);
-        aborted.retain(|it| {
-            let before = batches.partition_point(|batch| batch.header.base < it.marker);
-            let lacks_marker = batches.get(before).is_some_and(|next| next.header.base > it.marker);
-            if !lacks_marker && it.marker >= self.marks().purged {
+    /// What a reader of committed records must be told along with these batches: the producer and
+    /// first offset of each aborted transaction that has a batch among them, ascending by offset.
+    ///
+    /// A transaction whose marker was purged or written off would seem never to end, so the batches
+    /// are cut short where its marker was. The work is one lookup for each batch, however many
+    /// transactions the log has aborted.
+    pub fn aborted_among(&self, batches: &mut Vec<Batch>) -> Vec<(ProducerId, Offset)> {
+        let (mut aborted, mut awaited_markers) = (BTreeMap::new(), BTreeSet::new());
+        let cut = batches.iter().position(|Batch { header, .. }| {
+            if awaited_markers.first().is_some_and(|&marker| marker < header.base) {
                 return true;
             }
-            let is_needed = batches.iter().any(|batch| it.includes(&batch.header));
-            if is_needed && lacks_marker {
-                batches.truncate(before);
+            if let Some(stamp) = header.contents.producer
+                && let Some((first, marker)) =
+                    self.ledger.transactions.aborted_at(stamp.id, header.base)
+            {
+                aborted.insert(first, stamp.id);
+                awaited_markers.insert(marker);
             }
-            is_needed
+            awaited_markers.remove(&header.base);
+            false
         });
-        aborted.iter().map(|it| (it.producer, it.first)).collect()
+        batches.truncate(cut.unwrap_or(batches.len()));
+        aborted.into_iter().map(|(first, producer)| (producer, first)).collect()
     }
 
     /// Recovery replays the batches since the last save, so those may not be compacted.

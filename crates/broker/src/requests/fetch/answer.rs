@@ -193,7 +193,7 @@ impl Reply {
             // A trim during the read may have taken the list of what was aborted with it.
             let log = broker.copies.get(records.copy).map(|held| &held.replica.log);
             match log.filter(|log| log.start() <= from) {
-                Some(log) => aborted = Some(log.aborted_among(from, &mut batches)),
+                Some(log) => aborted = Some(log.aborted_among(&mut batches)),
                 None => batches.clear(),
             }
         }
