@@ -144,16 +144,6 @@ impl Batch {
         Records::of(self.header.base, &self.body)
     }
 
-    /// The first record at or after `from` whose timestamp is at least `time`.
-    pub fn find_time(&self, from: Offset, time: Timestamp) -> Option<(Offset, Timestamp)> {
-        if self.header.contents.max_timestamp < time || self.header.end() <= from {
-            return None;
-        }
-        let records = self.records().ok()?;
-        let found = records.iter().find(|record| record.offset >= from && record.timestamp >= time);
-        found.map(|record| (record.offset, record.timestamp))
-    }
-
     /// The same batch with only some of its records, or none. Its header stays as it is, so that
     /// its offsets and its producer's sequence survive compaction.
     pub fn retain(&self, mut keep: impl FnMut(&Record) -> bool) -> Result<Self, Invalid> {

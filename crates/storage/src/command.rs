@@ -171,6 +171,8 @@ pub enum Completion {
         id: ReadId,
         result: Result<Option<TimeMatch>, ReadError>,
     },
+    /// A piece of a search by time is done, and more is left. It shows that reads do not hang.
+    Searching,
     /// Answers each fill, once it is durable. `stored` is false if there was no room.
     Filled {
         copy: CopyId,

@@ -29,6 +29,7 @@ mod record;
 mod recovered;
 mod recovery;
 mod remnants;
+mod search;
 mod segment;
 mod shared;
 mod state_file;

@@ -19,9 +19,8 @@ use crate::journal::Pool;
 use crate::name::FileId;
 use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
-use crate::{
-    Change, Command, Compacted, CompactionOrder, Lane, Options, Priority, ReadId, Ticket, TimeQuery,
-};
+use crate::search::Search;
+use crate::{Change, Command, Compacted, CompactionOrder, Lane, Options, Priority, ReadId, Ticket};
 
 pub struct Shared {
     pub folder: Folder,
@@ -47,6 +46,7 @@ pub struct Inbox {
 
     pub client_reads: VecDeque<Read>,
     pub bulk_reads: VecDeque<Read>,
+    pub searches: Vec<Search>,
 
     pub fills: VecDeque<Queued<Chunk>>,
     pub compactions: VecDeque<Queued<CompactionOrder>>,
@@ -103,12 +103,8 @@ pub struct Read {
     pub id: ReadId,
     pub copy: CopyId,
     pub range: Range<Offset>,
-    pub question: Question,
-}
-
-pub enum Question {
-    Batches { max_bytes: u32, priority: Priority },
-    Time(TimeQuery),
+    pub max_bytes: u32,
+    pub priority: Priority,
 }
 
 #[derive(Default)]
@@ -201,17 +197,11 @@ impl Inbox {
                     Priority::Client => &mut self.client_reads,
                     Priority::Bulk => &mut self.bulk_reads,
                 };
-                let question = Question::Batches { max_bytes, priority };
-                queue.push_back(Read { id, copy, range, question });
+                queue.push_back(Read { id, copy, range, max_bytes, priority });
                 Lane::Reads
             }
             Command::FindTime { id, copy, range, query } => {
-                self.client_reads.push_back(Read {
-                    id,
-                    copy,
-                    range,
-                    question: Question::Time(query),
-                });
+                self.searches.push(Search::new(id, copy, range, query));
                 Lane::Reads
             }
             Command::Fill { copy, chunk } => {

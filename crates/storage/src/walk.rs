@@ -37,6 +37,17 @@ pub struct Walk<'a> {
     bytes: u64,
     /// Begins at the first pointer.
     following: Option<Turn<'a>>,
+    pause: Option<Pause<'a>>,
+}
+
+/// When a walk that will be resumed stops. The batches that it passes over count too.
+struct Pause<'a> {
+    /// It does not stop before it has got past this offset.
+    from: Offset,
+    most_bytes: u64,
+    seen_bytes: u64,
+    /// Begins at the first batch, since the seek before it is repeated by every piece.
+    turn: Option<Turn<'a>>,
 }
 
 /// Breaks when the walk is over.
@@ -54,7 +65,13 @@ impl<'a> Walk<'a> {
             includes_trimmed: false,
             bytes: 0,
             following: None,
+            pause: None,
         }
+    }
+
+    /// Makes it stop once it has gone through this many bytes, or has taken long.
+    pub fn pause_after(&mut self, most_bytes: u64) {
+        self.pause = Some(Pause { from: self.range.start, most_bytes, seen_bytes: 0, turn: None });
     }
 
     /// All that [`Self::run`] hands over, and how it ended.
@@ -152,9 +169,11 @@ impl<'a> Walk<'a> {
         Ok(scanner)
     }
 
-    /// Allows for framing, and for beginning an index interval too early.
+    /// Allows for framing, and for beginning an index interval too early. A search usually ends at
+    /// once, so it reads ahead only as much as it has already gone through.
     fn read_ahead_bytes(&self) -> u64 {
-        let wanted = if self.earliest == BEFORE_ALL_TIME { self.wanted_bytes() } else { 0 };
+        let so_far = self.pause.as_ref().map_or(u64::MAX, |pause| pause.seen_bytes);
+        let wanted = self.wanted_bytes().min(so_far);
         wanted + wanted / 16 + self.shared.folder.label.index_interval_bytes
     }
 
@@ -195,11 +214,19 @@ impl<'a> Walk<'a> {
         self.bytes > 0 && self.max_bytes < u64::MAX
     }
 
+    fn is_pause_due(&mut self, next_bytes: usize) -> bool {
+        let Some(pause) = &mut self.pause else { return false };
+        let turn = pause.turn.get_or_insert_with(|| Turn::begin(&self.shared.folder));
+        pause.seen_bytes += next_bytes as u64;
+        self.range.start > pause.from && (pause.seen_bytes > pause.most_bytes || turn.is_over())
+    }
+
     /// Whether to hand over the next batch, to pass over it, or to stop before it.
     fn wants(&mut self, header: &BatchHeader, size: usize) -> ControlFlow<(), bool> {
         self.pass(header.base);
         if header.base >= self.range.end
             || self.bytes > 0 && self.bytes + size as u64 > self.max_bytes
+            || self.is_pause_due(size)
         {
             return ControlFlow::Break(());
         }

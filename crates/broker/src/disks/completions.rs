@@ -25,6 +25,7 @@ impl Broker {
             }
             Completion::Read { id, result } => self.finish_read(slot, id, result),
             Completion::FoundTime { id, result } => self.finish_search(slot, id, result),
+            Completion::Searching => self.disks.reads.note_progress(slot, self.jury.time()),
             Completion::Filled { copy, range, stored } => self.finish_fill(copy, range, stored),
             Completion::Damaged { copy, range } => {
                 tracing::warn!(path = disk.path, %copy, ?range, "found rot; repairing from a peer");

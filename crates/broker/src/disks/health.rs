@@ -34,6 +34,10 @@ impl Health {
         self.stalled.is_some()
     }
 
+    pub fn has_written_within(&self, time: Duration, now: Instant) -> bool {
+        now - self.last_finish < time
+    }
+
     /// It has synced `bytes`, or done a piece of the upkeep that its writes are waiting for.
     pub fn finished(&mut self, bytes: usize, backlog: Duration, allowance: Duration, now: Instant) {
         // It rises at once, so that peers hear of an overload as it begins.

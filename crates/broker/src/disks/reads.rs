@@ -15,6 +15,12 @@ use hawser_storage::{Command, Priority, ReadError, ReadId, TimeMatch, TimeQuery}
 use crate::broker::Then;
 use crate::{Broker, DiskSlot};
 
+/// Reads come in bursts and queue behind one another, so they get twice a write's time.
+const TIMEOUTS_PER_READ: u32 = 2;
+/// A read takes a few dozen operations where a write takes two. So on a disk that is quick enough
+/// for its writes, a read that has not ended in this many timeouts is not slow: it hangs.
+const TIMEOUTS_PER_READ_WHILE_WRITING: u32 = 10;
+
 type ReadResult = Result<Chunk, ReadError>;
 type SearchResult = Result<Option<TimeMatch>, ReadError>;
 
@@ -41,9 +47,13 @@ impl Reader {
 }
 
 impl Reads {
-    /// How long a disk has owed answers and given none.
+    /// How long a disk has owed answers, and neither given one nor finished a piece of a search.
     pub fn silence(&self, slot: DiskSlot, now: Instant) -> Duration {
         self.owed.get(&slot).map_or(Duration::ZERO, |&(_, since)| now - since)
+    }
+
+    pub fn note_progress(&mut self, slot: DiskSlot, now: Instant) {
+        self.owed.entry(slot).and_modify(|(_, since)| *since = now);
     }
 
     fn answered(&mut self, slot: DiskSlot, id: ReadId, now: Instant) -> Option<Reader> {
@@ -121,9 +131,13 @@ impl Broker {
         }
     }
 
-    /// Reads come in bursts and queue behind one another, so they get twice a write's time.
     pub(super) fn are_reads_hung(&self, slot: DiskSlot) -> bool {
-        self.disks.reads.silence(slot, self.jury.time()) > 2 * self.config.settings.disk_timeout
+        let timeout = self.config.settings.disk_timeout;
+        let long = TIMEOUTS_PER_READ_WHILE_WRITING * timeout;
+        let is_writing = (self.disks.disks.get(&slot))
+            .is_some_and(|disk| disk.health.has_written_within(long, self.clock.now()));
+        let allowed = if is_writing { long } else { TIMEOUTS_PER_READ * timeout };
+        self.disks.reads.silence(slot, self.jury.time()) > allowed
     }
 
     pub(super) fn abandon_reads(&mut self, slot: DiskSlot) {

@@ -12,7 +12,7 @@ use hawser_protocol::kafka::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_storage::{TimeMatch, TimeQuery};
 
-use super::wire::READ_COMMITTED;
+use super::wire::{READ_COMMITTED, repeated};
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
@@ -38,17 +38,23 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: ListOff
     let queries = request.topics.iter().flat_map(|topic| {
         topic.partitions.iter().map(|query| (TopicRef::Name(topic.name.0.clone()), query.clone()))
     });
-    let begin = |broker: &mut Broker, (topic, query): (_, ListOffsetsPartition), part: Part<_>| {
-        let (index, epoch) = (query.partition_index, query.current_leader_epoch);
-        let copy = match broker.find_leader(&rights, &topic, index, epoch) {
-            Ok(leading) => leading.copy,
-            Err(code) => return part.fill(broker, Err(code)),
+    let repeated = repeated(queries.clone().map(|(topic, query)| (topic, query.partition_index)));
+    let begin =
+        |broker: &mut Broker, (topic, query): (TopicRef, ListOffsetsPartition), part: Part<_>| {
+            let (index, epoch) = (query.partition_index, query.current_leader_epoch);
+            // As in Kafka. It keeps one request from ordering many searches of one partition.
+            if repeated.contains(&(topic.clone(), index)) {
+                return part.fill(broker, Err(ErrorCode::InvalidRequest));
+            }
+            let copy = match broker.find_leader(&rights, &topic, index, epoch) {
+                Ok(leading) => leading.copy,
+                Err(code) => return part.fill(broker, Err(code)),
+            };
+            broker.when_confirmed(copy, move |broker, confirmed| match confirmed {
+                true => search(broker, copy, query.timestamp, committed_only, part),
+                false => part.fill(broker, Err(ErrorCode::NotLeaderOrFollower)),
+            });
         };
-        broker.when_confirmed(copy, move |broker, confirmed| match confirmed {
-            true => search(broker, copy, query.timestamp, committed_only, part),
-            false => part.fill(broker, Err(ErrorCode::NotLeaderOrFollower)),
-        });
-    };
     broker.gather(queries.collect(), begin, move |broker, answers| {
         broker.respond(id, response(request, version, answers));
     });

@@ -34,6 +34,12 @@ pub fn distinct<T, K: Ord>(mut items: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
     items
 }
 
+/// The items that come more than once.
+pub fn repeated<T: Ord>(items: impl Iterator<Item = T>) -> BTreeSet<T> {
+    let mut seen = BTreeSet::new();
+    items.filter_map(|item| seen.replace(item)).collect()
+}
+
 pub fn broker_id(node: NodeId) -> BrokerId {
     BrokerId(node.to_wire())
 }

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use bytes::{BufMut, Bytes};
-use hawser_model::{Offset, Timestamp, TransactionSerial};
+use hawser_model::{Timestamp, TransactionSerial};
 use hawser_protocol::batch::*;
 use kafka_protocol::records::RecordBatchDecoder;
 use lz4_flex::frame::{BlockMode, BlockSize, FrameEncoder, FrameInfo};
@@ -134,18 +134,6 @@ fn a_bomb_is_refused_in_little_memory() {
         let peak = peak_bytes(|| assert_eq!(check(bytes.clone()), Err(Invalid::TooLarge)));
         assert!(peak < 1 << 20, "{codec:?} took {peak} bytes");
     }
-}
-
-#[test]
-fn a_lookup_by_time_finds_the_first_match_in_offset_order() {
-    let batch = placed(scans(Compression::Lz4));
-    let find = |from, time| {
-        let found = batch.find_time(Offset::new(from), Timestamp::new(time));
-        found.map(|(offset, time)| (offset.get(), time.get()))
-    };
-    assert_eq!(find(0, 1500), Some((101, 3000)));
-    assert_eq!(find(102, 1500), Some((102, 2000)));
-    assert_eq!(find(0, 3001), None);
 }
 
 #[test]

@@ -136,7 +136,7 @@ proptest! {
     #[test]
     fn no_stored_batch_breaks_its_reader(bytes in mutants(batches())) {
         for batch in Batch::parse_all(resealed(bytes).into()).unwrap_or_default() {
-            batch.find_time(batch.header.base, batch.header.contents.max_timestamp);
+            _ = batch.records().map(|records| records.iter().count());
             let _ = batch.retain(|record| record.value.is_some());
         }
     }

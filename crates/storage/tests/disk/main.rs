@@ -11,4 +11,5 @@ mod real;
 mod retention;
 mod rig;
 mod rot;
+mod search;
 mod upkeep;

@@ -11,6 +11,7 @@ mod overload;
 mod producers;
 mod retention;
 mod salvage;
+mod slow_reads;
 mod stage;
 mod stalls;
 mod transactions;

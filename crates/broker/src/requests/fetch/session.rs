@@ -80,12 +80,9 @@ impl Wanted {
 impl Session {
     pub fn want(&mut self, wanted: Wanted) {
         self.last_place += 1;
-        let place = match self.id {
-            0 => self.last_place,
-            _ => {
-                *self.places.entry((wanted.topic.clone(), wanted.index)).or_insert(self.last_place)
-            }
-        };
+        // As in Kafka, a partition that is named twice is fetched once, as it was named last.
+        let name = (wanted.topic.clone(), wanted.index);
+        let place = *self.places.entry(name).or_insert(self.last_place);
         if let Some(entry) = self.entries.get_mut(&place) {
             entry.wanted = wanted;
         } else {

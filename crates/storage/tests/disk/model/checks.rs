@@ -111,6 +111,7 @@ impl World {
             Completion::Full(_) => assert!(self.trouble == Trouble::Full),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
+            Completion::Searching => {}
             Completion::Compactable { .. } | Completion::Compacted { .. } => panic!("unasked for"),
         }
     }

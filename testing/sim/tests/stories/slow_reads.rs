@@ -1,0 +1,64 @@
+//! No read or search costs a disk its leaderships, or orders more work than it names.
+
+use hawser_model::Offset;
+use hawser_protocol::kafka::messages::FetchRequest;
+use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
+use hawser_storage::Lane;
+
+use crate::stage::*;
+
+const GREATEST_TIMESTAMP: i64 = -3;
+
+/// Writes once a second, and says for how many seconds [`A`] went on leading, up to `most`.
+fn seconds_led(sim: &mut Sim, scans: PartitionId, truck: &mut Sender, most: usize) -> usize {
+    let leads = |second: &usize| {
+        sim.write(&truck.pack(&format!("second {second}")));
+        sim.run_for(seconds(1));
+        sim.leader(scans) == Some(A)
+    };
+    (0..most).take_while(leads).count()
+}
+
+fn with_a_search_that_does_not_end() -> (Sim, PartitionId, Sender) {
+    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    write_history(&mut sim, &mut truck, 10);
+    let disk = sim.disk_holding(scans, A);
+    sim.drive(disk).pace = Pace::LaneHung(Lane::Reads);
+    sim.begin(A, &requests::list_offset(&sim.target(scans), GREATEST_TIMESTAMP), 7);
+    (sim, scans, truck)
+}
+
+#[test]
+fn a_slow_read_does_not_stall_a_disk_that_still_writes() {
+    let (mut sim, scans, mut truck) = with_a_search_that_does_not_end();
+    assert_eq!(seconds_led(&mut sim, scans, &mut truck, 10), 10);
+}
+
+#[test]
+fn a_disk_whose_reads_hang_for_good_stops_leading_though_it_writes() {
+    let (mut sim, scans, mut truck) = with_a_search_that_does_not_end();
+    assert!(seconds_led(&mut sim, scans, &mut truck, 15) < 15);
+}
+
+#[test]
+fn a_partition_that_one_list_offsets_names_twice_is_not_searched() {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.write(&truck.pack("parcel"));
+    let mut request = requests::list_offset(&sim.target(scans), GREATEST_TIMESTAMP);
+    request.topics.push(request.topics[0].clone());
+
+    let response = sim.request(A, &request, 7).unwrap();
+    let codes = response.topics.iter().map(|topic| topic.partitions[0].error_code);
+    assert_eq!(codes.collect::<Vec<_>>(), [ErrorCode::InvalidRequest.code(); 2]);
+}
+
+#[test]
+fn a_partition_that_one_fetch_names_many_times_is_read_once() {
+    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    write_history(&mut sim, &mut truck, 10);
+    let (target, want) =
+        (sim.target(scans), Want { offset: Offset::ZERO, leader_epoch: NO_EPOCH, max_bytes: 1 });
+    let request: FetchRequest = requests::fetch(&vec![(&target, want); 100], millis(100));
+
+    assert_eq!(sim.request(A, &request, 16).unwrap().responses[0].partitions.len(), 1);
+}
