@@ -1,5 +1,8 @@
 //! Logs that have gone different ways come together again, and lose nothing committed.
 
+use hawser_protocol::kafka::messages::ListOffsetsRequest;
+use hawser_sim::clients::requests::{self, LATEST};
+
 use crate::stage::*;
 
 #[test]
@@ -155,4 +158,25 @@ fn a_deposed_leader_gives_no_stale_end_offset() {
 
     assert!(sim.end_offset_at(A, scans).is_err());
     assert_ne!(sim.fetch_at(A, scans, 2), Err(ErrorCode::OffsetOutOfRange));
+}
+
+/// One question to the controller serves all who wait. The last of them is not yet out of time
+/// when it goes unanswered.
+#[test]
+fn a_deposed_leader_does_not_take_the_controllers_silence_for_confirmation() {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.write(&truck.pack("first"));
+    cut_off(&mut sim, A);
+    sim.run_until_led_by_another_than(scans, A);
+    sim.write(&truck.pack("second"));
+
+    let request = requests::list_offset(&sim.target(scans), LATEST);
+    let mut ask = || {
+        sim.run_for(millis(100));
+        sim.begin(A, &request, 7)
+    };
+    for pending in Vec::from_iter((0..50).map(|_| ask())) {
+        let response = sim.finish::<ListOffsetsRequest>(&pending).unwrap();
+        assert_ne!(response.topics[0].partitions[0].error_code, 0);
+    }
 }
