@@ -41,6 +41,13 @@ groups:
         annotations:
           summary: "{{ $value }} partitions are short of a copy, and some have been for half an hour"
           action: Lost copies are rebuilt unasked. `hawser status` says what holds that up.
+      - alert: HawserPartitionsPoorlySpread
+        expr: max by (job) (hawser_cluster_partitions_poorly_spread) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} partitions are in too few racks, and may refuse writes if one more is lost"
+          action: Give every rack a live broker with free space. If controller.self_heal is off, run `hawser rebalance`.
       - alert: HawserBrokerDown
         expr: max by (job) (hawser_cluster_brokers{state="down"}) > 0
         for: 10m

@@ -15,7 +15,7 @@ use hawser_protocol::kafka::Response;
 use hawser_protocol::peer::Message;
 
 use crate::backfills::Backfills;
-use crate::clock::Clock;
+use crate::clock::{Clock, Every};
 use crate::confirmation::Confirmations;
 use crate::connections::Connections;
 use crate::controller_link::ControllerLink;
@@ -54,6 +54,7 @@ pub struct Broker {
     pub(crate) connections: Connections,
     pub(crate) fetches: Fetches,
     pub(crate) metadata_cache: MetadataCache,
+    pub(crate) creation_warnings: Every,
     pub(crate) producer_ids: ProducerIds,
     pub(crate) coordinators: Coordinators,
 
@@ -82,6 +83,7 @@ impl Broker {
             connections: Connections::default(),
             fetches: Fetches::new(config.boot),
             metadata_cache: MetadataCache::default(),
+            creation_warnings: Every::default(),
             producer_ids: ProducerIds::new(config.boot),
             coordinators: Coordinators::default(),
             loopback: VecDeque::new(),

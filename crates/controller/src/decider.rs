@@ -22,8 +22,10 @@ mod old_disks;
 mod operations;
 mod overview;
 mod placement;
+mod racks;
 mod relief;
 mod repair;
+mod spread;
 mod status;
 mod topics;
 mod unclean;
@@ -114,6 +116,7 @@ impl Decider {
             decider.draft.record(Record::Genesis(lineage));
         }
         decider.refresh_defaults();
+        decider.survey_racks();
         decider
     }
 
@@ -128,6 +131,7 @@ impl Decider {
             self.forget_dropped_copies();
         }
         if self.repair_round.is_due(now) {
+            self.survey_racks();
             self.repair();
         }
         if self.leadership_round.is_due(now) {

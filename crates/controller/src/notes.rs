@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hawser_model::metadata::Record;
-use hawser_model::{DiskId, NodeId, PartitionId};
+use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::AskId;
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,11 @@ pub struct Notes {
     /// How far each disk's journal had come. A disk that opens behind this is an old one.
     positions: BTreeMap<Place, u64>,
     draining: BTreeSet<(NodeId, Option<DiskId>)>,
-    /// Placed by an operator, so not moved merely to even things out.
-    pinned: BTreeSet<PartitionId>,
+    /// Placed by an operator, so not moved merely to even things out. With each, the most replicas
+    /// that the operator put in one rack.
+    pinned: BTreeMap<PartitionId, usize>,
+    /// Created with fewer replicas than the default, by a standalone node.
+    growing: BTreeSet<TopicId>,
     rebalancing: bool,
     /// So that a request repeated to the next controller is not carried out twice. Kept encoded,
     /// so that the format of the log does not depend on that of the replies.
@@ -33,7 +36,8 @@ pub enum Note {
     Position(Place, u64),
     ForgetDisk(Place),
     Draining { broker: NodeId, disk: Option<DiskId>, draining: bool },
-    Pinned(PartitionId),
+    Pinned { partition: PartitionId, in_one_rack: usize },
+    Growing(TopicId, bool),
     Rebalancing(bool),
     Answered(AskId, Vec<u8>),
 }
@@ -50,7 +54,11 @@ impl Notes {
                 self.draining.insert((broker, disk));
             }
             Note::Draining { broker, disk, .. } => drop(self.draining.remove(&(broker, disk))),
-            Note::Pinned(partition) => drop(self.pinned.insert(partition)),
+            Note::Pinned { partition, in_one_rack } => {
+                self.pinned.insert(partition, in_one_rack);
+            }
+            Note::Growing(topic, true) => drop(self.growing.insert(topic)),
+            Note::Growing(topic, false) => drop(self.growing.remove(&topic)),
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
             Note::Answered(id, ref reply) => {
                 if self.answers.len() == REMEMBERED_ANSWERS {
@@ -66,7 +74,8 @@ impl Notes {
         match *record {
             Record::RemoveTopic(topic) => {
                 let all = PartitionId { topic, index: 0 }..=PartitionId { topic, index: u32::MAX };
-                self.pinned.extract_if(all, |_| true).for_each(drop);
+                self.pinned.extract_if(all, |_, _| true).for_each(drop);
+                self.growing.remove(&topic);
             }
             Record::RemoveBroker(id) => self.draining.retain(|&(broker, _)| broker != id),
             _ => {}
@@ -88,7 +97,20 @@ impl Notes {
     }
 
     pub fn is_pinned(&self, partition: PartitionId) -> bool {
-        self.pinned.contains(&partition)
+        self.pinned.contains_key(&partition)
+    }
+
+    /// `None` unless the partition is pinned.
+    pub fn allowed_in_one_rack(&self, partition: PartitionId) -> Option<usize> {
+        self.pinned.get(&partition).copied()
+    }
+
+    pub fn is_growing(&self, topic: TopicId) -> bool {
+        self.growing.contains(&topic)
+    }
+
+    pub fn growing(&self) -> impl Iterator<Item = TopicId> {
+        self.growing.iter().copied()
     }
 
     pub fn pinned_count(&self) -> usize {

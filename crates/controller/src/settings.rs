@@ -12,8 +12,11 @@ const SHORTEST_TIMEOUT: Duration = Duration::from_millis(20);
 pub struct Settings {
     /// The partitions of a topic that does not say.
     pub default_partitions: u32,
-    /// The copies of a topic that does not say. A smaller cluster keeps one on each broker.
+    /// The copies of a topic that does not say. Until there are brokers for them, it is refused.
     pub default_copies: u16,
+    /// This is the only controller and a broker too, and no replication was configured. A topic
+    /// then starts on the brokers that there are, and gains replicas as others join.
+    pub is_standalone: bool,
     /// What topics get unless they say otherwise, under Kafka's names for topic settings, such as
     /// `min.insync.replicas` (2 if absent) and `retention.ms`. See [`Settings::check`].
     pub topic_defaults: BTreeMap<String, String>,
@@ -59,6 +62,7 @@ impl Default for Settings {
         Self {
             default_partitions: 1,
             default_copies: 3,
+            is_standalone: false,
             topic_defaults: BTreeMap::new(),
             max_topics: 100_000,
             max_copies: 1_000_000,
@@ -95,7 +99,12 @@ impl Settings {
                 "broker_timeout and election_timeout must be at least {SHORTEST_TIMEOUT:?}"
             ));
         }
-        self.default_topic_settings().map(drop)
+        let minimum = self.default_topic_settings()?.min_in_sync;
+        let is_given = self.topic_defaults.contains_key("min.insync.replicas");
+        if is_given && u16::from(minimum) > self.default_copies {
+            return Err(format!("default_copies must be at least min.insync.replicas, {minimum}"));
+        }
+        Ok(())
     }
 
     pub(crate) fn default_topic_settings(&self) -> Result<TopicSettings, String> {

@@ -67,6 +67,7 @@ function judge({ totals, brokers, disks, missing_controllers }) {
       DISK_STATES[state].words,
     ]),
     [totals.endangered, "partition", "short of a copy"],
+    [totals.poorly_spread, "partition", "in too few racks"],
   ];
   const found = troubles.filter(([number]) => number > 0);
   const words = found.map(([number, noun, what]) => `${count(number, noun)} ${what}`).join(", ");

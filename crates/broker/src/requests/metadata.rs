@@ -20,6 +20,8 @@ use super::wire::text;
 use crate::{Broker, ConnectionId, RequestId};
 
 const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
+const TOO_FEW_BROKERS: ErrorCode = ErrorCode::InvalidReplicationFactor;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Broker {
     /// Whether a client should ask another broker who leads. No error makes it do that, but a
@@ -148,12 +150,20 @@ fn create_then_answer(
     broker.ask(request, WAIT_FOR_CREATION, move |broker, reply| {
         let results = if let Some(Reply::Created(results)) = reply { results } else { Vec::new() };
         let excuses = names.into_iter().enumerate().map(|(place, name)| {
-            let refused = results.get(place).and_then(|it| Some(it.as_ref().err()?.code));
+            let rejection = results.get(place).and_then(|it| it.as_ref().err());
+            let refused = rejection.map(|it| it.code);
+            // The client is only told to try again, so the reason must be found here.
+            if let Some(why) = rejection.filter(|it| it.code == TOO_FEW_BROKERS.code())
+                && broker.creation_warnings.is_due(WARNING_INTERVAL, broker.clock.now())
+            {
+                tracing::warn!("cannot create the topic {name} yet: {}", why.message);
+            }
             let lasting = [ErrorCode::InvalidTopicException, ErrorCode::PolicyViolation];
             let excuse = lasting.into_iter().find(|code| Some(code.code()) == refused);
             (name, excuse.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
-        let response = extras.add_to(describe(broker, &question, &excuses.collect()));
+        let excuses = excuses.collect();
+        let response = extras.add_to(describe(broker, &question, &excuses));
         broker.respond(id, response);
     });
 }

@@ -17,8 +17,10 @@ use super::Decider;
 use super::draft::Draft;
 use super::leadership::even_out_preference;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
-use super::placement::{healthy_disks, rack_clashes};
+use super::placement::healthy_disks;
+use super::racks::in_rack_of;
 use super::relief::{COMFORTABLE_PERCENT, relieve_filling_disks};
+use super::spread::restore_spread;
 use crate::notes::Note;
 
 /// How many of the heaviest and of the lightest are paired before a group is left as it is.
@@ -44,6 +46,7 @@ impl Tolerance {
 pub struct Balancer {
     is_at_work: bool,
     rested_at: Instant,
+    next_to_spread: PartitionId,
 }
 
 /// A broker, or one disk: the disks that share a load.
@@ -55,6 +58,7 @@ struct Bin {
 impl Decider {
     pub(super) fn balance(&mut self) {
         let (now, was_asked) = (self.draft.now, self.draft.notes().is_rebalancing());
+        let is_spreading = (was_asked || self.settings.self_heal) && self.spread_over_racks();
         let delay = self.settings.balance_delay;
         let is_due = self.settings.auto_balance && now - self.balancer.rested_at >= delay;
         if !was_asked && !is_due {
@@ -63,19 +67,16 @@ impl Decider {
         let is_at_work = was_asked || self.balancer.is_at_work;
         let tolerance = if is_at_work { Tolerance::AT_WORK } else { Tolerance::AT_REST };
         let is_calm = now - self.draft.brokers_changed_at >= delay;
-        let may_even_out = was_asked || is_calm && !self.has_more_pressing_moves();
+        let may_even_out =
+            !is_spreading && (was_asked || is_calm && !self.has_more_pressing_moves());
         let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Last);
         // A disk goes on filling whether or not the cluster is calm.
         relieve_filling_disks(&mut mover, MOVES_PER_ROUND);
         if may_even_out {
             even_out_everything(&mut mover, tolerance, MOVES_PER_ROUND);
         }
-        let has_more_to_do = mover.was_held_up.get() || !mover.started.is_empty();
-        let draft = &self.draft;
-        let is_balancing = |&id: &PartitionId| {
-            draft.partition(id).moving.as_ref().is_some_and(|it| it.reason == MoveReason::Balance)
-        };
-        self.balancer.is_at_work = has_more_to_do || draft.index.moving.iter().any(is_balancing);
+        let has_more_to_do = is_spreading || mover.has_been_busy();
+        self.balancer.is_at_work = has_more_to_do || self.has_moves_for(MoveReason::Balance);
         if !self.balancer.is_at_work {
             // If the cluster is not calm yet, the next round is due as soon as it could be.
             self.balancer.rested_at = if is_calm { now } else { self.draft.brokers_changed_at };
@@ -83,6 +84,22 @@ impl Decider {
                 self.draft.note(Note::Rebalancing(false));
             }
         }
+    }
+
+    /// True while there is more of that to do. Evening out the load waits until then.
+    fn spread_over_racks(&mut self) -> bool {
+        if self.draft.racks.poorly_spread.is_empty() {
+            return false;
+        }
+        let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Last);
+        let next = &mut self.balancer.next_to_spread;
+        *next = restore_spread(&mut mover, *next, MOVES_PER_ROUND);
+        mover.has_been_busy() || self.has_moves_for(MoveReason::Spread)
+    }
+
+    fn has_moves_for(&self, reason: MoveReason) -> bool {
+        let moves = self.draft.index.moving.iter().map(|&id| &self.draft.partition(id).moving);
+        moves.flatten().any(|moving| moving.reason == reason)
     }
 
     /// They need the bandwidth, and until they end their partitions weigh on too many disks.
@@ -167,7 +184,7 @@ fn offers(draft: &Draft, heavy: &Bin, light: &Bin) -> Vec<(PartitionId, Place)> 
             return None;
         }
         let mut others = staying_brokers(&target_places(partition), from);
-        let clashes = |broker| rack_clashes(draft, broker, &others);
+        let clashes = |broker| in_rack_of(draft.cluster(), broker, &others);
         if others.contains(&light.broker) || clashes(light.broker) > clashes(heavy.broker) {
             return None;
         }

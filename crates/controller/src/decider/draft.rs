@@ -18,6 +18,7 @@ use hawser_storage::fs::Space;
 
 use super::chronicle::Shifts;
 use super::index::{Index, Size, is_displaced, place};
+use super::racks::{Racks, most_in_one_rack};
 use crate::ledger::{Decisions, Ledger};
 use crate::notes::{Note, Notes};
 use crate::rules::{self, Fitness, Report, Surroundings};
@@ -32,6 +33,7 @@ pub struct Draft {
     /// Present during a trial.
     undo: Option<Vec<trial::Undo>>,
     pub index: Index,
+    pub racks: Racks,
     /// What has been recorded and not yet told.
     pub shifts: Shifts,
     pub now: Instant,
@@ -67,6 +69,7 @@ impl Draft {
             pending: Decisions::default(),
             undo: None,
             index: Index::default(),
+            racks: Racks::default(),
             shifts: Shifts::default(),
             now,
             brokers_changed_at: now,
@@ -161,6 +164,14 @@ impl Draft {
         self.pending.notes.push(note);
     }
 
+    /// Notes that an operator has chosen these brokers for a partition.
+    pub fn pin(&mut self, partition: PartitionId, brokers: &[NodeId]) {
+        let in_one_rack = most_in_one_rack(&self.cluster, brokers);
+        if self.notes.allowed_in_one_rack(partition) != Some(in_one_rack) {
+            self.note(Note::Pinned { partition, in_one_rack });
+        }
+    }
+
     pub fn record(&mut self, record: Record) {
         let undo = self.undo.is_some().then(|| self.undo_for(&record));
         self.undo.iter_mut().zip(undo).for_each(|(list, undo)| list.push(undo));
@@ -204,8 +215,9 @@ impl Draft {
         }
     }
 
-    /// Starts and stops the clocks that run for a partition.
+    /// Notes what a partition needs, and starts and stops the clocks that run for it.
     fn watch(&mut self, id: PartitionId, partition: Option<&Partition>) {
+        self.racks.watch(&self.cluster, id, partition);
         match partition.filter(|partition| partition.leader.is_none()) {
             Some(it) if self.vacancies.get(&id).is_some_and(|known| known.epoch == it.epoch) => {}
             Some(it) => {

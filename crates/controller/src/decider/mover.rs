@@ -8,7 +8,8 @@ use hawser_protocol::peer::admin::{Place, PlannedMove};
 
 use super::draft::Draft;
 use super::index::place;
-use super::placement::{healthy_disks, peer_limit, rack_clashes};
+use super::placement::{healthy_disks, peer_limit};
+use super::racks::in_rack_of;
 use crate::Settings;
 use crate::rules::{self, Fitness};
 
@@ -33,7 +34,7 @@ pub struct Mover<'a> {
     light_brokers: Vec<NodeId>,
     pub started: Vec<PartitionId>,
     /// Whether the limits have stood in the way of anything.
-    pub was_held_up: Cell<bool>,
+    was_held_up: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -56,7 +57,7 @@ pub enum Obstacle {
 pub enum Queue {
     /// None: it was asked for by name, or is only a forecast.
     Jump,
-    /// All but the balancer's, which are the less urgent.
+    /// All but those for balance and for rack spread, which are the less urgent.
     Urgent,
     Last,
 }
@@ -89,10 +90,16 @@ impl<'a> Mover<'a> {
             let plan = describe_move(mover.draft, id).expect("it is moving");
             // One that waits for a leader is using nothing.
             let takes_slots = mover.draft.partition(id).leader.is_some()
-                && (queue == Queue::Last || plan.reason != MoveReason::Balance);
+                && (queue == Queue::Last
+                    || !matches!(plan.reason, MoveReason::Balance | MoveReason::Spread));
             mover.book(&plan, takes_slots);
         }
         mover
+    }
+
+    /// Whether it has started a move, or would have but for the limits.
+    pub fn has_been_busy(&self) -> bool {
+        self.was_held_up.get() || !self.started.is_empty()
     }
 
     fn book(&mut self, plan: &PlannedMove, takes_slots: bool) {
@@ -170,13 +177,26 @@ impl<'a> Mover<'a> {
         suits: impl Fn(Place) -> bool + Copy,
     ) -> Result<Place, Obstacle> {
         let peers = staying.iter().flat_map(|&node| self.draft.index.broker(node).peers.keys());
-        let rank = |&broker: &NodeId| {
+        self.find_among(id, peers.chain(&self.light_brokers).copied(), staying, suits)
+    }
+
+    /// The best disk on any of `brokers` for a copy that joins those `staying`.
+    pub fn find_among(
+        &self,
+        id: PartitionId,
+        brokers: impl Iterator<Item = NodeId>,
+        staying: &[NodeId],
+        suits: impl Fn(Place) -> bool + Copy,
+    ) -> Result<Place, Obstacle> {
+        let rank = |broker: NodeId| {
             let level = self.draft.index.broker(broker).load / self.disk_counts.get(&broker)?;
-            let fit =
-                (rack_clashes(self.draft, broker, staying), self.is_crowding(broker, staying));
+            let fit = (
+                in_rack_of(self.draft.cluster(), broker, staying),
+                self.is_crowding(broker, staying),
+            );
             Some((fit, level, broker))
         };
-        let others = peers.chain(&self.light_brokers).filter(|broker| !staying.contains(broker));
+        let others = brokers.filter(|broker| !staying.contains(broker));
         let mut ranked: Vec<_> = others.filter_map(rank).collect();
         ranked.sort();
         ranked.dedup();

@@ -17,6 +17,7 @@ use super::mover::{Mover, Queue, describe_move, target_places};
 use super::placement::listed_disks;
 use super::relief::relieve_filling_disks;
 use super::repair::places_of;
+use super::spread::restore_spread;
 use super::topics::check_brokers;
 use super::{Decider, Outcome, reject};
 use crate::notes::Note;
@@ -131,6 +132,7 @@ impl Decider {
         self.draft.note(Note::Rebalancing(true));
         let trial = self.draft.begin_trial();
         let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
+        restore_spread(&mut mover, PartitionId::default(), LONGEST_FORECAST);
         relieve_filling_disks(&mut mover, LONGEST_FORECAST);
         even_out_everything(&mut mover, Tolerance::AT_WORK, LONGEST_FORECAST);
         let mut plan = plan_of(mover.draft, &mover.started);
@@ -207,9 +209,7 @@ fn disk_for_new_copy(mover: &Mover, id: PartitionId, broker: NodeId) -> Outcome<
 fn request_move(mover: &mut Mover, id: PartitionId, places: &[Place]) -> Plan {
     let before = mover.draft.partition(id).members.clone();
     mover.start(id, places, MoveReason::Requested);
-    if !mover.draft.notes().is_pinned(id) {
-        mover.draft.note(Note::Pinned(id));
-    }
+    mover.draft.pin(id, &Vec::from_iter(places.iter().map(|place| place.broker)));
     let mut plan = plan_of(mover.draft, &[id]);
     let after = mover.draft.partition(id);
     let dropped = before.iter().filter(|member| after.member(member.copy).is_none());

@@ -192,29 +192,15 @@ pub fn healthy_disks<'a>(draft: &'a Draft, broker: &'a Broker) -> impl Iterator<
     places.filter(|&place| !draft.notes().is_draining(place))
 }
 
-/// How many brokers a default topic should spread over. One that is still opening its disks counts,
-/// so that a topic created while the cluster starts is not left with too few copies for good.
-pub fn expected_brokers(draft: &Draft) -> usize {
-    let is_starting =
-        |broker: &Broker| broker.state == BrokerState::Live && broker.disks.is_empty();
-    let brokers = draft.cluster().brokers();
-    brokers.filter(|it| is_starting(it) || listed_disks(draft, it).next().is_some()).count()
+/// How many brokers may be given copies, even if they are down just now.
+pub fn usable_brokers(draft: &Draft) -> usize {
+    draft.cluster().brokers().filter(|it| listed_disks(draft, it).next().is_some()).count()
 }
 
 fn used_percent(draft: &Draft, place: Place) -> u64 {
     let space = draft.spaces.get(&place).filter(|space| space.total_bytes > 0);
     space
         .map_or(0, |it| it.total_bytes.saturating_sub(it.free_bytes) / it.total_bytes.div_ceil(100))
-}
-
-fn rack(draft: &Draft, broker: NodeId) -> Option<&str> {
-    draft.cluster().broker(broker)?.rack.as_deref()
-}
-
-/// How many of `others` are in the same rack as `broker`.
-pub fn rack_clashes(draft: &Draft, broker: NodeId, others: &[NodeId]) -> usize {
-    let Some(own) = rack(draft, broker) else { return 0 };
-    others.iter().filter(|&&other| rack(draft, other) == Some(own)).count()
 }
 
 fn number_racks(draft: &Draft) -> Map<NodeId, usize> {

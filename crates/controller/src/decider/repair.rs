@@ -17,7 +17,7 @@ use super::Decider;
 use super::draft::Draft;
 use super::index::place;
 use super::mover::{Mover, Obstacle, Queue, staying_brokers, target_places};
-use super::placement::expected_brokers;
+use super::placement::usable_brokers;
 use crate::notes::Note;
 use crate::rules::{self, Fitness};
 
@@ -68,7 +68,7 @@ impl Decider {
             }
         }
         self.repair.homeless.retain(|id| doomed.contains_key(id));
-        let short = self.short_internal_partitions();
+        let short = self.short_partitions();
         if !doomed.is_empty() || !short.is_empty() {
             let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Urgent);
             self.repair.evacuate_in_order(&mut mover, &doomed);
@@ -141,18 +141,30 @@ impl Decider {
         newcomers.map(place).filter(is_failing).collect()
     }
 
-    /// The brokers' own topics may have been created before most of the brokers had registered.
-    fn short_internal_partitions(&self) -> Vec<PartitionId> {
-        let wanted = usize::from(self.settings.default_copies);
-        let names = [Topic::GROUPS, Topic::TRANSACTIONS];
-        let topics = names.iter().filter_map(|name| self.draft.cluster().topic_named(name));
-        let short = topics.flat_map(Topic::partitions).filter(|&(id, partition)| {
-            partition.members.len() < wanted
-                && partition.members.len() < expected_brokers(&self.draft)
-                && partition.moving.is_none()
-                && !self.draft.notes().is_pinned(id)
-        });
-        short.map(|(id, _)| id).collect()
+    /// In a cluster that began small, these gain replicas as brokers join: the brokers' own topics,
+    /// and those that took the default of a standalone node.
+    fn short_partitions(&mut self) -> Vec<PartitionId> {
+        let default = usize::from(self.settings.default_copies);
+        let possible = default.min(usable_brokers(&self.draft));
+        let internal = [Topic::GROUPS, Topic::TRANSACTIONS].into_iter();
+        let internal = internal.filter_map(|name| Some(self.draft.cluster().topic_named(name)?.id));
+        let mut topics = BTreeSet::from_iter(internal);
+        // A node that stays alone may have any number of them, and is spared the search.
+        topics.extend(self.draft.notes().growing().take_while(|_| possible > 1));
+        let mut short = Vec::new();
+        for id in topics {
+            let (draft, before) = (&self.draft, short.len());
+            let partitions = draft.cluster().topic(id).into_iter().flat_map(Topic::partitions);
+            let lacking = partitions.filter(|&(id, partition)| {
+                partition.wanted_copies() < possible && !draft.notes().is_pinned(id)
+            });
+            short.extend(lacking.map(|(id, _)| id));
+            if possible == default && short.len() == before && draft.notes().is_growing(id) {
+                self.draft.note(Note::Growing(id, false));
+            }
+        }
+        short.retain(|&id| self.draft.partition(id).moving.is_none());
+        short
     }
 }
 

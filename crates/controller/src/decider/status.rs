@@ -9,6 +9,7 @@ use super::Decider;
 use super::index::place;
 use super::mover::describe_move;
 use super::repair::{Fate, places_of};
+use super::spread::is_as_requested;
 use crate::rules::{self, Comparison, Fitness};
 
 const LONGEST_LIST: usize = 1000;
@@ -23,6 +24,8 @@ impl Decider {
         let is_unwritable = |id: &&PartitionId| {
             draft.partition(**id).leader.is_some() && !draft.partition(**id).has_enough_in_sync()
         };
+        let poorly_spread = &draft.racks.poorly_spread;
+        let as_requested = poorly_spread.iter().filter(|&&id| is_as_requested(draft, id)).count();
         let totals = Totals {
             topics: draft.cluster().topics().count() as u32,
             partitions: index.partitions,
@@ -30,6 +33,8 @@ impl Decider {
             unwritable: endangered.iter().filter(is_unwritable).count() as u32,
             endangered: endangered.len() as u32,
             unprotected: index.unprotected,
+            poorly_spread: (poorly_spread.len() - as_requested) as u32,
+            poorly_spread_on_request: as_requested as u32,
             moving: index.moving.len() as u32,
         };
         Status {

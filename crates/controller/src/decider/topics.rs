@@ -13,7 +13,7 @@ use hawser_protocol::peer::admin::{Alteration, CreatedTopic, Edit, Growth, Layou
 use hawser_protocol::peer::admin::{Place, Rejection};
 
 use super::draft::Draft;
-use super::placement::{Placer, expected_brokers, listed_disks};
+use super::placement::{Placer, listed_disks, usable_brokers};
 use super::{Decider, News, Outcome, reject};
 use crate::notes::Note;
 use crate::rules;
@@ -65,17 +65,13 @@ impl Decider {
         let shape = match layout {
             Layout::Assigned(assigned) => Shape::assigned(assigned),
             Layout::Counts { partitions, copies } => {
-                let most = expected_brokers(&self.draft).max(1);
-                let default_copies = usize::from(self.settings.default_copies).min(most);
                 let partitions = partitions.unwrap_or(self.settings.default_partitions) as usize;
-                Shape {
-                    partitions,
-                    copies: copies.map_or(default_copies, usize::from),
-                    assigned: None,
-                }
+                let copies = copies.map_or_else(|| self.default_copies(), |it| Ok(it.into()))?;
+                Shape { partitions, copies, assigned: None }
             }
         };
         let placer = self.check_shape(&shape, budget)?;
+        check_min_in_sync(&settings, shape.copies)?;
         // Groups and transactions must work in a cluster that is full.
         if !Topic::is_internal_name(name) {
             self.check_room_for_topic()?;
@@ -86,9 +82,28 @@ impl Decider {
             self.mention(News::topic_created(name, shape.partitions, shape.copies));
             self.put_topic(id, name, settings.clone());
             self.add_partitions(id, &shape, placer);
+            let took_default = matches!(layout, Layout::Counts { copies: None, .. });
+            if took_default && shape.copies < self.settings.default_copies.into() {
+                self.draft.note(Note::Growing(id, true));
+            }
         }
         let (partitions, copies) = (shape.partitions as u32, shape.copies as u16);
         Ok(CreatedTopic { id, partitions, copies, settings })
+    }
+
+    /// Brokers that have not started yet look just like brokers that there will never be. So only
+    /// a standalone node, whose configuration says that it may be all there is, makes do with less.
+    fn default_copies(&self) -> Outcome<usize> {
+        let (wanted, brokers) = (self.settings.default_copies.into(), usable_brokers(&self.draft));
+        if brokers < wanted && !self.settings.is_standalone {
+            let why = format!(
+                "the default replication factor is {wanted}, and the cluster has brokers for only \
+                 {brokers}; start or undrain the others and try again, or, if the cluster is meant \
+                 to be this small, set controller.default_copies on the controllers"
+            );
+            return reject(ErrorCode::InvalidReplicationFactor, why);
+        }
+        Ok(brokers.clamp(1, wanted))
     }
 
     pub(super) fn grow_topics(&mut self, topics: &[Growth], validate_only: bool) -> Vec<Outcome> {
@@ -136,6 +151,10 @@ impl Decider {
         }
         let settings = self.resolve(overrides)?;
         check_cleanup(&topic.name, &settings)?;
+        if settings.min_in_sync > topic.settings.min_in_sync {
+            let fewest = topic.partitions().map(|(_, it)| rules::target(it).len()).min();
+            check_min_in_sync(&settings, fewest.unwrap_or(0))?;
+        }
         if !validate_only {
             self.change_settings(alteration.topic, settings);
         }
@@ -217,8 +236,8 @@ impl Decider {
             let mut partition = empty_partition(self.draft.cluster().next_copy(), &places);
             self.draft.settle(id, &mut partition);
             self.draft.record(Record::Partition(id, partition));
-            if shape.assigned.is_some() {
-                self.draft.note(Note::Pinned(id));
+            if let Some(assigned) = shape.assigned {
+                self.draft.pin(id, &assigned[offset]);
             }
         }
     }
@@ -303,6 +322,19 @@ fn check_name(name: &str) -> Outcome {
 fn check_cleanup(name: &str, settings: &TopicSettings) -> Outcome {
     if Topic::is_internal_name(name) && (settings.cleanup.delete || !settings.cleanup.compact) {
         let why = "groups and transactions need their topics compacted, and nothing deleted";
+        return reject(ErrorCode::InvalidConfig, why);
+    }
+    Ok(())
+}
+
+/// The cluster's default is another matter: a topic that asks for fewer replicas waives that.
+fn check_min_in_sync(settings: &TopicSettings, copies: usize) -> Outcome {
+    let minimum = settings.min_in_sync;
+    if settings.overrides.contains_key("min.insync.replicas") && usize::from(minimum) > copies {
+        let why = format!(
+            "min.insync.replicas={minimum} cannot be met with a replication factor of {copies}; \
+             lower the one or raise the other"
+        );
         return reject(ErrorCode::InvalidConfig, why);
     }
     Ok(())

@@ -3,7 +3,7 @@
 use hawser_controller::Settings;
 use hawser_model::metadata::{DiskState, Topic};
 use hawser_model::{NodeId, PartitionId};
-use hawser_protocol::peer::admin::Operation;
+use hawser_protocol::peer::admin::{Layout, Operation};
 
 use crate::world::*;
 
@@ -143,11 +143,33 @@ fn a_mass_outage_starts_no_storm() {
 }
 
 #[test]
-fn the_brokers_own_topics_gain_copies_as_brokers_arrive() {
+fn a_standalone_nodes_default_topics_gain_copies_as_brokers_arrive() {
+    let mut world = World::new(0, 1, 1, Settings { is_standalone: true, ..Settings::default() });
+    let default = [world.create_topic(Topic::GROUPS, 4), world.create_topic("scans", 4)].concat();
+    let single = Layout::Counts { partitions: None, copies: Some(1) };
+    let topic = world.try_create("scratch", single).unwrap().id.unwrap();
+
+    for copies in [2, 3, 3] {
+        world.add_broker(None);
+        world.settle();
+        assert!(default.iter().all(|&id| world.nodes(id).len() == copies));
+    }
+
+    assert!(default.iter().all(|&id| world.partition(id).min_in_sync == 2));
+    assert_eq!(world.nodes(PartitionId { topic, index: 0 }).len(), 1);
+}
+
+#[test]
+fn the_brokers_own_topics_gain_copies_when_the_default_is_raised() {
     let mut world = World::with_brokers(1);
     let groups = world.create_topic(Topic::GROUPS, 4);
 
+    world.settings.default_copies = 3;
+    let controller = world.active().unwrap();
+    world.kill(controller);
+    world.start(controller);
     (0..3).for_each(|_| world.add_broker(None));
+    world.run_for(seconds(10));
     world.settle();
 
     assert!(groups.iter().all(|&id| world.nodes(id).len() == 3));

@@ -5,6 +5,7 @@ mod failover;
 mod healing;
 mod moves;
 mod quorum;
+mod racks;
 mod timeline;
 mod topics;
 mod world;

@@ -75,16 +75,55 @@ fn a_full_cluster_says_which_setting_to_raise_and_has_room_again_after_a_deletio
 
 #[test]
 fn a_default_topic_has_three_copies_even_while_a_broker_is_down() {
-    for (brokers, copies, min_in_sync) in [(1, 1, 1), (2, 2, 2), (3, 3, 2), (5, 3, 2)] {
+    for (brokers, copies, min_in_sync) in [(3, 3, 2), (5, 3, 2)] {
         let mut world = World::with_brokers(brokers);
-        if brokers >= 3 {
-            world.kill(A);
-        }
+        world.kill(A);
         let scans = world.create_topic("scans", 1)[0];
         assert_eq!(world.nodes(scans).len(), copies);
         assert_eq!(world.partition(scans).min_in_sync, min_in_sync);
         assert!(world.partition(scans).has_enough_in_sync());
     }
+}
+
+#[test]
+fn a_default_topic_is_refused_until_there_are_brokers_for_all_its_replicas() {
+    let mut world = World::with_brokers(0);
+    let default = || Layout::Counts { partitions: None, copies: None };
+    for _ in 0..2 {
+        world.add_broker(None);
+        world.run_for(seconds(1));
+        for name in ["scans", Topic::GROUPS, Topic::TRANSACTIONS] {
+            let refusal = world.try_create(name, default()).unwrap_err();
+            assert_eq!(refusal.code, ErrorCode::InvalidReplicationFactor.code());
+            assert!(refusal.message.contains("controller.default_copies"), "{}", refusal.message);
+        }
+    }
+
+    world.add_broker(None);
+    world.run_for(seconds(1));
+    assert_eq!(world.try_create("scans", default()).unwrap().copies, 3);
+}
+
+#[test]
+fn a_min_isr_that_a_topic_could_never_meet_is_refused_and_not_lowered() {
+    let mut world = World::with_brokers(3);
+    let is_refused =
+        |code: Option<i16>| assert_eq!(code, Some(ErrorCode::InvalidConfig.code()), "not refused");
+    let (name, four) = ("min.insync.replicas".to_owned(), "4".to_owned());
+
+    let layout = Layout::Counts { partitions: None, copies: None };
+    let settings = [(name.clone(), four.clone())].into();
+    let topics = vec![NewTopic { name: "routes".to_owned(), layout, settings }];
+    let reply = world.ask(Request::CreateTopics { topics, validate_only: false });
+    let Reply::Created(results) = reply else { panic!() };
+    is_refused(results[0].as_ref().err().map(|it| it.code));
+
+    let topic = world.create_topic("scans", 1)[0].topic;
+    let topics =
+        vec![Alteration { topic, replace_all: false, edits: vec![(name, Edit::Set(four))] }];
+    let reply = world.ask(Request::AlterTopics { topics, validate_only: false });
+    let Reply::Each(results) = reply else { panic!() };
+    is_refused(results[0].as_ref().err().map(|it| it.code));
 }
 
 #[test]

@@ -80,7 +80,7 @@ fn health(status: &Status) -> Health {
     };
     if status.totals.leaderless + status.totals.unwritable > 0 {
         Health::Unavailable
-    } else if status.totals.endangered > 0
+    } else if status.totals.endangered + status.totals.poorly_spread > 0
         || !status.missing_controllers.is_empty()
         || !status.brokers.iter().all(is_well)
     {
@@ -115,6 +115,8 @@ fn summary(status: &Status) -> String {
         (totals.unwritable, "refusing writes"),
         (totals.endangered, "short of copies"),
         (totals.unprotected, "unprotected (one copy)"),
+        (totals.poorly_spread, "in too few racks"),
+        (totals.poorly_spread_on_request, "in too few racks on request"),
         (totals.moving, "moving"),
     ] {
         if count > 0 {
@@ -124,6 +126,10 @@ fn summary(status: &Status) -> String {
     text += &format!("\nController {} is active", status.active_controller);
     if !status.missing_controllers.is_empty() {
         text += &format!("; missing: {}", show::list(&status.missing_controllers));
+    }
+    if totals.poorly_spread > 0 && totals.moving == 0 {
+        text += "\nRack spread returns once each rack has a live broker with free space. If \
+                 controller.self_heal is off, run `hawser rebalance`";
     }
     text + "\n"
 }

@@ -9,6 +9,7 @@ mod disks;
 mod local_cluster;
 mod moves;
 mod node;
+mod replication_factor;
 mod security;
 mod shell;
 mod tls;

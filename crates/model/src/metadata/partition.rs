@@ -70,6 +70,8 @@ pub enum MoveReason {
     Repair,
     Drain,
     Balance,
+    /// Too many of its replicas share a rack.
+    Spread,
 }
 
 impl Standing {

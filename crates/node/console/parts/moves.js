@@ -6,7 +6,13 @@ import { bytes, duration, number, rate, sum } from "../format.js";
 import { bar, card } from "./common.js";
 
 const MOST_SHOWN = 3;
-const REASONS = { Requested: "requested", Repair: "rebuild", Drain: "drain", Balance: "balance" };
+const REASONS = {
+  Requested: "requested",
+  Repair: "rebuild",
+  Drain: "drain",
+  Balance: "balance",
+  Spread: "rack spread",
+};
 
 export function moves({ moves, totals, places }) {
   if (totals.moving === 0) return null;

@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use anyhow::Context;
 
-use super::{BadSetting, Config, Security, TlsFiles, check, keys};
+use super::{BadSetting, Config, Role, Security, TlsFiles, check, keys};
 
 const REQUIRED: [(&str, &str); 5] = [
     ("cluster", "cluster = \"billing\", the same on every node"),
@@ -16,6 +16,9 @@ const REQUIRED: [(&str, &str); 5] = [
     ("disks", "disks = [\"/mnt/disk-0\", \"/mnt/disk-1\"]"),
     ("controllers", "controllers = [\"1001@10.0.0.7:9093\"]"),
 ];
+
+/// Whoever sets one of these is never given less.
+const REPLICATION: [&str; 2] = ["controller.default_copies", "topic.min.insync.replicas"];
 
 /// Values by their full dotted keys.
 #[derive(Clone, Debug, Default)]
@@ -46,6 +49,10 @@ impl Source {
         }
     }
 
+    pub fn get(&self, key: &str) -> Option<&toml::Value> {
+        self.0.get(key)
+    }
+
     pub fn apply(&mut self, overrides: &[Override]) {
         overrides.iter().for_each(|Override { key, value }| self.set(key, value.clone()));
     }
@@ -65,6 +72,9 @@ impl Source {
         for path in config.disks.iter_mut().chain(files.into_iter().flatten()) {
             *path = folder.join(&path).components().collect();
         }
+        config.controller.is_standalone = config.has_role(Role::Broker)
+            && config.voters() == [config.id]
+            && !REPLICATION.iter().any(|key| self.0.contains_key(*key));
         check::whole(&config).map(|()| config)
     }
 }

@@ -63,6 +63,7 @@ fn encode_totals(status: &Status, out: &mut DescriptorEncoder) -> fmt::Result {
         ("cluster_partitions_endangered", "With a copy out of sync.", totals.endangered),
         ("cluster_partitions_unwritable", "Led, with too few in sync to write.", totals.unwritable),
         ("cluster_partitions_leaderless", "Without a leader.", totals.leaderless),
+        ("cluster_partitions_poorly_spread", "In too few racks.", totals.poorly_spread),
         ("cluster_moves", "Partitions that are being moved or rebuilt.", totals.moving),
     ];
     let over_moves = |figure: fn(&MoveStatus) -> u64| status.moves.iter().map(figure).sum::<u64>();

@@ -136,8 +136,11 @@ fn offsets_get_three_copies_though_two_brokers_start_after_first_use() {
     let mut sim = Sim::new(setup(), hawser_sim::Dice::new(0));
     let unheard = [B, C].map(|node| cut_off(&mut sim, node));
     sim.run_until(|sim| sim.is_ready(A));
-    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let early = sim.request(A, &FindCoordinatorRequest::default(), 3).unwrap();
+    assert_eq!(early.error_code, ErrorCode::CoordinatorNotAvailable.code());
     unheard.into_iter().for_each(|obstacle| sim.clear(obstacle));
+    sim.run_until_settled();
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
     sim.run_until(|sim| sim.partition(offsets).in_sync().count() == 3);
     sim.audit();
     assert_eq!(sim.partition(offsets).min_in_sync, 2);

@@ -34,7 +34,8 @@ pub const fn millis(millis: u64) -> Duration {
 impl World {
     /// One controller, and brokers with two disks each, all running.
     pub fn with_brokers(brokers: u32) -> Self {
-        Self::new(0, 1, brokers, Settings::default())
+        let default_copies = if let 1..3 = brokers { brokers as u16 } else { 3 };
+        Self::new(0, 1, brokers, Settings { default_copies, ..Settings::default() })
     }
 
     pub fn new(seed: u64, controllers: u32, brokers: u32, settings: Settings) -> Self {

@@ -16,6 +16,7 @@ use super::manifest::{Manifest, Node};
 
 const FIRST_CONTROLLER_ID: u32 = 1001;
 const PORTS_PER_NODE: u32 = 3;
+const USUAL_COPIES: i64 = 3;
 
 /// Settings that differ between nodes, or follow from the shape.
 const OWN_KEYS: [&str; 7] =
@@ -69,6 +70,7 @@ pub fn lay_out(dir: &Path, wishes: &Wishes, before: Option<&Manifest>) -> Result
         if let Some(racks) = wishes.racks.filter(|_| node.kafka.is_some()) {
             source.set("rack", format!("rack-{}", node.id % racks));
         }
+        fit_replication(&mut source, &manifest, before);
         source.apply(&wishes.set);
         source.understand(dir)?;
         sources.push(source);
@@ -101,6 +103,17 @@ fn describe(source: &mut Source, node: &Node, manifest: &Manifest) {
     source.set("listen.http", node.http.clone());
     if let Some(kafka) = &node.kafka {
         source.set("listen.kafka", kafka.clone());
+    }
+}
+
+/// A cluster of one or two brokers keeps a replica on each, and more as it gains brokers. A number
+/// that the operator chose stays.
+fn fit_replication(source: &mut Source, manifest: &Manifest, before: Option<&Manifest>) {
+    const KEY: &str = "controller.default_copies";
+    let fitting = |manifest: &Manifest| USUAL_COPIES.min(manifest.brokers().count() as i64);
+    let given = source.get(KEY).map_or(Some(USUAL_COPIES), |value| value.as_integer());
+    if given == Some(before.map_or(USUAL_COPIES, fitting)) && given != Some(fitting(manifest)) {
+        source.set(KEY, fitting(manifest));
     }
 }
 

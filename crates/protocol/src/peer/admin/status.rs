@@ -33,6 +33,10 @@ pub struct Totals {
     pub endangered: u32,
     /// Asked to keep only one copy.
     pub unprotected: u32,
+    /// With more replicas in one rack than they need have.
+    pub poorly_spread: u32,
+    /// The same, but an operator placed them so. Not counted in the line above.
+    pub poorly_spread_on_request: u32,
     pub moving: u32,
 }
 
