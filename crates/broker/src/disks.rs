@@ -14,9 +14,10 @@ mod reads;
 mod writes;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hawser_model::metadata::{self, Cluster, DiskState, Witness};
-use hawser_model::{DiskId, Nonce};
+use hawser_model::{DiskId, Instant, Nonce};
 use hawser_protocol::peer::control::{Arrival, DiskReport, LastWord};
 use hawser_storage::{Change, Command};
 
@@ -26,6 +27,9 @@ use health::Health;
 use last_words::LastWords;
 use reads::Reads;
 use writes::Writes;
+
+/// A stall is blamed on a shortage for this long after it, which covers the time to recover.
+const SHORTAGE_AFTERMATH: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Disks {
@@ -44,6 +48,8 @@ struct Disk {
     stage: Stage,
     writes: Writes,
     health: Health,
+    /// When it last had to wait for a file descriptor or for memory, if that was lately.
+    last_shortage: Option<Instant>,
     is_full: bool,
     position: u64,
     total_bytes: u64,
@@ -78,11 +84,20 @@ impl Disk {
         self.is_working() && !self.is_full
     }
 
+    fn is_starved(&self) -> bool {
+        self.health.is_stalled() && self.last_shortage.is_some()
+    }
+
+    fn forget_old_shortage(&mut self, now: Instant) {
+        self.last_shortage.take_if(|at| now - *at > SHORTAGE_AFTERMATH);
+    }
+
     fn report(&self) -> Option<DiskReport> {
         let state = match self.stage {
             Stage::Opening | Stage::Arriving(_) => return None,
             Stage::Failed { .. } => DiskState::Failed,
             Stage::Working if self.is_full => DiskState::Full,
+            Stage::Working if self.is_starved() => DiskState::Starved,
             Stage::Working if self.health.is_stalled() => DiskState::Stalled,
             Stage::Working => DiskState::Online,
         };
@@ -103,6 +118,11 @@ impl Disks {
 
     pub fn is_full(&self, slot: DiskSlot) -> bool {
         self.disks[&slot].is_full
+    }
+
+    /// A full disk counts, since it still serves reads.
+    pub fn any_serving(&self) -> bool {
+        self.disks.values().any(|disk| disk.is_working() && !disk.health.is_stalled())
     }
 
     pub fn any_opening(&self) -> bool {
@@ -172,6 +192,7 @@ impl Disks {
             stage: Stage::Opening,
             writes: Writes::default(),
             health: Health::default(),
+            last_shortage: None,
             is_full: false,
             position: 0,
             total_bytes: 0,
@@ -188,6 +209,12 @@ impl Broker {
             DiskEvent::Opening { path, opening } => self.disks.begin_opening(slot, path, opening),
             DiskEvent::Opened(found) => self.take_opened(slot, found),
             DiskEvent::Unreadable { reason } => self.retire_disk(slot, &reason),
+            DiskEvent::Shortage => {
+                // The threads of a disk that has failed may outlive it.
+                if let Some(disk) = self.disks.disks.get_mut(&slot) {
+                    disk.last_shortage = Some(self.clock.now());
+                }
+            }
             DiskEvent::Completed(completion) => self.take_completion(slot, completion),
         }
     }

@@ -71,6 +71,8 @@ pub enum DiskEvent {
     Unreadable {
         reason: String,
     },
+    /// One of its threads is waiting for a file descriptor or for memory. Repeated while it waits.
+    Shortage,
     Completed(Completion),
 }
 

@@ -39,6 +39,12 @@ impl Phase {
 }
 
 impl Broker {
+    /// Whether it has a disk that works, and has not been fenced as far as it knows. It goes on
+    /// serving while the controllers are down, so their silence does not count against it.
+    pub fn can_serve(&self) -> bool {
+        self.disks.any_serving() && self.registered().is_some_and(|own| own.is_up())
+    }
+
     pub(crate) fn begin_to_stop(&mut self) {
         if !self.phase.is_stopping() {
             tracing::info!("handing over before stopping");

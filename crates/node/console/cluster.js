@@ -5,6 +5,7 @@ import { count, folder, naturally, sum } from "./format.js";
 const DISK_STATES = {
   Online: { tone: "good", words: "online" },
   Stalled: { tone: "warn", words: "stalled" },
+  Starved: { tone: "warn", words: "waiting for file descriptors or memory" },
   Full: { tone: "warn", words: "full" },
   Absent: { tone: "idle", words: "opening" },
   Failed: { tone: "bad", words: "failed" },
@@ -61,7 +62,7 @@ function judge({ totals, brokers, disks, missing_controllers }) {
     [tally(brokers, "Fenced"), "broker", "down"],
     [tally(brokers, "Stopping"), "broker", "stopping"],
     [missing_controllers.length, "controller", "missing"],
-    ...["Failed", "Stalled", "Full", "Absent"].map((state) => [
+    ...["Failed", "Stalled", "Starved", "Full", "Absent"].map((state) => [
       tally(disks, state),
       "disk",
       DISK_STATES[state].words,

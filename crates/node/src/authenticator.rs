@@ -39,7 +39,11 @@ pub struct Authenticator {
 }
 
 impl Authenticator {
-    pub fn start(config: &Config, metrics: Arc<Metrics>) -> Result<Option<Arc<Self>>> {
+    pub fn start(
+        config: &Config,
+        hashers: Handle,
+        metrics: Arc<Metrics>,
+    ) -> Result<Option<Arc<Self>>> {
         if !config.authenticates_clients() {
             return Ok(None);
         }
@@ -55,7 +59,7 @@ impl Authenticator {
             accounts,
             access: RwLock::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
-            hashers: Handle::current(),
+            hashers,
             metrics,
             complaints: LogThrottle::default(),
         })))

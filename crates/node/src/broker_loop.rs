@@ -52,6 +52,7 @@ impl BrokerLoop {
             if let Some(authenticator) = &self.authenticator {
                 authenticator.learn(broker.access());
             }
+            self.lifecycle.set_impaired(!broker.can_serve());
             self.pace.end_round(&effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect));
             self.answers.end_step(took);

@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use hawser_broker::{ConnectionId, Event};
 use hawser_model::Map;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 
 use self::admission::{Admission, Seat};
@@ -41,6 +41,7 @@ use self::unread::Unread;
 use crate::authenticator::Authenticator;
 use crate::config::ClientLimits;
 use crate::crew::Crew;
+use crate::lobby::{Eviction, Lobby, Place};
 use crate::log::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -97,28 +98,43 @@ impl Clients {
         }))
     }
 
-    /// Connections may take `spare_files` of the process's open files.
-    pub async fn accept(self: Arc<Self>, listener: TcpListener, spare_files: u64) {
+    /// Connections may take as many of the process's open files as `spare_files` says at the time.
+    pub async fn accept(self: Arc<Self>, listener: TcpListener, spare_files: impl Fn() -> u64) {
         let watching = self.intake.watch(&listener, &self.metrics);
         tokio::join!(self.seat_all(&listener, spare_files), watching);
     }
 
-    async fn seat_all(self: &Arc<Self>, listener: &TcpListener, spare_files: u64) {
-        let admission = Admission::new(&self.limits, spare_files, Arc::clone(&self.metrics));
+    async fn seat_all(self: &Arc<Self>, listener: &TcpListener, spare_files: impl Fn() -> u64) {
+        let admission = Admission::new(&self.limits, Arc::clone(&self.metrics));
+        let lobby = Arc::new(Lobby::default());
         for id in (0..).map(ConnectionId) {
-            let (stream, from) = socket::accept(listener).await;
-            let Some(seat) = admission.admit(from.ip().to_canonical()) else { continue };
-            self.crew.spawn(id.0, Arc::clone(self).serve(id, stream, seat));
+            let (stream, from) = socket::accept(listener, &lobby).await;
+            let client = from.ip().to_canonical();
+            let Some(seat) = admission.admit(client, spare_files(), &lobby).await else { continue };
+            self.crew.spawn(id.0, Arc::clone(self).serve(id, stream, seat, lobby.enter(client)));
         }
     }
 
-    async fn serve(self: Arc<Self>, id: ConnectionId, stream: Socket, seat: Seat) {
+    async fn serve(
+        self: Arc<Self>,
+        id: ConnectionId,
+        stream: Socket,
+        seat: Seat,
+        (place, eviction): (Place, Eviction),
+    ) {
         let (client, pipeline) = (seat.client, Arc::new(Pipeline::default()));
         self.pipelines.write().insert(id, Arc::clone(&pipeline));
 
-        Connection { id, client, pipeline: &pipeline, clients: &self }.serve(stream).await;
+        let place = Mutex::new(Some(place));
+        let connection = Connection { id, client, pipeline: &pipeline, clients: &self, place };
+        let serving = Box::pin(async move {
+            let _seat = seat;
+            connection.serve(stream).await;
+        });
+        if eviction.or(serving).await.is_none() {
+            self.metrics.client_connections_evicted.inc();
+        }
         pipeline.abandon();
-        drop(seat);
 
         self.events.send(Event::Disconnected(id));
         while !pipeline.is_empty() {

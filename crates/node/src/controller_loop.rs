@@ -5,11 +5,13 @@
 //! Writes reach the store in order, on a thread of their own. Once one has failed, the controller
 //! says nothing more; the node stays up to say why, and to serve as a broker if it is one.
 
+use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use hawser_controller::{Controller, Effect, Event, Settings, Store, Stored, Write};
 use hawser_model::NodeId;
+use hawser_storage::fs::RetryingFileSystem;
 use hawser_storage::{OpenError, Owner};
 use tokio::sync::oneshot;
 
@@ -23,7 +25,7 @@ use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
-use crate::threads;
+use crate::{shortage, threads};
 
 /// How long a stopping controller tries to hand over.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -49,6 +51,8 @@ impl ControllerLoop {
         let (owner, events) = (self.owner.clone(), self.events.clone());
         let keep_store = move || {
             let folder = folders.vetted(folders.controller().expect("a controller has a folder"));
+            let wait = |error: &io::Error| shortage::wait("use the controller's disk", error);
+            let folder = Arc::new(RetryingFileSystem::new(folder, wait));
             let pause = || std::thread::sleep(FULL_DISK_RETRY);
             let outcome =
                 Store::open_with(folder, &owner, Some(pause)).and_then(|(store, stored)| {
@@ -57,7 +61,7 @@ impl ControllerLoop {
                 });
             outcome.err().map(|error| failed.send(error));
         };
-        threads::spawn_small("store".to_owned(), keep_store).expect("a node needs its threads");
+        threads::spawn_when_possible("store", keep_store);
 
         tokio::select! {
             biased;

@@ -23,7 +23,7 @@ use tokio::runtime::Handle;
 use self::staffing::{Load, Staffing};
 use crate::metrics::Metrics;
 use crate::pace::Rest;
-use crate::threads;
+use crate::{shortage, threads};
 
 /// How often the threads' load is measured.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
@@ -65,9 +65,23 @@ impl Crew {
         self.engaged.load(Ordering::Relaxed)
     }
 
-    /// Each task goes to its new post when it is next woken.
+    /// Each task goes to its new post when it is next woken. In a shortage, fewer may be engaged.
     pub fn engage(&self, network_threads: usize) {
-        self.engaged.store(network_threads, Ordering::Relaxed);
+        let started = (0..network_threads).take_while(|&index| self.start(index)).count();
+        self.engaged.store(started, Ordering::Relaxed);
+    }
+
+    /// Whether this network thread is running now.
+    fn start(&self, index: usize) -> bool {
+        let thread = &self.network[index];
+        if thread.get().is_none() {
+            match threads::spawn_resting_event_loop(&format!("network-{index}"), self.rest.clone())
+            {
+                Ok(handle) => drop(thread.set(handle)),
+                Err(error) => shortage::report("start a network thread", error.root_cause()),
+            }
+        }
+        thread.get().is_some()
     }
 
     /// Tasks with consecutive numbers are dealt to the threads in turn.
@@ -78,11 +92,7 @@ impl Crew {
 
     pub fn thread(&self, post: Post) -> &Handle {
         let Post::Network(index) = post else { return &self.home };
-        self.network[index].get_or_init(|| {
-            let name = format!("network-{index}");
-            threads::spawn_resting_event_loop(&name, self.rest.clone())
-                .expect("a node cannot run without its threads")
-        })
+        self.network[index].get().expect("a thread is started before it is engaged")
     }
 
     /// Runs a task wherever its number is posted. Its sockets must be [`crate::socket::Socket`]s.

@@ -7,12 +7,14 @@
 
 pub mod folders;
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Result, ensure};
 use hawser_broker::{DiskEvent, DiskSlot, Event, Found, Settings};
 use hawser_model::{DiskId, Nonce};
+use hawser_storage::fs::RetryingFileSystem;
 use hawser_storage::{Command, Completion, Disk, Lane, OpenError, Options, Owner};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -23,7 +25,7 @@ use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::pace::Rest;
-use crate::{clock, threads};
+use crate::{clock, shortage, threads};
 
 pub struct Disks {
     owner: Owner,
@@ -122,7 +124,12 @@ impl Disks {
 
     fn recover(self: &Arc<Self>, slot: DiskSlot, path: &Path) -> Result<(), OpenError> {
         let (now, fresh_id) = (clock::now(), DiskId::new(rand::random()));
-        let folder = self.folders.vetted(path);
+        let events = self.events.clone();
+        let wait = move |error: &io::Error| {
+            events.send(Event::Disk { slot, event: DiskEvent::Shortage });
+            shortage::wait("use a disk", error);
+        };
+        let folder = Arc::new(RetryingFileSystem::new(self.folders.vetted(path), wait));
         let (disk, recovered) =
             Disk::open(folder, &self.owner, fresh_id, self.options.clone(), now)?;
 
@@ -135,8 +142,7 @@ impl Disks {
         for lane in Lane::ALL {
             let (disks, disk) = (Arc::clone(self), Arc::clone(&disk));
             let name = format!("{lane:?}-{}", slot.0).to_lowercase();
-            threads::spawn_small(name, move || disks.run_lane(slot, &disk, lane))
-                .expect("a node cannot run without its threads");
+            threads::spawn_when_possible(&name, move || disks.run_lane(slot, &disk, lane));
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ use hawser_access::Rights;
 use hawser_protocol::peer::admin;
 use hawser_storage::Owner;
 use hawser_storage::fs::Fault;
+use tokio::runtime::Handle;
 
 pub use self::guard::Guard;
 pub use self::listener::serve;
@@ -41,6 +42,7 @@ pub struct Http {
     pub folders: Arc<Folders>,
     pub broker: Option<(Arc<Relay>, Arc<Disks>)>,
     pub surveyor: Arc<Surveyor>,
+    pub helpers: Handle,
 }
 
 type Node = State<Arc<Http>>;
@@ -125,8 +127,9 @@ async fn open_disk(State(node): Node, Json(disk): Json<DiskToOpen>) -> Result<Js
 }
 
 async fn inject(State(node): Node, Json(injection): Json<Injection>) -> Result<Json<()>, Refusal> {
+    let helpers = node.helpers.clone();
     let inject = move || node.folders.inject(injection.disk, &injection.fault);
-    tokio::task::spawn_blocking(inject).await.map_err(refuse)?.map(Json).map_err(refuse)
+    helpers.spawn_blocking(inject).await.map_err(refuse)?.map(Json).map_err(refuse)
 }
 
 async fn cut_power(node: Node, Json(()): Json<()>) -> Result<Json<()>, Refusal> {

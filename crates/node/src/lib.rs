@@ -12,7 +12,7 @@
 //! | `bulk` | the backfill links |
 //! | `survey`, `log` | questions between nodes for the console and metrics; the text log |
 //! | `decode` | requests that are too costly to check among other clients' |
-//! | `helper` | the hashing of passwords, and other rare work that blocks |
+//! | `helper` | the hashing of passwords, the lookup of host names, and other rare work that blocks |
 //! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |
 //! | `journal-N`, `upkeep-N`, `reads-N` | the lanes of disk N |
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
@@ -30,15 +30,18 @@ mod disks;
 mod http;
 mod inspector;
 mod lifecycle;
+mod lobby;
 mod log;
 mod mailbox;
 mod metrics;
 mod node;
+mod open_files;
 mod pace;
 mod peers;
 mod process;
 mod relay;
 mod secrets;
+mod shortage;
 mod socket;
 mod survey;
 mod threads;

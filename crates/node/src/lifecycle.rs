@@ -12,6 +12,8 @@ pub struct Lifecycle(watch::Sender<State>);
 pub struct State {
     pub broker: Option<Phase>,
     pub controller: Option<Phase>,
+    /// The broker has no disk that works, or has been fenced. Unlike a phase, this comes and goes.
+    pub is_impaired: bool,
     /// Why the node cannot go on.
     pub fatal: Option<String>,
 }
@@ -20,7 +22,7 @@ impl Lifecycle {
     pub fn new(config: &Config) -> Self {
         let start = |role| config.has_role(role).then_some(Phase::Starting);
         let (broker, controller) = (start(Role::Broker), start(Role::Controller));
-        Self(watch::Sender::new(State { broker, controller, fatal: None }))
+        Self(watch::Sender::new(State { broker, controller, is_impaired: false, fatal: None }))
     }
 
     pub fn state(&self) -> State {
@@ -35,6 +37,12 @@ impl Lifecycle {
                 Role::Controller => &mut state.controller,
             };
             *current = current.map(|current| current.max(phase));
+        });
+    }
+
+    pub fn set_impaired(&self, is_impaired: bool) {
+        self.0.send_if_modified(|it| {
+            std::mem::replace(&mut it.is_impaired, is_impaired) != is_impaired
         });
     }
 
@@ -56,8 +64,12 @@ impl State {
         }
     }
 
-    /// A node with both roles is ready when it serves clients.
-    pub fn is_ready(&self) -> bool {
+    /// A node with both roles has started when it lets clients in.
+    pub fn has_started(&self) -> bool {
         self.broker.or(self.controller) == Some(Phase::Running)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.has_started() && !self.is_impaired
     }
 }

@@ -13,7 +13,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::{log, process};
+use crate::{log, process, shortage};
 
 macro_rules! metrics {
     ($(#[doc = $help:literal] $name:ident: $kind:ty,)*) => {
@@ -84,6 +84,8 @@ metrics! {
     peer_links_broken: Counter,
     /// Disks that have failed or could not be opened.
     disk_failures: Counter,
+    /// Times that the node lacked a file descriptor, a thread or kernel memory, and had to wait.
+    shortages: Counter,
     /// Lines left out of the log because it could not be written fast enough.
     log_lines_dropped: Counter,
 }
@@ -97,6 +99,7 @@ impl Metrics {
         overview: Option<Arc<Overview>>,
     ) -> String {
         self.log_lines_dropped.inner().store(log::dropped_lines(), Ordering::Relaxed);
+        self.shortages.inner().store(shortage::count(), Ordering::Relaxed);
         let mut registry = self.registry();
         if let Some(vitals) = vitals {
             registry.register_collector(Box::new(vitals::Reading(vitals)));

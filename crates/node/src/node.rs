@@ -39,6 +39,8 @@ use crate::{log, process, secrets, threads};
 
 /// Time for the last answers and messages to leave.
 const LAST_WORDS: Duration = Duration::from_millis(30);
+/// Enough that a few lookups which hang hold up neither other lookups nor logins.
+const HELPER_THREADS: usize = 32;
 
 /// Runs a node until it is told to stop, or cannot go on. Call it once, from the main thread.
 pub fn run(config: &Config) -> Result<()> {
@@ -52,7 +54,7 @@ pub fn run(config: &Config) -> Result<()> {
     let runtime = threads::event_loop()?;
     let outcome = runtime.block_on(async {
         let stop_signals = StopSignals::new()?;
-        Node::start(config, open_files)?.run(stop_signals).await
+        Node::start(config)?.run(stop_signals).await
     });
     runtime.shutdown_background();
     log::finish();
@@ -68,12 +70,13 @@ struct Node<'a> {
     peers: Arc<Peers>,
     tls: Option<Arc<Tls>>,
     authenticator: Option<Arc<Authenticator>>,
+    helpers: Handle,
     lifecycle: Lifecycle,
     metrics: Arc<Metrics>,
 }
 
 impl<'a> Node<'a> {
-    fn start(config: &'a Config, open_files: u64) -> Result<Self> {
+    fn start(config: &'a Config) -> Result<Self> {
         let is_broker = config.has_role(Role::Broker);
         let http_thread = threads::spawn_event_loop("http")?;
         let http_listener =
@@ -88,7 +91,7 @@ impl<'a> Node<'a> {
         tokio::spawn(Arc::clone(&node.peers).accept(peer_port.open()?));
         node.start_controller()?;
         let broker = threads.zip(kafka_port);
-        let broker = broker.map(|(threads, port)| node.start_broker(&threads, port, open_files));
+        let broker = broker.map(|(threads, port)| node.start_broker(&threads, port));
         node.start_http(&http_thread, http_listener, broker.transpose()?)?;
         Ok(node)
     }
@@ -115,7 +118,14 @@ impl<'a> Node<'a> {
             Some(_) => threads::spawn_event_loop("metadata")?,
             None => control.clone(),
         };
-        let links = peers::Threads { metadata, live, bulk: bulk.clone(), control };
+        let helpers = threads::spawn_pool("helper", HELPER_THREADS)?;
+        let links = peers::Threads {
+            lookups: helpers.clone(),
+            metadata,
+            live,
+            bulk: bulk.clone(),
+            control,
+        };
         let metrics = Arc::new(Metrics::default());
         Ok(Self {
             config,
@@ -129,8 +139,9 @@ impl<'a> Node<'a> {
                 secrets::node_secret(config)?,
                 Arc::clone(&metrics),
             ),
-            authenticator: Authenticator::start(config, Arc::clone(&metrics))?,
+            authenticator: Authenticator::start(config, helpers.clone(), Arc::clone(&metrics))?,
             lifecycle: Lifecycle::new(config),
+            helpers,
             roles,
             machines,
             tls,
@@ -154,6 +165,7 @@ impl<'a> Node<'a> {
             folders: Arc::clone(&self.folders),
             broker,
             surveyor,
+            helpers: self.helpers.clone(),
         };
         let guard = Guard::new(self.config, self.authenticator.clone());
         let routes = guard.around(http.routes().merge(console));

@@ -47,6 +47,8 @@ pub struct Threads {
     pub metadata: Handle,
     pub live: Arc<Crew>,
     pub bulk: Handle,
+    /// A pool for looking up host names.
+    pub lookups: Handle,
 }
 
 pub struct Peers {

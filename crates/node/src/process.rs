@@ -9,7 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{self, SignalKind};
 
 use crate::lifecycle::{Lifecycle, State};
-use crate::log;
+use crate::{log, open_files};
 
 /// Returns how many files the process may have open.
 pub fn prepare(log_level: tracing::Level) -> u64 {
@@ -39,7 +39,7 @@ fn raise_open_file_limit() -> u64 {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+    open_files::limit()
 }
 
 /// How long all threads together have had a processor.
@@ -49,7 +49,7 @@ pub fn processor_time() -> Duration {
 
 /// So that `systemctl restart` returns only when it is safe to go on to the next node.
 pub async fn tell_systemd_when_ready(lifecycle: Lifecycle) {
-    lifecycle.until(State::is_ready).await;
+    lifecycle.until(State::has_started).await;
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot tell systemd that this node is ready");
     }

@@ -13,11 +13,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::BytesMut;
 use hawser_model::metadata::Address;
+use hawser_storage::fs::is_shortage;
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
+use crate::lobby::Lobby;
+use crate::shortage;
 pub use first_window::FirstWindow;
 pub use roving::Socket;
 
@@ -26,7 +29,6 @@ const BACKLOG: i32 = 65_535;
 /// A process that has just been killed takes a moment to let go of its ports.
 const BIND_PATIENCE: Duration = Duration::from_secs(3);
 const BIND_RETRY: Duration = Duration::from_millis(10);
-const ACCEPT_RETRY: Duration = Duration::from_millis(200);
 /// Finds connections whose other end vanished without a word.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
@@ -78,16 +80,18 @@ impl Port {
     }
 }
 
-/// The next connection. Running out of files only delays it.
-pub async fn accept(listener: &TcpListener) -> (Socket, SocketAddr) {
+/// The next connection. Running out of files only delays it, and closes one that is in `lobby`.
+pub async fn accept(listener: &TcpListener, lobby: &Lobby) -> (Socket, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok((stream, from)) if tune(&stream).is_ok() => return (Socket::new(stream), from),
             Ok(_) => {}
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY).await;
+                shortage::report("accept a connection", &error);
+                if !(is_shortage(&error) && lobby.evict(None).await) {
+                    tokio::time::sleep(shortage::RETRY_INTERVAL).await;
+                }
             }
         }
     }

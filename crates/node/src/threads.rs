@@ -1,15 +1,17 @@
 //! Named threads, with or without an event loop.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_model::Instant;
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::clock;
 use crate::pace::Rest;
+use crate::{clock, shortage};
 
 /// For threads of which a node may have dozens.
 const SMALL_STACK_BYTES: usize = 512 << 10;
@@ -19,6 +21,34 @@ const TASKS_PER_ROUND: u32 = 1024;
 pub fn spawn_small(name: String, work: impl FnOnce() + Send + 'static) -> Result<()> {
     let thread = std::thread::Builder::new().name(name).stack_size(SMALL_STACK_BYTES);
     thread.spawn(work).map(drop).context("cannot start a thread; raise the limit on processes")
+}
+
+/// Like [`spawn_small`], but it blocks for as long as the system has no thread to give.
+pub fn spawn_when_possible(name: &str, work: impl FnOnce() + Send + 'static) {
+    // An attempt that fails drops what it was given, so the work itself is kept apart.
+    let kept = Arc::new(Mutex::new(Some(work)));
+    loop {
+        let kept = Arc::clone(&kept);
+        let run = move || {
+            let work = kept.lock().take();
+            work.expect("only one attempt succeeds")();
+        };
+        match spawn_small(name.to_owned(), run) {
+            Ok(()) => return,
+            Err(error) => shortage::wait("start a thread", error.root_cause()),
+        }
+    }
+}
+
+/// Up to `most` threads for [`Handle::spawn_blocking`], which last as long as the process.
+///
+/// Tokio panics if it cannot start a thread for a pool that has none, so the first starts now.
+pub fn spawn_pool(name: &str, most: usize) -> Result<Handle> {
+    let mut pool = Builder::new_current_thread();
+    pool.thread_name(name).max_blocking_threads(most).thread_keep_alive(Duration::MAX);
+    let handle = Box::leak(Box::new(pool.build()?)).handle().clone();
+    handle.spawn_blocking(|| ());
+    Ok(handle)
 }
 
 /// An event loop for the calling thread.
@@ -51,7 +81,7 @@ pub fn processor_time() -> Duration {
 }
 
 fn build(builder: &mut Builder) -> Result<Runtime> {
-    builder.enable_all().event_interval(TASKS_PER_ROUND).thread_name("helper");
+    builder.enable_all().event_interval(TASKS_PER_ROUND);
     builder.build().context("cannot make an event loop")
 }
 

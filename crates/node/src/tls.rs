@@ -15,6 +15,7 @@ use anyhow::Result;
 use parking_lot::RwLock;
 use tokio::io::BufReader;
 use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
@@ -61,7 +62,7 @@ impl Tls {
 
     pub async fn accept_client(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {
         let acceptor = self.current.read().clients.clone();
-        self.handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream))).await??
+        self.shake_hands(acceptor.accept(stream)).await
     }
 
     pub async fn accept_visitor(
@@ -69,7 +70,17 @@ impl Tls {
         stream: BufReader<Socket>,
     ) -> io::Result<server::TlsStream<BufReader<Socket>>> {
         let acceptor = self.current.read().visitors.clone();
-        self.handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream))).await??
+        self.shake_hands(acceptor.accept(stream)).await
+    }
+
+    /// On the thread for handshakes. Dropping this future ends the handshake and closes its socket.
+    async fn shake_hands<T: Send + 'static>(
+        &self,
+        handshake: impl Future<Output = io::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let mut task = JoinSet::new();
+        task.spawn_on(async { timeout(HANDSHAKE_TIMEOUT, handshake).await }, &self.handshakes);
+        task.join_next().await.expect("it has one task")??
     }
 
     pub async fn accept_peer(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {

@@ -11,6 +11,7 @@ mod faulty;
 mod memory;
 mod overlay;
 mod real;
+mod shortage;
 
 use std::io;
 use std::ops::Range;
@@ -22,6 +23,7 @@ pub use faulty::{Fault, FaultyFileSystem};
 pub use memory::{Image, MemoryFileSystem};
 pub use overlay::OverlayFileSystem;
 pub use real::RealFileSystem;
+pub use shortage::{RetryingFileSystem, is_shortage};
 
 /// One disk's folder. Running out of room is [`io::ErrorKind::StorageFull`].
 pub trait FileSystem: Send + Sync {
@@ -43,7 +45,8 @@ pub trait FileSystem: Send + Sync {
 
     fn remove(&self, name: &str) -> io::Result<()>;
 
-    /// Makes earlier creations, renames and removals durable.
+    /// Makes earlier creations, renames and removals durable. Its error is a
+    /// [shortage](is_shortage) only if the fsync itself was never attempted.
     fn sync_folder(&self) -> io::Result<()>;
 
     /// Syncs each of these. Where that is done at once, they share one flush of the device.

@@ -182,7 +182,9 @@ impl Cluster {
 
     pub fn wait_until_ready(&self, id: u32) -> Result<()> {
         let node = self.node(id);
-        wait_until(&format!("node {id} to be ready"), || node.is_ready() || !self.is_running(id))?;
+        wait_until(&format!("node {id} to be ready"), || {
+            node.has_started() || !self.is_running(id)
+        })?;
         ensure!(self.is_running(id), "node {id} exited:\n{}", node.log_tail(LOG_TAIL_LINES));
         Ok(())
     }

@@ -35,6 +35,13 @@ impl Node {
         self.get("/ready").is_ok()
     }
 
+    /// True also of a broker that is not ready because none of its disks works.
+    pub fn has_started(&self) -> bool {
+        let health = self.get("/health").ok().and_then(|text| serde_json::from_str(&text).ok());
+        let role = if self.is_broker() { "broker" } else { "controller" };
+        health.is_some_and(|health: serde_json::Value| health[role] == "running")
+    }
+
     pub fn metrics(&self) -> Result<Metrics> {
         Metrics::read(&self.http)
     }

@@ -55,6 +55,7 @@ pub enum Fault {
     DiskSlow,
     DiskFull,
     DiskSwap,
+    Shortage,
     DiskDeath,
     DiskReplacement,
     BrokerRemoval,
@@ -79,8 +80,14 @@ impl Fault {
         Self::LinkCut,
     ];
     /// Those that leave every disk's contents alone.
-    pub const OF_DISKS: [Self; 5] =
-        [Self::DiskFailure, Self::DiskHang, Self::DiskSlow, Self::DiskFull, Self::DiskSwap];
+    pub const OF_DISKS: [Self; 6] = [
+        Self::DiskFailure,
+        Self::DiskHang,
+        Self::DiskSlow,
+        Self::DiskFull,
+        Self::DiskSwap,
+        Self::Shortage,
+    ];
     pub const DESTRUCTIVE: [Self; 7] = [
         Self::DiskDeath,
         Self::DiskReplacement,
@@ -176,6 +183,7 @@ impl Storm {
             Fault::DiskHang => disk::hang(sim, bay, lasts),
             Fault::DiskSlow => disk::slow(sim, bay, lasts),
             Fault::DiskFull => disk::fill(sim, bay, lasts),
+            Fault::Shortage => sim.run_short_of_files(node, lasts),
             Fault::Rot => self.losses.rot(sim, bay, lasts),
             Fault::Wipe => self.losses.wipe(sim, bay, lasts),
             Fault::PutBack => self.losses.put_back(sim, bay, lasts),

@@ -160,7 +160,7 @@ impl Trial {
     pub fn heal(&mut self) -> Result<()> {
         let _seat = self.sit_down();
         self.wait("every node to be ready", || {
-            let unready = self.nemesis.cluster().nodes().iter().find(|node| !node.is_ready())?;
+            let unready = self.nemesis.cluster().nodes().iter().find(|node| !node.has_started())?;
             Some(format!("node {} is not", unready.id))
         })?;
         self.protected_without(&[])?;

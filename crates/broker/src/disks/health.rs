@@ -97,10 +97,15 @@ impl Broker {
         for slot in judged.map(|(&slot, _)| slot).collect::<Vec<_>>() {
             let reads_hang = self.are_reads_hung(slot);
             let disk = self.disks.disk_mut(slot);
+            disk.forget_old_shortage(now);
             let backlog = disk.writes.backlog(now);
             let writes_hang = disk.health.spend(time, backlog, timeout);
             if disk.health.update(writes_hang || reads_hang, now) {
-                let news = if disk.health.is_stalled() { "has stalled" } else { "is well again" };
+                let news = match disk.health.is_stalled() {
+                    true if disk.is_starved() => "is waiting for file descriptors or memory",
+                    true => "has stalled",
+                    false => "is well again",
+                };
                 let silence = disk.health.silence(backlog, now);
                 tracing::warn!(path = disk.path, ?silence, ?backlog, reads_hang, "a disk {news}");
                 self.controller.note_news();

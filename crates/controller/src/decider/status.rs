@@ -150,6 +150,7 @@ impl Decider {
             (BrokerState::Fenced, _) => Some(format!("broker {node} is down")),
             (BrokerState::Stopping, _) => Some(format!("broker {node} is stopping")),
             (_, Some(DiskState::Absent)) => disk("has not been opened"),
+            (_, Some(DiskState::Starved)) => disk("is waiting for file descriptors or memory"),
             (_, Some(DiskState::Stalled)) => disk("is stalled"),
             (_, Some(DiskState::Full)) => disk("is full"),
             (_, Some(DiskState::Online)) => {

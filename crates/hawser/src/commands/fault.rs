@@ -43,6 +43,8 @@ enum Kind {
     },
     /// Let no file grow
     Full,
+    /// Let no file be opened, as if the process were out of file descriptors
+    Shortage,
     /// Flip bits in stored files, once
     FlipBits {
         /// Only in files whose names contain this
@@ -68,6 +70,7 @@ pub fn run(Arguments { http, disk, kind, login }: Arguments) -> Result<()> {
         Kind::Hang => Fault::Hang,
         Kind::Slow { delay_ms } => Fault::Slow { delay_ms },
         Kind::Full => Fault::Full,
+        Kind::Shortage => Fault::Shortage,
         Kind::FlipBits { pattern, count, seed } => Fault::FlipBits { pattern, count, seed },
         Kind::PowerCut => return node.post(api::POWER_CUT, &()),
     };

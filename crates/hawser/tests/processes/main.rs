@@ -12,6 +12,7 @@ mod node;
 mod replication_factor;
 mod security;
 mod shell;
+mod shortages;
 mod tls;
 mod watching;
 

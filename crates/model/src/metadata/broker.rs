@@ -46,6 +46,8 @@ pub enum DiskState {
     Online,
     /// Hung or very slow. Its copies lead only if no other can. It may recover.
     Stalled,
+    /// Not keeping up, through no fault of its own: its broker is out of file descriptors or memory.
+    Starved,
     /// Serves reads and deletes. Its copies lead only if no other can. It may recover.
     Full,
     /// Its broker has restarted and not opened it yet.
@@ -72,7 +74,7 @@ impl Broker {
 impl DiskState {
     /// Whether its broker has it open and attached, however well it is doing.
     pub fn is_in_use(self) -> bool {
-        matches!(self, Self::Online | Self::Stalled | Self::Full)
+        matches!(self, Self::Online | Self::Stalled | Self::Starved | Self::Full)
     }
 }
 

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! Clients never take the open files that disks and other nodes need, and no one address takes
-//! the last connections.
+//! the last connections. A connection that has not proved itself makes way for a new one.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::config::ClientLimits;
+use crate::lobby::Lobby;
 use crate::log::LogThrottle;
 use crate::metrics::Metrics;
 
@@ -33,6 +34,11 @@ struct Taken {
     by_address: HashMap<IpAddr, u32>,
 }
 
+enum Limit {
+    Total,
+    PerAddress,
+}
+
 /// One connection's place, until it is dropped.
 pub struct Seat {
     pub client: IpAddr,
@@ -40,8 +46,8 @@ pub struct Seat {
 }
 
 impl Admission {
-    pub fn new(limits: &ClientLimits, spare_files: u64, metrics: Arc<Metrics>) -> Arc<Self> {
-        let max_total = spare_files.min(limits.max_connections.into());
+    pub fn new(limits: &ClientLimits, metrics: Arc<Metrics>) -> Arc<Self> {
+        let max_total = limits.max_connections.into();
         let max_per_address = limits.max_connections_per_address.unwrap_or(u32::MAX);
         Arc::new(Self {
             max_total,
@@ -52,28 +58,44 @@ impl Admission {
         })
     }
 
-    pub fn admit(self: &Arc<Self>, client: IpAddr) -> Option<Seat> {
-        let mut taken = self.taken.lock();
-        if let Some(limit) = self.limit_reached(&taken, client) {
-            self.metrics.client_connections_refused.inc();
-            if self.refusals.allows() {
-                tracing::warn!(%client, open = taken.total, "refusing connections; raise {limit}");
+    /// At a limit, a connection in `lobby` makes way. `None` if there is none to do so.
+    pub async fn admit(
+        self: &Arc<Self>,
+        client: IpAddr,
+        spare_files: u64,
+        lobby: &Lobby,
+    ) -> Option<Seat> {
+        loop {
+            let (rival, setting) = match self.try_admit(client, spare_files) {
+                Ok(seat) => return Some(seat),
+                Err(Limit::Total) => (None, "clients.max_connections, or the limit on open files"),
+                Err(Limit::PerAddress) => (Some(client), "clients.max_connections_per_address"),
+            };
+            if !lobby.evict(rival).await {
+                self.metrics.client_connections_refused.inc();
+                if self.refusals.allows() {
+                    let open = self.taken.lock().total;
+                    tracing::warn!(%client, open, "refusing connections; raise {setting}");
+                }
+                return None;
             }
-            return None;
         }
-        taken.total += 1;
-        *taken.by_address.entry(client).or_default() += 1;
-        self.metrics.client_connections.inc();
-        Some(Seat { client, admission: Arc::clone(self) })
     }
 
-    fn limit_reached(&self, taken: &Taken, client: IpAddr) -> Option<&'static str> {
+    fn try_admit(self: &Arc<Self>, client: IpAddr, spare_files: u64) -> Result<Seat, Limit> {
+        let (mut taken, max_total) = (self.taken.lock(), self.max_total.min(spare_files));
         let own = taken.by_address.get(&client).copied().unwrap_or(0);
-        let reserve = if own < FEW { 0 } else { self.max_total / RESERVE_ONE_IN };
-        if taken.total >= self.max_total - reserve {
-            return Some("clients.max_connections, or the limit on open files");
+        let reserve = if own < FEW { 0 } else { max_total / RESERVE_ONE_IN };
+        if own >= self.max_per_address {
+            return Err(Limit::PerAddress);
         }
-        (own >= self.max_per_address).then_some("clients.max_connections_per_address")
+        if taken.total >= max_total - reserve {
+            return Err(Limit::Total);
+        }
+        taken.total += 1;
+        taken.by_address.insert(client, own + 1);
+        self.metrics.client_connections.inc();
+        Ok(Seat { client, admission: Arc::clone(self) })
     }
 }
 
@@ -95,9 +117,10 @@ mod tests {
 
     #[test]
     fn by_default_one_address_has_room_for_a_whole_fleet_but_cannot_lock_others_out() {
-        let admission = Admission::new(&ClientLimits::default(), u64::MAX, Arc::default());
-        let seats = Vec::from_iter(std::iter::from_fn(|| admission.admit([127, 0, 0, 1].into())));
+        let admission = Admission::new(&ClientLimits::default(), Arc::default());
+        let admit = |address: [u8; 4]| admission.try_admit(address.into(), u64::MAX).ok();
+        let seats = Vec::from_iter(std::iter::from_fn(|| admit([127, 0, 0, 1])));
         assert_eq!(seats.len(), 99_000);
-        assert!(admission.admit([127, 0, 0, 2].into()).is_some());
+        assert!(admit([127, 0, 0, 2]).is_some());
     }
 }

@@ -10,6 +10,7 @@ use bytes::BytesMut;
 use hawser_access::User;
 use hawser_broker::{ConnectionId, Event, RequestId};
 use hawser_protocol::kafka::{Header, Response};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +20,7 @@ use super::frames::{End, Frames};
 use super::lane::Kind;
 use super::pipeline::Pipeline;
 use super::quotas::Meter;
+use crate::lobby::Place;
 use crate::socket::Socket;
 use crate::tls::{self, Tls};
 
@@ -36,6 +38,8 @@ pub struct Connection<'a> {
     pub client: IpAddr,
     pub pipeline: &'a Pipeline,
     pub clients: &'a Clients,
+    /// Held until the client has logged in or, where there are no logins, has sent a whole request.
+    pub place: Mutex<Option<Place>>,
 }
 
 impl Connection<'_> {
@@ -72,6 +76,9 @@ impl Connection<'_> {
         input: impl AsyncRead + Unpin,
         output: impl AsyncWrite + Unpin,
     ) {
+        if self.clients.authenticator.is_some() {
+            self.place.lock().take();
+        }
         let meter = self.clients.limiter.meter(user.name.clone());
         self.clients.events.send(Event::Connected {
             connection: self.id,
@@ -111,6 +118,7 @@ impl Connection<'_> {
                 Box::pin(self.keep_to_quota(&mut frames, meter)).await?;
             }
             let frame = frames.next().await?;
+            self.place.lock().take();
             metrics.client_requests.inc();
             metrics.client_received_bytes.inc_by(frame.bytes.len() as u64);
             let room = self.pipeline.room_for(frame.key(), limits.max_requests_in_flight as usize);

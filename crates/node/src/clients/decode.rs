@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 
 use crate::metrics::Metrics;
 use crate::threads;
@@ -22,10 +22,7 @@ pub struct Decoder(Handle);
 
 impl Decoder {
     pub fn new() -> anyhow::Result<Self> {
-        let mut pool = Builder::new_current_thread();
-        pool.thread_name("decode").max_blocking_threads(threads::pool_size(MAX_THREADS));
-        // Its threads come and go with the work. The pool itself lasts as long as the process.
-        Ok(Self(Box::leak(Box::new(pool.build()?)).handle().clone()))
+        threads::spawn_pool("decode", threads::pool_size(MAX_THREADS)).map(Self)
     }
 
     pub async fn decode(&self, frame: Bytes, metrics: &Metrics) -> Result<Request, Malformed> {

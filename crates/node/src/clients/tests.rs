@@ -42,7 +42,7 @@ impl Rig {
             Clients::new(limits, crew, events.clone(), None, None, Arc::clone(&metrics)).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(Arc::clone(&clients).accept(listener, u64::MAX));
+        tokio::spawn(Arc::clone(&clients).accept(listener, || u64::MAX));
         Self { address, events, unseen: VecDeque::new(), clients, metrics }
     }
 
@@ -337,7 +337,8 @@ async fn connections_over_the_limit_are_closed_until_one_leaves() {
     let total = Rig::new(|limits| limits.max_connections = 1).await;
     let per_address = Rig::new(|limits| limits.max_connections_per_address = Some(1)).await;
     for mut rig in [total, per_address] {
-        let first = rig.client_sending(&[]).await;
+        let first = rig.client_sending(&pings(1)).await;
+        rig.request().await;
         assert_eq!(next_answer(&mut rig.client_sending(&[]).await).await, None);
 
         drop(first);

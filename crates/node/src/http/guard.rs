@@ -79,6 +79,9 @@ async fn pass(
     let (mut head, body) = request.into_parts();
     let mut response = match guard.admit(&visitor, &head).await {
         Ok(rights) => {
+            if ![api::HEALTH, api::READY].contains(&head.uri.path()) {
+                visitor.place.lock().note_login();
+            }
             head.extensions.insert(rights);
             next.run(Request::from_parts(head, body)).await
         }

@@ -3,9 +3,8 @@
 //! # Invariant
 //!
 //! Strangers cannot use up the node's open files through this port, nor keep a health check out:
-//! a newcomer is always let in, at the expense of whichever address has the most connections.
+//! every connection stays in a [`Lobby`], so a new one is always let in.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,15 +13,16 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpListener;
-use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
+use crate::lobby::{Lobby, Place};
+use crate::open_files;
 use crate::socket::{self, Socket};
 use crate::tls::{self, Tls};
 
-const MAX_CONNECTIONS: usize = 256;
 /// For the head of each request, and so also for a connection that is kept open between two.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
@@ -33,50 +33,31 @@ pub struct Visitor {
     pub address: IpAddr,
     pub is_encrypted: bool,
     pub certificate: Option<Arc<[u8]>>,
+    pub place: Arc<Mutex<Place>>,
 }
 
 pub async fn serve(listener: TcpListener, routes: Router, tls: Option<Arc<Tls>>) {
-    let mut seats = Seats::default();
+    let lobby = Arc::new(Lobby::default());
     loop {
-        let (stream, from) = socket::accept(&listener).await;
+        let (stream, from) = socket::accept(&listener, &lobby).await;
         let address = from.ip().to_canonical();
-        seats.make_room().await;
-        let visit = tokio::spawn(visit(stream, address, routes.clone(), tls.clone()));
-        seats.0.push((address, visit));
+        lobby.make_room(open_files::for_side_port()).await;
+        let (place, eviction) = lobby.enter(address);
+        let place = Arc::new(Mutex::new(place));
+        let visitor = Visitor { address, is_encrypted: false, certificate: None, place };
+        tokio::spawn(eviction.or(visit(stream, visitor, routes.clone(), tls.clone())));
     }
 }
 
-/// The open connections, oldest first.
-#[derive(Default)]
-struct Seats(Vec<(IpAddr, JoinHandle<()>)>);
-
-impl Seats {
-    async fn make_room(&mut self) {
-        self.0.retain(|(_, visit)| !visit.is_finished());
-        if self.0.len() < MAX_CONNECTIONS {
-            return;
-        }
-        let mut counts = BTreeMap::<IpAddr, usize>::new();
-        self.0.iter().for_each(|(address, _)| *counts.entry(*address).or_default() += 1);
-        let most = counts.values().max();
-        let place = self.0.iter().position(|(address, _)| counts.get(address) == most);
-        let (_, oldest) = self.0.remove(place.expect("some address has the most"));
-        oldest.abort();
-        // Its socket is closed once it has ended, and meanwhile the others get their turn.
-        let _ = oldest.await;
-    }
-}
-
-async fn visit(stream: Socket, address: IpAddr, routes: Router, tls: Option<Arc<Tls>>) {
+async fn visit(stream: Socket, visitor: Visitor, routes: Router, tls: Option<Arc<Tls>>) {
     let mut stream = BufReader::new(stream);
     let Ok(Ok(first)) = timeout(HEAD_TIMEOUT, stream.fill_buf()).await else { return };
     let Some(tls) = tls.filter(|_| first.starts_with(&[TLS_HANDSHAKE_BYTE])) else {
-        let visitor = Visitor { address, is_encrypted: false, certificate: None };
         return converse(stream, visitor, routes).await;
     };
     if let Ok(stream) = tls.accept_visitor(stream).await {
         let certificate = tls::certificate_of(&stream).map(Arc::from);
-        converse(stream, Visitor { address, is_encrypted: true, certificate }, routes).await;
+        converse(stream, Visitor { is_encrypted: true, certificate, ..visitor }, routes).await;
     }
 }
 
@@ -107,7 +88,7 @@ mod tests {
         let routes = Router::new().route("/hang", axum::routing::get(hang));
         tokio::spawn(serve(listener, routes.fallback(async || "well"), None));
         let mut crowd = Vec::new();
-        for _ in 0..MAX_CONNECTIONS {
+        for _ in 0..open_files::for_side_port() {
             let mut stream = TcpStream::connect(address).await.unwrap();
             stream.write_all(b"GET /hang HTTP/1.1\r\n\r\n").await.unwrap();
             entries.recv().await;

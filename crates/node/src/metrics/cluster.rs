@@ -15,9 +15,10 @@ const BROKER_STATES: [(&str, BrokerState); 3] = [
     ("stopping", BrokerState::Stopping),
     ("down", BrokerState::Fenced),
 ];
-const DISK_STATES: [(&str, DiskState); 5] = [
+const DISK_STATES: [(&str, DiskState); 6] = [
     ("online", DiskState::Online),
     ("stalled", DiskState::Stalled),
+    ("starved", DiskState::Starved),
     ("full", DiskState::Full),
     ("absent", DiskState::Absent),
     ("failed", DiskState::Failed),

@@ -60,7 +60,7 @@ impl Reading {
     fn encode_disks(&self, out: &mut DescriptorEncoder) -> fmt::Result {
         type Figure = fn(&DiskVitals) -> Option<f64>;
         let gauges: [(_, _, Figure); 5] = [
-            ("disk_online", "1 unless it is opening, stalled, full or failed.", |disk| {
+            ("disk_online", "1 unless it is opening, stalled, starved, full or failed.", |disk| {
                 Some(disk.report.is_some_and(|report| report.state == DiskState::Online).into())
             }),
             ("disk_size_bytes", "Its size.", |disk| Some(disk.report?.total_bytes as f64)),

@@ -19,11 +19,7 @@ use crate::mailbox::Mailbox;
 use crate::pace::{Crowd, Pace, Rest};
 use crate::relay::Relay;
 use crate::socket::Port;
-use crate::threads;
-
-/// Open files that clients may not take: for links, and for each disk.
-const RESERVED_FILES: u64 = 1024;
-const RESERVED_FILES_PER_DISK: u64 = 256;
+use crate::{open_files, threads};
 
 pub struct BrokerThreads {
     pub broker: Arc<Crew>,
@@ -49,7 +45,6 @@ impl Node<'_> {
         &self,
         threads: &BrokerThreads,
         port: Port,
-        open_files: u64,
     ) -> Result<(Arc<Relay>, Arc<Disks>)> {
         let events = self.roles.broker.clone().context("the node is not a broker")?;
         let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
@@ -71,7 +66,7 @@ impl Node<'_> {
             pace: Pace::new(threads.crowd.rest_of(round_interval)),
             peers: Arc::clone(&self.peers),
             authenticator: self.authenticator.clone(),
-            ready: self.admit_when_ready(clients, port, open_files),
+            ready: self.admit_when_ready(clients, port),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
             events,
@@ -108,9 +103,8 @@ impl Node<'_> {
     }
 
     /// Until then clients are refused, so that they try another broker at once.
-    fn admit_when_ready(&self, clients: Arc<Clients>, port: Port, open_files: u64) -> Arc<Notify> {
-        let reserved = RESERVED_FILES + RESERVED_FILES_PER_DISK * self.config.disks.len() as u64;
-        let spare_files = open_files - reserved.min(open_files / 2);
+    fn admit_when_ready(&self, clients: Arc<Clients>, port: Port) -> Arc<Notify> {
+        let disks = self.config.disks.len();
         let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());
         let ready = Arc::new(Notify::new());
         let told = Arc::clone(&ready);
@@ -120,7 +114,7 @@ impl Node<'_> {
                 Ok(listener) => {
                     tracing::info!(%address, "serving clients");
                     lifecycle.advance(Role::Broker, Phase::Running);
-                    clients.accept(listener, spare_files).await;
+                    clients.accept(listener, move || open_files::for_kafka_clients(disks)).await;
                 }
                 Err(error) => lifecycle.fail(format!("{error:#}")),
             }

@@ -4,6 +4,7 @@
 //!
 //! A message is delivered only if its sender meant it for this node of this cluster, whatever
 //! addresses have been mixed up, and has given every proof that the configuration asks for.
+//! Until then its connection is in a [`Lobby`], so strangers can hold only a few, and briefly.
 
 use std::convert::Infallible;
 use std::io;
@@ -19,8 +20,9 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use super::{Peers, Stream, proof};
+use crate::lobby::Lobby;
 use crate::socket::{self, Socket};
-use crate::tls;
+use crate::{open_files, tls};
 
 const TLS_ADVICE: &str = "its TLS handshake failed; set tls.peer_ca alike on every node";
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,9 +39,16 @@ struct Link {
 
 impl Peers {
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
+        let lobby = Arc::new(Lobby::default());
         loop {
-            let (stream, from) = socket::accept(&listener).await;
-            tokio::spawn(Arc::clone(&self).greet(stream, from));
+            let (stream, from) = socket::accept(&listener, &lobby).await;
+            lobby.make_room(open_files::for_side_port()).await;
+            let (place, eviction) = lobby.enter(from.ip().to_canonical());
+            let greeting = Arc::clone(&self).greet(stream, from);
+            tokio::spawn(async move {
+                eviction.or(greeting).await;
+                drop(place);
+            });
         }
     }
 

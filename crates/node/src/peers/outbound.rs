@@ -8,6 +8,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use hawser_protocol::peer::{Channel, Message};
 use socket2::SockRef;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::unsent::Unsent;
@@ -95,7 +96,7 @@ impl Link {
     async fn connect(&mut self) -> io::Result<Box<dyn Stream>> {
         let Address { host, port } = self.address.borrow_and_update().clone();
         let limit_ms = CONNECT_TIMEOUTS_MS[self.failures % CONNECT_TIMEOUTS_MS.len()];
-        let connecting = TcpStream::connect((host.as_str(), port));
+        let connecting = async { TcpStream::connect(&self.look_up(&host, port).await?[..]).await };
         let stream = timeout(Duration::from_millis(limit_ms), connecting).await??;
         if stream.local_addr()? == stream.peer_addr()? {
             // The kernel picked the dead peer's own port for our end.
@@ -113,6 +114,20 @@ impl Link {
             timeout(SILENCE_TIMEOUT, proof::call(&mut stream, secret, self.to)).await??;
         }
         Ok(stream)
+    }
+
+    async fn look_up(&self, host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(address) = host.parse() {
+            return Ok(vec![SocketAddr::new(address, port)]);
+        }
+        let (name, (sender, found)) = ((host.to_owned(), port), oneshot::channel());
+        self.peers.threads.lookups.spawn_blocking(move || {
+            // Lookups that have timed out while they waited must not hold up fresh ones.
+            if !sender.is_closed() {
+                drop(sender.send(name.to_socket_addrs().map(Vec::from_iter)));
+            }
+        });
+        found.await.map_err(io::Error::other)?
     }
 
     fn note_unreachable(&mut self, error: &io::Error) {

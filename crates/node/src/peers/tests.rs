@@ -43,6 +43,7 @@ impl Node {
         let threads = Threads {
             control: here.clone(),
             metadata: here.clone(),
+            lookups: here.clone(),
             live: Crew::of_one(here.clone()),
             bulk: here,
         };

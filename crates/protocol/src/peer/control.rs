@@ -123,7 +123,7 @@ pub struct Arrival {
 pub struct DiskReport {
     pub disk: DiskId,
     pub opening: Nonce,
-    /// Online, stalled, full or failed.
+    /// Online, stalled, starved, full or failed.
     pub state: DiskState,
     pub position: u64,
     pub total_bytes: u64,

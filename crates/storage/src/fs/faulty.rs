@@ -39,6 +39,8 @@ pub enum Fault {
     Slow { delay_ms: u64 },
     /// No file can be created or grow.
     Full,
+    /// The process is out of file descriptors: nothing can be opened, but open files work.
+    Shortage,
     /// Flips `count` bits in the written parts of files whose names contain `pattern`.
     FlipBits { pattern: String, count: u32, seed: u64 },
 }
@@ -117,6 +119,14 @@ impl FaultyFileSystem {
         if *fault == Fault::Eio { Err(eio()) } else { Ok(fault.clone()) }
     }
 
+    /// For an operation that takes a new file descriptor.
+    fn admit_opening(&self) -> io::Result<Fault> {
+        match self.admit()? {
+            Fault::Shortage => Err(rustix::io::Errno::MFILE.into()),
+            fault => Ok(fault),
+        }
+    }
+
     fn admit_transfer(&self) -> io::Result<Fault> {
         let fault = self.admit()?;
         if let Fault::Slow { delay_ms } = fault {
@@ -155,24 +165,24 @@ fn eio() -> io::Error {
 
 impl FileSystem for FaultyFileSystem {
     fn lock(&self) -> io::Result<Claim> {
-        self.admit()?;
+        self.admit_opening()?;
         self.0.inner.lock()
     }
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        if self.admit()? == Fault::Full {
+        if self.admit_opening()? == Fault::Full {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(self.wrap(name, self.0.inner.create(name, access)?, access))
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        self.admit()?;
+        self.admit_opening()?;
         Ok(self.wrap(name, self.0.inner.open(name, access)?, access))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        self.admit()?;
+        self.admit_opening()?;
         self.0.inner.list()
     }
 
@@ -189,6 +199,7 @@ impl FileSystem for FaultyFileSystem {
     }
 
     fn sync_folder(&self) -> io::Result<()> {
+        self.admit_opening()?;
         self.admit_sync()?;
         self.0.inner.sync_folder()
     }
@@ -202,7 +213,7 @@ impl FileSystem for FaultyFileSystem {
     }
 
     fn space(&self) -> io::Result<Space> {
-        let full = self.admit()? == Fault::Full;
+        let full = self.admit_opening()? == Fault::Full;
         let space = self.0.inner.space()?;
         Ok(if full { Space { free_bytes: 0, ..space } } else { space })
     }

@@ -40,11 +40,14 @@ impl RealFileSystem {
         Ok(Arc::new(RealFile(file, access)))
     }
 
+    /// Each parent is opened first, so that a shortage cannot come between a change and its fsync.
     fn create_folder(&self) -> io::Result<()> {
-        let missing = self.folder.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(&self.folder)?;
-        for parent in fs::canonicalize(&self.folder)?.ancestors().skip(1).take(missing) {
-            fs::File::open(parent)?.sync_all()?;
+        let folder = std::path::absolute(&self.folder)?;
+        let missing = Vec::from_iter(folder.ancestors().take_while(|folder| !folder.exists()));
+        for folder in missing.into_iter().rev() {
+            let parent = fs::File::open(folder.parent().unwrap_or(folder))?;
+            fs::create_dir_all(folder)?;
+            parent.sync_all().map_err(sync_failure)?;
         }
         Ok(())
     }
@@ -129,7 +132,8 @@ impl FileSystem for RealFileSystem {
     }
 }
 
-/// A failed sync may have dropped data even if it blames a lack of room, so it never counts as full.
+/// A failed fsync may have dropped data whatever it blames, so its error never counts as a full
+/// disk or as a shortage.
 fn sync_failure(error: io::Error) -> io::Error {
     io::Error::other(format!("a sync failed: {error}"))
 }

@@ -31,7 +31,8 @@ impl Sim {
     }
 
     fn open_store(&mut self, node: NodeId) {
-        let result = Store::open(self.drive(Bay::Store(node)).mount(), &owner(node));
+        let open = |sim: &mut Self| Store::open(sim.drive(Bay::Store(node)).mount(), &owner(node));
+        let (result, _) = self.amid_shortage(Bay::Store(node), open);
         if self.met_its_doom(Bay::Store(node)) {
             return self.coverage().count("node: died during recovery");
         }
@@ -94,7 +95,8 @@ impl Sim {
     }
 
     fn persist(&mut self, node: NodeId, write: Write) {
-        let result = self.controller(node).store.persist(write);
+        let (result, wait) =
+            self.amid_shortage(Bay::Store(node), |sim| sim.controller(node).store.persist(write));
         if self.met_its_doom(Bay::Store(node)) {
             return;
         }
@@ -105,7 +107,7 @@ impl Sim {
             self.process(node).lost_its_store = true;
             return;
         }
-        let delay = self.dice.time(micros(8)..millis(1));
+        let delay = wait + self.dice.time(micros(8)..millis(1));
         self.in_process(node, delay, move |sim| {
             sim.controller(node).writing = false;
             sim.tell_controller(node, Event::Persisted);

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use hawser_broker::{DiskEvent, DiskSlot, Event, Found};
 use hawser_model::{DiskId, NodeId, Nonce};
-use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem};
+use hawser_storage::fs::{
+    Fault, FaultyFileSystem, FileSystem, MemoryFileSystem, RetryingFileSystem,
+};
 use hawser_storage::{Command, Completion, Disk, Lane};
 use tracing::{debug, info};
 
@@ -38,6 +40,8 @@ pub struct Drive {
     /// What the process sees of `files`.
     pub faults: FaultyFileSystem,
     pub pace: Pace,
+    /// Until this time, its process has no file descriptor to spare.
+    pub shortage_ends: Option<Duration>,
     /// Its identity when it was last opened.
     pub id: Option<DiskId>,
     /// It would not open when that was last tried, although it answered.
@@ -85,6 +89,7 @@ impl Drive {
             files,
             faults,
             pace: Pace::Normal,
+            shortage_ends: None,
             id: None,
             is_unreadable: false,
             is_beyond_repair: false,
@@ -96,12 +101,43 @@ impl Drive {
         self.is_unreadable = !opened && has_room && self.faults.fault() == Fault::Heal;
     }
 
+    /// The simulator's one thread cannot wait, so a shortage is lifted for the second attempt.
     pub(super) fn mount(&self) -> Arc<dyn FileSystem> {
-        Arc::new(self.faults.clone())
+        let faults = self.faults.clone();
+        let lift = move |_: &std::io::Error| replace_fault(&faults, Fault::Shortage, Fault::Heal);
+        Arc::new(RetryingFileSystem::new(Arc::new(self.faults.clone()), lift))
+    }
+}
+
+fn replace_fault(faults: &FaultyFileSystem, old: Fault, new: Fault) {
+    if faults.fault() == old {
+        faults.inject(new).expect("these faults need no I/O");
     }
 }
 
 impl Sim {
+    /// Does `work` on a drive. If it needs a file descriptor during a shortage, its first attempt
+    /// fails, and this returns how long its thread would have waited.
+    pub(super) fn amid_shortage<T>(
+        &mut self,
+        bay: Bay,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> (T, Duration) {
+        let (now, faults) = (self.now(), self.drive(bay).faults.clone());
+        let ends = self.drive(bay).shortage_ends;
+        let Some(ends) = ends.filter(|&ends| now < ends && faults.fault() == Fault::Heal) else {
+            return (work(self), Duration::ZERO);
+        };
+        replace_fault(&faults, Fault::Heal, Fault::Shortage);
+        let outcome = work(self);
+        if faults.fault() == Fault::Shortage {
+            replace_fault(&faults, Fault::Shortage, Fault::Heal);
+            return (outcome, Duration::ZERO);
+        }
+        self.coverage().count("disk: waited out a shortage");
+        (outcome, ends - now)
+    }
+
     pub fn drive(&mut self, bay: Bay) -> &mut Drive {
         match bay {
             Bay::Data(node, index) => &mut self.node(node).drives[index],
@@ -170,7 +206,9 @@ impl Sim {
         let node = bay.node();
         let (fresh_id, options) = (DiskId::new(self.dice.seed()), self.setup.storage.clone());
         let now = self.clocks(node);
-        let result = Disk::open(self.drive(bay).mount(), &owner(node), fresh_id, options, now);
+        let (result, _) = self.amid_shortage(bay, |sim| {
+            Disk::open(sim.drive(bay).mount(), &owner(node), fresh_id, options, now)
+        });
         if self.met_its_doom(bay) {
             return self.coverage().count("node: died during recovery");
         }
@@ -231,9 +269,13 @@ impl Sim {
 
     fn work(&mut self, bay: Bay, slot: DiskSlot, lane: Lane) {
         let (node, now) = (bay.node(), self.clocks(bay.node()));
-        let Some(open) = self.broker(node).disks.get_mut(&slot) else { return };
-        let (id, mut completions) = (open.id, Vec::new());
-        if !open.disk.work(lane, now, &mut completions) && completions.is_empty() {
+        let Some(id) = self.broker(node).disks.get(&slot).map(|open| open.id) else { return };
+        let mut completions = Vec::new();
+        let (has_worked, wait) = self.amid_shortage(bay, |sim| {
+            sim.broker(node).disks[&slot].disk.work(lane, now, &mut completions)
+        });
+        if !has_worked && completions.is_empty() {
+            let open = self.broker(node).disks.get_mut(&slot).expect("it has just been used");
             return open.busy.retain(|busy| *busy != lane);
         }
         if self.met_its_doom(bay) {
@@ -243,7 +285,10 @@ impl Sim {
             debug!("from disk {id}: {completion:?}");
             self.checks.disk_completed(id, completion);
         }
-        let delay = self.dice.time(micros(8)..millis(1));
+        if !wait.is_zero() {
+            self.report(node, slot, DiskEvent::Shortage);
+        }
+        let delay = wait + self.dice.time(micros(8)..millis(1));
         self.in_process(node, delay, move |sim| sim.finish_work(bay, slot, lane, completions));
     }
 

@@ -1,5 +1,7 @@
 //! What can be done to a disk from outside its process.
 
+use std::time::Duration;
+
 use hawser_model::{DiskId, NodeId};
 use hawser_storage::fs::{Fault, FileSystem, Image};
 use tracing::info;
@@ -18,6 +20,14 @@ impl Sim {
     pub fn break_disk(&mut self, bay: Bay, fault: Fault) {
         info!("{bay:?}: {fault:?}");
         self.drive(bay).faults.inject(fault).expect("these faults need no I/O");
+    }
+
+    /// For a while, no disk of this node can open a file.
+    pub fn run_short_of_files(&mut self, node: NodeId, lasts: Duration) {
+        info!("node {node} is out of file descriptors for {lasts:?}");
+        self.coverage().count("fault: shortage");
+        let ends = Some(self.now() + lasts);
+        self.bays(node).for_each(|bay| self.drive(bay).shortage_ends = ends);
     }
 
     pub fn destroy_disk(&mut self, bay: Bay) {

@@ -32,6 +32,22 @@ fn a_failed_sync_retires_its_disk_for_good_and_no_other() {
 }
 
 #[test]
+fn a_shortage_of_file_descriptors_on_every_broker_costs_no_disk() {
+    let (mut sim, scans, mut truck) = three_copies();
+    sim.write(&truck.pack("before"));
+    for node in [A, B, C] {
+        sim.run_short_of_files(node, seconds(5));
+    }
+    sim.run_for(seconds(6));
+
+    assert!(sim.checks.coverage.times("disk: waited out a shortage") > 0);
+    assert!([A, B, C].iter().flat_map(|&node| sim.bays(node)).all(|bay| sim.is_in_use(bay)));
+    sim.write(&truck.pack("after"));
+    assert_eq!(sim.consume(scans), ["before", "after"]);
+    sim.audit();
+}
+
+#[test]
 fn a_hung_disk_loses_its_leaders_while_its_broker_serves_on() {
     let (mut sim, hurt, spared) = two_disks();
     let (disk, mut truck, mut van) =

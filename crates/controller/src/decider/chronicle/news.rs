@@ -78,6 +78,7 @@ impl News {
         let words = |&(_, state, is_lossy): &(&str, _, _)| match (state, is_lossy) {
             (DiskState::Failed, _) => (Tone::Failure, "failed"),
             (DiskState::Replaced, _) => (Tone::Warning, "turned out to be replaced"),
+            (DiskState::Starved, _) => (Tone::Warning, "waited for file descriptors or memory"),
             (DiskState::Stalled, _) => (Tone::Warning, "stalled"),
             (DiskState::Full, _) => (Tone::Warning, "filled up"),
             (_, true) => (Tone::Warning, "opened with writes missing"),

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_node::api::{self, Health};
+use hawser_node::api::{self, DiskPhase, Health, Phase};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::manifest::{Manifest, Node};
@@ -150,10 +150,14 @@ fn spawn(node: &Node) -> std::io::Result<Child> {
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
 }
 
-/// The pid tells our node from another cluster's on the same port.
+/// The pid tells our node from another cluster's on the same port. A broker with no open disk
+/// is never ready, and is waited for only until it has started.
 fn is_ready(node: &Node) -> bool {
-    let health = Client::with_timeout(&node.http, PROBE_TIMEOUT).get::<Health>(api::READY);
-    health.is_ok_and(|health| health.pid == node.pid)
+    let health = Client::with_timeout(&node.http, PROBE_TIMEOUT).get::<Health>(api::HEALTH);
+    health.is_ok_and(|Health { pid, ready, broker, disks, .. }| {
+        let has_no_disk = disks.iter().all(|disk| disk.state != DiskPhase::Open);
+        pid == node.pid && (ready || (broker == Some(Phase::Running) && has_no_disk))
+    })
 }
 
 fn log_tail(node: &Node) -> String {

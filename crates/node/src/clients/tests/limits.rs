@@ -210,7 +210,13 @@ async fn a_slow_reader_that_keeps_reading_outlasts_one_that_has_stopped() {
         clients.pipelines.write().insert(id, Arc::clone(&pipeline));
         tokio::spawn(async move {
             let (client, (input, output)) = ([127, 0, 0, 1].into(), tokio::io::split(ours));
-            let connection = Connection { id, client, pipeline: &pipeline, clients: &clients };
+            let connection = Connection {
+                id,
+                client,
+                pipeline: &pipeline,
+                clients: &clients,
+                place: None.into(),
+            };
             connection.converse(User::anonymous(), input, output).await;
         });
         reader.write_all(&fetch()).await.unwrap();

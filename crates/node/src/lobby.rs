@@ -1,0 +1,177 @@
+//! The connections of one port that may be closed to make way for new ones.
+//!
+//! # Invariant
+//!
+//! A full port lets a new connection in by closing the oldest one of the address that has most.
+//! So a flood of silent or dribbling connections displaces only its own, and keeps nobody out. A
+//! caller that shares the flood's address still gets [`LEAST_STAY`] to prove itself.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+
+/// Enough for a handshake within a data centre, and short enough to keep the port's backlog moving.
+const LEAST_STAY: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Lobby(Mutex<Groups>);
+
+/// A connection's place in a lobby. Once this is dropped, it is safe from eviction.
+pub struct Place {
+    lobby: Arc<Lobby>,
+    group: Group,
+    serial: u64,
+}
+
+/// Tells a connection that it must close.
+pub struct Eviction(oneshot::Receiver<Closed>);
+
+/// Dropped once the connection has closed.
+type Closed = oneshot::Sender<()>;
+
+/// The connections that are counted together.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Group {
+    address: IpAddr,
+    has_logged_in: bool,
+}
+
+struct Entry {
+    since: Instant,
+    evict: oneshot::Sender<Closed>,
+}
+
+/// The greatest is the first to lose a connection: the largest group, and then the oldest.
+type Rank = (usize, Reverse<u64>, Group);
+
+#[derive(Default)]
+struct Groups {
+    entries: BTreeMap<Group, BTreeMap<u64, Entry>>,
+    ranks: BTreeSet<Rank>,
+    total: usize,
+    last_serial: u64,
+}
+
+impl Lobby {
+    pub fn enter(self: &Arc<Self>, address: IpAddr) -> (Place, Eviction) {
+        let (evict, eviction) = oneshot::channel();
+        let (group, mut groups) = (Group { address, has_logged_in: false }, self.0.lock());
+        groups.last_serial += 1;
+        let serial = groups.last_serial;
+        groups.edit(group, |it| it.insert(serial, Entry { since: Instant::now(), evict }));
+        (Place { lobby: Arc::clone(self), group, serial }, Eviction(eviction))
+    }
+
+    /// Returns once it holds fewer connections than `capacity`.
+    pub async fn make_room(&self, capacity: usize) {
+        while self.0.lock().total >= capacity && self.evict(None).await {}
+    }
+
+    /// Returns once one connection, from `address` if that is given, has closed or has left the
+    /// lobby by itself. False if there was none.
+    pub async fn evict(&self, address: Option<IpAddr>) -> bool {
+        let Some((group, serial, since)) = self.0.lock().next_to_go(address) else { return false };
+        if since.elapsed() < LEAST_STAY {
+            sleep_until(since + LEAST_STAY).await;
+        }
+        // Lets the event loop read what has arrived, however busy a flood keeps this task.
+        tokio::task::yield_now().await;
+        let Some(entry) = self.0.lock().edit(group, |it| it.remove(&serial)) else { return true };
+        let (closed, has_closed) = oneshot::channel();
+        drop(entry.evict.send(closed));
+        let _ = has_closed.await;
+        true
+    }
+}
+
+impl Groups {
+    fn next_to_go(&self, address: Option<IpAddr>) -> Option<(Group, u64, Instant)> {
+        let group = match address {
+            Some(address) => Group { address, has_logged_in: false },
+            None => self.ranks.last()?.2,
+        };
+        let (&serial, entry) = self.entries.get(&group)?.first_key_value()?;
+        Some((group, serial, entry.since))
+    }
+
+    fn edit<T>(&mut self, group: Group, edit: impl FnOnce(&mut BTreeMap<u64, Entry>) -> T) -> T {
+        let rank = |it: &BTreeMap<u64, Entry>| Some((it.len(), Reverse(*it.keys().next()?), group));
+        let mut entries = self.entries.remove(&group).unwrap_or_default();
+        if let Some(rank) = rank(&entries) {
+            self.total -= entries.len();
+            self.ranks.remove(&rank);
+        }
+        let outcome = edit(&mut entries);
+        if let Some(rank) = rank(&entries) {
+            self.total += entries.len();
+            self.ranks.insert(rank);
+            self.entries.insert(group, entries);
+        }
+        outcome
+    }
+}
+
+impl Place {
+    /// It stays in the lobby, but is no longer counted with the strangers at its address.
+    pub fn note_login(&mut self) {
+        let mut groups = self.lobby.0.lock();
+        if let Some(entry) = groups.edit(self.group, |it| it.remove(&self.serial)) {
+            self.group.has_logged_in = true;
+            groups.edit(self.group, |it| it.insert(self.serial, entry));
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.lobby.0.lock().edit(self.group, |it| it.remove(&self.serial));
+    }
+}
+
+impl Eviction {
+    /// Runs `work`, which must own the connection's socket. `None` if it was evicted.
+    pub async fn or<T>(self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            outcome = work => Some(outcome),
+            Ok(_closed) = self.0 => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::JoinHandle;
+
+    use super::*;
+
+    fn visit(lobby: &Arc<Lobby>, host: u8, logs_in: bool) -> JoinHandle<Option<()>> {
+        let (mut place, eviction) = lobby.enter([10, 0, 0, host].into());
+        if logs_in {
+            place.note_login();
+        }
+        tokio::spawn(eviction.or(async move {
+            let _place = place;
+            std::future::pending().await
+        }))
+    }
+
+    #[tokio::test]
+    async fn a_flood_displaces_only_its_own_connections() {
+        let lobby = Arc::default();
+        let others = [visit(&lobby, 1, false), visit(&lobby, 66, true)];
+        let mut flood = Vec::new();
+        for _ in 0..20 {
+            lobby.make_room(8).await;
+            flood.push(visit(&lobby, 66, false));
+        }
+        assert!(others.iter().all(|visit| !visit.is_finished()));
+        assert_eq!(flood.iter().position(|visit| !visit.is_finished()), Some(14));
+    }
+}

@@ -1,0 +1,37 @@
+//! What a thread does when the process has run out of file descriptors, memory or threads.
+//!
+//! # Invariant
+//!
+//! A shortage passes, so whoever meets one waits and tries again. Nothing is given up for it.
+
+use std::fmt::Display;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use crate::log::LogThrottle;
+
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+static COMPLAINTS: LazyLock<LogThrottle> = LazyLock::new(LogThrottle::default);
+static COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Logs and counts one. `attempt` is what could not be done, such as "open a file".
+pub fn report(attempt: &str, error: &dyn Display) {
+    COUNT.fetch_add(1, Ordering::Relaxed);
+    if COMPLAINTS.allows() {
+        tracing::warn!(
+            "cannot {attempt} for now; check the limits on open files, processes and memory: {error}"
+        );
+    }
+}
+
+/// Like [`report`], and blocks until it is time to try again.
+pub fn wait(attempt: &str, error: &dyn Display) {
+    report(attempt, error);
+    std::thread::sleep(RETRY_INTERVAL);
+}
+
+pub fn count() -> u64 {
+    COUNT.load(Ordering::Relaxed)
+}
