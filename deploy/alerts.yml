@@ -24,6 +24,20 @@ groups:
         annotations:
           summary: No controller is active, so nothing can fail over and no broker can start
           action: Bring back most of the controllers. Their logs say what they wait for.
+      - alert: HawserWrongClock
+        expr: max by (job) (hawser_cluster_wrong_clocks) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} nodes' clocks differ from the others', and are ignored"
+          action: "`hawser status` names the nodes. Repair their time synchronisation."
+      - alert: HawserClocksLeapt
+        expr: max by (job) (abs(hawser_cluster_clock_leap_seconds)) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "All clocks are {{ $value }} s from the cluster time, so retention runs late"
+          action: "Set the clocks right. If they are right already, run `hawser trust-clocks`."
       - alert: HawserNodeNotReady
         expr: hawser_ready == 0
         for: 10m

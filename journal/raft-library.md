@@ -68,7 +68,7 @@ The first version took over 400 ms after a kill. We changed two things together:
 messages that are still in flight no longer renew its lease, and standbys stand in turn instead of at
 random.
 
-Idle controllers write nothing: questions are confirmed by a round of heartbeats, and the commit index is
+Idle controllers write nothing but [the time](cluster-time.md), once a minute: questions are confirmed by a round of heartbeats, and the commit index is
 written only along with something else.
 
 ## Slow and full disks

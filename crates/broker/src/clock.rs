@@ -4,10 +4,14 @@
 //!
 //! It stands still while the process does. A broker that was paused for a minute wakes up to find
 //! that a moment has passed, and so does not blame its peers or its disks for the silence.
+//! The machine's wall clock leaves here only as a vote on the cluster time.
 
 use std::time::Duration;
 
-use hawser_model::{Instant, Now, Timestamp};
+use hawser_model::{ClusterNow, Instant, Nonce, Now};
+use hawser_protocol::peer::control::{ClockReading, TimeReply};
+
+use crate::cluster_time::ClusterTime;
 
 /// How often the broker looks for what is overdue.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -20,11 +24,13 @@ pub struct Clock {
     /// Starts at zero.
     steady: Instant,
     next_tick: Instant,
+    cluster_time: ClusterTime,
 }
 
 impl Clock {
     pub fn new(now: Now) -> Self {
-        Self { outside: now, steady: Instant::default(), next_tick: Instant::default() }
+        let (steady, next_tick, cluster_time) = Default::default();
+        Self { outside: now, steady, next_tick, cluster_time }
     }
 
     pub fn advance(&mut self, now: Now) {
@@ -36,12 +42,20 @@ impl Clock {
         self.steady
     }
 
-    pub fn wall(&self) -> Timestamp {
-        self.outside.wall
+    pub fn cluster_now(&self) -> ClusterNow {
+        self.cluster_time.now(self.outside, self.steady)
     }
 
-    pub fn both(&self) -> Now {
-        Now { instant: self.now(), wall: self.wall() }
+    pub fn knows_cluster_time(&self) -> bool {
+        self.cluster_time.is_known()
+    }
+
+    pub fn reading(&self, boot: Nonce) -> ClockReading {
+        ClockReading { wall: self.outside.wall, boot, taken_at: self.outside.instant }
+    }
+
+    pub fn hear(&mut self, reply: TimeReply) {
+        self.cluster_time.hear(reply, self.steady);
     }
 
     pub fn take_tick(&mut self) -> bool {

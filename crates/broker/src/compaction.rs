@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{Compaction, CopyId, Instant, Now, Offset};
+use hawser_model::{ClusterNow, Compaction, CopyId, Instant, Offset};
 use hawser_replication::{CompactionStep, Replica};
 use hawser_storage::{Command, Compacted};
 
@@ -27,13 +27,13 @@ impl Compacting {
         &mut self,
         replica: &mut Replica,
         timers: &mut Timers,
-        now: Now,
+        now: ClusterNow,
     ) -> Option<Command> {
         let (settings, copy) = (self.settings?, replica.copy);
         if let Some((leader, log)) = replica.as_leader() {
             leader.aim_compaction(log, self.suggested);
         }
-        match replica.log.compact(settings.tombstone_age, now.wall) {
+        match replica.log.compact(settings.tombstone_age, now) {
             CompactionStep::Order(order) => return Some(Command::Compact { copy, order }),
             CompactionStep::WaitFor(pause) => {
                 let due = now.instant + pause;
@@ -58,7 +58,7 @@ impl Broker {
     pub(crate) fn finish_compaction(&mut self, copy: CopyId, done: Option<Compacted>) {
         if let Some(held) = self.copies.edit(copy) {
             tracing::debug!(%copy, ?done, "a pass of compaction has ended");
-            held.replica.log.compacted(done, self.clock.wall());
+            held.replica.log.compacted(done, self.clock.now());
         }
     }
 }

@@ -88,7 +88,10 @@ impl ControllerLink {
 impl Broker {
     pub(crate) fn hear_from_controller(&mut self, from: NodeId, message: FromController) {
         match message {
-            FromController::Alive { committed } if committed >= self.cluster.position => {
+            FromController::Alive { committed, time } if committed >= self.cluster.position => {
+                if let Some(time) = time.filter(|it| it.asked.boot == self.config.boot) {
+                    self.clock.hear(time);
+                }
                 self.controller.last_heard = self.clock.now();
                 self.turn_to_controller(from);
             }
@@ -104,6 +107,8 @@ impl Broker {
                 self.exit(Err(reason));
             }
             FromController::Challenge { .. } | FromController::Refused { .. } => {}
+            // With metadata it could lead, and would have no time to stamp on what it appends.
+            FromController::Snapshot(_) if !self.clock.knows_cluster_time() => {}
             FromController::Snapshot(cluster) => self.take_snapshot(cluster),
             FromController::Changes { after, changes } => self.take_changes(after, &changes),
             FromController::Answer { id, position, reply } => self.take_answer(id, position, reply),
@@ -183,6 +188,7 @@ impl Broker {
             kafka: self.config.kafka.clone(),
             peer: self.config.peer.clone(),
             testimony: self.testimony(),
+            clock: self.clock.reading(self.config.boot),
         }
     }
 
@@ -198,6 +204,7 @@ impl Broker {
             applied: self.cluster.position,
             unanswered_for: self.clock.now() - self.controller.last_heard,
             testimony: self.testimony(),
+            clock: self.clock.reading(self.config.boot),
             stopping: self.phase.is_stopping(),
             arrivals: self.disks.arrivals(&self.cluster),
             disks: self.disks.reports(self.registered()),

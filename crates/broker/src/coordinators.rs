@@ -179,7 +179,7 @@ impl Broker {
         let mut out = Output::default();
         let incarnation = self.controller.incarnation().expect("only a registered broker leads");
         let mut context = Context {
-            now: self.clock.both(),
+            now: self.clock.cluster_now(),
             epoch: tenure.epoch,
             settings: &self.config.settings.coordinator,
             cluster: &self.cluster,

@@ -17,10 +17,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::{self, Cluster, DiskState, Witness};
-use hawser_model::{DiskId, Instant, Nonce};
+use hawser_model::{ClusterNow, DiskId, Instant, Nonce};
 use hawser_protocol::peer::control::{Arrival, DiskReport, LastWord};
 use hawser_storage::{Change, Command};
 
+use crate::clock::Every;
 use crate::{Broker, DiskEvent, DiskSlot};
 pub use found::Found;
 use health::Health;
@@ -30,6 +31,7 @@ use writes::Writes;
 
 /// A stall is blamed on a shortage for this long after it, which covers the time to recover.
 const SHORTAGE_AFTERMATH: Duration = Duration::from_secs(10);
+const TELL_TIME_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Disks {
@@ -37,6 +39,7 @@ pub struct Disks {
     /// To be submitted after this step's writes.
     commands: Vec<(DiskSlot, Command)>,
     reads: Reads,
+    time_telling: Every,
     pub last_words: LastWords,
 }
 
@@ -175,6 +178,14 @@ impl Disks {
 
     pub fn command(&mut self, slot: DiskSlot, command: Command) {
         self.commands.push((slot, command));
+    }
+
+    /// Gives the disks the time that they judge the age of segments by.
+    fn tell_time(&mut self, now: ClusterNow) {
+        if self.time_telling.is_due(TELL_TIME_EVERY, now.instant) {
+            let open = self.disks.iter().filter(|(_, disk)| disk.is_working());
+            self.commands.extend(open.map(|(&slot, _)| (slot, Command::SetTime(now.earliest))));
+        }
     }
 
     fn disk_mut(&mut self, slot: DiskSlot) -> &mut Disk {

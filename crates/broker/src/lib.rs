@@ -18,6 +18,7 @@ mod authorization;
 mod backfills;
 mod broker;
 mod clock;
+mod cluster_time;
 mod commit_waits;
 mod compaction;
 mod config;

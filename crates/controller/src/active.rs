@@ -12,7 +12,7 @@ use std::time::Duration;
 use hawser_model::{Instant, Lineage, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{Reply, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
-use hawser_protocol::peer::control::{Registration, Testimony};
+use hawser_protocol::peer::control::{Registration, Testimony, TimeReply};
 use hawser_protocol::peer::survey::{Overview, PartitionView};
 
 use crate::decider::{Admission, Decider, Draft, News};
@@ -64,10 +64,10 @@ impl Active {
     ) -> Self {
         for broker in ledger.cluster.brokers() {
             out.push(Effect::Locate { node: broker.id, address: broker.peer.clone() });
-            out.push(alive(broker.id, ledger));
+            out.push(alive(broker.id, ledger, None));
         }
         let (term, since) = (ledger.applied.term, draft.now);
-        let mut decider = Decider::new(draft, ledger, settings.clone(), lineage);
+        let mut decider = Decider::new(id, draft, ledger, settings.clone(), lineage);
         if ledger.resumed().is_some_and(|resumed| resumed.index + 1 == ledger.applied.index) {
             decider.mention(News::metadata_salvaged());
         }
@@ -83,6 +83,11 @@ impl Active {
             decided: Vec::new(),
             held: VecDeque::new(),
         }
+    }
+
+    /// Begins a step. `awake` leaves out the time for which the controller was paused.
+    pub fn read_clocks(&mut self, now: Now, awake: Instant) {
+        self.decider.read_clocks(now, awake);
     }
 
     pub fn receive(
@@ -158,7 +163,7 @@ impl Active {
                 .to_owned();
             return out.push(Effect::tell(from, FromController::Refused { boot, reason }));
         }
-        out.push(alive(from, ledger));
+        out.push(alive(from, ledger, Some(self.decider.tell_time(from, registration.clock))));
         match self.decider.register(now, from, registration) {
             Admission::Accepted => {
                 self.feed.forget(from);
@@ -188,7 +193,7 @@ impl Active {
         if is_foreign(heartbeat.testimony, ledger) {
             return;
         }
-        out.push(alive(from, ledger));
+        out.push(alive(from, ledger, Some(self.decider.tell_time(from, heartbeat.clock))));
         self.decider.heartbeat(now, from, heartbeat);
         if !self.welcomes.contains_key(&from) {
             self.feed.heard(now, from, Some(heartbeat.applied.index), ledger, out);
@@ -240,8 +245,8 @@ impl Active {
     }
 }
 
-fn alive(broker: NodeId, ledger: &Ledger) -> Effect {
-    Effect::tell(broker, FromController::Alive { committed: ledger.cluster.position })
+fn alive(broker: NodeId, ledger: &Ledger, time: Option<TimeReply>) -> Effect {
+    Effect::tell(broker, FromController::Alive { committed: ledger.cluster.position, time })
 }
 
 /// Whether a broker has acted on a history other than ours. Its epochs and ids mean other things.

@@ -92,7 +92,11 @@ impl Controller {
         events: impl IntoIterator<Item = Event>,
         out: &mut Vec<Effect>,
     ) -> Instant {
-        let (now, wall) = (self.clock.read(now.instant), now.wall);
+        let (outside, wall) = (now, now.wall);
+        let now = self.clock.read(outside.instant);
+        if let Some(active) = &mut self.active {
+            active.read_clocks(outside, now);
+        }
         for event in events {
             self.handle(now, event, out);
         }

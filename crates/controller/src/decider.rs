@@ -27,6 +27,7 @@ mod relief;
 mod repair;
 mod spread;
 mod status;
+mod time;
 mod topics;
 mod unclean;
 
@@ -36,7 +37,7 @@ use std::time::Duration;
 use hawser_model::metadata::{Position, Record};
 use hawser_model::{CopyId, Instant, Lineage, Map, NodeId, Now, TopicSettings};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::admin::{Place, Rejection, Reply, Request};
+use hawser_protocol::peer::admin::{ClockStatus, Place, Rejection, Reply, Request};
 use hawser_protocol::peer::control::{AskId, CopyReport};
 
 use self::balance::Balancer;
@@ -49,9 +50,11 @@ use self::repair::Repair;
 use crate::Settings;
 use crate::ledger::{Decisions, Ledger};
 use crate::notes::Note;
+use crate::timekeeper::Timekeeper;
 
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(50);
 const POSITION_INTERVAL: Duration = Duration::from_secs(2);
+const TIME_INTERVAL: Duration = Duration::from_secs(60);
 const REPAIR_INTERVAL: Duration = Duration::from_millis(200);
 const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(250);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -75,12 +78,16 @@ pub struct Decider {
     progress: BTreeMap<CopyId, CopyReport>,
     liveness_check: Chore,
     position_noting: Chore,
+    time_noting: Chore,
     repair_round: Chore,
     leadership_round: Chore,
     balance_round: Chore,
     repair: Repair,
     balancer: Balancer,
     chronicle: Chronicle,
+    timekeeper: Timekeeper,
+    /// As the event log last said.
+    reported_clocks: ClockStatus,
 }
 
 /// Something to do every so often.
@@ -91,7 +98,13 @@ struct Chore {
 
 impl Decider {
     /// `lineage` is used if the log is new.
-    pub fn new(mut draft: Draft, ledger: &Ledger, settings: Settings, lineage: Lineage) -> Self {
+    pub fn new(
+        id: NodeId,
+        mut draft: Draft,
+        ledger: &Ledger,
+        settings: Settings,
+        lineage: Lineage,
+    ) -> Self {
         draft.take_over(ledger);
         let now = draft.now;
         let contact = |id| (id, Contact::new(now, settings.broker_timeout));
@@ -104,12 +117,15 @@ impl Decider {
             progress: BTreeMap::new(),
             liveness_check: Chore { interval: LIVENESS_INTERVAL, due: now },
             position_noting: Chore { interval: POSITION_INTERVAL, due: now },
+            time_noting: Chore { interval: TIME_INTERVAL, due: now + FIGURES_WAIT },
             repair_round: Chore { interval: REPAIR_INTERVAL, due: now + FIGURES_WAIT },
             leadership_round: Chore { interval: LEADERSHIP_INTERVAL, due: now },
             balance_round: Chore { interval: BALANCE_INTERVAL, due: now + FIGURES_WAIT },
             repair: Repair::default(),
             balancer: Balancer::default(),
             chronicle: Chronicle::default(),
+            timekeeper: Timekeeper::new(id, ledger.notes.steady_time(), now),
+            reported_clocks: ClockStatus::default(),
             settings,
         };
         if ledger.cluster.lineage().is_none() {
@@ -130,6 +146,7 @@ impl Decider {
             self.note_positions();
             self.forget_dropped_copies();
         }
+        self.note_time(now);
         if self.repair_round.is_due(now) {
             self.survey_racks();
             self.repair();

@@ -21,6 +21,7 @@ mod quorum;
 pub mod rules;
 mod settings;
 mod store;
+mod timekeeper;
 mod timeline;
 
 pub use controller::Controller;

@@ -13,6 +13,8 @@ use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::AskId;
 use serde::{Deserialize, Serialize};
 
+use crate::timekeeper::SteadyTime;
+
 const REMEMBERED_ANSWERS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +28,7 @@ pub struct Notes {
     /// Created with fewer replicas than the default, by a standalone node.
     growing: BTreeSet<TopicId>,
     rebalancing: bool,
+    steady_time: SteadyTime,
     /// So that a request repeated to the next controller is not carried out twice. Kept encoded,
     /// so that the format of the log does not depend on that of the replies.
     answers: VecDeque<(AskId, Vec<u8>)>,
@@ -39,6 +42,7 @@ pub enum Note {
     Pinned { partition: PartitionId, in_one_rack: usize },
     Growing(TopicId, bool),
     Rebalancing(bool),
+    Time(SteadyTime),
     Answered(AskId, Vec<u8>),
 }
 
@@ -60,6 +64,7 @@ impl Notes {
             Note::Growing(topic, true) => drop(self.growing.insert(topic)),
             Note::Growing(topic, false) => drop(self.growing.remove(&topic)),
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
+            Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
                 if self.answers.len() == REMEMBERED_ANSWERS {
                     self.answers.pop_front();
@@ -119,6 +124,10 @@ impl Notes {
 
     pub fn is_rebalancing(&self) -> bool {
         self.rebalancing
+    }
+
+    pub fn steady_time(&self) -> SteadyTime {
+        self.steady_time
     }
 
     pub fn answer(&self, id: AskId) -> Option<&[u8]> {

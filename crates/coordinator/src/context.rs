@@ -1,7 +1,7 @@
 //! What a coordinator is told with each request, and what it leaves behind.
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{LeaderEpoch, Now, ProducerId, ProducerIdentity, TransactionSerial};
+use hawser_model::{ClusterNow, LeaderEpoch, ProducerId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
 use hawser_protocol::peer::transaction::Delivery;
@@ -9,7 +9,7 @@ use hawser_protocol::peer::transaction::Delivery;
 use crate::{Entry, Settings};
 
 pub struct Context<'a> {
-    pub now: Now,
+    pub now: ClusterNow,
     /// Of the coordinator's own partition.
     pub epoch: LeaderEpoch,
     pub settings: &'a Settings,

@@ -15,7 +15,7 @@ pub use admin::Filter;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::{Instant, PartitionId, ProducerIdentity};
+use hawser_model::{Instant, PartitionId, ProducerIdentity, Timestamp};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Delivery, Protocol};
@@ -69,6 +69,9 @@ struct Transaction {
     state: State,
     /// When it times out, its markers go out again, or its id expires.
     due_at: Instant,
+    /// The start of the open transaction that `due_at` was set for. Its timeout is worked out once
+    /// and then left to the monotonic clock, so that doubt about the time cannot keep extending it.
+    timed_since: Option<Timestamp>,
     /// Calls that came while markers were on their way, each with the end of its patience.
     waiting: Vec<(Instant, Ticket, Call)>,
 }
@@ -157,7 +160,7 @@ impl Transactions {
 
     fn save(&mut self, context: &mut Context, id: &str) {
         let state = &mut self.ids.get_mut(id).expect("only a known id is saved").state;
-        state.updated_at = context.now.wall;
+        state.updated_at = context.now.latest;
         let id = Name::from(id);
         let value = Value::Transaction(state.clone());
         let record = Record::new(&Key::Transaction(id.clone()), Some(&value));
@@ -169,8 +172,15 @@ impl Transactions {
     fn schedule(&mut self, context: &mut Context, id: &Name) {
         let transaction = self.ids.get_mut(id).expect("only a known id is scheduled");
         let (state, now) = (&transaction.state, context.now);
+        let timed_since = transaction.timed_since.take();
         let wait = match &state.phase {
-            Phase::Open { since, .. } => state.timeout.saturating_sub(now.wall - *since),
+            Phase::Open { since, .. } => {
+                transaction.timed_since = Some(*since);
+                match timed_since == Some(*since) {
+                    true => transaction.due_at - now.instant,
+                    false => state.timeout.saturating_sub(now.age_of(*since)),
+                }
+            }
             Phase::Ending { marker, unmarked, .. } => {
                 let partitions = unmarked.iter().copied().collect();
                 let delivery =
@@ -178,9 +188,10 @@ impl Transactions {
                 context.out.deliveries.push(delivery);
                 REDELIVERY_INTERVAL
             }
-            Phase::Idle { .. } => {
-                context.settings.transactional_id_expiry.saturating_sub(now.wall - state.updated_at)
-            }
+            Phase::Idle { .. } => context
+                .settings
+                .transactional_id_expiry
+                .saturating_sub(now.age_of(state.updated_at)),
         };
         transaction.due_at = now.instant + wait;
         self.alarms.ring_by(id, transaction.due_at);
@@ -216,7 +227,7 @@ impl Transactions {
 
 impl Transaction {
     fn new(state: State) -> Self {
-        Self { state, due_at: Instant::default(), waiting: Vec::new() }
+        Self { state, due_at: Instant::default(), timed_since: None, waiting: Vec::new() }
     }
 }
 

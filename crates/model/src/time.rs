@@ -11,15 +11,53 @@ number! {
 }
 
 number! {
-    /// Milliseconds since 1970. It may jump, so no promise rests on it.
+    /// Milliseconds since 1970.
     Timestamp(i64), "{}"
 }
 
-/// Both clocks, read together.
+/// Both of this machine's clocks, read together.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
     pub instant: Instant,
+    /// It may be wrong by years, so nothing may expire by it. See [`ClusterNow`].
     pub wall: Timestamp,
+}
+
+/// A broker's monotonic clock, and the bounds that the cluster puts on the true time.
+///
+/// What will expire is stamped with `latest`, and its age is counted up to `earliest`. So doubt
+/// about the time can only make things seem younger than they are.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClusterNow {
+    pub instant: Instant,
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+}
+
+impl ClusterNow {
+    /// For when there is no doubt about the time.
+    pub fn exactly(instant: Instant, time: Timestamp) -> Self {
+        Self { instant, earliest: time, latest: time }
+    }
+
+    /// How much time has certainly passed since something was stamped.
+    pub fn age_of(self, stamp: Timestamp) -> Duration {
+        self.earliest - stamp
+    }
+}
+
+impl Timestamp {
+    /// Nothing is older than this, so nothing has expired by this time.
+    pub const MIN: Self = Self(i64::MIN);
+
+    pub fn distance(self, other: Self) -> Duration {
+        Duration::from_millis(self.0.abs_diff(other.0))
+    }
+
+    /// Negative if `other` is the later one.
+    pub fn millis_after(self, other: Self) -> i64 {
+        self.0.saturating_sub(other.0)
+    }
 }
 
 impl Add<Duration> for Instant {
@@ -45,5 +83,21 @@ impl Sub for Timestamp {
     /// Zero if `earlier` is in fact later.
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0).try_into().unwrap_or(0))
+    }
+}
+
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration.as_millis().try_into().unwrap_or(i64::MAX)))
+    }
+}
+
+impl Sub<Duration> for Timestamp {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_millis().try_into().unwrap_or(i64::MAX)))
     }
 }

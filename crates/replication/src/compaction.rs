@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{CompactionMarks, Offset, Timestamp};
+use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset};
 use hawser_protocol::peer::pull::CompactionAims;
 use hawser_storage::{Compacted, CompactionOrder};
 
@@ -36,7 +36,7 @@ enum Pass {
     /// History has changed under it, so its outcome proves nothing.
     Void,
     GivenUp {
-        at: Timestamp,
+        at: Instant,
     },
 }
 
@@ -73,12 +73,12 @@ impl Compaction {
         &mut self,
         stable: Offset,
         tombstone_age: Duration,
-        now: Timestamp,
+        now: ClusterNow,
     ) -> CompactionStep {
         match self.pass {
             Pass::Underway { .. } | Pass::Void => return CompactionStep::Nothing,
-            Pass::GivenUp { at } if at <= now && now - at < RETRY_AFTER => {
-                return CompactionStep::WaitFor(RETRY_AFTER - (now - at));
+            Pass::GivenUp { at } if now.instant - at < RETRY_AFTER => {
+                return CompactionStep::WaitFor(RETRY_AFTER - (now.instant - at));
             }
             Pass::None | Pass::GivenUp { .. } => {}
         }
@@ -98,22 +98,22 @@ impl Compaction {
         Some(CompactionStep::Order(CompactionOrder { dirty, ..CompactionOrder::default() }))
     }
 
-    fn purge(&mut self, tombstone_age: Duration, now: Timestamp) -> CompactionStep {
+    fn purge(&mut self, tombstone_age: Duration, now: ClusterNow) -> CompactionStep {
         let marks = &mut self.marks;
         // A marker is spent only if its records are gone from every copy, not just from this one.
         if !marks.has_gravestones || self.aims.horizon.min(marks.clean) < marks.goal {
             return CompactionStep::Nothing;
         }
-        let (purge_before, since) = *marks.agreed.get_or_insert((marks.clean, now));
-        if now - since < tombstone_age {
-            return CompactionStep::WaitFor(tombstone_age - (now - since));
+        let (purge_before, since) = *marks.agreed.get_or_insert((marks.clean, now.latest));
+        if now.age_of(since) < tombstone_age {
+            return CompactionStep::WaitFor(tombstone_age - now.age_of(since));
         }
         (marks.purged, self.pass) = (marks.clean, Pass::Underway { purges: true });
         let dirty = marks.clean..marks.clean;
         CompactionStep::Order(CompactionOrder { dirty, purge_before, aborted: Vec::new() })
     }
 
-    pub fn finish(&mut self, done: Option<Compacted>, now: Timestamp) {
+    pub fn finish(&mut self, done: Option<Compacted>, now: Instant) {
         let marks = &mut self.marks;
         match (std::mem::take(&mut self.pass), done) {
             (Pass::Underway { purges }, Some(done)) => {
@@ -176,7 +176,7 @@ mod tests {
 
     #[test]
     fn a_repair_from_a_dirtier_copy_has_to_be_compacted_again() {
-        let (mut own, now) = (Compaction::new(marks(0, 80)), Timestamp::new(0));
+        let (mut own, now) = (Compaction::new(marks(0, 80)), ClusterNow::default());
         own.merge(Offset::new(10), &marks(0, 30));
 
         let step = own.step(Offset::new(100), Duration::ZERO, now);
@@ -187,12 +187,12 @@ mod tests {
 
     #[test]
     fn a_pass_proves_nothing_if_a_chunk_arrived_during_it() {
-        let (mut own, now, goal) = (Compaction::default(), Timestamp::new(0), Offset::new(80));
+        let (mut own, now, goal) = (Compaction::default(), ClusterNow::default(), Offset::new(80));
         own.aims.goal = goal;
         own.step(goal, Duration::ZERO, now);
         own.merge(Offset::new(10), &marks(0, 0));
 
-        own.finish(Some(Compacted { before: goal, has_gravestones: false }), now);
+        own.finish(Some(Compacted { before: goal, has_gravestones: false }), now.instant);
 
         assert_eq!(own.marks.clean, Offset::ZERO);
     }

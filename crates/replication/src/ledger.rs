@@ -15,7 +15,7 @@ mod transactions;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::{Offset, ProducerId, Timestamp};
+use hawser_model::{ClusterNow, Offset, ProducerId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 use hawser_storage::SavedState;
 use serde::{Deserialize, Serialize};
@@ -47,10 +47,10 @@ pub struct Ledger {
     forgotten: Option<ProducerId>,
     /// No producer that wrote from here on has been forgotten.
     remembers_from: Offset,
-    /// By the leaders' clocks: when the last batch was appended, and the last search for silent
-    /// producers made.
+    /// When the last batch was appended.
     log_time: Timestamp,
-    swept_at: Option<Timestamp>,
+    /// The time by which producers were last judged.
+    swept_at: Timestamp,
     /// How many more bytes of deltas may be saved before a full state is the shorter.
     delta_allowance: usize,
 }
@@ -65,7 +65,6 @@ struct Saved<P> {
     aborted: Vec<Aborted>,
     forgotten: Option<ProducerId>,
     remembers_from: Offset,
-    swept_at: Option<Timestamp>,
 }
 
 impl Ledger {
@@ -80,7 +79,6 @@ impl Ledger {
 
     pub fn apply(&mut self, batch: &BatchHeader) {
         self.log_time = batch.appended_at;
-        self.swept_at.get_or_insert(batch.appended_at);
         self.epochs.apply(batch);
         self.producers.apply(batch);
         self.transactions.apply(batch);
@@ -90,8 +88,14 @@ impl Ledger {
         Some(id) <= self.forgotten
     }
 
-    pub fn is_sweep_due(&self, expiry: Duration) -> bool {
-        self.swept_at.is_some_and(|at| self.log_time - at > expiry / SWEEPS_PER_EXPIRY)
+    pub fn is_sweep_due(&self, expiry: Duration, now: ClusterNow) -> bool {
+        self.known_until(now) - self.swept_at > expiry / SWEEPS_PER_EXPIRY
+    }
+
+    /// A producer is known to have been silent only until the last batch that this replica has,
+    /// since the replica may be lagging. That batch's stamp alone could be ahead of the true time.
+    fn known_until(&self, now: ClusterNow) -> Timestamp {
+        self.log_time.min(now.earliest)
     }
 
     /// What going through all the producers takes, as the bytes that could be encoded instead.
@@ -100,11 +104,10 @@ impl Ledger {
     }
 
     /// Forgets the producers that have been silent for `expiry`.
-    pub fn sweep(&mut self, expiry: Duration, committed: Offset) {
-        // Going by the last search, so that one jump of a leader's clock forgets nobody.
-        let then = self.swept_at.replace(self.log_time).unwrap_or_default();
+    pub fn sweep(&mut self, expiry: Duration, now: ClusterNow, committed: Offset) {
+        self.swept_at = self.known_until(now);
         let forgotten = self.producers.remove_where(|producer| {
-            then - producer.last_seen > expiry
+            self.swept_at - producer.last_seen > expiry
                 && self.transactions.open_since(producer.id).is_none()
         });
         if forgotten.is_some() {
@@ -172,7 +175,6 @@ impl Ledger {
             aborted: aborted.to_vec(),
             forgotten: self.forgotten,
             remembers_from: self.remembers_from,
-            swept_at: self.swept_at,
         };
         postcard::to_extend(&saved, Vec::with_capacity(size)).expect("plain data encodes").into()
     }
@@ -196,7 +198,6 @@ impl Ledger {
         self.transactions.restore(saved.open, saved.aborted);
         self.forgotten = self.forgotten.max(saved.forgotten);
         self.remembers_from = self.remembers_from.max(saved.remembers_from);
-        self.swept_at = saved.swept_at;
         Some(())
     }
 }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Member, Partition, Standing};
 use hawser_model::{
-    CopyId, DiskId, Incarnation, LeaderEpoch, NodeId, Nonce, Offset, PartitionId, PartitionVersion,
-    ProducerEpoch, ProducerId, Sequence, Timestamp, TopicId, TransactionSerial,
+    ClusterNow, CopyId, DiskId, Incarnation, Instant, LeaderEpoch, NodeId, Nonce, Offset,
+    PartitionId, PartitionVersion, ProducerEpoch, ProducerId, Sequence, Timestamp, TopicId,
+    TransactionSerial,
 };
 use hawser_protocol::batch::{Builder, Outcome, Stamp, Submitted};
 use hawser_replication::{Limits, Log, News, Replica, Verdict};
@@ -120,6 +121,7 @@ impl Trio {
         for &who in some {
             self.feed(who);
             let log = &mut self.copies[who].log;
+            log.expire_producers(ClusterNow::exactly(Instant::default(), self.wall));
             if log.is_save_due() {
                 log.save();
             }
@@ -420,9 +422,10 @@ fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
     assert_eq!(trio.judge(&scan(1)), Verdict::OutOfOrder);
     trio.commit(scan(0));
 
-    trio.wall = Timestamp::new(2 * DAY.as_millis() as i64);
-    trio.commit(batch(8, 0, 0));
-    assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)), "the clock may only have jumped");
+    let (leader, log) = trio.copies[A].as_leader().unwrap();
+    leader.append(log, batch(8, 0, 0), trio.wall + 2 * DAY);
+    trio.sync(&[A, B, C, A]);
+    assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)), "a stamp may be too late");
 
     trio.wall = Timestamp::new(3 * DAY.as_millis() as i64);
     trio.commit(batch(8, 0, 1));

@@ -55,6 +55,9 @@ pub enum Command {
         copy: CopyId,
         chunk: Chunk,
     },
+    /// A time that has certainly come, by which segments' ages are judged. The machine's own wall
+    /// clock is never used for that. Until this is given, nothing expires by age.
+    SetTime(Timestamp),
     /// Not remembered across a restart. Until it is given, nothing of the copy expires.
     Retain {
         copy: CopyId,

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::Witness;
-use hawser_model::{CopyId, Offset};
+use hawser_model::{CopyId, Offset, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use parking_lot::{Condvar, Mutex};
 
@@ -51,6 +51,7 @@ pub struct Inbox {
     pub fills: VecDeque<Queued<Chunk>>,
     pub compactions: VecDeque<Queued<CompactionOrder>>,
     policies: BTreeMap<CopyId, Policy>,
+    pub time: Option<Timestamp>,
     pub new_policies: Vec<CopyId>,
     pub damaged_indexes: BTreeSet<(CopyId, FileId)>,
     /// The segments that a note on its way to the journal is about.
@@ -191,6 +192,10 @@ impl Inbox {
                 self.position += 1;
                 self.writes.push((ticket, witness, changes));
                 Lane::Journal
+            }
+            Command::SetTime(time) => {
+                self.time = Some(time);
+                Lane::Upkeep
             }
             Command::Read { id, copy, range, max_bytes, priority } => {
                 let queue = match priority {

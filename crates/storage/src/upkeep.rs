@@ -24,7 +24,7 @@ mod unsynced;
 use std::io;
 use std::mem::take;
 
-use hawser_model::{CopyId, Instant, Now};
+use hawser_model::{CopyId, Instant, Now, Timestamp};
 
 use self::checkpointer::Checkpointer;
 use self::compaction::Compactor;
@@ -163,7 +163,8 @@ impl Upkeep {
         let space = shared.folder.inspect()?;
         self.room.review(shared, space, out)?;
         let sizes = self.prune(shared);
-        self.retainer.review(shared, sizes.iter().map(|(copy, _)| *copy), now.wall, out);
+        let time = shared.inbox.lock().time.unwrap_or(Timestamp::MIN);
+        self.retainer.review(shared, sizes.iter().map(|(copy, _)| *copy), time, out);
         self.room.report_usage(sizes, space, self.shelving.kept_bytes(), out);
         self.is_flush_due = true;
         self.scrub.earn(&shared.options);

@@ -102,7 +102,7 @@ impl Broker {
     }
 
     pub(super) fn append_entry(&mut self, copy: CopyId, entry: &Entry) {
-        let now = self.clock.wall();
+        let now = self.clock.cluster_now().latest;
         let (leader, log) = self.copies.edit_leader(copy).expect("it was just seen to lead");
         leader.append(log, entry.to_batch(now), now);
     }

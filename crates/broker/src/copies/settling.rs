@@ -41,7 +41,7 @@ impl Broker {
         let Some(held) = self.copies.held.get_mut(&copy) else { return };
         held.is_touched = false;
         let mut needs_watching = !held.waits.is_empty();
-        let now = self.clock.both();
+        let now = self.clock.cluster_now();
         if let Some(order) = held.compacting.settle(&mut held.replica, &mut self.timers, now) {
             self.disks.command(held.slot, order);
         }
@@ -96,6 +96,10 @@ impl Broker {
         let held = self.copies.held.get_mut(&copy).expect("it is being settled");
         held.replica.note_start();
         let log = &mut held.replica.log;
+        let now = self.clock.cluster_now();
+        if self.copies.saving.is_left() {
+            self.copies.saving.spend(log.expire_producers(now));
+        }
         if log.is_save_due() && self.copies.saving.is_left() {
             self.copies.saving.spend(log.save());
         }

@@ -93,6 +93,7 @@ impl Broker {
     pub(crate) fn tick_disks(&mut self) {
         let (now, timeout) = (self.clock.now(), self.config.settings.disk_timeout);
         let time = self.advance_jury_clock();
+        self.disks.tell_time(self.clock.cluster_now());
         let judged = self.disks.disks.iter().filter(|(_, disk)| disk.is_judged());
         for slot in judged.map(|(&slot, _)| slot).collect::<Vec<_>>() {
             let reads_hang = self.are_reads_hung(slot);

@@ -69,7 +69,7 @@ fn committed(broker: &Broker, offset: i64, epoch: i32, metadata: Option<&StrByte
         offset,
         leader_epoch: LeaderEpoch::from_wire(epoch),
         metadata: metadata.map(StrBytes::to_string).unwrap_or_default(),
-        at: broker.clock.wall(),
+        at: broker.clock.cluster_now().latest,
         retention: None,
     }
 }

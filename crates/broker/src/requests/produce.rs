@@ -106,7 +106,7 @@ fn write(broker: &mut Broker, batch: Submitted, patience: Duration, reply: Reply
     let span = batch.contents.span;
     let (copy, base, log_append_time) = match decide(broker, &batch, &reply) {
         Ok(Decision::Append { copy, timestamps }) => {
-            let now = broker.clock.wall();
+            let now = broker.clock.cluster_now().latest;
             let time = (timestamps == TimestampKind::LogAppendTime).then_some(now);
             let batch = if time.is_some() { batch.with_log_append_time(now) } else { batch };
             broker.tally.records_appended += u64::from(span);

@@ -25,7 +25,7 @@ pub fn list(broker: &mut Broker, id: RequestId, request: ListTransactionsRequest
     let response = response.with_unknown_state_filters(filter.unknown_states());
     let rights = broker.rights(id);
     broker.consult_all(
-        |transactions: &mut Transactions, context| transactions.list(&filter, context.now.wall),
+        |transactions: &mut Transactions, context| transactions.list(&filter, context.now.latest),
         move |broker, listed| {
             let response = response.with_error_code(code_of(&listed));
             let mut listed = listed.unwrap_or_default();

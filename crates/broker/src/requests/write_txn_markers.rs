@@ -88,7 +88,7 @@ fn plan(
         return Err(ErrorCode::InvalidProducerEpoch);
     }
     let longest = broker.config.settings.coordinator.max_transaction_timeout;
-    if broker.clock.wall() - known.last_seen <= longest {
+    if broker.clock.cluster_now().age_of(known.last_seen) <= longest {
         return Err(ErrorCode::ConcurrentTransactions);
     }
     // It takes no serial of its own, so every marker that a coordinator may yet send is still due.

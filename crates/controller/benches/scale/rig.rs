@@ -211,12 +211,12 @@ impl Rig {
     }
 
     fn speak(&self, id: NodeId, proposals: Vec<Proposal>, reports: bool) -> FromBroker {
-        let testimony = Testimony::Seen(self.cluster().witness());
+        let (testimony, clock) = (Testimony::Seen(self.cluster().witness()), Default::default());
         let Some(known) = self.cluster().broker(id) else {
             let kafka = Address { host: format!("broker-{id}.example.com"), port: 9092 };
             let (rack, peer) = (Some(format!("rack-{}", id.get() % RACKS)), kafka.clone());
             let (boot, replaces) = (Nonce::default(), None);
-            let registration = Registration { boot, replaces, rack, kafka, peer, testimony };
+            let registration = Registration { boot, replaces, rack, kafka, peer, testimony, clock };
             return FromBroker::Register(Box::new(registration));
         };
         let disks = (0..DISKS).map(|slot| DiskId::new(u64::MAX - slot));
@@ -228,6 +228,7 @@ impl Rig {
             applied: self.cluster().position,
             unanswered_for: Duration::ZERO,
             testimony,
+            clock,
             stopping: false,
             arrivals: disks
                 .clone()

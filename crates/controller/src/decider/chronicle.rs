@@ -87,7 +87,7 @@ impl Decider {
             Operation::Drain { broker, .. }
             | Operation::Undrain { broker, .. }
             | Operation::RemoveBroker(broker) => format!("broker {broker}"),
-            Operation::Rebalance => "the cluster".to_owned(),
+            Operation::Rebalance | Operation::TrustClocks => "the cluster".to_owned(),
         }
     }
 

@@ -39,7 +39,9 @@ impl Decider {
             |operation: &Operation| matches!(operation, Operation::Reassign { .. });
         for run in operations.chunk_by(|a, b| is_reassignment(a) && is_reassignment(b)) {
             match run {
-                [operation] if !is_reassignment(operation) => plans.push(self.carry_out(operation)),
+                [operation] if !is_reassignment(operation) => {
+                    plans.push(self.carry_out(operation, dry_run))
+                }
                 _ => plans.extend(self.reassign_all(run)),
             }
         }
@@ -61,7 +63,7 @@ impl Decider {
         operations.iter().filter_map(reassign).collect()
     }
 
-    fn carry_out(&mut self, operation: &Operation) -> Outcome<Plan> {
+    fn carry_out(&mut self, operation: &Operation, dry_run: bool) -> Outcome<Plan> {
         match *operation {
             Operation::Reassign { .. } => {
                 self.reassign_all(std::slice::from_ref(operation)).remove(0)
@@ -79,6 +81,7 @@ impl Decider {
             Operation::Undrain { broker, disk } => self.undrain(broker, disk),
             Operation::RemoveBroker(broker) => self.remove_broker(broker),
             Operation::Rebalance => Ok(self.rebalance()),
+            Operation::TrustClocks => self.trust_clocks(dry_run),
         }
     }
 

@@ -45,6 +45,7 @@ impl Decider {
             endangered: endangered.iter().take(LONGEST_LIST).map(|&id| self.danger(id)).collect(),
             moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
             rebalancing: draft.notes().is_rebalancing(),
+            clocks: self.timekeeper.status(),
         }
     }
 

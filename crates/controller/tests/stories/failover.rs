@@ -310,8 +310,15 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
     let peer = Address { host: "impostor".to_owned(), port: 1 };
     let (boot, replaces) = (Nonce::new(1), Some(running.incarnation));
     let (kafka, testimony) = (peer.clone(), Testimony::Seen(None));
-    let registration =
-        Box::new(Registration { boot, replaces, rack: None, kafka, peer, testimony });
+    let registration = Box::new(Registration {
+        boot,
+        replaces,
+        rack: None,
+        kafka,
+        peer,
+        testimony,
+        clock: Default::default(),
+    });
 
     for _ in 0..3 {
         let message = Message::ToController(FromBroker::Register(registration.clone()));

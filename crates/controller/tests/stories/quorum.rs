@@ -30,16 +30,18 @@ fn cut_apart(world: &mut World, one: NodeId, other: NodeId) {
 }
 
 #[test]
-fn idle_controllers_write_nothing() {
+fn idle_controllers_write_nothing_but_the_time_once_a_minute() {
     let mut world = three_controllers(0);
     world.create_topic("scans", 10);
     world.run_for(seconds(5));
     let writes = world.writes;
 
-    world.run_for(seconds(100));
+    world.run_for(seconds(50));
     world.ask(Request::Barrier);
-
     assert_eq!(world.writes, writes);
+
+    world.run_for(seconds(120));
+    assert_eq!(world.writes, writes + 2 * 3);
 }
 
 #[test]

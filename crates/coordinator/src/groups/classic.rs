@@ -197,7 +197,7 @@ impl Classic {
 
     fn enter(&mut self, scope: &mut Scope, phase: Phase) {
         self.generation.phase = phase;
-        self.generation.changed_at = Some(scope.now.wall);
+        self.generation.changed_at = Some(scope.now.latest);
         scope.write(Item::Group, Value::ClassicGroup(self.generation.clone()));
     }
 

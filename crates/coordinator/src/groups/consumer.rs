@@ -171,7 +171,7 @@ impl Consumer {
     }
 
     fn begin_epoch(&mut self, scope: &mut Scope) {
-        self.revision = Revision { epoch: self.revision.epoch + 1, changed_at: scope.now.wall };
+        self.revision = Revision { epoch: self.revision.epoch + 1, changed_at: scope.now.latest };
         self.reassigned_at = Some(scope.now.instant);
         scope.write(Item::Group, Value::ConsumerGroup(self.revision.clone()));
     }

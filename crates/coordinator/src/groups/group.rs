@@ -189,12 +189,12 @@ impl Group {
     fn sweep(&mut self, scope: &mut Scope) {
         let read = self.topics_read(scope);
         let vacated_at = self.vacated_at();
-        let (now, retention) = (scope.now.wall, scope.settings.offset_retention);
+        let (now, retention) = (scope.now, scope.settings.offset_retention);
         let stale = self.offsets.settled().filter(|(partition, offset)| {
             let unread = read.as_ref().is_some_and(|read| !read.contains(&partition.topic));
             let idle_since = offset.at.max(vacated_at.unwrap_or(offset.at));
             scope.cluster.was_deleted(partition.topic)
-                || unread && now - idle_since >= offset.retention.unwrap_or(retention)
+                || unread && now.age_of(idle_since) >= offset.retention.unwrap_or(retention)
         });
         for partition in stale.map(|(partition, _)| partition).collect::<Vec<_>>() {
             self.offsets.erase(scope, partition);

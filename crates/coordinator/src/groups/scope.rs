@@ -5,7 +5,7 @@
 //! All that one event writes for one group is one entry, so no replay sees half of a change.
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, LeaderEpoch, Now};
+use hawser_model::{ClusterNow, Instant, LeaderEpoch};
 use uuid::Uuid;
 
 use super::record::{Item, Key, Value};
@@ -14,7 +14,7 @@ use crate::entry::Record;
 use crate::{Context, Entry, Name, Output, Reply, Settings, Ticket};
 
 pub struct Scope<'a> {
-    pub now: Now,
+    pub now: ClusterNow,
     pub settings: &'a Settings,
     pub cluster: &'a Cluster,
     pub group: &'a Name,
@@ -70,7 +70,7 @@ impl<'a> Scope<'a> {
     pub fn new_member_id(&mut self) -> Uuid {
         *self.member_ids_issued = self.member_ids_issued.wrapping_add(1);
         let serial = u64::from(self.epoch.get()) << 32 | u64::from(*self.member_ids_issued);
-        Uuid::from_u64_pair(self.now.wall.get().unsigned_abs(), serial)
+        Uuid::from_u64_pair(self.now.latest.get().unsigned_abs(), serial)
     }
 
     pub fn finish(self) {

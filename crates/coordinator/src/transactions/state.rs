@@ -59,7 +59,7 @@ impl State {
             timeout,
             serial: TransactionSerial::default(),
             phase: Phase::Idle { last: None },
-            updated_at: context.now.wall,
+            updated_at: context.now.latest,
         }
     }
 
@@ -71,7 +71,9 @@ impl State {
     pub fn decide(&mut self, context: &mut Context, call: &Call) -> Result<Verdict, ErrorCode> {
         match call {
             Call::Init { timeout, former } => self.init(context, *timeout, *former),
-            Call::Add { producer, partitions } => self.add(context.now.wall, *producer, partitions),
+            Call::Add { producer, partitions } => {
+                self.add(context.now.latest, *producer, partitions)
+            }
             Call::Verify { producer, partitions } => self.verify(*producer, partitions),
             Call::End { producer, outcome, protocol } => {
                 self.end(context, *producer, *outcome, *protocol)

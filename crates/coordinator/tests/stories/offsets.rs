@@ -25,7 +25,7 @@ impl Stage<Groups> {
         partition: PartitionId,
         offset: i64,
     ) -> Result<(), ErrorCode> {
-        let (metadata, at) = (String::new(), self.now.wall);
+        let (metadata, at) = (String::new(), self.now.latest);
         let offset = Committed { offset, leader_epoch: None, metadata, at, retention: None };
         let offsets = vec![(partition, offset)];
         let commit = Commit { group: GROUP, member, instance: None, generation, by, offsets };

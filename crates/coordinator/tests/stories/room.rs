@@ -20,7 +20,7 @@ fn small_coordinator() -> (Stage<Groups>, PartitionId) {
 }
 
 fn commit(stage: &mut Stage<Groups>, group: usize, read: PartitionId) -> Result<(), ErrorCode> {
-    let (group, metadata, at) = (&format!("group-{group:04}"), String::new(), stage.now.wall);
+    let (group, metadata, at) = (&format!("group-{group:04}"), String::new(), stage.now.latest);
     let offsets =
         vec![(read, Committed { offset: 1, leader_epoch: None, metadata, at, retention: None })];
     let commit = Commit { group, member: "", instance: None, generation: -1, by: CLIENT, offsets };

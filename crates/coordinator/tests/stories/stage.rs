@@ -8,7 +8,7 @@ use hawser_coordinator::groups::Client;
 use hawser_coordinator::{Context, Entry, Machine, Output, Reply, Settings, Ticket};
 use hawser_model::metadata::{Cluster, Partition, Record};
 use hawser_model::{
-    LeaderEpoch, Lineage, Now, Offset, PartitionId, ProducerId, Timestamp, TopicId,
+    ClusterNow, LeaderEpoch, Lineage, Offset, PartitionId, ProducerId, Timestamp, TopicId,
 };
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::transaction::Delivery;
@@ -22,7 +22,7 @@ pub struct Stage<M> {
     pub machine: M,
     pub cluster: Cluster,
     pub settings: Settings,
-    pub now: Now,
+    pub now: ClusterNow,
     pub log: Vec<Entry>,
     pub deliveries: Vec<Delivery>,
     epoch: LeaderEpoch,
@@ -96,7 +96,7 @@ impl<M: Machine> Stage<M> {
         let end = self.now.instant + time;
         loop {
             let instant = self.machine.next_wake().map_or(end, |next| next.min(end));
-            self.now = Now { instant, wall: Timestamp::new(instant.get() as i64 / 1000) };
+            self.now = ClusterNow::exactly(instant, Timestamp::new(instant.get() as i64 / 1000));
             self.act(M::wake);
             if instant == end {
                 return;
@@ -120,7 +120,7 @@ impl<M: Machine> Stage<M> {
         self.deliveries.clear();
         for entry in &self.log {
             let batch =
-                entry.to_batch(self.now.wall).place(Offset::ZERO, self.epoch, self.now.wall);
+                entry.to_batch(self.now.latest).place(Offset::ZERO, self.epoch, self.now.latest);
             self.machine.replay(&Entry::from_batch(&batch).unwrap()).unwrap();
         }
         self.act(M::resume);

@@ -24,6 +24,8 @@ pub enum Command {
         #[command(flatten)]
         manner: Manner,
     },
+    /// Accept the nodes' clocks after they all jumped or the cluster was stopped for long
+    TrustClocks(Manner),
     /// Give a leaderless partition to whatever copy is left. Acknowledged records may be lost
     ElectUnclean {
         topic: String,
@@ -97,6 +99,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::RemoveBroker { broker, manner } => {
             manner.begin(Operation::RemoveBroker(NodeId::new(broker)))
         }
+        Command::TrustClocks(manner) => manner.begin(Operation::TrustClocks),
         Command::ElectUnclean { topic, partition, accept_loss, manner } => {
             let partition = manner.target.partition(&topic, partition)?;
             let manner = Manner { plan: manner.plan || !accept_loss, ..manner };

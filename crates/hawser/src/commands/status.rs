@@ -131,6 +131,9 @@ fn summary(status: &Status) -> String {
         text += "\nRack spread returns once each rack has a live broker with free space. If \
                  controller.self_heal is off, run `hawser rebalance`";
     }
+    for warning in status.clocks.warnings() {
+        text += &format!("\nWARNING: {warning}");
+    }
     text + "\n"
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use hawser_model::metadata::{BrokerState, DiskState};
-use hawser_protocol::peer::admin::{MoveStatus, Status};
+use hawser_protocol::peer::admin::{ClockStatus, MoveStatus, Status};
 use hawser_protocol::peer::survey::Overview;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
@@ -33,6 +33,7 @@ impl Collector for Reading {
         let mut changes = out.encode_descriptor(name, help, None, MetricType::Counter)?;
         changes.encode_counter::<NoLabelSet, _, u64>(&self.0.leader_changes, None)?;
         encode_states(&self.0.status, &mut out)?;
+        encode_clocks(&self.0.status.clocks, &mut out)?;
         encode_totals(&self.0.status, &mut out)
     }
 }
@@ -52,6 +53,22 @@ fn encode_states(Status { brokers, .. }: &Status, out: &mut DescriptorEncoder) -
         family.encode_family(&[("state", name)])?.encode_gauge(&count)?;
     }
     Ok(())
+}
+
+fn encode_clocks(clocks: &ClockStatus, out: &mut DescriptorEncoder) -> fmt::Result {
+    let wrong = (
+        "cluster_wrong_clocks",
+        "Nodes whose wall clock is more than 10 seconds from the median of all nodes.",
+        clocks.wrong_clocks.len() as i64,
+    );
+    let leap = (
+        "cluster_clock_leap_seconds",
+        "How far the majority's clocks are ahead of the cluster time, if that is over a minute.",
+        clocks.leap_ms.unwrap_or(0) / 1000,
+    );
+    [wrong, leap].iter().try_for_each(|(name, help, value)| {
+        out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(value)
+    })
 }
 
 fn encode_totals(status: &Status, out: &mut DescriptorEncoder) -> fmt::Result {

@@ -13,6 +13,7 @@ use crate::kafka::ErrorCode;
 
 pub use operation::{Operation, Place, Plan, PlannedMove};
 pub use status::{BrokerStatus, DiskStatus, EndangeredPartition, MoveStatus, Status, Totals};
+pub use status::{ClockStatus, WrongClock};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Address, Change, Cluster, DiskState, Position, Witness};
 use hawser_model::{
-    CopyId, DiskId, Incarnation, LeaderEpoch, LogPosition, Nonce, Offset, PartitionId,
-    PartitionVersion,
+    CopyId, DiskId, Incarnation, Instant, LeaderEpoch, LogPosition, Nonce, Offset, PartitionId,
+    PartitionVersion, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ pub enum FromController {
     /// From a controller that is not the active one.
     Standby,
     /// The active controller's answer to a heartbeat, and its greeting when it takes over.
-    Alive { committed: Position },
+    Alive { committed: Position, time: Option<TimeReply> },
     /// The registration must name this as the incarnation that it replaces.
     Challenge { boot: Nonce, latest: Incarnation },
     /// The registration cannot succeed, and the broker exits with this advice.
@@ -66,6 +66,25 @@ pub struct Registration {
     pub kafka: Address,
     pub peer: Address,
     pub testimony: Testimony,
+    pub clock: ClockReading,
+}
+
+/// A broker's vote on what the time is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub wall: Timestamp,
+    /// The process that took the reading, and when it did by its own monotonic clock.
+    pub boot: Nonce,
+    pub taken_at: Instant,
+}
+
+/// The bounds on the true time, as the active controller saw them when `asked` arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeReply {
+    pub asked: ClockReading,
+    /// `None` unless the clocks of a majority of the nodes agree.
+    pub earliest: Option<Timestamp>,
+    pub latest: Timestamp,
 }
 
 /// What a broker can tell a controller that is unsure how far the metadata log had come.
@@ -87,6 +106,7 @@ pub struct Heartbeat {
     /// How long ago it last got [`FromController::Alive`]. A broker that cannot hear is fenced.
     pub unanswered_for: Duration,
     pub testimony: Testimony,
+    pub clock: ClockReading,
     /// Asks for its leaderships to be handed over.
     pub stopping: bool,
     /// Opened disks that the metadata does not show as attached yet.

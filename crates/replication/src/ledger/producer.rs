@@ -23,7 +23,7 @@ pub struct Producer {
     pub id: ProducerId,
     pub epoch: ProducerEpoch,
     pub next_sequence: Sequence,
-    /// By the leader's clock: a scan may be a day old when it is sent.
+    /// In cluster time, not by the records' timestamps: a scan may be a day old when it is sent.
     pub last_seen: Timestamp,
     /// Of the latest transaction that has ended here, in any epoch. 0 if none has.
     last_marker: TransactionSerial,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{CompactionMarks, Offset, ProducerId, Timestamp};
+use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset, ProducerId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::backfill::{Chunk, Provenance};
 use hawser_storage::{Change, Compacted};
@@ -18,7 +18,7 @@ impl Log {
     }
 
     /// An order must reach the disk after the changes that this queues.
-    pub fn compact(&mut self, tombstone_age: Duration, now: Timestamp) -> CompactionStep {
+    pub fn compact(&mut self, tombstone_age: Duration, now: ClusterNow) -> CompactionStep {
         if !self.is_complete() {
             return CompactionStep::Nothing;
         }
@@ -37,7 +37,7 @@ impl Log {
         step
     }
 
-    pub fn compacted(&mut self, done: Option<Compacted>, now: Timestamp) {
+    pub fn compacted(&mut self, done: Option<Compacted>, now: Instant) {
         let earlier = self.marks();
         self.compaction.finish(done, now);
         self.forget_before(self.marks().clean);

@@ -1,5 +1,6 @@
 //! When a log's ledger is saved, so that a recovery has little to replay.
 
+use hawser_model::ClusterNow;
 use hawser_storage::{Change, SavedState};
 
 use super::Log;
@@ -11,8 +12,7 @@ impl Log {
         // With very many producers, wait until the delta is small beside the log that it spares.
         let delta_bytes = self.ledger.producers.changed_count() * size_of::<Producer>();
         let unsaved = self.committed_weight - self.last_save.1;
-        let is_long = unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64);
-        !self.ledger_is_lost && (is_long || self.ledger.is_sweep_due(self.limits.producer_expiry))
+        !self.ledger_is_lost && unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64)
     }
 
     /// Saves the ledger, so that recovery replays nothing that is committed now. Returns what
@@ -21,17 +21,24 @@ impl Log {
         if self.ledger_is_lost {
             return 0;
         }
-        let mut cost = 0;
-        if self.ledger.is_sweep_due(self.limits.producer_expiry) {
-            cost += self.ledger.search_cost();
-            self.ledger.sweep(self.limits.producer_expiry, self.committed);
-        }
         let state = self.ledger.save(self.last_save.0);
         let (SavedState::Full(bytes) | SavedState::Delta(bytes)) = &state;
-        cost += bytes.len();
+        let cost = bytes.len();
         self.changes.push(Change::Save { copy: self.copy, at: self.committed, state });
         self.last_save = (self.committed, self.committed_weight);
         self.noted = self.committed;
+        cost
+    }
+
+    /// Forgets the producers that have long been silent, if it is time to look for them. Returns
+    /// what that cost, in the unit of [`Self::save`].
+    pub fn expire_producers(&mut self, now: ClusterNow) -> usize {
+        let expiry = self.limits.producer_expiry;
+        if !self.ledger.is_sweep_due(expiry, now) {
+            return 0;
+        }
+        let cost = self.ledger.search_cost();
+        self.ledger.sweep(expiry, now, self.committed);
         cost
     }
 

@@ -118,6 +118,7 @@ impl Rig {
     }
 
     pub fn work(&mut self, lane: Lane) -> bool {
+        self.disk.as_ref().unwrap().submit(Command::SetTime(self.now.wall));
         self.disk.as_ref().unwrap().work(lane, self.now, &mut self.heard)
     }
 

@@ -37,7 +37,7 @@ pub fn fetch_offset(sim: &mut Sim, node: NodeId, read: PartitionId) -> Result<i6
     }
 }
 
-fn commit_offset(
+pub fn commit_offset(
     sim: &mut Sim,
     node: NodeId,
     read: PartitionId,

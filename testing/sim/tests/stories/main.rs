@@ -1,6 +1,7 @@
 //! The known ways in which a replicated log goes wrong, each told as a story that must end well.
 //! `docs/hazards.md` is their index.
 
+mod clocks;
 mod compaction;
 mod controllers;
 mod disks;

@@ -257,7 +257,8 @@ fn an_operator_can_abort_only_a_transaction_that_should_be_long_over() {
     };
 
     assert_eq!(abort(&mut sim), Err(ErrorCode::ConcurrentTransactions));
-    sim.run_for(setup().broker.coordinator.max_transaction_timeout);
+    // An age is counted short by the doubt about the time, which is a fraction of a second.
+    sim.run_for(setup().broker.coordinator.max_transaction_timeout + millis(250));
     assert_eq!(abort(&mut sim), Ok(()));
     assert_eq!(truck.bounds(&mut sim), [2, 2]);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, DiskState};
 use hawser_model::{NodeId, Timestamp};
-use hawser_protocol::peer::admin::Operation;
+use hawser_protocol::peer::admin::{ClockStatus, Operation};
 use hawser_protocol::peer::survey::{Entry, Tone};
 
 /// A longer list ends in a count.
@@ -43,6 +43,13 @@ impl News {
     pub fn metadata_salvaged() -> Self {
         let title = "the controllers lost decisions, and have salvaged the metadata".to_owned();
         Self::new(Tone::Warning, title, "every partition elects its leader afresh")
+    }
+
+    pub fn clocks(status: &ClockStatus) -> Self {
+        match status.warnings().as_slice() {
+            [] => Self::new(Tone::Recovery, "the nodes' clocks agree again".to_owned(), ""),
+            all => Self::new(Tone::Warning, "the time is in doubt".to_owned(), list(all)),
+        }
     }
 
     /// Before it was missed.
@@ -119,6 +126,7 @@ impl News {
             Operation::Undrain { .. } => (Tone::Routine, "stop draining"),
             Operation::RemoveBroker(_) => (Tone::Warning, "remove"),
             Operation::Rebalance => (Tone::Routine, "rebalance"),
+            Operation::TrustClocks => (Tone::Warning, "trust the clocks of"),
         };
         Self::new(tone, format!("an operator asked to {wish} {}", list(subjects)), list(remarks))
     }

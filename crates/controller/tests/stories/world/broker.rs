@@ -6,6 +6,7 @@ use std::time::Duration;
 use hawser_model::metadata::{Address, Cluster, DiskState, Member, Partition, Standing, Witness};
 use hawser_model::{CopyId, DiskId, Incarnation, Instant, LogPosition, NodeId, Nonce, Offset};
 use hawser_model::{LeaderEpoch, PartitionId};
+use hawser_protocol::peer::control::ClockReading;
 use hawser_protocol::peer::control::*;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -96,11 +97,12 @@ impl Broker {
         let run = self.run.as_ref().expect("only a running broker speaks");
         let to = run.active.filter(|_| now - run.answered_at < CALL_EVERYONE_AFTER);
         let testimony = Testimony::Seen(self.witness);
+        let clock = ClockReading { wall: super::at(now).wall, boot: run.boot, taken_at: now };
         let Some(incarnation) = self.incarnation() else {
             let address = Address { host: self.host.clone(), port: 1 };
             let (boot, replaces, rack) = (run.boot, run.replaces, self.rack.clone());
             let (kafka, peer) = (address.clone(), address);
-            let registration = Registration { boot, replaces, rack, kafka, peer, testimony };
+            let registration = Registration { boot, replaces, rack, kafka, peer, testimony, clock };
             return (to, FromBroker::Register(Box::new(registration)));
         };
         let mut heartbeat = Heartbeat {
@@ -109,6 +111,7 @@ impl Broker {
             applied: run.cluster.position,
             unanswered_for: now - run.answered_at,
             testimony,
+            clock,
             stopping: run.stopping,
             arrivals: Vec::new(),
             disks: Vec::new(),

@@ -237,5 +237,5 @@ impl World {
 }
 
 fn at(instant: Instant) -> Now {
-    Now { instant, ..Now::default() }
+    Now { instant, wall: hawser_model::Timestamp::default() + (instant - Instant::default()) }
 }

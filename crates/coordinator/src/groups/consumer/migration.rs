@@ -17,7 +17,7 @@ impl Consumer {
     /// `None` unless they are plain consumers. An assignor that sends data of its own to its
     /// members, as that of Kafka Streams does, has no equal here.
     pub fn hosting(scope: &mut Scope, roster: Roster) -> Option<Self> {
-        let revision = Revision { epoch: roster.generation, changed_at: scope.now.wall };
+        let revision = Revision { epoch: roster.generation, changed_at: scope.now.latest };
         let mut group = Self { revision, ..Self::default() };
         let mut claims = Vec::new();
         for (id, guest) in roster.members {

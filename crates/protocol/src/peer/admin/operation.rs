@@ -38,6 +38,8 @@ pub enum Operation {
     RemoveBroker(NodeId),
     /// Evens out brokers and disks now, even if the balancer is off.
     Rebalance,
+    /// Sets the cluster time to what a majority of the nodes' clocks say, however far off that is.
+    TrustClocks,
 }
 
 /// One disk of one broker.

@@ -1,5 +1,7 @@
 //! The cluster's health, as the active controller sees it.
 
+use std::time::Duration;
+
 use hawser_model::metadata::{BrokerState, DiskState};
 use hawser_model::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,47 @@ pub struct Status {
     pub moves: Vec<MoveStatus>,
     /// A rebalance was asked for, and has not come to rest yet.
     pub rebalancing: bool,
+    pub clocks: ClockStatus,
+}
+
+/// What is amiss with the nodes' wall clocks. By default, nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockStatus {
+    /// The brokers, and perhaps the active controller, whose clocks differ from the median.
+    pub wrong_clocks: Vec<WrongClock>,
+    /// How far the majority's clocks are ahead of the time that the cluster has seen pass, after
+    /// they all jumped or the cluster was stopped for long. Negative if they are behind it.
+    pub leap_ms: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrongClock {
+    pub node: NodeId,
+    /// Negative if it is behind.
+    pub ahead_ms: i64,
+}
+
+impl ClockStatus {
+    /// What an operator should know and do, in one sentence or two for each finding.
+    pub fn warnings(&self) -> Vec<String> {
+        let describe = |ms: i64| {
+            let amount = humantime::format_duration(Duration::from_secs(ms.unsigned_abs() / 1000));
+            format!("{amount} {}", if ms > 0 { "ahead of" } else { "behind" })
+        };
+        let wrong = self.wrong_clocks.iter().map(|WrongClock { node, ahead_ms }| {
+            let error = describe(*ahead_ms);
+            format!("The clock of node {node} is {error} the others. It is ignored; set it right.")
+        });
+        let leap = self.leap_ms.map(|ms| {
+            format!(
+                "The nodes' clocks are {} the cluster time, because they all jumped or the \
+                 cluster was stopped. Retention and expiry run that much late until the gap has \
+                 closed, within a day. If the clocks are right, `hawser trust-clocks` closes it now.",
+                describe(ms)
+            )
+        });
+        wrong.chain(leap).collect()
+    }
 }
 
 /// All but the first count partitions.

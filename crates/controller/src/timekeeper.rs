@@ -1,0 +1,201 @@
+//! Works out the cluster time, by which the age of records, producers and offsets is judged.
+//!
+//! # Invariant
+//!
+//! Time that is vouched for has passed by two independent accounts. One is the wall clocks of a
+//! majority of the nodes, so no minority's clocks count. The other is the *steady time*, which goes
+//! on at the pace of the controller's monotonic clock and does not follow a leap of the wall clocks.
+//! It covers what a majority cannot: nodes that share one machine, or one faulty time server.
+//!
+//! A long outage looks exactly like a leap, so the steady time does close a gap in the end: slowly
+//! at first, and faster for each hour that the majority insists.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::{Instant, NodeId, Now, Timestamp};
+use hawser_protocol::peer::admin::{ClockStatus, WrongClock};
+use hawser_protocol::peer::control::{ClockReading, TimeReply};
+use serde::{Deserialize, Serialize};
+
+/// Clocks that are this close to each other agree.
+const AGREEMENT: Duration = Duration::from_secs(10);
+/// A broker that has not reported its clock for this long has no say.
+const READING_LIFETIME: Duration = Duration::from_secs(5);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(128);
+/// A new active controller cannot have measured the time since its predecessor's last note. It
+/// takes the majority's word for an interval of up to this length.
+const LONGEST_BELIEVED_OUTAGE: Duration = Duration::from_secs(300);
+/// In the first hour of a gap the steady time runs this fraction faster or slower. The correction
+/// then doubles every hour: a gap of a minute closes in about an hour, and a week in 14.
+const FIRST_CORRECTION_DIVISOR: u32 = 64;
+const CORRECTION_DOUBLES_AFTER: Duration = Duration::from_secs(3600);
+/// A smaller gap between the steady time and the majority is not worth an operator's attention.
+const REPORTED_GAP: Duration = Duration::from_secs(60);
+
+/// What a controller leaves in the metadata log for its successor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SteadyTime {
+    time: Timestamp,
+    /// The most clocks that have agreed with it at once. Only a greater number can overrule it.
+    /// That is how a new cluster sets it, and corrects it if its first nodes were wrong.
+    vouchers: usize,
+}
+
+pub struct Timekeeper {
+    own_id: NodeId,
+    now: Now,
+    /// The same moment, on the clock that stops while the controller is paused.
+    awake: Instant,
+    brokers: BTreeMap<NodeId, Heard>,
+    /// As of `steady_at`, which is on the clock that stops.
+    steady: SteadyTime,
+    steady_at: Instant,
+    /// The steady time has not been compared with a majority since this controller took over.
+    is_inherited: bool,
+    /// For how long the majority has differed from the steady time.
+    gap_age: Duration,
+    review: Review,
+    has_new_reading: bool,
+}
+
+struct Heard {
+    reading: ClockReading,
+    at: Instant,
+}
+
+/// What the nodes' clocks said at one moment.
+#[derive(Default)]
+struct Review {
+    at: Instant,
+    /// Of an even number of clocks, the later of the two in the middle.
+    median: Timestamp,
+    /// The latest time that a majority of the nodes have reached, if a majority agree.
+    majority: Option<Timestamp>,
+    agreeing: usize,
+    wrong_clocks: Vec<WrongClock>,
+}
+
+impl Timekeeper {
+    pub fn new(own_id: NodeId, inherited: SteadyTime, awake: Instant) -> Self {
+        Self {
+            own_id,
+            now: Now::default(),
+            awake,
+            brokers: BTreeMap::new(),
+            steady: inherited,
+            steady_at: awake,
+            is_inherited: true,
+            gap_age: Duration::ZERO,
+            review: Review::default(),
+            has_new_reading: false,
+        }
+    }
+
+    /// Begins a step. `awake` leaves out the time for which the controller was paused.
+    pub fn advance(&mut self, now: Now, awake: Instant) {
+        (self.now, self.awake) = (now, awake);
+    }
+
+    pub fn hear(&mut self, broker: NodeId, reading: ClockReading) {
+        let known = self.brokers.get(&broker).map(|heard| heard.reading);
+        self.has_new_reading |= known.is_none();
+        if known.is_none_or(|it| it.boot != reading.boot || it.taken_at <= reading.taken_at) {
+            self.brokers.insert(broker, Heard { reading, at: self.now.instant });
+        }
+    }
+
+    /// Compares the clocks, if that is due. A registered broker that is silent counts against.
+    pub fn review(&mut self, registered: impl Iterator<Item = NodeId>) {
+        let now = self.now.instant;
+        if !std::mem::take(&mut self.has_new_reading) && now - self.review.at < REVIEW_INTERVAL {
+            return;
+        }
+        self.brokers.retain(|_, heard| now - heard.at < READING_LIFETIME);
+        let read = |heard: &Heard| heard.reading.wall + (now - heard.at);
+        let mut clocks: BTreeMap<_, _> =
+            self.brokers.iter().map(|(&id, heard)| (id, read(heard))).collect();
+        clocks.insert(self.own_id, self.now.wall);
+        let nodes: BTreeSet<_> = registered.chain(clocks.keys().copied()).collect();
+        self.review = Review::of(&clocks, nodes.len(), now);
+        self.review.majority.take_if(|_| self.brokers.is_empty());
+
+        let elapsed = Duration::from_millis((self.awake - self.steady_at).as_millis() as u64);
+        (self.steady.time, self.steady_at) = (self.steady.time + elapsed, self.steady_at + elapsed);
+        if let Some(majority) = self.review.majority {
+            self.correct_steady_time(majority, elapsed);
+        }
+    }
+
+    fn correct_steady_time(&mut self, majority: Timestamp, elapsed: Duration) {
+        let SteadyTime { time, vouchers } = self.steady;
+        let is_short_outage = std::mem::take(&mut self.is_inherited)
+            && majority.distance(time) <= LONGEST_BELIEVED_OUTAGE;
+        if is_short_outage || self.review.agreeing > vouchers {
+            return self.trust_clocks();
+        }
+        let has_gap = majority.distance(time) > AGREEMENT;
+        self.gap_age = if has_gap { self.gap_age + elapsed } else { Duration::ZERO };
+        let doublings = self.gap_age.div_duration_f64(CORRECTION_DOUBLES_AFTER) as u32;
+        let most =
+            elapsed.saturating_mul(2_u32.saturating_pow(doublings)) / FIRST_CORRECTION_DIVISOR;
+        self.steady.time = majority.clamp(time - most, time + most);
+    }
+
+    /// Takes the majority's word at once, if there is a majority.
+    pub fn trust_clocks(&mut self) {
+        if let Some(time) = self.review.majority {
+            let vouchers = self.steady.vouchers.max(self.review.agreeing);
+            (self.steady, self.gap_age) = (SteadyTime { time, vouchers }, Duration::ZERO);
+        }
+    }
+
+    /// The answer to a broker's reading, once the clocks have been reviewed in this step.
+    pub fn reply(&self, asked: ClockReading) -> TimeReply {
+        let Review { at, median, majority, .. } = self.review;
+        let since_review = self.now.instant - at;
+        TimeReply {
+            asked,
+            earliest: majority.map(|time| time.min(self.steady.time) + since_review),
+            latest: median.max(self.steady.time) + since_review,
+        }
+    }
+
+    pub fn steady_time(&self) -> SteadyTime {
+        self.steady
+    }
+
+    pub fn status(&self) -> ClockStatus {
+        let steady = self.steady.time;
+        let gap = self.review.majority.filter(|it| it.distance(steady) > REPORTED_GAP);
+        ClockStatus {
+            wrong_clocks: self.review.wrong_clocks.clone(),
+            leap_ms: gap.map(|majority| majority.millis_after(steady)),
+        }
+    }
+}
+
+impl SteadyTime {
+    /// Whether this is more than the passing of time since `noted`, and so should be noted at once.
+    pub fn has_more_vouchers_than(self, noted: Self) -> bool {
+        self.vouchers > noted.vouchers
+    }
+}
+
+impl Review {
+    fn of(clocks: &BTreeMap<NodeId, Timestamp>, nodes: usize, at: Instant) -> Self {
+        let mut times: Vec<_> = clocks.values().copied().collect();
+        times.sort_unstable();
+        let median = times[times.len() / 2];
+        let wrong = clocks.iter().filter(|(_, time)| time.distance(median) > AGREEMENT);
+        let wrong_clocks: Vec<_> = wrong
+            .map(|(&node, time)| WrongClock { node, ahead_ms: time.millis_after(median) })
+            .collect();
+        let (agreeing, quorum) = (times.len() - wrong_clocks.len(), nodes / 2 + 1);
+        let majority = (agreeing >= quorum).then(|| times[times.len() - quorum]);
+        Self { at, median, majority, agreeing, wrong_clocks }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,143 @@
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+const DAY_MS: i64 = 86_400_000;
+const CONTROLLER: usize = 3;
+
+/// Three brokers and the active controller.
+struct Cluster {
+    keeper: Timekeeper,
+    elapsed: Duration,
+    /// Each node's error in milliseconds, or `None` while it is silent.
+    errors: [Option<i64>; 4],
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let mut cluster = Self::founded_with([Some(0); 4]);
+        cluster.run_for(SECOND);
+        cluster
+    }
+
+    fn founded_with(errors: [Option<i64>; 4]) -> Self {
+        let keeper = Timekeeper::new(node(CONTROLLER), SteadyTime::default(), Instant::default());
+        Self { keeper, elapsed: Duration::ZERO, errors }
+    }
+
+    fn true_time(&self) -> Timestamp {
+        Timestamp::new(20_000 * DAY_MS) + self.elapsed
+    }
+
+    fn restart_after(&mut self, outage: Duration) {
+        self.elapsed += outage;
+        let now = Instant::default() + self.elapsed;
+        self.keeper = Timekeeper::new(node(CONTROLLER), self.keeper.steady_time(), now);
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.as_secs() {
+            self.elapsed += SECOND;
+            let (instant, time) = (Instant::default() + self.elapsed, self.true_time());
+            let clocks = self.errors.map(|error| Some(Timestamp::new(time.get() + error?)));
+            self.keeper.advance(Now { instant, wall: clocks[CONTROLLER].unwrap() }, instant);
+            for (index, wall) in clocks.into_iter().enumerate().take(CONTROLLER) {
+                let Some(wall) = wall else { continue };
+                let reading = ClockReading { wall, taken_at: instant, ..ClockReading::default() };
+                self.keeper.hear(node(index), reading);
+            }
+            self.keeper.review((0..CONTROLLER).map(node));
+        }
+    }
+
+    /// How far `earliest` and `latest` are ahead of the true time, in milliseconds.
+    fn errors_told(&self) -> (Option<i64>, i64) {
+        let TimeReply { earliest, latest, .. } = self.keeper.reply(ClockReading::default());
+        let error = |time: Timestamp| time.millis_after(self.true_time());
+        (earliest.map(error), error(latest))
+    }
+}
+
+fn node(index: usize) -> NodeId {
+    NodeId::new(index as u32 + 1)
+}
+
+#[test]
+fn one_wrong_clock_changes_nothing_and_is_named() {
+    for (wrong, error) in (0..4).flat_map(|node| [(node, 10 * DAY_MS), (node, -400 * DAY_MS)]) {
+        let mut cluster = Cluster::new();
+        cluster.errors[wrong] = Some(error);
+        cluster.run_for(HOUR);
+
+        assert_eq!(cluster.errors_told(), (Some(0), 0));
+        let named = WrongClock { node: node(wrong), ahead_ms: error };
+        assert_eq!(cluster.keeper.status().wrong_clocks, [named]);
+    }
+}
+
+#[test]
+fn a_silent_broker_does_not_vouch_for_the_wrong_clocks_of_the_others() {
+    let mut cluster = Cluster::new();
+    cluster.errors = [None, Some(0), Some(DAY_MS), Some(DAY_MS)];
+    cluster.run_for(10 * SECOND);
+
+    assert_eq!(cluster.errors_told().0, None);
+}
+
+#[test]
+fn a_leap_of_every_clock_only_widens_the_doubt() {
+    for error in [10 * DAY_MS, -10 * DAY_MS] {
+        let mut cluster = Cluster::new();
+        cluster.errors = [Some(error); 4];
+        cluster.run_for(64 * SECOND);
+
+        let (earliest, latest) = cluster.errors_told();
+        assert!(earliest.unwrap() <= 1000 && latest >= -1000, "{earliest:?}, {latest}");
+        assert!(cluster.keeper.status().leap_ms.is_some());
+    }
+}
+
+#[test]
+fn a_restart_with_every_clock_far_ahead_is_not_believed() {
+    let mut cluster = Cluster::new();
+    cluster.errors = [Some(DAY_MS); 4];
+    cluster.restart_after(SECOND);
+    cluster.run_for(SECOND);
+
+    assert!(cluster.errors_told().0.unwrap() <= 0);
+}
+
+#[test]
+fn a_short_outage_is_made_up_at_once() {
+    let mut cluster = Cluster::new();
+    cluster.restart_after(100 * SECOND);
+    cluster.run_for(SECOND);
+
+    assert_eq!(cluster.errors_told(), (Some(0), 0));
+}
+
+#[test]
+fn a_long_outage_is_made_up_within_a_day_or_when_an_operator_says_so() {
+    let after_a_year_off = || {
+        let mut cluster = Cluster::new();
+        cluster.restart_after(365 * 24 * HOUR);
+        cluster.run_for(HOUR);
+        assert!(cluster.errors_told().0.unwrap() < -364 * DAY_MS);
+        cluster
+    };
+    let (mut left_alone, mut trusted) = (after_a_year_off(), after_a_year_off());
+    left_alone.run_for(23 * HOUR);
+    trusted.keeper.trust_clocks();
+
+    assert_eq!([left_alone.errors_told(), trusted.errors_told()], [(Some(0), 0); 2]);
+}
+
+#[test]
+fn the_first_nodes_of_a_new_cluster_are_overruled_by_a_greater_number() {
+    let mut cluster = Cluster::founded_with([Some(DAY_MS), Some(DAY_MS), None, Some(DAY_MS)]);
+    cluster.run_for(SECOND);
+    cluster.errors = [Some(0); 4];
+    cluster.run_for(SECOND);
+
+    assert_eq!(cluster.errors_told(), (Some(0), 0));
+}

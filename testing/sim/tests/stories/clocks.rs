@@ -1,0 +1,107 @@
+//! No wrong clock deletes a record, or makes the cluster forget a producer or an offset.
+
+use std::time::Duration;
+
+use hawser_model::metadata::Topic;
+use hawser_protocol::batch::Builder;
+
+use crate::groups::{commit_offset, coordinate, fetch_offset};
+use crate::stage::*;
+
+const DAY_MS: i64 = 86_400_000;
+
+/// Which nodes' clocks are wrong, and by how much. [`A`] leads the partition.
+fn clock_faults(sim: &Sim) -> Vec<(Vec<NodeId>, i64)> {
+    let victims = sim.nodes().map(|node| vec![node]).chain([sim.nodes().collect()]);
+    victims.flat_map(|nodes| [(nodes.clone(), 10 * DAY_MS), (nodes, -10 * DAY_MS)]).collect()
+}
+
+fn skew(sim: &mut Sim, nodes: &[NodeId], millis: i64) {
+    nodes.iter().for_each(|&node| sim.skew_clock(node, millis));
+}
+
+fn stamped_now(sim: &Sim, partition: PartitionId, value: &str) -> Parcel {
+    let batch = Builder::new().record(sim.true_wall_time(), None, Some(value.as_bytes())).finish();
+    Parcel { partition, batch }
+}
+
+#[test]
+fn no_wrong_clock_deletes_a_record_then_or_later() {
+    for (nodes, error) in clock_faults(&Sim::with(Setup::default())) {
+        let mut sim = Sim::with(Setup::default());
+        let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "86400000")]);
+        sim.write(&stamped_now(&sim, scans, "before"));
+        skew(&mut sim, &nodes, error);
+        sim.run_for(seconds(5));
+        sim.write(&stamped_now(&sim, scans, "during"));
+        sim.run_for(seconds(5));
+        skew(&mut sim, &nodes, 0);
+        sim.run_for(seconds(3));
+        sim.kill(A, Crash);
+        sim.run_until_led_by_another_than(scans, A);
+        sim.run_for(seconds(3));
+
+        assert_eq!(sim.consume(scans), ["before", "during"], "{nodes:?} off by {error} ms");
+    }
+}
+
+#[test]
+fn no_wrong_clock_makes_a_partition_forget_a_producer() {
+    for (nodes, error) in clock_faults(&Sim::with(Setup::default())) {
+        let (mut sim, scans, mut truck) = three_copies();
+        let mut van = sim.sender(scans);
+        let before = truck.pack("before");
+        sim.write(&before);
+        let mut sent = vec![(before, 0)];
+        for error in [error, 2 * error, 0, 0] {
+            skew(&mut sim, &nodes, error);
+            sim.run_for(seconds(1));
+            let scan = sim.sender(scans).pack("from a new truck");
+            sent.push((scan.clone(), sim.write(&scan)));
+            sim.write(&van.pack("moves the log's time on"));
+        }
+
+        for (scan, offset) in sent {
+            assert_eq!(sim.write_at(A, &scan), Ok(offset), "{nodes:?} off by {error} ms");
+        }
+    }
+}
+
+#[test]
+fn no_wrong_clock_expires_a_committed_offset() {
+    let setup = || {
+        let mut setup = crate::groups::setup();
+        setup.broker.coordinator.offset_retention = Duration::from_secs(100);
+        setup
+    };
+    for (nodes, error) in clock_faults(&Sim::with(setup())) {
+        let (mut sim, scans, _) = three_copies_in(setup());
+        let offsets = coordinate(&mut sim, Topic::GROUPS);
+        let coordinator = sim.leader(offsets).unwrap();
+        commit_offset(&mut sim, coordinator, scans, 1).unwrap();
+        sim.run_for(seconds(50));
+        skew(&mut sim, &nodes, error.min(0));
+        sim.run_for(seconds(1));
+        commit_offset(&mut sim, coordinator, scans, 2).unwrap();
+        skew(&mut sim, &nodes, error.max(0));
+        sim.run_for(seconds(60));
+
+        let kept = fetch_offset(&mut sim, coordinator, scans);
+        assert_eq!(kept, Ok(2), "{nodes:?} off by {error} ms");
+    }
+}
+
+#[test]
+fn records_still_expire_while_the_leaders_clock_is_wrong_and_no_controller_runs() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "10000")]);
+    sim.skew_clock(A, -10 * DAY_MS);
+    sim.write(&stamped_now(&sim, scans, "short-lived"));
+    let controllers: Vec<_> = sim.nodes().filter(|node| ![A, B, C].contains(node)).collect();
+    controllers.into_iter().for_each(|controller| sim.kill(controller, Crash));
+
+    sim.run_for(seconds(9));
+    assert_eq!(sim.start_offset(scans), 0);
+    sim.run_for(seconds(6));
+    assert_eq!(sim.start_offset(scans), 1);
+}
