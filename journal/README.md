@@ -12,6 +12,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [The Kafka codec: a library, except where records pass](codec-library.md)
 - [The Raft library, and voters that forget](raft-library.md)
 - [When the controllers have lost decisions](salvage.md)
+- [The log start offset is committed by the controller](log-start-offset.md)
 
 ## Faults
 

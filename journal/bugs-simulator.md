@@ -153,7 +153,7 @@ since [the broker was mended](coordinators.md#later-heartbeats-while-loading-and
 None of 204,000 failed on `6e069c3`. Three of 204,000 others did on `bb88fe7`, which differs by two lines in the group coordinator. **None of the three is mended.**
 
 **A log's start can still go back** (70107385). A leader moved the start from 11 to 19 while one follower was being restarted, and was then stopped itself.
-That follower joined and took over in one change, and gave 11 as the earliest offset. So `d9ad399` does not cover every way in. We have not found which way this is.
+That follower joined and took over in one change, and gave 11 as the earliest offset. So `d9ad399` does not cover every way in. The way was found later, and [is closed](log-start-offset.md).
 
 The other two are the simulator's own.
 

@@ -110,6 +110,10 @@ impl Broker {
             Request::AlterTopics { topics, .. } => {
                 topics.iter().try_for_each(|it| of_topic(AlterConfigs, it.topic))
             }
+            Request::AdvanceLogStarts(_) => {
+                let advice = "records are deleted through Kafka's DeleteRecords request only";
+                Err(Rejection::new(ErrorCode::InvalidRequest, advice))
+            }
             Request::ChangeAccess(_) => {
                 let advice = "users and ACLs are changed through Kafka's requests only";
                 Err(Rejection::new(ErrorCode::InvalidRequest, advice))

@@ -24,6 +24,7 @@ use crate::copies::Copies;
 use crate::disks::Disks;
 use crate::jury::Jury;
 use crate::lifecycle::Phase;
+use crate::log_start::StartProposals;
 use crate::requests::{Fetches, MetadataCache, ProducerIds};
 use crate::stream::{Feeds, Pulls};
 use crate::tail_budget::TailBudget;
@@ -50,6 +51,7 @@ pub struct Broker {
     pub(crate) pulls: Pulls,
     pub(crate) backfills: Backfills,
     pub(crate) confirmations: Confirmations,
+    pub(crate) start_proposals: StartProposals,
 
     pub(crate) connections: Connections,
     pub(crate) fetches: Fetches,
@@ -80,6 +82,7 @@ impl Broker {
             pulls: Pulls::default(),
             backfills: Backfills::default(),
             confirmations: Confirmations::default(),
+            start_proposals: StartProposals::default(),
             connections: Connections::default(),
             fetches: Fetches::new(config.boot),
             metadata_cache: MetadataCache::default(),
@@ -171,6 +174,7 @@ impl Broker {
             if self.copies.any_touched() || !self.are_confirmations_settled() {
                 continue;
             }
+            self.send_start_proposals();
             self.send_feeds();
             self.send_pulls();
             if self.loopback.is_empty() {

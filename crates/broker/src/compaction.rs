@@ -16,8 +16,6 @@ const CLOSE_ENOUGH: Duration = Duration::from_millis(100);
 pub struct Compacting {
     /// `None` unless the topic is compacted.
     pub settings: Option<Compaction>,
-    /// How far the disk thinks it worth going.
-    pub suggested: Offset,
     wakes_at: Instant,
 }
 
@@ -31,7 +29,7 @@ impl Compacting {
     ) -> Option<Command> {
         let (settings, copy) = (self.settings?, replica.copy);
         if let Some((leader, log)) = replica.as_leader() {
-            leader.aim_compaction(log, self.suggested);
+            leader.aim_compaction(log);
         }
         match replica.log.compact(settings.tombstone_age, now) {
             CompactionStep::Order(order) => return Some(Command::Compact { copy, order }),
@@ -49,10 +47,25 @@ impl Compacting {
 }
 
 impl Broker {
-    pub(crate) fn suggest_compaction(&mut self, copy: CopyId, before: Offset) {
-        if let Some(held) = self.copies.edit(copy) {
-            held.compacting.suggested = before;
+    /// The disk finds it worth compacting up to `before`, under `settings`. That is acted on now or
+    /// not at all, and only by a confirmed leader: a deposed one may have outdated settings.
+    pub(crate) fn suggest_compaction(
+        &mut self,
+        copy: CopyId,
+        before: Offset,
+        settings: Compaction,
+    ) {
+        if self.as_leading(copy).and_then(|it| it.log.next_compaction_goal(before)).is_none() {
+            return;
         }
+        self.when_confirmed(copy, move |broker, confirmed| {
+            if let Some(held) = broker.copies.edit(copy)
+                && confirmed
+                && held.compacting.settings == Some(settings)
+            {
+                held.replica.log.raise_compaction_goal(before);
+            }
+        });
     }
 
     pub(crate) fn finish_compaction(&mut self, copy: CopyId, done: Option<Compacted>) {

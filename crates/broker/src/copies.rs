@@ -11,7 +11,7 @@ mod settling;
 
 use std::collections::BTreeSet;
 
-use hawser_model::{CopyId, Instant, Map, Offset, PartitionId, Retention, Set};
+use hawser_model::{CopyId, Instant, Map, PartitionId, Retention, Set};
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_protocol::peer::control::Proposal;
 use hawser_replication::{Leader, Log, Replica};
@@ -32,8 +32,6 @@ pub struct Held {
     pub leading_since: Instant,
     /// Its size on disk.
     pub bytes: u64,
-    /// Retention would let go of all before this.
-    pub expired: Offset,
     pub compacting: Compacting,
     pub reported_weight: u64,
     retention: Option<Retention>,
@@ -112,7 +110,6 @@ impl Copies {
             waits: CommitWaits::default(),
             leading_since: Instant::default(),
             bytes,
-            expired: Offset::ZERO,
             compacting: Compacting::default(),
             reported_weight: weight,
             retention: None,

@@ -33,6 +33,7 @@ mod gather;
 mod group_lag;
 mod jury;
 mod lifecycle;
+mod log_start;
 mod lookup;
 mod metadata;
 mod ration;

@@ -78,6 +78,9 @@ impl Broker {
                 let topic = self.cluster.topic(*id).into_iter();
                 affected.add(self.config.id, topic.flat_map(metadata::Topic::partitions));
             }
+            Record::LogStart(id, _) => {
+                affected.add(self.config.id, self.cluster.partition(*id).map(|it| (*id, it)));
+            }
             Record::Partition(id, new) => {
                 let both = self.cluster.partition(*id).into_iter().chain([new]);
                 affected.add(self.config.id, both.map(|partition| (*id, partition)));

@@ -17,6 +17,7 @@ mod drain;
 mod index;
 mod leadership;
 mod liveness;
+mod log_start;
 mod mover;
 mod old_disks;
 mod operations;
@@ -170,7 +171,8 @@ impl Decider {
         }
         let records_before = self.draft.pending().len();
         let reply = self.serve(request);
-        if self.draft.pending().len() > records_before {
+        // A request that has only one possible reply is safe to serve again.
+        if self.draft.pending().len() > records_before && reply != Reply::Done {
             let bytes = postcard::to_stdvec(&reply).expect("a reply encodes");
             if bytes.len() <= LONGEST_REMEMBERED_ANSWER_BYTES {
                 self.draft.note(Note::Answered(id, bytes));
@@ -198,6 +200,10 @@ impl Decider {
             }
             Request::AlterTopics { topics, validate_only } => {
                 Reply::Each(topics.iter().map(|it| self.alter_topic(it, validate_only)).collect())
+            }
+            Request::AdvanceLogStarts(proposals) => {
+                proposals.into_iter().for_each(|proposal| self.advance_log_start(proposal));
+                Reply::Done
             }
             Request::Operate { operations, dry_run } => {
                 Reply::Plans(self.operate(&operations, dry_run))

@@ -58,6 +58,20 @@ pub struct Compaction {
     pub dirty_thousandths: u16,
 }
 
+impl TopicSettings {
+    /// The retention limits apply only if the cleanup policy includes `delete`.
+    pub fn effective_retention(&self) -> Retention {
+        match self.cleanup.delete {
+            true => self.retention,
+            false => Retention { age: None, bytes: None, ..self.retention },
+        }
+    }
+
+    pub fn effective_compaction(&self) -> Option<Compaction> {
+        self.cleanup.compact.then_some(self.compaction)
+    }
+}
+
 impl Default for TopicSettings {
     fn default() -> Self {
         const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);

@@ -13,7 +13,6 @@ use hawser_storage::Ticket;
 /// A log's extent at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
-    pub start: Offset,
     pub end: Offset,
     pub adopted: Option<LeaderEpoch>,
 }

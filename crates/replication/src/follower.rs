@@ -94,9 +94,8 @@ impl Follower {
         let on_disk = log.on_disk();
         let progress = Progress {
             durable: on_disk.end,
-            start: on_disk.start,
             adopted: on_disk.adopted == Some(self.epoch) && on_disk.end >= epoch_start,
-            complete: log.is_complete_on_disk(),
+            complete: log.is_complete(),
             clean: log.marks().clean,
         };
         (self.reported.replace(progress) != Some(progress)).then_some(progress)

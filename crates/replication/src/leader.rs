@@ -150,20 +150,6 @@ impl Leader {
         log.committed() >= self.epoch_start
     }
 
-    /// The log start that every copy which could take over has on disk.
-    pub fn durable_start(&self, log: &Log) -> Offset {
-        let electable = self.peers.iter().filter(|peer| peer.is_electable());
-        let starts = electable.map(|peer| peer.progress().map_or(Offset::ZERO, |it| it.start));
-        starts.fold(log.on_disk().start, Offset::min)
-    }
-
-    /// How far some other holder has safely trimmed, or can be taken not to be trimming.
-    pub(crate) fn start_held_elsewhere(&self) -> Offset {
-        let holders = self.peers.iter().filter(|peer| peer.member.standing.is_holder());
-        let starts = holders.map(|peer| peer.progress().map_or(Offset::MAX, |it| it.start));
-        starts.max().unwrap_or(Offset::MAX)
-    }
-
     /// The latest epoch that is not after `epoch`, and where it ends.
     pub fn end_of_epoch(&self, log: &Log, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
         if epoch >= self.epoch() {
@@ -199,17 +185,14 @@ impl Leader {
         commit::limit(commit::ceiling(&self.confirmed, self.epoch_start), durable)
     }
 
-    /// Sets the goal that all copies compact to. `suggested` is taken once the last is reached.
-    pub fn aim_compaction(&self, log: &mut Log, suggested: Offset) {
-        let (marks, stable) = (log.marks(), log.bounds().last_stable);
+    /// Tells the replicas how far all of them have been compacted, and how far any of them has.
+    pub fn aim_compaction(&self, log: &mut Log) {
+        let marks = log.marks();
         let cleans =
             self.peers.iter().map(|peer| peer.progress().map_or(Offset::ZERO, |it| it.clean));
         let aims = &mut log.compaction.aims;
         aims.horizon = cleans.clone().fold(marks.clean, Offset::min);
         aims.goal = cleans.fold(aims.goal.max(marks.goal), Offset::max);
-        if marks.clean == aims.goal && suggested <= stable {
-            aims.goal = aims.goal.max(suggested);
-        }
     }
 
     fn own_durable(&self, log: &Log) -> Option<Offset> {
@@ -252,12 +235,10 @@ impl Leader {
         self.deposed |= epoch > self.epoch();
     }
 
-    pub fn record_progress(&mut self, log: &mut Log, copy: CopyId, progress: Progress) {
+    pub fn record_progress(&mut self, copy: CopyId, progress: Progress) {
         if let Some(subscription) = self.peer_mut(copy).and_then(|peer| peer.subscription.as_mut())
         {
             subscription.record(progress);
-            // An earlier leader may have trimmed further than it ever told us.
-            log.trim(progress.start);
         }
     }
 

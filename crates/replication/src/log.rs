@@ -11,6 +11,7 @@ mod compacting;
 mod disk;
 mod producers;
 mod saving;
+mod start;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -43,11 +44,9 @@ pub struct Limits {
 pub struct Log {
     copy: CopyId,
     limits: Limits,
+    /// The log start offset, which the controller has committed. It survives a crash in the
+    /// metadata, so nothing waits for the disk to record it.
     start: Offset,
-    /// The start that the disk has been given, which may lag.
-    noted_start: Offset,
-    /// The last start that closed a gap. A crash opens that again, until the disk has noted it.
-    closing_start: Offset,
     committed: Offset,
     /// The last epoch in which this copy, as leader, has committed anything.
     committed_in: Option<LeaderEpoch>,
@@ -93,12 +92,10 @@ impl Log {
             copy,
             limits,
             start,
-            noted_start: start,
-            closing_start: start,
             committed,
             committed_in: None,
             adopted,
-            durability: Durability::new(Extent { start, end: tail.end(), adopted }),
+            durability: Durability::new(Extent { end: tail.end(), adopted }),
             tail,
             gaps,
             compaction: Compaction::new(found.marks),
@@ -176,10 +173,6 @@ impl Log {
 
     pub fn epochs(&self) -> &Epochs {
         &self.epochs
-    }
-
-    pub(crate) fn is_complete_on_disk(&self) -> bool {
-        self.is_complete() && self.on_disk().start >= self.closing_start
     }
 
     pub fn gaps(&self) -> &[Range<Offset>] {
@@ -277,7 +270,7 @@ impl Log {
     pub(crate) fn jump(&mut self, at: Offset, start: Offset, ledger: LedgerState) -> bool {
         let Some(state) = self.take_ledger(ledger) else { return false };
         self.truncate(at);
-        (self.start, self.noted_start) = (self.start.max(start), self.noted_start.max(start));
+        self.start = self.start.max(start);
         self.gaps.add(self.end()..at);
         self.gaps.remove(Offset::ZERO..self.start);
         self.tail = Tail::empty_at(at);
@@ -301,19 +294,6 @@ impl Log {
                 Some(self.ledger.save(self.last_save.0))
             }
         }
-    }
-
-    /// Lets go of the committed records before `start`.
-    pub fn trim(&mut self, start: Offset) {
-        let start = start.min(self.committed);
-        if start <= self.start {
-            return;
-        }
-        self.start = start;
-        if self.gaps().first().is_some_and(|gap| gap.start < start) {
-            self.closing_start = start;
-        }
-        self.gaps.remove(Offset::ZERO..start);
     }
 
     /// Frees the memory of the committed batches before `offset`.

@@ -5,7 +5,7 @@
 //! A role lasts for one epoch, and nothing learnt in it is carried into the next. Only the log is.
 
 use hawser_model::metadata::Partition;
-use hawser_model::{CopyId, LeaderEpoch, NodeId, Offset, PartitionId};
+use hawser_model::{CopyId, LeaderEpoch, NodeId, PartitionId};
 
 use crate::{Follower, Leader, Log};
 
@@ -30,8 +30,18 @@ impl Replica {
         Self { copy, partition, log, role: Role::Idle }
     }
 
-    /// Takes the role that the partition's latest metadata calls for.
+    /// Takes the role and the log start offset that the partition's latest metadata calls for.
     pub fn assign(&mut self, partition: &Partition, has_room: bool) {
+        self.take_role(partition, has_room);
+        let start = self.log.deleted_by(partition.start);
+        if self.leader().is_some() {
+            // Only committed records are deleted, but this replica may not have heard that they were.
+            self.log.commit_through(start);
+        }
+        self.log.trim(start);
+    }
+
+    fn take_role(&mut self, partition: &Partition, has_room: bool) {
         let epoch = partition.epoch;
         self.role = match (partition.leading_member(), &mut self.role) {
             (_, Role::Leader(leader)) if leader.epoch() == epoch => {
@@ -44,12 +54,6 @@ impl Replica {
             (Some(leader), _) => Role::Follower(Follower::new(epoch, leader.node, has_room)),
             (None, _) => Role::Idle,
         };
-    }
-
-    /// Passes a trim on to the disk. A disk with no room at all frees records before it has noted
-    /// the trim, and after a crash would take them for missing. So the leader goes last.
-    pub fn note_start(&mut self) {
-        self.log.note_start(self.leader().map_or(Offset::MAX, Leader::start_held_elsewhere));
     }
 
     pub fn leader(&self) -> Option<&Leader> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::metadata::{LogStart, Member, Partition, Standing};
 use hawser_model::{
     ClusterNow, CopyId, DiskId, Incarnation, Instant, LeaderEpoch, NodeId, Nonce, Offset,
     PartitionId, PartitionVersion, ProducerEpoch, ProducerId, Sequence, Timestamp, TopicId,
@@ -62,6 +62,7 @@ impl Trio {
             members: [A, B, C].map(member).into(),
             min_in_sync: 2,
             floor: Default::default(),
+            start: Default::default(),
             written_off: None,
             moving: None,
         };
@@ -91,6 +92,12 @@ impl Trio {
         self.partition.members[who].standing = standing;
         self.partition.version = self.partition.version.next();
         self.copies[self.leader].assign(&self.partition, true);
+    }
+
+    /// The controller commits a new log start offset, and only `who` hears of it.
+    fn delete_before(&mut self, offset: u64, who: usize) {
+        self.partition.start = LogStart { epoch: self.partition.epoch, offset: at(offset) };
+        self.copies[who].assign(&self.partition, true);
     }
 
     fn log(&self, who: usize) -> &Log {
@@ -129,7 +136,7 @@ impl Trio {
             log.synced(Ticket(1));
             let news = self.copies[who].as_follower().and_then(|(it, log)| it.news(log));
             let (leader, log) = self.copies[self.leader].as_leader().unwrap();
-            news.into_iter().for_each(|progress| leader.record_progress(log, copy(who), progress));
+            news.into_iter().for_each(|progress| leader.record_progress(copy(who), progress));
             leader.advance_commit(log);
         }
     }
@@ -301,16 +308,33 @@ fn a_copy_keeps_committed_records_that_its_leader_lacks() {
 }
 
 #[test]
-fn a_leader_remembers_the_epochs_of_all_that_its_disk_still_has() {
+fn a_new_leader_starts_at_the_committed_log_start_though_it_never_heard_of_the_commit() {
+    let mut trio = Trio::led_by_a();
+    trio.append(scan(0));
+    trio.append(scan(1));
+    trio.sync(&[A, B, C]);
+    trio.delete_before(2, A);
+    assert_eq!((trio.log(B).start(), trio.log(B).committed()), (at(0), at(0)));
+
+    trio.elect(B);
+
+    assert_eq!(trio.log(B).start(), at(2));
+}
+
+#[test]
+fn a_log_start_from_before_an_unclean_election_spares_the_records_that_reuse_its_offsets() {
     let mut trio = Trio::led_by_a();
     trio.commit(scan(0));
+    [A, C].into_iter().for_each(|who| trio.set_standing(who, Standing::Behind));
+    trio.partition.min_in_sync = 1;
+    trio.partition.start = LogStart { epoch: trio.partition.epoch, offset: at(5) };
     trio.elect(B);
-    trio.commit(scan(1));
+    trio.append(scan(1));
+    trio.sync(&[B]);
 
-    trio.copies[B].log.trim(at(2));
-    trio.copies[B].note_start();
+    trio.copies[B].assign(&trio.partition, true);
 
-    assert!(trio.log(B).ledger().epochs.at(at(0)).is_some(), "no follower has trimmed yet");
+    assert_eq!((trio.log(B).start(), trio.log(B).committed()), (at(1), at(2)));
 }
 
 #[test]
@@ -320,7 +344,7 @@ fn a_copy_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone()
     trio.append(batch(9, 3, 0));
     (0..4).for_each(|sequence| trio.append(scan(sequence)));
     trio.sync(&[A, B]);
-    trio.copies[A].log.trim(at(2));
+    trio.delete_before(2, A);
     trio.copies[A].log.forget_before(at(5));
 
     trio.sync(&[C]);
@@ -331,23 +355,27 @@ fn a_copy_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone()
 }
 
 #[test]
-fn a_copy_whose_gap_has_expired_is_complete_only_once_its_disk_knows() {
+fn a_gap_before_the_log_start_that_a_crash_reopens_is_closed_again_by_the_metadata() {
     let mut trio = Trio::led_by_a();
     trio.leave_c_behind([scan(0), scan(1)]);
     trio.sync(&[C]);
-    trio.copies[A].log.trim(at(2));
+    let state = RecoveredState { saved: vec![trio.log(C).ledger().snapshot()], replay: Vec::new() };
+    let on_disk = RecoveredCopy {
+        committed: at(2),
+        missing: vec![at(0)..at(2)],
+        state: Some(state),
+        ..RecoveredCopy::empty(copy(C), SCANS)
+    };
+    trio.delete_before(2, A);
     trio.feed(C);
     assert!(trio.log(C).is_complete());
-    let claims_complete = |trio: &mut Trio| {
-        let (follower, log) = trio.copies[C].as_follower().unwrap();
-        follower.news(log).is_some_and(|progress| progress.complete)
-    };
-    assert!(!claims_complete(&mut trio));
 
-    trio.copies[C].note_start();
-    trio.copies[C].log.take_changes(Ticket(1), &mut Vec::new());
-    trio.copies[C].log.synced(Ticket(1));
-    assert!(claims_complete(&mut trio));
+    trio.copies[C] = Replica::new(copy(C), SCANS, Log::recover(on_disk, LIMITS));
+    assert!(!trio.log(C).is_complete());
+    trio.elect(C);
+
+    assert!(trio.log(C).is_complete());
+    assert_eq!(trio.log(C).start(), at(2));
 }
 
 #[test]

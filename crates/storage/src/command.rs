@@ -81,7 +81,7 @@ pub struct CompactionOrder {
     /// The aborted transactions that reach into `dirty`, from their first batch to their marker.
     pub aborted: Vec<(ProducerId, Range<Offset>)>,
     /// Tombstones before this are dropped, and markers that have no record left. At most the
-    /// start of `dirty`.
+    /// start of `dirty`. The last record before the end of `dirty` is kept even so.
     pub purge_before: Offset,
 }
 
@@ -192,16 +192,18 @@ pub enum Completion {
     SaveNeeded {
         copy: CopyId,
     },
-    /// Retention would let go of all before this offset. Nothing goes until it is trimmed, and this
-    /// is repeated every few seconds until then.
+    /// All before this offset has expired under `retention`. Nothing goes until it is trimmed, and
+    /// the log is judged afresh every few seconds until then.
     Expired {
         copy: CopyId,
         before: Offset,
+        retention: Retention,
     },
-    /// It would be worth compacting up to this offset. Repeated like an expiry.
+    /// Under `compaction` it would be worth compacting up to this offset. Repeated like an expiry.
     Compactable {
         copy: CopyId,
         before: Offset,
+        compaction: Compaction,
     },
     /// Answers each order to compact: once it is durable, or with `None` if it was given up.
     Compacted {

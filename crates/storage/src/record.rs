@@ -86,6 +86,8 @@ pub struct Placement {
     pub segment: FileId,
     pub start: u64,
     pub end: u64,
+    /// The batch's size in Kafka's format.
+    pub batch_bytes: u64,
 }
 
 /// A copy from its creation to its deletion. Work begun for one life never touches the next.

@@ -38,8 +38,12 @@ pub struct Segment {
     pub bytes: u64,
     /// Of the bodies that it has left in the journal.
     pub pointed_bytes: u64,
+    /// Of its batches in Kafka's format, without our framing and padding.
+    pub batch_bytes: u64,
     /// Of any record.
     pub greatest_time: Timestamp,
+    /// The same, but a batch without timestamps counts with the time of its append.
+    pub greatest_known_time: Timestamp,
     /// By the broker's clock.
     pub first_appended_at: Timestamp,
     pub last_appended_at: Timestamp,
@@ -68,7 +72,9 @@ impl Segment {
             end: start,
             bytes: 0,
             pointed_bytes: 0,
+            batch_bytes: 0,
             greatest_time: BEFORE_ALL_TIME,
+            greatest_known_time: BEFORE_ALL_TIME,
             first_appended_at: BEFORE_ALL_TIME,
             last_appended_at: BEFORE_ALL_TIME,
         }
@@ -91,27 +97,30 @@ impl Segment {
         [self.name(copy), Name::Index(copy, self.id)]
     }
 
-    /// What retention counts its age from: its records' time, or the broker's if they have none.
-    pub fn retention_time(&self) -> Timestamp {
-        match self.greatest_time.get() {
-            ..0 => self.last_appended_at,
-            _ => self.greatest_time.min(self.latest_believed_time()),
-        }
+    /// What retention counts its age from: its records' time, or the broker's where they have none.
+    /// `None` if it holds no batch, as when compaction has emptied its range.
+    pub fn retention_time(&self) -> Option<Timestamp> {
+        Some(self.greatest_known_time.min(self.latest_believed_time()?))
     }
 
-    /// No record that was appended by the end of this segment counts as later than this.
-    pub fn latest_believed_time(&self) -> Timestamp {
-        Timestamp::new(self.last_appended_at.get().saturating_add(MOST_CLOCK_LEAD_MS))
+    /// No record that was appended before this segment's last batch counts as later than this.
+    pub fn latest_believed_time(&self) -> Option<Timestamp> {
+        let latest = self.last_appended_at.get().saturating_add(MOST_CLOCK_LEAD_MS);
+        (self.batch_bytes > 0).then_some(Timestamp::new(latest))
     }
 
-    /// Takes in a batch whose frame ends at this position.
-    pub fn note(&mut self, header: &BatchHeader, bytes: u64) {
+    /// Takes in a batch of this size, whose frame ends at this position in the file.
+    pub fn note(&mut self, header: &BatchHeader, batch_bytes: u64, frame_end: u64) {
         if self.bytes == 0 {
             self.first_appended_at = header.appended_at;
         }
-        self.bytes = bytes;
+        self.bytes = frame_end;
+        self.batch_bytes += batch_bytes;
         self.end = header.end();
-        self.greatest_time = self.greatest_time.max(header.contents.max_timestamp);
+        let time = header.contents.max_timestamp;
+        let known_time = if time.get() < 0 { header.appended_at } else { time };
+        self.greatest_time = self.greatest_time.max(time);
+        self.greatest_known_time = self.greatest_known_time.max(known_time);
         self.last_appended_at = self.last_appended_at.max(header.appended_at);
     }
 }

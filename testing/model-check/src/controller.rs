@@ -255,6 +255,7 @@ impl Metadata {
             members: brokers().zip(self.standings).filter_map(member).collect(),
             min_in_sync: 2,
             floor: self.floor.unpack(),
+            start: Default::default(),
             written_off: None,
             moving: self.target.map(moving).map(Box::new),
         }

@@ -1,7 +1,6 @@
 //! Makes the copies here, and their roles, what the metadata says.
 
-use hawser_model::metadata::Topic;
-use hawser_model::{CopyId, Offset, PartitionId, Retention};
+use hawser_model::{CopyId, PartitionId};
 use hawser_replication::{Log, Replica};
 use hawser_storage::{Change, Command};
 
@@ -43,11 +42,10 @@ impl Broker {
         }
 
         let held = self.copies.edit(copy).expect("it is held");
-        let retention = retention_of(topic);
-        let compaction = topic.settings.cleanup.compact.then_some(topic.settings.compaction);
+        let retention = topic.settings.effective_retention();
+        let compaction = topic.settings.effective_compaction();
         if (held.retention, held.compacting.settings) != (Some(retention), compaction) {
             (held.retention, held.compacting.settings) = (Some(retention), compaction);
-            (held.expired, held.compacting.suggested) = (Offset::ZERO, Offset::ZERO);
             self.disks.command(held.slot, Command::Retain { copy, retention, compaction });
         }
 
@@ -79,14 +77,5 @@ impl Broker {
         }
         held.waits.abandon(self);
         Some(held.slot)
-    }
-}
-
-fn retention_of(topic: &Topic) -> Retention {
-    let retention = topic.settings.retention;
-    if topic.settings.cleanup.delete {
-        retention
-    } else {
-        Retention { age: None, bytes: None, ..retention }
     }
 }

@@ -71,7 +71,6 @@ impl Broker {
         }
         // The review may have given up on a joiner that commit was waiting for.
         leader.advance_commit(log);
-        log.trim(held.expired);
         for (peer, news) in leader.news(log) {
             self.feeds.offer(peer, news);
         }
@@ -80,10 +79,6 @@ impl Broker {
 
     fn settle_other_role(&mut self, copy: CopyId) {
         let held = self.copies.held.get_mut(&copy).expect("it is being settled");
-        if self.disks.is_full(held.slot) {
-            // It cannot wait for a leader, which may be gone, to tell it what has expired.
-            held.replica.log.trim(held.expired);
-        }
         if let Some((follower, log)) = held.replica.as_follower()
             && let Some(progress) = follower.news(log)
         {
@@ -94,7 +89,6 @@ impl Broker {
     /// Tells the disk, the readers and the backfills. True if a save has had to wait its turn.
     fn settle_log(&mut self, copy: CopyId) -> bool {
         let held = self.copies.held.get_mut(&copy).expect("it is being settled");
-        held.replica.note_start();
         let log = &mut held.replica.log;
         let now = self.clock.cluster_now();
         if self.copies.saving.is_left() {

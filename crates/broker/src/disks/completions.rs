@@ -1,6 +1,7 @@
 //! Hands each thing that a disk has finished or found to the part of the broker that it concerns.
 
 use hawser_model::CopyId;
+use hawser_protocol::peer::admin::DeletionReason;
 use hawser_replication::Log;
 use hawser_storage::Completion;
 
@@ -39,12 +40,12 @@ impl Broker {
                     log.save_in_full();
                 }
             }
-            Completion::Expired { copy, before } => {
-                if let Some(held) = self.copies.edit(copy) {
-                    held.expired = before;
-                }
+            Completion::Expired { copy, before, retention } => {
+                self.propose_log_start(copy, before, DeletionReason::Retention(retention), |_| {});
             }
-            Completion::Compactable { copy, before } => self.suggest_compaction(copy, before),
+            Completion::Compactable { copy, before, compaction } => {
+                self.suggest_compaction(copy, before, compaction);
+            }
             Completion::Compacted { copy, done } => self.finish_compaction(copy, done),
             Completion::Usage { copies, total_bytes, free_bytes, deferred_bytes } => {
                 disk.deferred_bytes = deferred_bytes;

@@ -248,8 +248,8 @@ impl Broker {
             Update::Follow(attempt, follow) => self.take_follow(from, copy, attempt, follow),
             Update::Progress(progress) => {
                 let ours = stream.subscribers.get(&copy).map(|subscriber| subscriber.leader);
-                if let Some((leader, log)) = ours.and_then(|ours| self.copies.edit_leader(ours)) {
-                    leader.record_progress(log, copy, progress);
+                if let Some((leader, _)) = ours.and_then(|ours| self.copies.edit_leader(ours)) {
+                    leader.record_progress(copy, progress);
                 }
             }
             Update::Unfollow { epoch } => {

@@ -203,6 +203,7 @@ impl Draft {
             Record::Genesis(_)
             | Record::Access(_)
             | Record::Topic { .. }
+            | Record::LogStart(..)
             | Record::Throttle(_)
             | Record::Quota(_) => {}
         }

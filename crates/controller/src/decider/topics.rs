@@ -283,6 +283,7 @@ fn empty_partition(first_copy: CopyId, places: &[Place]) -> Partition {
         members: (first_copy.get()..).zip(places).map(member).collect(),
         min_in_sync: 1,
         floor: Default::default(),
+        start: Default::default(),
         written_off: None,
         moving: None,
     }

@@ -43,6 +43,7 @@ impl<M: Machine> Stage<M> {
         let settings = Box::default();
         let (version, epoch, members, floor, written_off) = Default::default();
         let partition = Partition {
+            start: Default::default(),
             version,
             epoch,
             leader: None,

@@ -88,3 +88,29 @@ fn a_dead_disk_is_healed_from_then_replaced_and_filled_without_a_restart() -> Re
     })?;
     nothing_has_changed(cluster)
 }
+
+#[test]
+fn moving_a_topic_that_is_both_compacted_and_expired_loses_no_key() -> Result<()> {
+    let shape = Cluster::builder().brokers(4).controllers(1).set("testing.fault_injection", true);
+    let cluster = shape.set("broker.tail_bytes", 1).start()?;
+    let settings = "--set cleanup.policy=compact,delete --set min.cleanable.dirty.ratio=0 \
+                    --set segment.ms=500 --set segment.bytes=1024";
+    say(&cluster, &format!("topic create stock --partitions 1 {settings}"))?;
+    say(&cluster, "move stock 0 --to 1,2,3")?;
+    let produce = |lines: String| feed(&mut command(&cluster, "produce stock -s ="), lines);
+    produce((0..1000).map(|number| format!("{number}={number}\n")).collect())?;
+    // Compaction leaves nothing of all but the last of these batches.
+    for _ in 0..40 {
+        produce("busy=1000\n".repeat(100))?;
+    }
+    let contents = || say(&cluster, "consume stock --until end");
+    wait_until("compaction", || contents().is_ok_and(|found| found == numbers(0..1001)))?;
+
+    // Retention looks at the new replica while it has the emptied range and lacks the keys.
+    cluster.hawser(&["fault", "--http", &cluster.node(4).http, "slow", "--delay-ms", "30"])?;
+    say(&cluster, "move stock 0 --to 4,2,3")?;
+    wait_until("all replicas to agree", || say(&cluster, "verify").is_ok())?;
+
+    assert_eq!(contents()?, numbers(0..1001));
+    cluster.finish()
+}

@@ -68,6 +68,10 @@ impl Cluster {
             Record::Quota(quota) => self.quotas.apply(quota),
             Record::Throttle(throttle) => self.throttles.apply(*throttle),
             Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
+            Record::LogStart(id, start) => {
+                let topic = self.topics.get_mut(&id.topic).expect("only a known log is trimmed");
+                topic.partitions[id.index as usize].start = *start;
+            }
         }
     }
 
@@ -91,6 +95,7 @@ impl Cluster {
             Record::Partition(id, new) => {
                 self.partition(*id).is_some_and(|old| new.trusts_no_more_than(old))
             }
+            Record::LogStart(..) => true,
             _ => false,
         }
     }

@@ -26,10 +26,21 @@ pub struct Partition {
     /// The furthest commit that a broker remembered when its disk failed. A holder that is short
     /// of this has lost records.
     pub floor: LogPosition,
+    /// The log start offset. No replica deletes a record before it has been committed here.
+    pub start: LogStart,
     /// An unclean election gave up what its leader lacks before this offset. Set until the leader,
     /// which is the only holder meanwhile, has closed those gaps with nothing.
     pub written_off: Option<Offset>,
     pub moving: Option<Box<Move>>,
+}
+
+/// Records before `offset` are deleted, if they were written in `epoch` or earlier. The epoch
+/// protects the new records that take those offsets after an unclean election has shortened the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogStart {
+    /// The epoch of the leader that proposed it.
+    pub epoch: LeaderEpoch,
+    pub offset: Offset,
 }
 
 /// One copy of a partition: where it lies, and what it is known to hold.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AccessChange, Broker, Partition, Quota, Throttle};
+use super::{AccessChange, Broker, LogStart, Partition, Quota, Throttle};
 use crate::{Lineage, NodeId, PartitionId, TopicId, TopicSettings};
 
 /// A committed entry's place in the metadata log.
@@ -18,7 +18,8 @@ pub struct Witness {
     pub lineage: Lineage,
     pub position: Position,
     /// The last change up to there that was more than a failover. Any later one only moved leaders,
-    /// distrusted copies, began moves, or followed the fortunes of known brokers and their disks.
+    /// distrusted copies, began moves, advanced log start offsets, or followed the fortunes of known
+    /// brokers and their disks.
     pub reshaped: Position,
 }
 
@@ -47,5 +48,7 @@ pub enum Record {
     Quota(Box<Quota>),
     /// Replaces a partition, or adds its topic's next one.
     Partition(PartitionId, Partition),
+    /// Leaves the partition's version as it is, so that it voids no proposal to change the ISR.
+    LogStart(PartitionId, LogStart),
     Access(Box<AccessChange>),
 }

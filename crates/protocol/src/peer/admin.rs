@@ -5,8 +5,8 @@ mod status;
 
 use std::collections::BTreeMap;
 
-use hawser_model::metadata::{AccessChange, Quota, Throttle};
-use hawser_model::{NodeId, TopicId, TopicSettings};
+use hawser_model::metadata::{AccessChange, LogStart, Quota, Throttle};
+use hawser_model::{NodeId, PartitionId, Retention, TopicId, TopicSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::kafka::ErrorCode;
@@ -32,6 +32,8 @@ pub enum Request {
         topics: Vec<Alteration>,
         validate_only: bool,
     },
+    /// From leaders only. The metadata then shows which were granted.
+    AdvanceLogStarts(Vec<StartProposal>),
     SetThrottles(Vec<Throttle>),
     /// Each inner list takes effect whole or not at all.
     ChangeAccess(Vec<Vec<AccessChange>>),
@@ -55,6 +57,21 @@ pub enum Reply {
     Status(Box<Status>),
     /// From the broker itself: whoever asked lacks the right.
     Forbidden(Rejection),
+}
+
+/// A leader's proposal to delete the committed records before an offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartProposal {
+    pub partition: PartitionId,
+    pub start: LogStart,
+    pub reason: DeletionReason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeletionReason {
+    /// The records have expired under these limits.
+    Retention(Retention),
+    DeleteRecords,
 }
 
 /// Why nothing was changed, and what to do about it.

@@ -77,8 +77,6 @@ pub struct Follow {
 pub struct Progress {
     /// The follower's disk holds the leader's log up to here.
     pub durable: Offset,
-    /// The log start that the follower has on disk.
-    pub start: Offset,
     /// The disk also records that it has adopted this epoch. Only then does `durable` count.
     pub adopted: bool,
     /// None of the history is missing.

@@ -43,13 +43,10 @@ impl Leader {
             return None;
         }
         let needed = !self.has_enough_in_sync();
-        // Clients may have been told this start, so no copy with an earlier one may come to lead.
-        let start = self.durable_start(log);
         for peer in &mut self.peers {
             peer.barred_until.take_if(|until| needed || *until <= now);
             let near = timeout / NEAR_SHARE;
             peer.joining = peer.may_join(cluster)
-                && peer.progress().is_some_and(|progress| progress.start >= start)
                 && peer.lag.current(now) < near
                 && (peer.is_level(log) || peer.lag.last().is_some_and(|last| last < near));
         }
@@ -98,7 +95,7 @@ impl Leader {
         peers.any(|peer| peer.is_in_sync() && !peer.stays(timeout, now))
             || self.peers.iter().any(|peer| peer.as_joiner(log).is_some())
             || self.may_release()
-            || (self.confirmed.written_off.is_some() && log.is_complete_on_disk())
+            || (self.confirmed.written_off.is_some() && log.is_complete())
     }
 
     /// A holder that the controller suspects is let go once the rest have been heard since. Until

@@ -67,6 +67,10 @@ impl Transactions {
         self.open.iter().map(|(&producer, &first)| (producer, first))
     }
 
+    pub fn last_aborted(&self) -> Option<&Aborted> {
+        self.aborted.last()
+    }
+
     /// The aborted transactions whose marker is at or after `offset`.
     pub fn aborted_from(&self, offset: Offset) -> &[Aborted] {
         &self.aborted[self.aborted.partition_point(|aborted| aborted.marker < offset)..]

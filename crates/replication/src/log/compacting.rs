@@ -17,6 +17,26 @@ impl Log {
         self.compaction.marks
     }
 
+    /// The new goal for all replicas, if the leader's disk finds it worth compacting up to `before`.
+    /// There is none until the leader has reached the last one.
+    ///
+    /// It stays out of open transactions. It also stays out of an aborted transaction whose marker
+    /// ends the log, because compaction never removes a partition's last record.
+    pub fn next_compaction_goal(&self, before: Offset) -> Option<Offset> {
+        let last_aborted = self.ledger.transactions.last_aborted();
+        let final_abort = last_aborted.filter(|it| it.marker + 1 == self.committed);
+        let limit = final_abort.map_or(Offset::MAX, |it| it.first).min(self.bounds().last_stable);
+        let (goal, last_goal) = (before.min(limit), self.compaction.aims.goal);
+        (self.marks().clean == last_goal && goal > last_goal.max(self.start)).then_some(goal)
+    }
+
+    /// For a leader only.
+    pub fn raise_compaction_goal(&mut self, before: Offset) {
+        if let Some(goal) = self.next_compaction_goal(before) {
+            self.compaction.aims.goal = goal;
+        }
+    }
+
     /// An order must reach the disk after the changes that this queues.
     pub fn compact(&mut self, tombstone_age: Duration, now: ClusterNow) -> CompactionStep {
         if !self.is_complete() {
@@ -122,7 +142,7 @@ impl Log {
     }
 
     /// Recovery replays the batches since the last save, so those may not be compacted.
-    fn save_beyond(&mut self, offset: Offset) {
+    pub(super) fn save_beyond(&mut self, offset: Offset) {
         if self.last_save.0 < offset {
             self.save();
         }

@@ -20,30 +20,13 @@ impl Log {
         }
     }
 
-    /// Lets the disk free what has been trimmed, as far as `limit`. The ledger forgets no more
-    /// than that, since a restart brings back the rest.
-    pub(crate) fn note_start(&mut self, limit: Offset) {
-        let start = self.start.min(limit);
-        if start <= self.noted_start {
-            return;
-        }
-        self.noted_start = start;
-        self.ledger.trim(start);
-        self.epochs.0.retain(|run| self.ledger.epochs.0.first() <= Some(run));
-        if self.last_save.0 < start {
-            self.save();
-        }
-        self.note_commit();
-        self.changes.push(Change::Trim { copy: self.copy, start });
-    }
-
     /// Moves the queued changes into the write that will have `ticket`. False if there were none.
     pub fn take_changes(&mut self, ticket: Ticket, write: &mut Vec<Change>) -> bool {
         if self.changes.is_empty() {
             return false;
         }
         write.append(&mut self.changes);
-        let extent = Extent { start: self.noted_start, end: self.end(), adopted: self.adopted };
+        let extent = Extent { end: self.end(), adopted: self.adopted };
         self.durability.writing(ticket, extent);
         true
     }

@@ -189,7 +189,7 @@ impl Log {
             match body {
                 Body::Placed(placement, _) => {
                     let mut segment = self.history.segments()[&placement.segment];
-                    segment.note(&header, placement.end);
+                    segment.note(&header, placement.batch_bytes, placement.end);
                     self.history.store(segment, header.base..header.end());
                 }
                 Body::Journaled(Some(body), spot) => {

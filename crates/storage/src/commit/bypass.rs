@@ -200,7 +200,8 @@ impl Bypass {
         self.unsynced_bytes += grown.bytes - segment.bytes;
         self.copies.entry(copy).or_default().segment = Some(grown);
         for (batch, frame) in batches.iter().zip(self.encoder.frames()) {
-            let placement = Placement { segment: segment.id, start: frame.start, end: frame.end };
+            let (start, end, batch_bytes) = (frame.start, frame.end, batch.size() as u64);
+            let placement = Placement { segment: segment.id, start, end, batch_bytes };
             let entry = Entry::Log(copy, LogEntry::Placed(batch.header, placement));
             out.push(Record::with(entry, batch.body.clone()));
         }

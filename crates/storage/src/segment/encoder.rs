@@ -50,7 +50,8 @@ impl Encoder {
             let ends_block = matches!(segment.origin, Origin::Bypass | Origin::Fill) && left == 0;
             frame::encode(salt, segment.bytes, batch, spot, ends_block, &mut self.buffer);
             segment.pointed_bytes += spot.map_or(0, |_| batch.body.len() as u64);
-            segment.note(&batch.header, position + (self.buffer.len() - skip) as u64);
+            let frame_end = position + (self.buffer.len() - skip) as u64;
+            segment.note(&batch.header, batch.size() as u64, frame_end);
             slots.add(cursor, segment.bytes);
             self.frames.push(cursor.position..segment.bytes);
         }

@@ -27,6 +27,8 @@ use crate::walk::Walk;
 use crate::{Compacted, CompactionOrder, Completion};
 
 const BYTES_PER_TURN: u64 = 1 << 20;
+/// A purge looks this far back for the last record, which transaction markers may follow.
+const LAST_RECORD_LOOKBACK_OFFSETS: u64 = 1000;
 
 #[derive(Default)]
 pub struct Compactor {
@@ -92,7 +94,9 @@ impl Pass {
         let catalog = shared.catalog.lock();
         let log = catalog.logs().get(&copy).filter(|log| log.marked_at <= position)?;
         let (edition, end) = (log.edition(), order.dirty.end.min(log.saved.at));
-        let next = order.dirty.start.min(end);
+        let lookback =
+            if order.purge_before > log.start { LAST_RECORD_LOOKBACK_OFFSETS } else { 0 };
+        let next = order.dirty.start.min(Offset::new(end.get().saturating_sub(lookback)));
         Some(Self { edition, next, end, sieve: Sieve::new(order), output: None })
     }
 

@@ -2,9 +2,10 @@
 //!
 //! # Invariant
 //!
-//! Segments expire whole and oldest first, the one being written included. Missing history is taken
-//! to be as young as it could be. A copy is looked at only when it has changed or one of its
-//! segments has come of age.
+//! Segments expire whole and oldest first, the one being written included. Whatever is not known
+//! counts in favour of keeping records: missing history is taken to be as young as it could be, and
+//! to have no size. A copy is looked at only when it has changed or one of its segments has come of
+//! age, and every verdict is formed afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,8 +18,8 @@ use crate::policy::Policy;
 use crate::segment::Origin;
 use crate::shared::Shared;
 
-/// A verdict is repeated, because the copy may not have been the leader when it was first told.
-const TICKS_BETWEEN_REMINDERS: u32 = 3;
+/// A copy with a verdict is judged again, because the broker keeps none that it cannot act on.
+const TICKS_BETWEEN_REMINDERS: usize = 3;
 const AT_ONCE: Timestamp = Timestamp::new(i64::MIN);
 const NEVER: Timestamp = Timestamp::new(i64::MAX);
 
@@ -26,6 +27,9 @@ const NEVER: Timestamp = Timestamp::new(i64::MAX);
 pub struct Retainer {
     due_at: BTreeMap<CopyId, Timestamp>,
     due: BTreeSet<(Timestamp, CopyId)>,
+    /// The copies that have had a verdict on each of the last ticks, oldest first. These wait by
+    /// ticks, so that a wall clock which was ahead does not put their next verdict off.
+    reminders: [BTreeSet<CopyId>; TICKS_BETWEEN_REMINDERS],
 }
 
 impl Retainer {
@@ -42,17 +46,19 @@ impl Retainer {
         out: &mut Vec<Completion>,
     ) {
         let due = self.due.iter().take_while(|(due_at, _)| *due_at <= now).map(|(_, copy)| *copy);
-        let reminder = after(now, shared.options.tick * TICKS_BETWEEN_REMINDERS);
-        for copy in due.chain(changed).collect::<BTreeSet<_>>() {
+        let reminded = std::mem::take(&mut self.reminders[0]);
+        self.reminders.rotate_left(1);
+        for copy in due.chain(changed).chain(reminded).collect::<BTreeSet<_>>() {
+            self.reminders.iter_mut().for_each(|copies| _ = copies.remove(&copy));
             let mut due_at = NEVER;
             for verdict in judge(shared, copy, &shared.policy(copy), now) {
-                due_at = due_at.min(match verdict {
-                    Verdict::NotBefore(time) => time,
+                match verdict {
+                    Verdict::NotBefore(time) => due_at = due_at.min(time),
                     Verdict::Now(completion) => {
                         out.push(completion);
-                        reminder
+                        self.reminders[TICKS_BETWEEN_REMINDERS - 1].insert(copy);
                     }
-                });
+                }
             }
             self.schedule(copy, due_at);
         }
@@ -82,33 +88,48 @@ fn judge(shared: &Shared, copy: CopyId, policy: &Policy, now: Timestamp) -> Vec<
     verdicts
 }
 
-/// As in Kafka, a segment goes for size only if what remains is still at least the limit.
 fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
-    let (mut before, mut remaining_bytes, mut kept_until) = (log.start, log.bytes(), NEVER);
-    let mut expired = BTreeSet::new();
-    for (extent, segment) in log.history.extents(Offset::ZERO..log.committed) {
-        if expired.insert(segment.id) {
-            remaining_bytes -= segment.size();
-        }
-        // The records of a gap would go with it, and may bear later times than its own.
-        let follows_gap = extent.start > before;
+    let surplus_end = retention.bytes.map_or(log.start, |limit| surplus_end(log, limit));
+    let (mut before, mut kept_until) = (surplus_end, NEVER);
+    let (mut held_end, mut follows_gap) = (before, false);
+    for (extent, segment) in log.history.extents(before..log.committed) {
+        follows_gap |= extent.start > held_end;
+        held_end = extent.end;
+        // The records of a gap would go with this segment, and may bear later times than its own.
         let time =
             if follows_gap { segment.latest_believed_time() } else { segment.retention_time() };
+        // An empty segment dates neither itself nor a gap. Both go with the next that has a batch.
+        let Some(time) = time else { continue };
         let expires_at = retention.age.map_or(NEVER, |age| after(time, age));
-        let is_surplus = retention.bytes.is_some_and(|limit| remaining_bytes >= limit);
-        if expires_at >= now && !is_surplus && extent.end > log.start {
+        if expires_at >= now {
             kept_until = expires_at;
             break;
         }
-        before = before.max(extent.end);
+        (before, follows_gap) = (extent.end, false);
     }
     if before == log.start {
         return Verdict::NotBefore(kept_until);
     }
-    Verdict::Now(Completion::Expired { copy: log.life.copy, before })
+    Verdict::Now(Completion::Expired { copy: log.life.copy, before, retention: *retention })
 }
 
-/// The segment that is being written is left alone until it is old enough to end.
+/// The end of the segments that may go for size. As in Kafka, at least `limit` bytes must remain.
+///
+/// Only a segment that is believed in full counts. Part of any other is damaged, or has been
+/// replaced by a repair or by compaction, and there is no telling how many bytes the rest holds.
+fn surplus_end(log: &Log, limit: u64) -> Offset {
+    let mut later_bytes = 0;
+    for (extent, segment) in log.history.extents(log.start..log.committed).rev() {
+        if later_bytes >= limit {
+            return extent.end;
+        }
+        later_bytes += if extent == segment.range() { segment.batch_bytes } else { 0 };
+    }
+    log.start
+}
+
+/// The segment that is being written is left alone until it is old enough to end. So is a gap, since
+/// nothing says how old its records are.
 fn judge_dirt(
     log: &Log,
     compaction: &Compaction,
@@ -125,7 +146,9 @@ fn judge_dirt(
         let ends_at = if is_open { after(segment.first_appended_at, segment_age) } else { AT_ONCE };
         let may_begin_at = ends_at.max(after(segment.last_appended_at, compaction.min_age));
         clean_bytes = clean_bytes.saturating_sub(segment.size());
-        if ripe_at.is_none() && may_begin_at <= now {
+        if extent.start > before && ripe_at.is_none() {
+            break;
+        } else if ripe_at.is_none() && may_begin_at <= now {
             (before, dirty_bytes) = (extent.end, dirty_bytes + segment.size());
             overdue_at = overdue_at.min(after(segment.first_appended_at, compaction.max_age));
         } else {
@@ -134,7 +157,8 @@ fn judge_dirt(
     }
     let needed = u64::from(compaction.dirty_thousandths) * (clean_bytes + dirty_bytes);
     if before > from && (1000 * dirty_bytes >= needed || overdue_at <= now) {
-        return Verdict::Now(Completion::Compactable { copy: log.life.copy, before });
+        let (copy, compaction) = (log.life.copy, *compaction);
+        return Verdict::Now(Completion::Compactable { copy, before, compaction });
     }
     Verdict::NotBefore(ripe_at.unwrap_or(NEVER).min(overdue_at))
 }

@@ -100,15 +100,32 @@ fn only_each_keys_last_record_is_left_and_nothing_beyond_the_order_counts() {
 }
 
 #[test]
-fn a_purged_last_batch_stays_empty_so_that_readers_reach_the_end() {
-    let (mut rig, end) = holding(&["a=1", "b=1", "a", "b"]);
-    compact(&mut rig, order(0..end, 0));
+fn a_purge_keeps_the_last_record_though_it_is_a_tombstone() {
+    let cases: [(&[&str], &[&str]); 3] = [
+        (&["a=1", "b=1", "a", "b"], &["b"]),
+        (&["a=1 b=1", "a b"], &["b"]),
+        (&["a=1", "b=1", "a", "*b", "COMMIT", "ABORT"], &["b", "COMMIT", "ABORT"]),
+    ];
+    for (log, kept) in cases {
+        let (mut rig, end) = holding(log);
+        compact(&mut rig, order(0..end, 0));
 
-    let done = compact(&mut rig, order(end..end, end)).unwrap();
+        let done = compact(&mut rig, order(end..end, end)).unwrap();
 
-    assert!(!done.has_gravestones);
-    assert_eq!(contents(&mut rig, end), [""]);
-    assert_eq!(rig.read(0..end).unwrap()[0].header.end(), Offset::new(end));
+        assert!(!done.has_gravestones);
+        assert_eq!(contents(&mut rig, end), kept);
+    }
+}
+
+#[test]
+fn an_emptied_last_batch_stays_so_that_readers_reach_the_end() {
+    let (mut rig, end) = holding(&["a=1", "*a=2", "ABORT"]);
+    let aborted = vec![(TRUCK, offsets(1..2))];
+
+    compact(&mut rig, CompactionOrder { aborted, ..order(0..2, 0) });
+
+    assert_eq!(contents(&mut rig, end), ["a=1", "", "ABORT"]);
+    assert_eq!(rig.read(0..end).unwrap()[1].header.end(), Offset::new(2));
 }
 
 #[test]

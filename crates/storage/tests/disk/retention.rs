@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::{Offset, Retention, Timestamp};
+use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, Lane, Priority, ReadError, ReadId, SavedState};
 
 use crate::rig::{COPY, Rig, batch, batches, offsets};
@@ -64,6 +65,45 @@ fn missing_history_expires_only_when_no_record_in_it_could_be_younger() {
 
     assert_eq!(expired_within(&mut rig, HOUR + 10 * SECOND), None);
     assert_eq!(expired_within(&mut rig, SECOND), Some(6));
+}
+
+fn jump_to(rig: &mut Rig, at: u64) {
+    let (at, start, state) = (Offset::new(at), Offset::ZERO, SavedState::Full("state".into()));
+    rig.write(Change::Jump { copy: COPY, at, start, state });
+}
+
+#[test]
+fn a_record_without_a_time_does_not_expire_with_an_old_record_beside_it() {
+    let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
+    append_at(&mut rig, 0, 0, 3000);
+    append_at(&mut rig, 1, -1, 3000);
+
+    assert_eq!(expired_within(&mut rig, 13 * SECOND), None);
+    assert_eq!(expired_within(&mut rig, SECOND), Some(2));
+}
+
+#[test]
+fn an_empty_segment_dates_neither_itself_nor_the_gap_before_it() {
+    let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
+    jump_to(&mut rig, 10);
+    let chunk = Chunk { range: offsets(5..10), batches: Vec::new() };
+    rig.submit(Command::Fill { copy: COPY, chunk });
+    append_at(&mut rig, 10, 0, 0);
+
+    // The last record is out of date by now, but the missing ones may bear later times.
+    assert_eq!(expired_within(&mut rig, 60 * SECOND), None);
+}
+
+#[test]
+fn the_padding_of_backfilled_history_does_not_count_toward_the_size_that_must_be_kept() {
+    let size_from = |start| batches(start..100).iter().map(|it| it.size() as u64).sum::<u64>();
+    let limit = size_from(50);
+    let mut rig = retaining(Retention { bytes: Some(limit), segment_bytes: 3000, ..FOR_EVER });
+    jump_to(&mut rig, 100);
+    // Each chunk is padded to a whole block.
+    (0..100).for_each(|offset| rig.fill(offset..offset + 1));
+
+    assert_eq!(expired_within(&mut rig, 5 * SECOND), Some(50));
 }
 
 #[test]

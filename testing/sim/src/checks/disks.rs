@@ -257,7 +257,7 @@ impl Checks {
                 );
                 self.coverage.count("disk: found rot");
             }
-            Completion::Expired { copy, before } => {
+            Completion::Expired { copy, before, .. } => {
                 let Some(log) = shadow.given.get(copy) else { return };
                 let history = self.histories.entry(log.partition).or_default();
                 history.expired_end = history.expired_end.max(*before);

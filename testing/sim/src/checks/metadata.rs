@@ -133,7 +133,11 @@ impl Checks {
         for (id, partition) in next.partitions() {
             let minimum = self.metadata.minimums.entry(id).or_insert(partition.min_in_sync);
             *minimum = partition.min_in_sync.min(*minimum);
-            if let Some(before) = before.partition(id).filter(|before| *before != partition) {
+            let Some(before) = before.partition(id) else { continue };
+            let is_monotonic = partition.start >= before.start || self.metadata.has_lost_decisions;
+            assert!(is_monotonic, "{id} went back from {before:?} to {partition:?}");
+            // The log start offset changes without a new version.
+            if *partition != (Partition { start: partition.start, ..before.clone() }) {
                 self.check_partition(id, before, partition);
                 self.count_partition(before, partition);
             }

@@ -92,7 +92,20 @@ fn no_wrong_clock_expires_a_committed_offset() {
 }
 
 #[test]
-fn records_still_expire_while_the_leaders_clock_is_wrong_and_no_controller_runs() {
+fn records_still_expire_while_the_leaders_clock_is_wrong() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "10000")]);
+    sim.skew_clock(A, -10 * DAY_MS);
+    sim.write(&stamped_now(&sim, scans, "short-lived"));
+
+    sim.run_for(seconds(9));
+    assert_eq!(sim.start_offset(scans), 0);
+    sim.run_for(seconds(6));
+    assert_eq!(sim.start_offset(scans), 1);
+}
+
+#[test]
+fn records_that_expire_while_no_controller_runs_are_deleted_once_one_does() {
     let mut sim = Sim::with(Setup::default());
     let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "10000")]);
     sim.skew_clock(A, -10 * DAY_MS);
@@ -100,8 +113,9 @@ fn records_still_expire_while_the_leaders_clock_is_wrong_and_no_controller_runs(
     let controllers: Vec<_> = sim.nodes().filter(|node| ![A, B, C].contains(node)).collect();
     controllers.into_iter().for_each(|controller| sim.kill(controller, Crash));
 
-    sim.run_for(seconds(9));
-    assert_eq!(sim.start_offset(scans), 0);
+    sim.run_for(seconds(15));
+    assert_eq!(sim.consume(scans), ["short-lived"]);
+    start_all(&mut sim);
     sim.run_for(seconds(6));
     assert_eq!(sim.start_offset(scans), 1);
 }

@@ -2,7 +2,7 @@
 
 use crate::stage::*;
 
-const EAGER: [(&str, &str); 4] = [
+pub const EAGER: [(&str, &str); 4] = [
     ("cleanup.policy", "compact"),
     ("segment.ms", "500"),
     ("min.cleanable.dirty.ratio", "0"),
@@ -40,13 +40,53 @@ fn contents(sim: &mut Sim, id: PartitionId) -> Vec<String> {
 #[test]
 fn only_the_last_value_is_left_and_a_tombstone_goes_once_it_has_been_there_to_see() {
     let (mut sim, parcels, mut depot) = compacted(&EAGER);
-    write(&mut sim, &mut depot, &["a=1", "b=1", "a=2", "c=1", "b"]);
+    write(&mut sim, &mut depot, &["a=1", "b=1", "a=2", "b", "c=1"]);
 
     sim.run_for(millis(1800));
-    assert_eq!(contents(&mut sim, parcels), ["a=2", "c=1", "b"]);
+    assert_eq!(contents(&mut sim, parcels), ["a=2", "b", "c=1"]);
 
     sim.run_for(seconds(3));
     assert_eq!(contents(&mut sim, parcels), ["a=2", "c=1"]);
+    sim.audit();
+}
+
+#[test]
+fn a_final_tombstone_stays_on_old_and_new_replicas_until_another_record_follows_it() {
+    let (mut sim, parcels, mut depot) = compacted(&EAGER);
+    write(&mut sim, &mut depot, &["a=1", "b=1", "c=1", "c", "b"]);
+    sim.run_for(seconds(10));
+    assert_eq!(contents(&mut sim, parcels), ["a=1", "b"]);
+
+    reassign(&mut sim, parcels, [D, B, C]);
+    assert_eq!(sim.run_until_led_by_another_than(parcels, A), D);
+    sim.run_for(seconds(10));
+    assert_eq!(contents(&mut sim, parcels), ["a=1", "b"]);
+
+    write(&mut sim, &mut depot, &["d=1"]);
+    sim.run_for(seconds(10));
+    assert_eq!(contents(&mut sim, parcels), ["a=1", "d=1"]);
+    sim.audit();
+}
+
+#[test]
+fn a_replica_that_backfills_a_range_emptied_by_compaction_expires_nothing() {
+    let policy = [("cleanup.policy", "compact,delete"), ("segment.bytes", "1024")];
+    let (mut sim, parcels, mut depot) = compacted(&[policy[0], policy[1], EAGER[1], EAGER[2]]);
+    write(&mut sim, &mut depot, &["a=1", "b=1"]);
+    (0..40).for_each(|number| write(&mut sim, &mut depot, &[&format!("c={number}")]));
+    sim.run_for(seconds(3));
+
+    // The newest history arrives first, and retention looks at the log between any two chunks.
+    reassign(&mut sim, parcels, [D, B, C]);
+    for _ in 0..50 {
+        let slow = sim.hold(is_backfill);
+        sim.run_for(millis(300));
+        sim.clear(slow);
+    }
+    assert_eq!(sim.run_until_led_by_another_than(parcels, A), D);
+    sim.run_for(seconds(3));
+
+    assert_eq!(contents(&mut sim, parcels), ["a=1", "b=1", "c=39"]);
     sim.audit();
 }
 

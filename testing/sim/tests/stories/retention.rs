@@ -3,7 +3,8 @@
 use hawser_model::Offset;
 use hawser_model::metadata::DiskState;
 use hawser_protocol::batch::Builder;
-use hawser_protocol::peer::pull::Update;
+use hawser_protocol::peer::admin::{Alteration, Edit, Reply, Request};
+use hawser_protocol::peer::pull::{Feed, Step, Update};
 use hawser_sim::clients::requests::delete_records;
 
 use crate::stage::*;
@@ -50,6 +51,114 @@ fn a_copy_that_lacks_its_history_does_not_take_it_for_expired() {
     assert_eq!(sim.run_until_led_by_another_than(scans, A), D);
     assert_eq!(sim.consume(scans), ["of today", "two days late"]);
     sim.audit();
+}
+
+/// A parcel's record is two days old, so under this setting it has ten seconds to live.
+const NEARLY_EXPIRED: (&str, &str) = ("retention.ms", "172810000");
+
+fn configure(sim: &mut Sim, via: NodeId, partition: PartitionId, name: &str, value: &str) {
+    let edits = vec![(name.to_owned(), Edit::Set(value.to_owned()))];
+    let topics = vec![Alteration { topic: partition.topic, replace_all: false, edits }];
+    let id = sim.ask(via, Request::AlterTopics { topics, validate_only: false });
+    sim.run_until(|sim| sim.answer_to(id).is_some());
+    assert_eq!(sim.answer_to(id), Some(&Some(Reply::Each(vec![Ok(())]))));
+}
+
+#[test]
+fn a_replica_that_has_not_heard_of_a_longer_retention_deletes_nothing_by_the_old_one() {
+    let changes = [("retention.ms", "-1"), ("cleanup.policy", "compact")];
+    for ((name, value), stale) in changes.into_iter().flat_map(|it| [(it, A), (it, C)]) {
+        let mut sim = Sim::with_brokers(3);
+        let settings = [NEARLY_EXPIRED, ("cleanup.policy", "compact,delete")];
+        let scans = sim.create_partition_with([A, B, C], &settings);
+        let parcel = sim.sender(scans).pack_keyed("key", Some("kept"));
+        sim.write(&parcel);
+
+        // The leader, or a follower that is short of space.
+        cut_off(&mut sim, stale);
+        let bay = sim.disk_holding(scans, stale);
+        let files = sim.drive(bay).files.clone();
+        files.set_capacity((stale == C).then(|| files.used_bytes()));
+        configure(&mut sim, B, scans, name, value);
+        sim.run_for(seconds(15));
+        files.set_capacity(None);
+        sim.run_for(seconds(1));
+        sim.clear_all();
+        sim.run_until_settled();
+
+        assert_eq!(sim.consume(scans), ["kept"], "{name} changed while {stale} was away");
+        sim.audit();
+    }
+}
+
+#[test]
+fn what_a_follower_once_took_for_expired_is_not_deleted_when_it_comes_to_lead() {
+    const TEN_DAYS_MILLIS: i64 = 10 * 24 * 3_600_000;
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([A, B, C]);
+    sim.write(&Parcel::plain(scans, "kept"));
+    sim.skew_clock(B, TEN_DAYS_MILLIS);
+    sim.run_for(seconds(3));
+    sim.skew_clock(B, 0);
+    sim.run_for(seconds(3));
+
+    reassign(&mut sim, scans, [B, A, C]);
+    lead_again(&mut sim, scans, B);
+    sim.run_for(seconds(3));
+
+    assert_eq!(sim.consume(scans), ["kept"]);
+    sim.audit();
+}
+
+#[test]
+fn an_earliest_offset_that_no_disk_has_recorded_survives_a_crash_of_every_node() {
+    let (mut sim, scans, mut truck) = three_copies();
+    write_history(&mut sim, &mut truck, 10);
+    sim.run_for(seconds(2));
+    for node in [A, B, C] {
+        let disk = sim.disk_holding(scans, node);
+        sim.drive(disk).pace = Pace::Hung;
+    }
+    sim.begin(A, &delete_records(&sim.target(scans), Offset::new(5)), 2);
+    sim.run_for(millis(100));
+    assert_eq!(sim.start_offset(scans), 5);
+
+    sim.kill(A, Blackout);
+    for node in [A, B, C] {
+        let disk = sim.disk_holding(scans, node);
+        sim.drive(disk).pace = Pace::Normal;
+    }
+    start_all(&mut sim);
+
+    assert_eq!(sim.start_offset(scans), 5);
+    sim.audit();
+}
+
+fn tells_the_log_start(packet: &Packet) -> bool {
+    let Some(Message::Feed(Feed::Items { items, .. })) = &packet.message else { return false };
+    items.iter().any(|item| matches!(item.step, Step::Append { .. }))
+}
+
+/// The simulator found this as seed 70107385.
+#[test]
+fn a_replica_that_joins_while_another_is_stopped_does_not_bring_deleted_records_back() {
+    let (mut sim, scans, mut truck) = three_copies();
+    write_history(&mut sim, &mut truck, 10);
+    sim.run_for(seconds(2));
+    lose_follower(&mut sim, scans, C);
+    let request = delete_records(&sim.target(scans), Offset::new(5)).with_timeout_ms(10_000);
+    sim.request(A, &request, 2).unwrap();
+    assert_eq!(sim.start_offset(scans), 5);
+
+    sim.stop(B);
+    sim.run_until(|sim| !sim.is_running(B));
+    sim.hold(tells_the_log_start);
+    sim.start(C);
+    sim.run_until(|sim| sim.standing(scans, C) == Some(InSync));
+    sim.kill(A, Crash);
+
+    assert_eq!(sim.run_until_led_by_another_than(scans, A), C);
+    assert_eq!(sim.start_offset(scans), 5);
 }
 
 fn reports_completion(packet: &Packet) -> bool {

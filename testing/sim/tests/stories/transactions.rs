@@ -20,6 +20,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::peer::transaction::{self, Protocol};
 use hawser_sim::clients::requests::{self, LATEST};
 
+use crate::compaction::EAGER;
 use crate::groups::{GROUP, coordinate, fetch_offset, setup};
 use crate::stage::*;
 
@@ -33,10 +34,14 @@ struct Truck {
 }
 
 fn truck(protocol: Protocol) -> (Sim, Truck) {
+    truck_with(protocol, &[])
+}
+
+fn truck_with(protocol: Protocol, settings: &[(&'static str, &str)]) -> (Sim, Truck) {
     let mut sim = Sim::with(setup());
     let log = coordinate(&mut sim, Topic::TRANSACTIONS);
     let brokers = if sim.leader(log) == Some(A) { [B, C, A] } else { [A, B, C] };
-    let scans = sim.create_partition(brokers);
+    let scans = sim.create_partition_with(brokers, settings);
     let request = InitProducerIdRequest::default()
         .with_transactional_id(Some(Truck::name()))
         .with_transaction_timeout_ms(20_000);
@@ -74,7 +79,8 @@ impl Truck {
         let ProducerIdentity { id, epoch } = self.identity;
         let builder =
             Builder::new().transactional(Stamp { id, epoch, sequence: Some(self.sequence) });
-        let batch = builder.record(sim.true_wall_time(), None, Some(value.as_bytes())).finish();
+        let bytes = Some(value.as_bytes());
+        let batch = builder.record(sim.true_wall_time(), bytes, bytes).finish();
         self.sequence = self.sequence.plus(1);
         let request = requests::produce(&[(&sim.target(self.scans), &batch)], seconds(10));
         let version = if self.protocol == Protocol::First { 9 } else { 12 };
@@ -277,4 +283,20 @@ fn a_correct_write_does_not_share_the_refusal_of_a_straggler_ahead_of_it() {
     sim.deliver(refusal);
 
     assert_eq!(sim.receipt(&write), Ok(0));
+}
+
+#[test]
+fn compaction_leaves_an_aborted_transaction_alone_while_it_ends_the_log() {
+    let (mut sim, mut truck) = truck_with(Protocol::Second, &EAGER);
+    let mut transact = |sim: &mut Sim, value, outcome| {
+        truck.write(sim, value).unwrap();
+        truck.end(sim, outcome).unwrap();
+        sim.run_for(seconds(10));
+        let batches = sim.consume_batches(truck.scans);
+        batches.iter().map(|batch| batch.header.base.get()).collect::<Vec<_>>()
+    };
+
+    assert_eq!(transact(&mut sim, "aborted", Abort), [0, 1]);
+    assert_eq!(transact(&mut sim, "committed", Commit), [2, 3]);
+    sim.audit();
 }

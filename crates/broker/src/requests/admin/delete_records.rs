@@ -1,7 +1,7 @@
 //! DeleteRecords: moves a partition's start up.
 //!
-//! Answered only when every copy that could take over has the new start on disk, so that no
-//! failover brings the records back.
+//! Answered only when the controller has committed the new start, so that no crash or failover
+//! brings the records back.
 
 use std::time::Duration;
 
@@ -13,9 +13,11 @@ use hawser_protocol::kafka::messages::delete_records_response::{
 };
 use hawser_protocol::kafka::messages::{DeleteRecordsRequest, DeleteRecordsResponse, TopicName};
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
+use hawser_protocol::peer::admin::DeletionReason::DeleteRecords;
 
 use crate::clock::TICK;
 use crate::gather::Part;
+use crate::lookup::Leading;
 use crate::requests::wire::by_topic;
 use crate::{Broker, RequestId};
 
@@ -56,8 +58,8 @@ impl Deletion {
     fn begin(self, broker: &mut Broker, rights: &Rights) {
         match self.leader(broker, rights) {
             Ok(copy) => broker.when_confirmed(copy, move |broker, confirmed| {
-                match self.trim(broker, copy, confirmed) {
-                    Ok(start) => self.wait(broker, copy, start),
+                match self.wanted_start(broker, copy, confirmed) {
+                    Ok(start) => self.propose(broker, copy, start),
                     Err(code) => self.finish(broker, Err(code)),
                 }
             }),
@@ -77,39 +79,41 @@ impl Deletion {
         Ok(broker.leading(named.partition)?.copy)
     }
 
-    fn trim(
+    fn wanted_start(
         &self,
         broker: &mut Broker,
         copy: CopyId,
         confirmed: bool,
     ) -> Result<Offset, ErrorCode> {
-        let leading = broker.copies.edit_leader(copy).filter(|_| confirmed);
-        let (leader, log) = leading.ok_or(ErrorCode::NotLeaderOrFollower)?;
-        let asked = Offset::from_wire(self.before);
-        let start = match asked {
-            Some(offset) if offset <= log.committed() => offset,
+        let leading = broker.as_leading(copy).filter(|_| confirmed);
+        let Leading { leader, log, .. } = leading.ok_or(ErrorCode::NotLeaderOrFollower)?;
+        let (asked, committed) = (Offset::from_wire(self.before), log.committed());
+        match asked {
+            Some(offset) if offset <= committed => Ok(offset),
             _ if !leader.knows_high_watermark(log) => {
                 // On full disks it can find out only once this much has made room.
                 if asked.map_or(self.before == HIGH_WATERMARK, |offset| offset <= log.end()) {
-                    log.trim(log.committed());
+                    broker.propose_log_start(copy, committed, DeleteRecords, |_| {});
                 }
-                return Err(ErrorCode::NotLeaderOrFollower);
+                Err(ErrorCode::NotLeaderOrFollower)
             }
-            None if self.before == HIGH_WATERMARK => log.committed(),
-            _ => return Err(ErrorCode::OffsetOutOfRange),
-        };
-        log.trim(start);
-        Ok(log.start())
+            None if self.before == HIGH_WATERMARK => Ok(committed),
+            _ => Err(ErrorCode::OffsetOutOfRange),
+        }
     }
 
-    fn wait(self, broker: &mut Broker, copy: CopyId, start: Offset) {
-        let now = broker.clock.now();
-        match broker.as_leading(copy).map(|it| it.leader.durable_start(it.log)) {
-            None => self.finish(broker, Err(ErrorCode::NotLeaderOrFollower)),
-            Some(durable) if durable >= start => self.finish(broker, Ok(durable)),
-            Some(_) if now >= self.deadline => self.finish(broker, Err(ErrorCode::RequestTimedOut)),
-            Some(_) => _ = broker.timers.set(now + TICK, move |b| self.wait(b, copy, start)),
-        }
+    fn propose(self, broker: &mut Broker, copy: CopyId, start: Offset) {
+        broker.propose_log_start(copy, start, DeleteRecords, move |broker| {
+            let now = broker.clock.now();
+            match broker.as_leading(copy).map(|it| it.log.start()) {
+                None => self.finish(broker, Err(ErrorCode::NotLeaderOrFollower)),
+                Some(granted) if granted >= start => self.finish(broker, Ok(granted)),
+                Some(_) if now >= self.deadline => {
+                    self.finish(broker, Err(ErrorCode::RequestTimedOut));
+                }
+                Some(_) => _ = broker.timers.set(now + TICK, move |b| self.propose(b, copy, start)),
+            }
+        });
     }
 
     fn finish(self, broker: &mut Broker, result: Result<Offset, ErrorCode>) {

@@ -5,6 +5,10 @@
 //! A record goes only if it was aborted, if a later record that was not aborted has its key, or
 //! if it is a tombstone that the order lets go. A marker goes only if the order lets it and none of
 //! its transaction was left when the pass began. What is kept keeps its batch's header.
+//!
+//! The last record is never purged, even if it is a tombstone. Kafka's cleaner leaves the active
+//! segment alone, and clients such as Faust read until they are given the record at the end offset
+//! minus one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
@@ -22,7 +26,10 @@ pub struct Sieve {
     latest: Map<Digest, Offset>,
     /// Each aborted transaction's marker, by its producer and first offset.
     aborted: BTreeMap<(ProducerId, Offset), Offset>,
+    dirty_start: Offset,
     purge_before: Offset,
+    /// The last record that has been noted.
+    last_record: Option<Offset>,
     /// The producers whose present transaction had a batch in the log, and has one left in it.
     had_records: BTreeSet<ProducerId>,
     has_records: BTreeSet<ProducerId>,
@@ -39,7 +46,9 @@ impl Sieve {
             aborted: aborted
                 .map(|(producer, range)| ((producer, range.start), range.end))
                 .collect(),
+            dirty_start: order.dirty.start,
             purge_before: order.purge_before,
+            last_record: None,
             had_records: BTreeSet::new(),
             has_records: BTreeSet::new(),
             has_gravestones: false,
@@ -56,7 +65,9 @@ impl Sieve {
         }
         let Ok(records) = batch.records() else { return };
         for record in records.iter() {
-            self.latest.extend(record.key.map(|key| (self.digest(key), record.offset)));
+            self.last_record = Some(record.offset);
+            let dirty_key = record.key.filter(|_| batch.header.end() > self.dirty_start);
+            self.latest.extend(dirty_key.map(|key| (self.digest(key), record.offset)));
         }
     }
 
@@ -104,6 +115,10 @@ impl Sieve {
     /// A record without a key is from before the topic was compacted, and nothing replaces it.
     fn keeps(&mut self, record: &Record) -> bool {
         let Some(key) = record.key else { return true };
+        if self.last_record == Some(record.offset) && record.offset < self.purge_before {
+            // It asks for no further purge. The pass that cleans a later record will.
+            return true;
+        }
         let is_replaced = self.latest.get(&self.digest(key)).is_some_and(|&at| at > record.offset);
         let is_tombstone = record.value.is_none();
         let is_dropped = is_replaced || is_tombstone && record.offset < self.purge_before;

@@ -1,0 +1,59 @@
+//! Asks the controller to advance the log start offsets of the partitions that this broker leads.
+//!
+//! # Invariant
+//!
+//! Nothing is deleted here. A proposal names its leader epoch and its reason, and the controller
+//! refuses it if either is out of date. A refused or unanswered proposal is forgotten: retention
+//! judges the log afresh, and a client asks again. Records go when the metadata shows the new start.
+
+use std::time::Duration;
+
+use hawser_model::metadata::LogStart;
+use hawser_model::{CopyId, Offset};
+use hawser_protocol::peer::admin::{DeletionReason, Request, StartProposal};
+
+use crate::Broker;
+use crate::broker::Then;
+
+const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(2);
+
+/// One request is open at a time, and the next takes all that have been proposed meanwhile.
+#[derive(Default)]
+pub struct StartProposals {
+    queued: Vec<(StartProposal, Then<()>)>,
+    is_asking: bool,
+}
+
+impl Broker {
+    /// Proposes to delete the committed records before `offset`, if `copy` leads. When `then` is
+    /// called, the log's start shows whether that has been granted.
+    pub(crate) fn propose_log_start(
+        &mut self,
+        copy: CopyId,
+        offset: Offset,
+        reason: DeletionReason,
+        then: impl FnOnce(&mut Self) + Send + 'static,
+    ) {
+        let proposal = self.copies.get(copy).and_then(|held| {
+            let (epoch, log) = (held.replica.leader()?.epoch(), &held.replica.log);
+            let start = LogStart { epoch, offset: offset.min(log.committed()) };
+            let partition = held.replica.partition;
+            (start.offset > log.start()).then_some(StartProposal { partition, start, reason })
+        });
+        let Some(proposal) = proposal else { return then(self) };
+        self.start_proposals.queued.push((proposal, Box::new(|broker, ()| then(broker))));
+    }
+
+    pub(crate) fn send_start_proposals(&mut self) {
+        let proposals = &mut self.start_proposals;
+        if proposals.is_asking || proposals.queued.is_empty() {
+            return;
+        }
+        proposals.is_asking = true;
+        let (proposals, waiters): (_, Vec<_>) = proposals.queued.drain(..).unzip();
+        self.ask(Request::AdvanceLogStarts(proposals), WAIT_FOR_CONTROLLER, |broker, _| {
+            broker.start_proposals.is_asking = false;
+            waiters.into_iter().for_each(|then| then(broker, ()));
+        });
+    }
+}
