@@ -4,6 +4,7 @@
 //! ACLs themselves are part of the cluster's metadata.
 
 mod accounts;
+pub mod http;
 mod node_secret;
 mod rights;
 pub mod sasl;

@@ -73,9 +73,16 @@ impl Rights {
         Err(resource.refusal())
     }
 
-    /// [`Self::check`], for answers that have room for a message.
+    /// [`Self::check`], for answers that have room for a message. The message names the resource
+    /// only to a user who may describe it, since the request may have given only its id.
     pub fn demand(&self, operation: Operation, resource: Resource) -> Result<(), Rejection> {
-        let rejection = |code| Rejection::new(code, self.explain(operation, resource));
+        let rejection = |code| {
+            let message = match self.allows(Operation::Describe, resource) {
+                true => self.explain(operation, resource),
+                false => self.explain(operation, resource.without_name()),
+            };
+            Rejection::new(code, message)
+        };
         self.check(operation, resource).map_err(rejection)
     }
 
@@ -111,7 +118,7 @@ impl Rights {
         allowed.map(|&operation| 1 << operation as i32).sum()
     }
 
-    fn explain(&self, operation: Operation, resource: Resource) -> String {
+    fn explain(&self, operation: Operation, resource: impl fmt::Display) -> String {
         let (user, host) = self.user_and_host().expect("only limited rights refuse");
         format!("user {user:?} at {host} lacks the right to {operation:?} on {resource}")
     }
@@ -150,6 +157,15 @@ impl<'a> Resource<'a> {
             Self::Topic(name) => (ResourceKind::Topic, name),
             Self::Group(name) => (ResourceKind::Group, name),
             Self::TransactionalId(name) => (ResourceKind::TransactionalId, name),
+        }
+    }
+
+    fn without_name(self) -> &'static str {
+        match self {
+            Self::Cluster => "the cluster",
+            Self::Topic(_) => "that topic",
+            Self::Group(_) => "that group",
+            Self::TransactionalId(_) => "that transactional id",
         }
     }
 

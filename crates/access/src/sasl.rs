@@ -39,6 +39,8 @@ pub enum Step {
 
 /// A SCRAM login that is half done.
 pub struct Proving {
+    /// As the client gave it, whether or not there is such a user.
+    pub name: String,
     user: Option<User>,
     challenge: Box<Challenge>,
 }
@@ -56,7 +58,10 @@ pub fn begin(
     let greeting = Greeting::parse(message).ok_or(Refused::Malformed)?;
     let (user, credential) = accounts.credential(access, &greeting.user, hash);
     let (message, challenge) = greeting.challenge(hash, credential, random);
-    Ok(Step::Challenge(message, Proving { user, challenge: Box::new(challenge) }))
+    Ok(Step::Challenge(
+        message,
+        Proving { name: greeting.user, user, challenge: Box::new(challenge) },
+    ))
 }
 
 /// RFC 4616. Nobody may act for another.

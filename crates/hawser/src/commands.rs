@@ -14,7 +14,6 @@ mod status;
 mod topic;
 mod verify;
 
-use std::io::Write;
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -84,7 +83,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
 fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Command::command(), "hawser", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+    Ok(crate::output::write_data(&script)?)
 }
 
 /// Reads `NAME=VALUE`.

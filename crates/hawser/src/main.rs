@@ -1,5 +1,9 @@
 //! The `hawser` command.
 
+// It comes first, so that its macros hold in the other modules.
+#[macro_use]
+mod output;
+
 mod commands;
 mod remote;
 mod show;

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use comfy_table::{Table, presets};
 use hawser_model::Timestamp;
+use hawser_model::text::escape_line;
 use hawser_protocol::peer::admin::{MoveStatus, Place, PlannedMove};
 use indicatif::{DecimalBytes, HumanDuration};
 
@@ -16,6 +17,7 @@ pub fn table<const N: usize>(
     headings: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
+    let rows = rows.into_iter().map(|row| row.map(|cell| escape_line(&cell)));
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(headings).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));

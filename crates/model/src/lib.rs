@@ -6,6 +6,7 @@ mod id;
 pub mod metadata;
 mod offset;
 mod producer;
+pub mod text;
 mod time;
 mod topic_settings;
 

@@ -3,7 +3,10 @@
 //! # Invariant
 //!
 //! It has the latest users and ACLs that this node knows of. Hashing a password takes neither a
-//! thread that serves connections, nor more than a few processors.
+//! thread that serves connections, nor more than a few processors. No verdict on a password leaves
+//! before its turn among the [`Guesses`].
+
+mod guesses;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -11,19 +14,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_access::sasl::{self, Mechanism, Step};
+use hawser_access::sasl::{self, Mechanism, Proving, Step};
 use hawser_access::{Accounts, Refused, Rights, Secret, User};
 use hawser_model::metadata::Access;
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use self::guesses::Guesses;
 use crate::config::Config;
 use crate::log::LogThrottle;
 use crate::metrics::Metrics;
 use crate::{secrets, threads};
 
-/// As in Kafka. It slows a guesser, and a client that retries at once.
+/// As in Kafka. It slows a client that retries at once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 const MAX_HASHING_THREADS: usize = 4;
 
@@ -32,6 +36,7 @@ pub struct Authenticator {
     pub mechanisms: BTreeSet<Mechanism>,
     accounts: Accounts,
     access: RwLock<Access>,
+    guesses: Guesses,
     hashing_turns: Arc<Semaphore>,
     hashers: Handle,
     metrics: Arc<Metrics>,
@@ -54,15 +59,25 @@ impl Authenticator {
             let password = secrets::read("security.admin_password_file", path)?;
             accounts = accounts.with_admin(&security.admin_user, &password);
         }
-        Ok(Some(Arc::new(Self {
-            mechanisms: security.sasl.clone(),
+        Ok(Some(Self::new(security.sasl.clone(), accounts, hashers, metrics)))
+    }
+
+    fn new(
+        mechanisms: BTreeSet<Mechanism>,
+        accounts: Accounts,
+        hashers: Handle,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            mechanisms,
             accounts,
             access: RwLock::default(),
+            guesses: Guesses::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
             hashers,
             metrics,
             complaints: LogThrottle::default(),
-        })))
+        })
     }
 
     /// Called by each of the node's roles, after each step.
@@ -83,31 +98,75 @@ impl Authenticator {
         self.accounts.certified(certificate)
     }
 
-    pub fn begin_login(&self, mechanism: Mechanism, message: &[u8]) -> Result<Step, Refused> {
-        sasl::begin(mechanism, message, &self.accounts, &self.access.read(), &rand::random())
+    /// Takes a client's first message. `None` if it is malformed.
+    pub async fn begin_login(
+        &self,
+        client: IpAddr,
+        mechanism: Mechanism,
+        message: &[u8],
+    ) -> Option<Step> {
+        let random = rand::random();
+        let step = sasl::begin(mechanism, message, &self.accounts, &self.access.read(), &random);
+        self.note_outcome(client, step).await
     }
 
-    /// A client that gives up while it waits for its turn costs nothing.
+    /// Takes a SCRAM client's proof. Returns the user, and the last message to send it.
+    pub async fn finish_login(
+        &self,
+        client: IpAddr,
+        proving: Proving,
+        message: &[u8],
+    ) -> Option<(User, String)> {
+        let name = proving.name.clone();
+        self.pronounce(client, &name, proving.finish(message)).await
+    }
+
+    /// A client that gives up while it waits for a thread to hash with costs nothing.
     pub async fn check_password(
         self: &Arc<Self>,
+        client: IpAddr,
         name: String,
         password: Secret,
-    ) -> Result<User, Refused> {
+    ) -> Option<User> {
         let turn = Arc::clone(&self.hashing_turns).acquire_owned().await;
         let (authenticator, access) = (Arc::clone(self), self.access.read().clone());
         let check = move || {
             let _turn = turn;
-            authenticator.accounts.check_password(&access, &name, &password)
+            (authenticator.accounts.check_password(&access, &name, &password), name)
         };
-        self.hashers.spawn_blocking(check).await.unwrap_or(Err(Refused::UnknownUser))
+        let (verdict, name) = self.hashers.spawn_blocking(check).await.ok()?;
+        self.pronounce(client, &name, verdict).await
     }
 
-    /// Returns when the client may be told.
-    pub async fn note_refusal(&self, client: IpAddr, why: &Refused) {
-        self.metrics.logins_refused.inc();
-        if self.complaints.allows() {
-            tracing::info!(%client, "refusing a login: {why}");
+    async fn pronounce<T>(
+        &self,
+        client: IpAddr,
+        name: &str,
+        verdict: Result<T, Refused>,
+    ) -> Option<T> {
+        self.guesses.await_turn(client, name, verdict.is_ok()).await;
+        self.note_outcome(client, verdict).await
+    }
+
+    /// Returns when the client may be told. Only the log learns why it was refused.
+    async fn note_outcome<T>(&self, client: IpAddr, outcome: Result<T, Refused>) -> Option<T> {
+        if let Err(why) = &outcome {
+            self.metrics.logins_refused.inc();
+            if self.complaints.allows() {
+                tracing::info!(%client, "refusing a login: {why}");
+            }
+            tokio::time::sleep(REFUSAL_DELAY).await;
         }
-        tokio::time::sleep(REFUSAL_DELAY).await;
+        outcome.ok()
+    }
+}
+
+#[cfg(test)]
+impl Authenticator {
+    /// With SCRAM alone, and one user, `admin`.
+    pub fn with_admin(password: &Secret) -> Arc<Self> {
+        let accounts = Accounts::new(BTreeSet::new(), [0; 32]).with_admin("admin", password);
+        let scram = Mechanism::ALL.into_iter().filter(|it| *it != Mechanism::Plain).collect();
+        Self::new(scram, accounts, Handle::current(), Arc::default())
     }
 }

@@ -3,6 +3,7 @@
 mod browsers;
 mod guard;
 mod listener;
+mod login;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -4,11 +4,16 @@
 //!
 //! Logging never waits. Lines go through a queue to a thread of their own, and are dropped if it
 //! falls behind, so a stalled disk under the log does not stall the node.
+//!
+//! An event is one line, and is escaped here, so no name that a client chose can forge another line
+//! or act on the reader's terminal.
 
 mod throttle;
 
+use std::io::{self, Write};
 use std::sync::OnceLock;
 
+use hawser_model::text::escape_line;
 use parking_lot::Mutex;
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 
@@ -21,11 +26,25 @@ static DROPPED: OnceLock<ErrorCounter> = OnceLock::new();
 
 pub fn start(level: tracing::Level) {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(QUEUE_LINES).lossy(true);
-    let (queue, writer) = queue.thread_name("log").finish(std::io::stderr());
+    let (queue, writer) = queue.thread_name("log").finish(Escaping(io::stderr()));
     *WRITER.lock() = Some(writer);
     DROPPED.get_or_init(|| queue.error_counter());
     let log = tracing_subscriber::fmt().with_max_level(level).with_target(false);
     log.with_writer(queue).log_internal_errors(false).init();
+}
+
+/// Each write that it is given is one whole event.
+struct Escaping<W>(W);
+
+impl<W: Write> Write for Escaping<W> {
+    fn write(&mut self, event: &[u8]) -> io::Result<usize> {
+        let line = escape_line(String::from_utf8_lossy(event).trim_end_matches('\n')) + "\n";
+        self.0.write_all(line.as_bytes()).map(|()| event.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
 }
 
 /// Gives what is queued a second to be written. Later lines are lost.

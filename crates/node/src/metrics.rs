@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use hawser_broker::Vitals;
+use hawser_model::text::escape_lines;
 use hawser_protocol::peer::survey::{GroupLag, Overview};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -124,5 +125,5 @@ impl Metrics {
 
 /// The library writes a label's value as it is given, and clients choose some of them.
 fn escape(value: &str) -> String {
-    value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
+    escape_lines(value).replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }

@@ -28,7 +28,8 @@ fn abort_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
         let thread = std::thread::current();
         let (name, trace) = (thread.name().unwrap_or("?"), Backtrace::force_capture());
-        tracing::error!("thread {name} {}\n{trace}", panic.to_string().replace('\n', " "));
+        tracing::error!("thread {name} {}", panic.to_string().replace('\n', " "));
+        trace.to_string().lines().for_each(|frame| tracing::error!("{frame}"));
         log::finish();
         std::process::abort();
     }));

@@ -79,7 +79,10 @@ pub fn describe_consumers(
     let rights = broker.rights(id);
     let describe = |groups: &mut Groups, context: &mut Context, group: &str| {
         let described = groups.describe_consumer(group, context.cluster);
-        let described = described.ok_or(ErrorCode::GroupIdNotFound)?;
+        let mut described = described.ok_or(ErrorCode::GroupIdNotFound)?;
+        for member in &mut described.members {
+            member.subscribed_topic_names.retain(|it| rights.allows(Describe, Resource::Topic(it)));
+        }
         let assignments =
             described.members.iter().flat_map(|it| [&it.assignment, &it.target_assignment]);
         (assignments.flat_map(|it| &it.topic_partitions))

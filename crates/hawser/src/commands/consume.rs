@@ -7,7 +7,6 @@
 
 mod aborted;
 
-use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -73,7 +72,7 @@ pub fn run(asked: &Arguments) -> Result<()> {
     while !reader.unfinished().is_empty() {
         let (before, mut text) = (reader.next.clone(), Vec::new());
         let outcome = brokers.persist(|brokers| reader.read(brokers, &mut text));
-        io::stdout().write_all(&text)?;
+        crate::output::write_data(&text)?;
         outcome?;
         match &group {
             _ if reader.next == before => std::thread::sleep(POLL_INTERVAL),

@@ -1,13 +1,23 @@
 //! Calls to a node's HTTP interface.
+//!
+//! # Invariant
+//!
+//! The password is sent only under `--sasl PLAIN`. Otherwise each call proves it by SCRAM, and no
+//! answer from the other end can make it fall back.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use hawser_access::sasl::Mechanism;
+use hawser_access::{Secret, http, scram};
+use hawser_node::api;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::RequestBuilder;
 use ureq::config::ConfigBuilder;
+use ureq::http::header::{AUTHORIZATION, AsHeaderName, WWW_AUTHENTICATE};
+use ureq::http::response::Parts;
 use ureq::typestate::AgentScope;
 
 use super::Login;
@@ -18,8 +28,23 @@ pub struct Client {
     address: String,
     scheme: &'static str,
     agent: ureq::Agent,
-    authorization: Option<String>,
+    credentials: Option<Credentials>,
 }
+
+struct Credentials {
+    mechanism: Mechanism,
+    user: String,
+    password: Secret,
+}
+
+/// What logs one request in.
+struct Signature {
+    authorization: String,
+    /// What a node that knows the password too will answer.
+    expected_proof: Option<String>,
+}
+
+type Reply = Result<ureq::http::Response<ureq::Body>, ureq::Error>;
 
 impl Client {
     pub fn logging_in(address: &str, login: &Login) -> Result<Self> {
@@ -27,16 +52,12 @@ impl Client {
             Some(tls) => ("https", config(TIMEOUT).tls_config(tls.for_http()?)),
             None => ("http", config(TIMEOUT)),
         };
-        let authorization = login.credentials()?.map(|(user, password)| {
-            let token = BASE64_STANDARD.encode([user.as_bytes(), password.expose()].join(&b':'));
-            format!("Basic {token}")
+        let credentials = login.credentials()?.map(|(user, password)| Credentials {
+            mechanism: login.mechanism(),
+            user: user.to_owned(),
+            password,
         });
-        Ok(Self {
-            address: address.to_owned(),
-            scheme,
-            agent: config.build().into(),
-            authorization,
-        })
+        Ok(Self { address: address.to_owned(), scheme, agent: config.build().into(), credentials })
     }
 
     pub fn new(address: &str) -> Self {
@@ -45,36 +66,70 @@ impl Client {
 
     pub fn with_timeout(address: &str, timeout: Duration) -> Self {
         let agent = config(timeout).build().into();
-        Self { address: address.to_owned(), scheme: "http", agent, authorization: None }
+        Self { address: address.to_owned(), scheme: "http", agent, credentials: None }
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.read(self.sign(self.agent.get(self.url(path))).call())
+        self.call(self.agent.get(self.url(path)), RequestBuilder::call)
     }
 
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        self.read(self.sign(self.agent.post(self.url(path))).send_json(body))
+        self.call(self.agent.post(self.url(path)), |request| request.send_json(body))
     }
 
     fn url(&self, path: &str) -> String {
         format!("{}://{}{path}", self.scheme, self.address)
     }
 
-    fn sign<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
-        self.authorization.iter().fold(request, |request, it| request.header("authorization", it))
-    }
-
-    fn read<T: DeserializeOwned>(
+    fn call<B, T: DeserializeOwned>(
         &self,
-        reply: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
+        mut request: RequestBuilder<B>,
+        send: impl FnOnce(RequestBuilder<B>) -> Reply,
     ) -> Result<T> {
-        let address = &self.address;
-        let (head, mut body) =
-            reply.with_context(|| format!("no node answers HTTP at {address}"))?.into_parts();
-        let text = body.with_config().limit(u64::MAX).read_to_string()?;
+        let (address, mut expected_proof) = (&self.address, None);
+        if let Some(signature) = self.sign()? {
+            request = request.header(AUTHORIZATION, signature.authorization);
+            expected_proof = signature.expected_proof;
+        }
+        let (head, text) = self.read(send(request))?;
         ensure!(head.status.is_success(), "{address} says: {}", text.trim());
+        let proof = header(&head, http::AUTHENTICATION_INFO).and_then(http::parse_data_parameter);
+        ensure!(proof == expected_proof, "{address} does not know the password itself");
         serde_json::from_str(&text).with_context(|| format!("{address} gave an unexpected answer"))
     }
+
+    /// `None` if there is no user to log in as, or if the node asks for no password.
+    fn sign(&self) -> Result<Option<Signature>> {
+        let Some(Credentials { mechanism, user, password }) = &self.credentials else {
+            return Ok(None);
+        };
+        let &Mechanism::Scram(hash) = mechanism else {
+            let token = BASE64_STANDARD.encode([user.as_bytes(), password.expose()].join(&b':'));
+            let authorization = format!("Basic {token}");
+            return Ok(Some(Signature { authorization, expected_proof: None }));
+        };
+        // The agent keeps this connection for the request that answers the challenge.
+        let client = scram::Client::new(hash, user, &rand::random());
+        let greeting = http::scram_header(hash, &client.greeting());
+        let request = self.agent.get(self.url(api::ADMIN)).header(AUTHORIZATION, greeting);
+        let (head, _) = self.read(request.call())?;
+        let Some(challenge) = header(&head, WWW_AUTHENTICATE) else { return Ok(None) };
+        let (proof, expected_proof) = http::parse_scram_header(challenge)
+            .and_then(|(_, challenge)| client.prove(&challenge, password))
+            .with_context(|| format!("{} sent no valid SCRAM challenge", self.address))?;
+        let authorization = http::scram_header(hash, &proof);
+        Ok(Some(Signature { authorization, expected_proof: Some(expected_proof) }))
+    }
+
+    fn read(&self, reply: Reply) -> Result<(Parts, String)> {
+        let silence = || format!("no node answers HTTP at {}", self.address);
+        let (head, mut body) = reply.with_context(silence)?.into_parts();
+        Ok((head, body.with_config().limit(u64::MAX).read_to_string()?))
+    }
+}
+
+fn header(head: &Parts, name: impl AsHeaderName) -> Option<&str> {
+    head.headers.get(name)?.to_str().ok()
 }
 
 fn config(timeout: Duration) -> ConfigBuilder<AgentScope> {

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use hawser_access::User;
 use hawser_access::sasl::{Mechanism, Step};
-use hawser_access::{Refused, User};
 use hawser_protocol::kafka::messages::{ApiKey, SaslAuthenticateResponse, SaslHandshakeResponse};
 use hawser_protocol::kafka::{ErrorCode, Header, Request, RequestBody, Response, api_versions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -89,21 +89,22 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
     async fn run(mut self) -> Result<User, Failure> {
         let mechanism = self.agree_on_mechanism().await?;
         let mut message = self.receive().await?;
-        let outcome = match self.authenticator.begin_login(mechanism, &message.bytes) {
-            Ok(Step::Challenge(challenge, proving)) => {
+        let (authenticator, client) = (self.authenticator, self.client);
+        let outcome = match authenticator.begin_login(client, mechanism, &message.bytes).await {
+            Some(Step::Challenge(challenge, proving)) => {
                 self.reply(&message, challenge).await?;
                 message = self.receive().await?;
-                proving.finish(&message.bytes)
+                authenticator.finish_login(client, proving, &message.bytes).await
             }
-            Ok(Step::Check { name, password }) => {
-                let checked = self.authenticator.check_password(name, password).await;
+            Some(Step::Check { name, password }) => {
+                let checked = authenticator.check_password(client, name, password).await;
                 checked.map(|user| (user, String::new()))
             }
-            Err(why) => Err(why),
+            None => None,
         };
         match outcome {
-            Ok((user, last_words)) => self.reply(&message, last_words).await.map(|()| user),
-            Err(why) => self.refuse(&message, &why).await.and(Err(Failure::Refused)),
+            Some((user, last_words)) => self.reply(&message, last_words).await.map(|()| user),
+            None => self.refuse(&message).await.and(Err(Failure::Refused)),
         }
     }
 
@@ -151,8 +152,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
         self.respond(header, response.with_auth_bytes(words.into())).await
     }
 
-    async fn refuse(&mut self, to: &Message, why: &Refused) -> Result<(), Failure> {
-        self.authenticator.note_refusal(self.client, why).await;
+    async fn refuse(&mut self, to: &Message) -> Result<(), Failure> {
         let Some(header) = &to.header else { return Ok(()) };
         let response = SaslAuthenticateResponse::default()
             .with_error_code(ErrorCode::SaslAuthenticationFailed.code())

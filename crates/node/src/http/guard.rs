@@ -8,22 +8,21 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
-use base64::prelude::{BASE64_STANDARD, Engine};
-use hawser_access::{Operation, Resource, Rights, Secret, User};
+use hawser_access::{Operation, Resource, Rights};
 
 use super::listener::Visitor;
+use super::login::Login;
 use super::{Refusal, browsers};
 use crate::api;
 use crate::authenticator::Authenticator;
 use crate::config::Config;
-
-const CHALLENGE: &str = "Basic realm=\"Hawser\", charset=\"UTF-8\"";
 
 pub struct Guard {
     authenticator: Option<Arc<Authenticator>>,
@@ -44,7 +43,12 @@ impl Guard {
         routes.layer(middleware::from_fn_with_state(Arc::new(self), pass))
     }
 
-    async fn admit(&self, visitor: &Visitor, request: &Parts) -> Result<Rights, Refusal> {
+    async fn admit(
+        &self,
+        visitor: &Visitor,
+        request: &Parts,
+        reply: &mut HeaderMap,
+    ) -> Result<Rights, Refusal> {
         let (path, only_reads) = (request.uri.path(), request.method.is_safe());
         if !only_reads && browsers::is_from_another_page(&request.headers) {
             return Err(forbid("this request comes from another web page"));
@@ -59,7 +63,7 @@ impl Guard {
         if self.has_tls && !visitor.is_encrypted && !visitor.address.is_loopback() {
             return Err(forbid("use https://, on this same port"));
         }
-        let user = identify(authenticator, visitor, request).await?;
+        let user = Login { authenticator, visitor, reply }.identify(request).await?;
         let rights = authenticator.rights(&user, visitor.address);
         // What this one takes depends on its body, so the broker judges it.
         if path != api::ADMIN {
@@ -77,7 +81,8 @@ async fn pass(
     next: Next,
 ) -> Response {
     let (mut head, body) = request.into_parts();
-    let mut response = match guard.admit(&visitor, &head).await {
+    let mut reply = HeaderMap::new();
+    let mut response = match guard.admit(&visitor, &head, &mut reply).await {
         Ok(rights) => {
             if ![api::HEALTH, api::READY].contains(&head.uri.path()) {
                 visitor.place.lock().note_login();
@@ -85,45 +90,15 @@ async fn pass(
             head.extensions.insert(rights);
             next.run(Request::from_parts(head, body)).await
         }
+        Err(refusal) if visitor.scram.lock().is_some() && body.is_end_stream() => {
+            refusal.into_response()
+        }
         // A stranger must not be able to keep its connection by never finishing a body.
         Err(refusal) => ([(header::CONNECTION, "close")], refusal).into_response(),
     };
-    if response.status() == StatusCode::UNAUTHORIZED {
-        let challenge = HeaderValue::from_static(CHALLENGE);
-        response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
-    }
+    response.headers_mut().extend(reply);
     browsers::protect(response.headers_mut());
     response
-}
-
-async fn identify(
-    authenticator: &Arc<Authenticator>,
-    visitor: &Visitor,
-    request: &Parts,
-) -> Result<User, Refusal> {
-    if let Some(certificate) = &visitor.certificate {
-        let user = authenticator.certified(certificate);
-        return user.ok_or(forbid("that certificate has no subject"));
-    }
-    if authenticator.mechanisms.is_empty() {
-        return Err(forbid("use https://, with a client certificate"));
-    }
-    let ask = |what: &str| (StatusCode::UNAUTHORIZED, what.to_owned());
-    let (name, password) = basic_login(request).ok_or(ask("give a user name and a password"))?;
-    let checked = authenticator.check_password(name, password).await;
-    if let Err(why) = &checked {
-        authenticator.note_refusal(visitor.address, why).await;
-    }
-    checked.map_err(|_| ask("wrong user name or password"))
-}
-
-fn basic_login(request: &Parts) -> Option<(String, Secret)> {
-    let (scheme, token) =
-        request.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    let login = String::from_utf8(BASE64_STANDARD.decode(token.trim()).ok()?).ok()?;
-    let (name, password) =
-        login.split_once(':').filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
-    Some((name.to_owned(), Secret::new(password)))
 }
 
 pub fn forbid(why: impl Into<String>) -> Refusal {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
+use hawser_access::sasl::Proving;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -25,6 +26,7 @@ use crate::tls::{self, Tls};
 
 /// For the head of each request, and so also for a connection that is kept open between two.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_HEAD_BYTES: usize = 64 << 10;
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 
 /// What a request's connection says of whoever sent it.
@@ -34,6 +36,15 @@ pub struct Visitor {
     pub is_encrypted: bool,
     pub certificate: Option<Arc<[u8]>>,
     pub place: Arc<Mutex<Place>>,
+    /// A SCRAM login that the connection's next request is to finish.
+    pub scram: Arc<Mutex<Option<Proving>>>,
+}
+
+impl Visitor {
+    pub fn new(address: IpAddr, place: Place) -> Self {
+        let (place, scram) = (Arc::new(Mutex::new(place)), Arc::default());
+        Self { address, is_encrypted: false, certificate: None, place, scram }
+    }
 }
 
 pub async fn serve(listener: TcpListener, routes: Router, tls: Option<Arc<Tls>>) {
@@ -43,8 +54,7 @@ pub async fn serve(listener: TcpListener, routes: Router, tls: Option<Arc<Tls>>)
         let address = from.ip().to_canonical();
         lobby.make_room(open_files::for_side_port()).await;
         let (place, eviction) = lobby.enter(address);
-        let place = Arc::new(Mutex::new(place));
-        let visitor = Visitor { address, is_encrypted: false, certificate: None, place };
+        let visitor = Visitor::new(address, place);
         tokio::spawn(eviction.or(visit(stream, visitor, routes.clone(), tls.clone())));
     }
 }
@@ -64,6 +74,7 @@ async fn visit(stream: Socket, visitor: Visitor, routes: Router, tls: Option<Arc
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, visitor: Visitor, routes: Router) {
     let service = TowerToHyperService::new(routes.layer(Extension(visitor)));
     let mut server = http1::Builder::new();
+    server.max_buf_size(MAX_HEAD_BYTES);
     server.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
     // However it ends, there is nobody to tell.
     let _ = server.serve_connection(TokioIo::new(stream), service).await;

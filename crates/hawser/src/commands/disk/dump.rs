@@ -1,6 +1,5 @@
 //! `hawser disk dump`: what a stopped broker's disk holds, down to its records.
 
-use std::io::{self, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -138,14 +137,14 @@ fn describe(Summary { cluster, broker, disk, closed_cleanly, lossy, copies }: &S
 }
 
 fn list(disk: &Inspection, copy: &RecoveredCopy, asked: &Arguments) -> Result<bool> {
-    let (mut out, mut outcome) = (io::BufWriter::new(io::stdout().lock()), Ok(()));
+    let mut outcome = Ok(());
     let missing = disk.read(copy, Offset::new(asked.from), |batch| {
         if outcome.is_ok() {
-            outcome = lines(batch, copy, asked).and_then(|text| Ok(out.write_all(&text)?));
+            outcome =
+                lines(batch, copy, asked).and_then(|text| Ok(crate::output::write_data(&text)?));
         }
     })?;
     outcome?;
-    out.flush()?;
     missing.iter().for_each(|gap| eprintln!("missing or damaged: {}", offsets(gap)));
     Ok(missing.is_empty())
 }

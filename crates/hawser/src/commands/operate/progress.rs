@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use hawser_model::text::escape_line;
 use hawser_protocol::peer::admin::{MoveStatus, Status};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -32,7 +33,7 @@ pub fn follow(
                     println!("{}", json!({ "moves": ours }));
                 }
             }
-            Err(error) => bar.set_message(format!("waiting: {error:#}")),
+            Err(error) => bar.set_message(escape_line(&format!("waiting: {error:#}"))),
         }
         if bar.is_hidden() && !target.json && last_line.elapsed() >= LINE_INTERVAL {
             last_line = Instant::now();

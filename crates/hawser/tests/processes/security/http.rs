@@ -11,7 +11,7 @@ use hawser_model::metadata::Operation::*;
 use super::{Locked, on_cluster, one_broker, password};
 
 /// `line` is a method, a path and perhaps a body.
-fn answer(node: &Node, line: &str, headers: &[&str]) -> String {
+pub fn answer(node: &Node, line: &str, headers: &[&str]) -> String {
     let (method, rest) = line.split_once(' ').unwrap();
     let (path, body) = rest.split_once(' ').unwrap_or((rest, ""));
     let mut request = format!("{method} {path} HTTP/1.0\r\n");
@@ -26,11 +26,11 @@ fn answer(node: &Node, line: &str, headers: &[&str]) -> String {
     answer
 }
 
-fn status(node: &Node, line: &str, headers: &[&str]) -> u16 {
+pub fn status(node: &Node, line: &str, headers: &[&str]) -> u16 {
     answer(node, line, headers).split(' ').nth(1).unwrap().parse().unwrap()
 }
 
-fn login(user: &str, password: &str) -> String {
+pub fn login(user: &str, password: &str) -> String {
     format!("authorization: Basic {}", BASE64_STANDARD.encode(format!("{user}:{password}")))
 }
 

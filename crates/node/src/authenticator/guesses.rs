@@ -1,0 +1,159 @@
+//! How fast passwords may be guessed, over all of a node's ports and connections together.
+//!
+//! # Invariant
+//!
+//! After a burst, one address learns the verdict on a wrong password once every [`INTERVAL`], and
+//! so do all addresses together for any one user. A right password waits in the same queues, or its
+//! quick answer would give it away, but it uses nothing up.
+//!
+//! Nobody is refused for another's guesses. An address takes one place at a time in a user's
+//! queue, a user one place in an address's, and an address from which a user has logged in before
+//! skips that user's queue.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, sleep_until};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// So many intervals' worth of wrong passwords may come at once.
+const BURST: Duration = Duration::from_secs(1);
+/// At least this many pairs of a user and an address are remembered, and at most twice as many.
+const GENERATION: usize = 100_000;
+const LEAST_SIZE_TO_SWEEP: usize = 1024;
+
+#[derive(Default)]
+pub struct Guesses {
+    /// Names are kept as hashes: one may be long, or a password typed in the wrong place.
+    hasher: RandomState,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each lock is granted in order, and guards the time when past guesses will be paid off.
+    queues: HashMap<Queue, Arc<tokio::sync::Mutex<Instant>>>,
+    size_to_sweep: usize,
+    known: HashSet<Queue>,
+    known_before: HashSet<Queue>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Queue {
+    Pair(IpAddr, u64),
+    Address(IpAddr),
+    User(u64),
+}
+
+impl Guesses {
+    /// Returns when the client may learn whether its password for `user` was right.
+    pub async fn await_turn(&self, client: IpAddr, user: &str, is_right: bool) {
+        let (address, user) = (network_of(client), self.hasher.hash_one(user));
+        let pair = Queue::Pair(address, user);
+        let mut turns = vec![self.turn_in(pair).await, self.turn_in(Queue::Address(address)).await];
+        if !self.state.lock().knows(pair) {
+            turns.push(self.turn_in(Queue::User(user)).await);
+        }
+        if is_right {
+            return self.state.lock().remember(pair);
+        }
+        for paid_off in &mut turns {
+            **paid_off = Instant::now().max(**paid_off) + INTERVAL;
+        }
+    }
+
+    async fn turn_in(&self, queue: Queue) -> OwnedMutexGuard<Instant> {
+        let lock = self.state.lock().lock_of(queue);
+        let paid_off = lock.lock_owned().await;
+        if *paid_off > Instant::now() + BURST {
+            sleep_until(*paid_off - BURST).await;
+        }
+        paid_off
+    }
+}
+
+impl State {
+    fn lock_of(&mut self, queue: Queue) -> Arc<tokio::sync::Mutex<Instant>> {
+        let now = Instant::now();
+        if self.queues.len() >= self.size_to_sweep {
+            self.queues.retain(|_, lock| Arc::get_mut(lock).is_none_or(|it| *it.get_mut() > now));
+            self.size_to_sweep = (2 * self.queues.len()).max(LEAST_SIZE_TO_SWEEP);
+        }
+        Arc::clone(self.queues.entry(queue).or_insert_with(|| Arc::new(now.into())))
+    }
+
+    fn knows(&self, pair: Queue) -> bool {
+        self.known.contains(&pair) || self.known_before.contains(&pair)
+    }
+
+    fn remember(&mut self, pair: Queue) {
+        if self.known.insert(pair) && self.known.len() == GENERATION {
+            self.known_before = std::mem::take(&mut self.known);
+        }
+    }
+}
+
+/// One IPv6 machine can have a whole /64 to itself.
+fn network_of(client: IpAddr) -> IpAddr {
+    match client {
+        IpAddr::V4(_) => client,
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    fn host(number: u8) -> IpAddr {
+        [10, 0, 0, number].into()
+    }
+
+    /// Two hundred wrong passwords at once, each from this address and for this user.
+    async fn attack(guesses: &Arc<Guesses>, guess: impl Fn(u8) -> (u8, String)) -> JoinSet<()> {
+        let attempts = (0..200).map(guess).map(|(from, user)| {
+            let guesses = Arc::clone(guesses);
+            async move { guesses.await_turn(host(from), &user, false).await }
+        });
+        let attempts = attempts.collect();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        attempts
+    }
+
+    async fn time_of(work: impl Future) -> Duration {
+        let start = Instant::now();
+        work.await;
+        start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_many_names_nor_many_addresses_make_guessing_faster() {
+        let spraying = attack(&Arc::default(), |number| (66, format!("user-{number}"))).await;
+        assert!(time_of(spraying.join_all()).await > 185 * INTERVAL);
+        let swarming = attack(&Arc::default(), |number| (number, "admin".into())).await;
+        assert!(time_of(swarming.join_all()).await > 185 * INTERVAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_guesser_holds_up_neither_its_victim_elsewhere_nor_other_users_beside_it() {
+        let guesses = Arc::default();
+        let _attack = attack(&guesses, |_| (66, "admin".into())).await;
+        assert!(time_of(guesses.await_turn(host(1), "admin", true)).await <= 2 * INTERVAL);
+        assert!(time_of(guesses.await_turn(host(66), "truck", true)).await <= 2 * INTERVAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_swarm_does_not_hold_up_a_user_at_its_usual_address() {
+        let guesses = Arc::<Guesses>::default();
+        guesses.await_turn(host(250), "admin", true).await;
+        let _attack = attack(&guesses, |number| (number, "admin".into())).await;
+        assert_eq!(time_of(guesses.await_turn(host(250), "admin", true)).await, Duration::ZERO);
+    }
+}

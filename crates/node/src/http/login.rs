@@ -1,0 +1,137 @@
+//! Finds out who sent an HTTP request: by its certificate, by SCRAM, or by Basic authentication.
+//!
+//! # Invariant
+//!
+//! Basic authentication sends the password itself, so a browser is asked for it only where it
+//! cannot be overheard, or where the configuration allows that by offering PLAIN without TLS.
+
+use std::sync::Arc;
+
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hawser_access::sasl::{Mechanism, Proving, Step};
+use hawser_access::{Secret, User, http};
+use hawser_model::metadata::ScramHash;
+
+use super::Refusal;
+use super::guard::forbid;
+use super::listener::Visitor;
+use crate::api;
+use crate::authenticator::Authenticator;
+
+const BASIC_CHALLENGE: &str = "Basic realm=\"Hawser\", charset=\"UTF-8\"";
+const NOT_IN_THE_CLEAR: &str = "this node has no TLS, so a browser's password could be overheard; \
+    reach it on its own loopback address, as through `ssh -L`, or set tls.certificate";
+
+/// The login of one request.
+pub struct Login<'a> {
+    pub authenticator: &'a Arc<Authenticator>,
+    pub visitor: &'a Visitor,
+    /// Headers to add to the response.
+    pub reply: &'a mut HeaderMap,
+}
+
+impl Login<'_> {
+    pub async fn identify(mut self, request: &Parts) -> Result<User, Refusal> {
+        if let Some(certificate) = &self.visitor.certificate {
+            let user = self.authenticator.certified(certificate);
+            return user.ok_or(forbid("that certificate has no subject"));
+        }
+        if self.authenticator.mechanisms.is_empty() {
+            return Err(forbid("use https://, with a client certificate"));
+        }
+        let proving = self.visitor.scram.lock().take();
+        let given = request.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+        if let Some((hash, message)) = given.and_then(http::parse_scram_header) {
+            return match proving {
+                Some(proving) => self.finish_scram(proving, &message).await,
+                None => Err(self.begin_scram(hash, &message).await),
+            };
+        }
+        // Prometheus knows no SCRAM. It sends its password unasked, so no browser is led to.
+        let takes_basic = self.may_ask_for_basic() || request.uri.path() == api::METRICS;
+        let Some((name, password)) = given.and_then(parse_basic).filter(|_| takes_basic) else {
+            let advice = "give a user name and a password";
+            return Err(self.ask(if self.may_ask_for_basic() { advice } else { NOT_IN_THE_CLEAR }));
+        };
+        let checked = self.authenticator.check_password(self.visitor.address, name, password).await;
+        checked.ok_or_else(|| self.refuse())
+    }
+
+    async fn begin_scram(&mut self, hash: ScramHash, greeting: &str) -> Refusal {
+        let (client, mechanism) = (self.visitor.address, Mechanism::Scram(hash));
+        let step = self.authenticator.begin_login(client, mechanism, greeting.as_bytes()).await;
+        let Some(Step::Challenge(challenge, proving)) = step else { return self.refuse() };
+        *self.visitor.scram.lock() = Some(proving);
+        self.add(header::WWW_AUTHENTICATE, &http::scram_header(hash, &challenge));
+        (StatusCode::UNAUTHORIZED, "answer the challenge on this connection".to_owned())
+    }
+
+    async fn finish_scram(&mut self, proving: Proving, proof: &str) -> Result<User, Refusal> {
+        let client = self.visitor.address;
+        let proven = self.authenticator.finish_login(client, proving, proof.as_bytes()).await;
+        let (user, own_proof) = proven.ok_or_else(|| self.refuse())?;
+        self.add(http::AUTHENTICATION_INFO, &http::data_parameter(&own_proof));
+        Ok(user)
+    }
+
+    fn may_ask_for_basic(&self) -> bool {
+        self.visitor.is_encrypted
+            || self.visitor.address.is_loopback()
+            || self.authenticator.mechanisms.contains(&Mechanism::Plain)
+    }
+
+    fn refuse(&mut self) -> Refusal {
+        self.ask("wrong user name or password")
+    }
+
+    fn ask(&mut self, why: &str) -> Refusal {
+        if self.may_ask_for_basic() {
+            self.add(header::WWW_AUTHENTICATE, BASIC_CHALLENGE);
+        }
+        for hash in ScramHash::ALL {
+            let scheme = Mechanism::Scram(hash).name();
+            self.add(header::WWW_AUTHENTICATE, &format!("{scheme} realm=\"Hawser\""));
+        }
+        (StatusCode::UNAUTHORIZED, why.to_owned())
+    }
+
+    fn add(&mut self, name: impl header::IntoHeaderName, value: &str) {
+        self.reply.append(name, HeaderValue::from_str(value).expect("it is printable ASCII"));
+    }
+}
+
+fn parse_basic(authorization: &str) -> Option<(String, Secret)> {
+    let (scheme, token) = authorization.split_once(' ')?;
+    let login = String::from_utf8(BASE64_STANDARD.decode(token.trim()).ok()?).ok()?;
+    let (name, password) =
+        login.split_once(':').filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
+    Some((name.to_owned(), Secret::new(password)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lobby::Lobby;
+
+    /// The status of a GET with the admin's password, and whether a browser would ask for one.
+    async fn visit(from: [u8; 4], path: &str) -> (StatusCode, bool) {
+        let authenticator = &Authenticator::with_admin(&Secret::new("root"));
+        let visitor = &Visitor::new(from.into(), Arc::new(Lobby::default()).enter(from.into()).0);
+        let basic = format!("Basic {}", BASE64_STANDARD.encode("admin:root"));
+        let request = axum::http::Request::get(path).header(header::AUTHORIZATION, basic);
+        let (head, ()) = request.body(()).unwrap().into_parts();
+        let mut reply = HeaderMap::new();
+        let outcome = Login { authenticator, visitor, reply: &mut reply }.identify(&head).await;
+        let status = outcome.map_or_else(|refusal| refusal.0, |_| StatusCode::OK);
+        (status, reply.values().any(|value| value == BASIC_CHALLENGE))
+    }
+
+    #[tokio::test]
+    async fn without_tls_no_browser_on_another_machine_is_asked_for_a_password() {
+        assert_eq!(visit([10, 0, 0, 1], "/").await, (StatusCode::UNAUTHORIZED, false));
+        assert_eq!(visit([10, 0, 0, 1], "/metrics").await, (StatusCode::OK, false));
+        assert_eq!(visit([127, 0, 0, 1], "/").await, (StatusCode::OK, false));
+    }
+}
