@@ -20,6 +20,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Who may lead](who-may-lead.md)
 - [Overload must not look like failure](overload.md)
 - [Cluster time: no wrong clock deletes anything](cluster-time.md)
+- [A shortage is not a disk's fault](shortages.md)
 - [The simulator](simulator.md)
 
 ## Moves
@@ -38,6 +39,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 ## Security
 
 - [Logins, rights, and what TLS costs](security.md)
+- [Passwords over HTTP, and guessing them](passwords-over-http.md)
 
 ## Speed and scale
 

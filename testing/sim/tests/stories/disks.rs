@@ -48,6 +48,20 @@ fn a_shortage_of_file_descriptors_on_every_broker_costs_no_disk() {
 }
 
 #[test]
+fn a_disk_that_waits_for_a_descriptor_hands_over_its_leaders_and_is_not_blamed() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let member = sim.member_on(scans, A).unwrap();
+    sim.run_short_of_files(A, seconds(8));
+    while sim.leader(scans) == Some(A) && sim.now() < seconds(60) {
+        sim.write(&truck.pack(&"parcel".repeat(5000)));
+    }
+    assert_eq!(sim.cluster().disk_state(&member), Some(DiskState::Starved));
+
+    sim.run_until(|sim| sim.cluster().disk_state(&member) == Some(DiskState::Online));
+    sim.audit();
+}
+
+#[test]
 fn a_hung_disk_loses_its_leaders_while_its_broker_serves_on() {
     let (mut sim, hurt, spared) = two_disks();
     let (disk, mut truck, mut van) =
