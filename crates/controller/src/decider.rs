@@ -199,7 +199,7 @@ impl Decider {
                 Reply::Each(self.grow_topics(&topics, validate_only))
             }
             Request::AlterTopics { topics, validate_only } => {
-                Reply::Each(topics.iter().map(|it| self.alter_topic(it, validate_only)).collect())
+                Reply::Each(self.alter_topics(&topics, validate_only))
             }
             Request::AdvanceLogStarts(proposals) => {
                 proposals.into_iter().for_each(|proposal| self.advance_log_start(proposal));
@@ -213,14 +213,13 @@ impl Decider {
             }
             Request::Status => Reply::Status(Box::new(self.status())),
             Request::SetQuotas(lists) => {
-                let results = vec![Ok(()); lists.len()];
-                let quotas = lists.into_iter().flatten().map(Box::new);
-                quotas.for_each(|quota| self.draft.record(Record::Quota(quota)));
-                Reply::Each(results)
+                let records = |list: Vec<_>| list.into_iter().map(Box::new).map(Record::Quota);
+                let set = |list| self.record_configs(records(list).collect());
+                Reply::Each(lists.into_iter().map(set).collect())
             }
             Request::SetThrottles(throttles) => {
-                throttles.into_iter().for_each(|it| self.draft.record(Record::Throttle(it)));
-                Reply::Each(vec![Ok(())])
+                let records = throttles.into_iter().map(Record::Throttle).collect();
+                Reply::Each(vec![self.record_configs(records)])
             }
         }
     }

@@ -26,6 +26,8 @@ pub struct Settings {
     pub max_copies: usize,
     /// Nor beyond this many for each broker that there is.
     pub max_copies_per_broker: usize,
+    /// No topic config, ACL, user, quota or throttle is added beyond this many bytes of them all.
+    pub max_config_bytes: usize,
     /// The least silence after which a broker is fenced. One that is often late is given longer.
     pub broker_timeout: Duration,
     /// The least silence after which the controllers replace their active one.
@@ -65,6 +67,7 @@ impl Default for Settings {
             is_standalone: false,
             topic_defaults: BTreeMap::new(),
             max_topics: 100_000,
+            max_config_bytes: 64 << 20,
             max_copies: 1_000_000,
             max_copies_per_broker: 50_000,
             broker_timeout: Duration::from_millis(1200),

@@ -119,9 +119,7 @@ impl Groups {
     ) -> Result<Vec<Result<(), ErrorCode>>, ErrorCode> {
         self.with_members(context, group, |members, scope| match members {
             Membership::Classic(group) => Ok(group.leave(scope, leavers)),
-            Membership::Consumer(group) => {
-                Ok(leavers.iter().map(|(id, instance)| group.evict(scope, id, *instance)).collect())
-            }
+            Membership::Consumer(group) => Ok(group.evict(scope, leavers)),
         })
     }
 

@@ -25,6 +25,8 @@ pub struct Settings {
     pub transactional_id_expiry: Duration,
     /// Beyond this, a coordinator takes no new group, member, offset or transactional id.
     pub memory_bytes: usize,
+    /// The tombstones of a group's offsets are written in batches of about this size.
+    pub tombstone_batch_bytes: usize,
 }
 
 impl Default for Settings {
@@ -40,6 +42,7 @@ impl Default for Settings {
             max_transaction_timeout: 15 * MINUTE,
             transactional_id_expiry: WEEK,
             memory_bytes: 128 << 20,
+            tombstone_batch_bytes: 1 << 20,
         }
     }
 }

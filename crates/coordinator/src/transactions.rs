@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use self::state::{Phase, State, Verdict};
 use crate::alarms::Alarms;
 use crate::entry::Record;
-use crate::room::{Claim, Room, TRANSACTION_BYTES};
+use crate::room::{Claim, Room, TRANSACTION_BYTES, TRANSACTION_PARTITION_BYTES};
 use crate::{Context, Entry, Granted, Machine, Name, Reply, Ticket, Unreadable};
 
 /// How soon markers that were not acknowledged go out again.
@@ -74,6 +74,8 @@ struct Transaction {
     timed_since: Option<Timestamp>,
     /// Calls that came while markers were on their way, each with the end of its patience.
     waiting: Vec<(Instant, Ticket, Call)>,
+    /// Its share of the coordinator's room.
+    booked_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,13 +118,16 @@ impl Transactions {
             if !self.room.admits(context, id, claim) {
                 return Err(ErrorCode::PolicyViolation);
             }
-            self.room.used_bytes += claim.bytes;
             let state = State::new(context, *timeout);
             let granted = state.granted();
             self.ids.insert(id.into(), Transaction::new(state));
             self.save(context, id);
             return Ok(Some(granted));
         };
+        let bytes = transaction.state.partitions_added_by(call) * TRANSACTION_PARTITION_BYTES;
+        if !self.room.admits(context, id, Claim { bytes, is_newcomer: false }) {
+            return Err(ErrorCode::PolicyViolation);
+        }
         let verdict = transaction.state.decide(context, call)?;
         let granted = transaction.state.granted();
         if matches!(verdict, Verdict::Changed | Verdict::Aborting) {
@@ -168,9 +173,12 @@ impl Transactions {
         self.schedule(context, &id);
     }
 
-    /// Sends what markers are owed, and sets the alarm for whatever comes next.
+    /// Books its room, sends what markers are owed, and sets the alarm for whatever comes next.
     fn schedule(&mut self, context: &mut Context, id: &Name) {
         let transaction = self.ids.get_mut(id).expect("only a known id is scheduled");
+        let bytes = weight(id) + transaction.state.partition_count() * TRANSACTION_PARTITION_BYTES;
+        self.room.used_bytes += bytes;
+        self.room.used_bytes -= std::mem::replace(&mut transaction.booked_bytes, bytes);
         let (state, now) = (&transaction.state, context.now);
         let timed_since = transaction.timed_since.take();
         let wait = match &state.phase {
@@ -216,8 +224,8 @@ impl Transactions {
                 }
             }
             Phase::Idle { .. } => {
+                self.room.used_bytes -= transaction.booked_bytes;
                 self.ids.remove(id);
-                self.room.used_bytes -= weight(id);
                 let tombstone = Record::new(&Key::Transaction(id.clone()), None::<&Value>);
                 context.out.entries.push(Entry::Records(vec![tombstone]));
             }
@@ -227,7 +235,13 @@ impl Transactions {
 
 impl Transaction {
     fn new(state: State) -> Self {
-        Self { state, due_at: Instant::default(), timed_since: None, waiting: Vec::new() }
+        Self {
+            state,
+            due_at: Instant::default(),
+            timed_since: None,
+            waiting: Vec::new(),
+            booked_bytes: 0,
+        }
     }
 }
 
@@ -262,7 +276,6 @@ impl Machine for Transactions {
     }
 
     fn resume(&mut self, context: &mut Context) {
-        self.room.used_bytes = self.ids.keys().map(|id| weight(id)).sum();
         for id in self.ids.keys().cloned().collect::<Vec<_>>() {
             self.schedule(context, &id);
         }

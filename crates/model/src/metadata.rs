@@ -9,6 +9,7 @@ mod access;
 mod acl;
 mod broker;
 mod cluster;
+mod config_bytes;
 mod partition;
 mod quotas;
 mod record;

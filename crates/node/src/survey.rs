@@ -169,10 +169,23 @@ impl Surveyor {
                 Answer::Partitions(page.await??)
             }
             Question::Pulse { seconds } => Answer::Pulse(self.recorder.pulse(seconds)),
-            Question::Groups => Answer::Groups(self.own_lags().await?),
+            Question::Groups => Answer::Groups(within_one_answer(self.own_lags().await?)),
             Question::Extents(ids) => {
                 Answer::Extents(broker.as_ref()?.inspect(move |it| it.extents(&ids)).await?)
             }
         })
     }
+}
+
+/// The answer shares a link with heartbeats, so it has only as many groups as fit a few megabytes.
+fn within_one_answer(mut groups: Vec<GroupLag>) -> Vec<GroupLag> {
+    const MOST_BYTES: usize = 4 << 20;
+    const ROW_BYTES: usize = 32;
+    let mut bytes = 0;
+    groups.retain(|group| {
+        let topics = group.topics.iter().map(|lag| ROW_BYTES + lag.topic.len());
+        let with_it = bytes + ROW_BYTES + group.group.len() + topics.sum::<usize>();
+        (with_it <= MOST_BYTES).then(|| bytes = with_it).is_some()
+    });
+    groups
 }

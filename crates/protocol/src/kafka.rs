@@ -8,6 +8,7 @@ pub mod client;
 pub mod consumer;
 pub mod fetch;
 mod frame;
+mod limits;
 mod old_commit;
 pub mod produce;
 mod rationed;
@@ -22,6 +23,7 @@ pub use frame::{
 pub use kafka_protocol::error::ResponseError as ErrorCode;
 pub use kafka_protocol::messages;
 pub use kafka_protocol::protocol::StrBytes;
+pub use limits::MAX_STRING_BYTES;
 pub use versions::api_versions;
 
 use std::time::Duration;

@@ -14,7 +14,7 @@ pub mod pull;
 pub mod survey;
 pub mod transaction;
 
-pub use frame::{BadFrame, Hello, VERSION};
+pub use frame::{BadFrame, Hello, TooLarge, VERSION};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

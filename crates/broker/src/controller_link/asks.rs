@@ -69,10 +69,14 @@ impl Broker {
     }
 
     pub(super) fn take_answer(&mut self, id: AskId, position: Position, reply: Reply) {
-        let ask = self.controller.asks.open.get_mut(&id.serial);
-        if let Some(ask) = ask.filter(|_| id.boot == self.config.boot) {
-            ask.answer.get_or_insert((position, reply));
-            self.release_answers();
+        let open = &mut self.controller.asks.open;
+        let Some(ask) = open.get_mut(&id.serial).filter(|_| id.boot == self.config.boot) else {
+            return;
+        };
+        let (position, _) = ask.answer.get_or_insert((position, reply));
+        if position.index <= self.cluster.position.index {
+            let ask = open.remove(&id.serial).expect("it was just found");
+            (ask.then)(self, ask.answer.map(|(_, reply)| reply));
         }
     }
 

@@ -17,10 +17,16 @@ use super::wire::{code_of, distinct};
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
+/// One answer lists about this many idle producers. A partition whose producers no longer fit has
+/// only those with an open transaction listed, which are all that `find-hanging` needs.
+const MOST_PRODUCERS: usize = 100_000;
+
 pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeProducersRequest) {
     let topics = distinct(request.topics, |topic| topic.name.clone());
     let rights = broker.rights(id);
-    let begin = |broker: &mut Broker, topic, part| describe_topic(broker, &rights, topic, part);
+    let mut room = MOST_PRODUCERS;
+    let begin =
+        |broker: &mut Broker, topic, part| describe_topic(broker, &rights, &mut room, topic, part);
     broker.gather(topics, begin, move |broker, topics| {
         broker.respond(id, DescribeProducersResponse::default().with_topics(topics));
     });
@@ -29,12 +35,14 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeProducersRequ
 fn describe_topic(
     broker: &mut Broker,
     rights: &Rights,
+    room: &mut usize,
     asked: TopicRequest,
     part: Part<TopicResponse>,
 ) {
     let topic = TopicRef::Name(asked.name.0.clone());
-    let begin =
-        |broker: &mut Broker, index, part| describe_partition(broker, rights, &topic, index, part);
+    let begin = |broker: &mut Broker, index, part| {
+        describe_partition(broker, rights, room, &topic, index, part)
+    };
     broker.gather(distinct(asked.partition_indexes, i32::clone), begin, |broker, partitions| {
         part.fill(
             broker,
@@ -46,6 +54,7 @@ fn describe_topic(
 fn describe_partition(
     broker: &mut Broker,
     rights: &Rights,
+    room: &mut usize,
     topic: &TopicRef,
     index: i32,
     part: Part<PartitionResponse>,
@@ -56,19 +65,24 @@ fn describe_partition(
             .with_error_code(code_of(&found));
         part.fill(broker, response.with_active_producers(found.unwrap_or_default()));
     };
-    match broker.check_topic(rights, Read, topic).and_then(|()| own_copy(broker, topic, index)) {
+    let copy =
+        broker.check_topic(rights, Read, topic).and_then(|()| own_copy(broker, topic, index));
+    let held = copy.ok().and_then(|copy| broker.copies.get(copy));
+    let count = held.map_or(0, |held| held.replica.log.ledger().producers.count());
+    let fits = room.checked_sub(count).map(|left| *room = left).is_some();
+    match copy {
         Ok(copy) if broker.as_leading(copy).is_some() => {
             broker.when_confirmed(copy, move |broker, confirmed| {
                 let leading = broker.as_leading(copy).filter(|_| confirmed);
                 let leading = leading.filter(|it| it.leader.knows_high_watermark(it.log));
-                let found = leading.map(|leading| producers(leading.log));
+                let found = leading.map(|leading| producers(leading.log, fits));
                 answer(broker, found.ok_or(ErrorCode::NotLeaderOrFollower));
             });
         }
         copy => {
             let held =
                 copy.and_then(|it| broker.copies.get(it).ok_or(ErrorCode::KafkaStorageError));
-            let found = held.map(|held| producers(&held.replica.log));
+            let found = held.map(|held| producers(&held.replica.log, fits));
             answer(broker, found);
         }
     }
@@ -83,7 +97,7 @@ fn own_copy(broker: &Broker, topic: &TopicRef, index: i32) -> Result<CopyId, Err
 }
 
 /// As of the copy's high watermark.
-fn producers(log: &Log) -> Vec<ProducerState> {
+fn producers(log: &Log, with_idle: bool) -> Vec<ProducerState> {
     let ledger = log.ledger();
     let describe = |producer: &Producer| {
         let open_since = ledger.transactions.open_since(producer.id);
@@ -95,5 +109,13 @@ fn producers(log: &Log) -> Vec<ProducerState> {
             .with_coordinator_epoch(producer.last_marker().map_or(-1, TransactionSerial::to_wire))
             .with_current_txn_start_offset(open_since.map_or(-1, Offset::to_wire))
     };
-    ledger.producers.all().map(describe).collect()
+    if with_idle {
+        return ledger.producers.all().map(describe).collect();
+    }
+    ledger
+        .transactions
+        .open()
+        .filter_map(|(id, _)| ledger.producers.get(id))
+        .map(describe)
+        .collect()
 }

@@ -16,7 +16,6 @@ impl Decider {
                 return reject(ErrorCode::ResourceNotFound, why);
             }
         }
-        changes.into_iter().for_each(|change| self.draft.record(Record::Access(Box::new(change))));
-        Ok(())
+        self.record_configs(changes.into_iter().map(Box::new).map(Record::Access).collect())
     }
 }

@@ -25,6 +25,9 @@ use crate::rules::{self, Fitness};
 
 /// A forecast of a rebalance stops here, so that it does not hold up a failover.
 const LONGEST_FORECAST: usize = 1000;
+/// How many partitions one request may move or elect. An operation on a broker, or on the whole
+/// cluster, counts as a forecast's worth.
+const MOST_PARTITIONS_AT_ONCE: usize = 100_000;
 
 impl Decider {
     pub(super) fn operate(
@@ -32,6 +35,8 @@ impl Decider {
         operations: &[Operation],
         dry_run: bool,
     ) -> Vec<Outcome<Plan>> {
+        let asked = operations.len();
+        let operations = as_many_as_fit(operations);
         let trial = dry_run.then(|| self.draft.begin_trial());
         let mut plans = Vec::new();
         // Reassignments come by the thousand, and share one account of the room on each disk.
@@ -49,6 +54,8 @@ impl Decider {
             Some(trial) => self.draft.end_trial(trial),
             None => self.mention_operations(operations, &plans),
         }
+        let why = "the request has too many operations; send this one in another";
+        plans.resize_with(asked, || reject(ErrorCode::PolicyViolation, why));
         plans
     }
 
@@ -164,6 +171,18 @@ impl Decider {
             None => Ok(places_of(known).collect()),
         }
     }
+}
+
+fn as_many_as_fit(operations: &[Operation]) -> &[Operation] {
+    use Operation::{Drain, Rebalance, RemoveBroker, Undrain};
+    let mut partitions = 0;
+    let fitting = operations.iter().take_while(|operation| {
+        let is_wide =
+            matches!(operation, Drain { .. } | Undrain { .. } | RemoveBroker(_) | Rebalance);
+        partitions += if is_wide { LONGEST_FORECAST } else { 1 };
+        partitions <= MOST_PARTITIONS_AT_ONCE
+    });
+    &operations[..fitting.count()]
 }
 
 fn reassign(

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Member, Partition, Record, Standing, Topic};
 use hawser_model::{CopyId, NodeId, PartitionId, TopicId, TopicSetting, TopicSettings};
-use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
 use hawser_protocol::peer::admin::{Alteration, CreatedTopic, Edit, Growth, Layout, NewTopic};
 use hawser_protocol::peer::admin::{Place, Rejection};
 
@@ -21,6 +21,11 @@ use crate::rules;
 const LONGEST_NAME: usize = 249;
 /// Keeps one entry of the log to a few megabytes.
 const MOST_COPIES_AT_ONCE: usize = 300_000;
+/// Each topic costs a look at every disk, even one that is then refused. Kafka takes no more.
+const MOST_TOPICS_AT_ONCE: usize = 10_000;
+/// Any change to a topic's configs writes them all again. This is room for both lists of throttled
+/// replicas at their longest.
+const MOST_CONFIG_BYTES_PER_TOPIC: usize = 2 * MAX_STRING_BYTES + 4096;
 
 /// New partitions that have been found to be possible.
 struct Shape<'a> {
@@ -43,7 +48,7 @@ impl Decider {
             }
             self.create_topic(topic, validate_only, &mut budget)
         };
-        topics.iter().map(create).collect()
+        first_topics_of(topics, create)
     }
 
     fn create_topic(
@@ -75,6 +80,7 @@ impl Decider {
         // Groups and transactions must work in a cluster that is full.
         if !Topic::is_internal_name(name) {
             self.check_room_for_topic()?;
+            self.check_room_for_configs(settings.config_bytes())?;
             self.check_room_for_copies(shape.partitions * shape.copies)?;
         }
         let id = (!validate_only).then(|| self.draft.cluster().next_topic());
@@ -121,7 +127,7 @@ impl Decider {
             }
             Ok(())
         };
-        topics.iter().map(grow).collect()
+        first_topics_of(topics, grow)
     }
 
     pub(super) fn delete_topic(&mut self, id: TopicId) -> Outcome {
@@ -136,7 +142,21 @@ impl Decider {
         Ok(())
     }
 
-    pub(super) fn alter_topic(&mut self, alteration: &Alteration, validate_only: bool) -> Outcome {
+    pub(super) fn alter_topics(
+        &mut self,
+        topics: &[Alteration],
+        validate_only: bool,
+    ) -> Vec<Outcome> {
+        let repeated = repeated(topics.iter().map(|alteration| alteration.topic));
+        first_topics_of(topics, |alteration| {
+            if repeated.contains(&alteration.topic) {
+                return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
+            }
+            self.alter_topic(alteration, validate_only)
+        })
+    }
+
+    fn alter_topic(&mut self, alteration: &Alteration, validate_only: bool) -> Outcome {
         let topic = self.known_topic(alteration.topic)?;
         if let Some(name) = repeated(alteration.edits.iter().map(|(name, _)| name)).first() {
             return reject(ErrorCode::InvalidRequest, format!("the request names {name} twice"));
@@ -155,6 +175,8 @@ impl Decider {
             let fewest = topic.partitions().map(|(_, it)| rules::target(it).len()).min();
             check_min_in_sync(&settings, fewest.unwrap_or(0))?;
         }
+        let growth = settings.config_bytes().saturating_sub(topic.settings.config_bytes());
+        self.check_room_for_configs(growth)?;
         if !validate_only {
             self.change_settings(alteration.topic, settings);
         }
@@ -186,8 +208,16 @@ impl Decider {
     }
 
     fn resolve(&self, overrides: BTreeMap<String, String>) -> Outcome<TopicSettings> {
-        let resolved = self.topic_defaults.overridden(overrides);
-        resolved.map_err(|why| Rejection::new(ErrorCode::InvalidConfig, why))
+        let invalid = |why| Rejection::new(ErrorCode::InvalidConfig, why);
+        let settings = self.topic_defaults.overridden(overrides).map_err(invalid)?;
+        let longest = settings.overrides.values().map(String::len).max().unwrap_or(0);
+        if longest > MAX_STRING_BYTES || settings.config_bytes() > MOST_CONFIG_BYTES_PER_TOPIC {
+            return Err(invalid(format!(
+                "a config's value may have {MAX_STRING_BYTES} bytes, and all of a topic's \
+                 {MOST_CONFIG_BYTES_PER_TOPIC}; for every replica of a topic, write *"
+            )));
+        }
+        Ok(settings)
     }
 
     fn known_topic(&self, id: TopicId) -> Outcome<&Topic> {
@@ -357,9 +387,21 @@ fn edited(settings: &TopicSettings, name: &str, edit: &Edit) -> Outcome<Option<S
         list.split(',').map(str::trim).filter(|it| !it.is_empty()).map(str::to_owned).collect()
     };
     let (mut list, items) = (split(&setting.value_in(settings)), split(items));
-    list.retain(|item| !items.contains(item));
+    let named: BTreeSet<_> = items.iter().collect();
+    list.retain(|item| !named.contains(item));
     list.extend(items.into_iter().filter(|_| adds));
     Ok(Some(list.join(",")))
+}
+
+/// Serves as many of a request's topics as one request may have, and refuses the rest.
+fn first_topics_of<Asked, T>(
+    topics: &[Asked],
+    serve: impl FnMut(&Asked) -> Outcome<T>,
+) -> Vec<Outcome<T>> {
+    let mut outcomes: Vec<_> = topics.iter().take(MOST_TOPICS_AT_ONCE).map(serve).collect();
+    let why = format!("one request may name {MOST_TOPICS_AT_ONCE} topics; use several");
+    outcomes.resize_with(topics.len(), || reject(ErrorCode::PolicyViolation, &why));
+    outcomes
 }
 
 fn repeated<T: Ord + Copy>(items: impl Iterator<Item = T>) -> BTreeSet<T> {

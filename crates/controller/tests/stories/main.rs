@@ -3,6 +3,7 @@
 mod chaos;
 mod failover;
 mod healing;
+mod large;
 mod moves;
 mod quorum;
 mod racks;

@@ -72,6 +72,7 @@ impl Groups {
             if group.has_members() {
                 return Err(ErrorCode::NonEmptyGroup);
             }
+            scope.begin_deletion();
             group.delete(scope);
             Ok(())
         })

@@ -103,8 +103,10 @@ impl Groups {
         let mut claim = Claim { bytes: own, is_newcomer: false };
         for (partition, new) in &commit.offsets {
             let old = offsets.and_then(|offsets| offsets.get(*partition));
-            let freed = old.filter(|_| !commit.is_transactional()).map_or(0, Committed::bytes);
-            claim.bytes += new.bytes().saturating_sub(freed);
+            claim.bytes += match old.filter(|_| !commit.is_transactional()) {
+                Some(replaced) => new.bytes().saturating_sub(replaced.bytes()),
+                None => new.bytes() + commit.group.len(),
+            };
             claim.is_newcomer |= old.is_none();
         }
         claim

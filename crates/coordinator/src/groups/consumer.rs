@@ -99,20 +99,31 @@ impl Consumer {
         }
     }
 
-    /// An operator removes a member, named by its member id, its instance id, or both.
+    /// An operator removes members, each named by its member id, its instance id, or both.
     pub fn evict(
         &mut self,
         scope: &mut Scope,
-        id: &str,
-        instance: Option<&str>,
-    ) -> Result<(), ErrorCode> {
-        let named =
-            instance.and_then(|name| self.member_with_instance(name)).filter(|_| id.is_empty());
-        let id = named.unwrap_or_else(|| id.into());
-        self.identify(&id, instance)?;
-        self.remove(scope, &id);
-        self.advance(scope);
-        Ok(())
+        leavers: &[(&str, Option<&str>)],
+    ) -> Vec<Result<(), ErrorCode>> {
+        let instances = self.members.iter();
+        let instances: BTreeMap<Name, Name> = instances
+            .filter_map(|(id, it)| Some((it.profile.instance.clone()?, id.clone())))
+            .collect();
+        let evict = |&(id, instance): &(&str, Option<&str>)| {
+            let named = instance.map_or(Some(id), |name| instances.get(name).map(|id| &**id));
+            let named = named.filter(|named| self.members.contains_key(*named));
+            let named = named.ok_or(ErrorCode::UnknownMemberId)?;
+            if !id.is_empty() && id != named {
+                return Err(ErrorCode::FencedInstanceId);
+            }
+            self.remove(scope, &named.into());
+            Ok(())
+        };
+        let results: Vec<_> = leavers.iter().map(evict).collect();
+        if results.contains(&Ok(())) {
+            self.advance(scope);
+        }
+        results
     }
 
     fn member_with_instance(&self, instance: &str) -> Option<Name> {

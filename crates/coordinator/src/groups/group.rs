@@ -32,6 +32,8 @@ pub struct Group {
     /// Its share of the coordinator's room.
     pub booked_bytes: usize,
     sweep_at: Option<Instant>,
+    /// Only while the log is replayed: its deletion has begun, and has not ended yet.
+    is_being_deleted: bool,
 }
 
 #[derive(Debug)]
@@ -145,7 +147,10 @@ impl Group {
             (Item::Offset(partition), None) => self.offsets.remove(partition),
             (Item::Group, Some(Value::ClassicGroup(saved))) => self.make_classic().restore(saved),
             (Item::Group, Some(Value::ConsumerGroup(saved))) => self.make_consumer().restore(saved),
-            (Item::Group, None) => self.membership = Membership::default(),
+            (Item::Group, Some(Value::Deleting)) => self.is_being_deleted = true,
+            (Item::Group, None) => {
+                (self.membership, self.is_being_deleted) = (Membership::default(), false);
+            }
             (Item::Member(id), Some(Value::ClassicMember(profile))) => {
                 self.make_classic().restore_member(id, Some(profile));
             }
@@ -162,6 +167,9 @@ impl Group {
     }
 
     pub fn resume(&mut self, scope: &mut Scope) {
+        if std::mem::take(&mut self.is_being_deleted) {
+            self.delete(scope);
+        }
         match &mut self.membership {
             Membership::Classic(group) => group.resume(scope),
             Membership::Consumer(group) => group.resume(scope),

@@ -43,8 +43,9 @@ impl Committed {
 }
 
 impl Offsets {
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// The group's id is repeated in each offset's record, and in its tombstone.
+    pub fn bytes(&self, group: &str) -> usize {
+        self.bytes + group.len() * (self.committed.len() + self.pending.len())
     }
 
     fn bytes_at(&self, partition: PartitionId) -> usize {

@@ -28,4 +28,6 @@ pub enum Value {
     ClassicMember(classic::Profile),
     ConsumerGroup(consumer::Revision),
     ConsumerMember(consumer::Profile),
+    /// Of a group without members whose offsets' tombstones follow, and then its own.
+    Deleting,
 }

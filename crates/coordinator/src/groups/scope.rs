@@ -3,6 +3,8 @@
 //! # Invariant
 //!
 //! All that one event writes for one group is one entry, so no replay sees half of a change.
+//! The exception is the tombstones of offsets, which may be very many. Each stands by itself, so
+//! they go ahead of that entry in batches of a bounded size.
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{ClusterNow, Instant, LeaderEpoch};
@@ -23,6 +25,8 @@ pub struct Scope<'a> {
     alarms: &'a mut Alarms,
     member_ids_issued: &'a mut u32,
     records: Vec<Record>,
+    /// The tombstones of offsets that are not in an entry yet, and their size.
+    tombstones: (Vec<Record>, usize),
 }
 
 impl<'a> Scope<'a> {
@@ -42,6 +46,7 @@ impl<'a> Scope<'a> {
             alarms,
             member_ids_issued,
             records: Vec::new(),
+            tombstones: Default::default(),
         }
     }
 
@@ -50,7 +55,24 @@ impl<'a> Scope<'a> {
     }
 
     pub fn erase(&mut self, item: Item) {
-        self.records.push(Record::new(&Key { group: self.group.clone(), item }, None::<&Value>));
+        let is_offset = matches!(item, Item::Offset(_));
+        let tombstone = Record::new(&Key { group: self.group.clone(), item }, None::<&Value>);
+        if !is_offset {
+            return self.records.push(tombstone);
+        }
+        let (tombstones, bytes) = &mut self.tombstones;
+        *bytes += tombstone.key.len();
+        tombstones.push(tombstone);
+        if *bytes >= self.settings.tombstone_batch_bytes {
+            self.out.entries.push(Entry::Records(std::mem::take(&mut self.tombstones).0));
+        }
+    }
+
+    /// Says in the log, ahead of any tombstone, that the whole group is being deleted. If the log
+    /// ends before the group's own tombstone, the next coordinator finishes the deletion.
+    pub fn begin_deletion(&mut self) {
+        let key = Key { group: self.group.clone(), item: Item::Group };
+        self.out.entries.push(Entry::Records(vec![Record::new(&key, Some(&Value::Deleting))]));
     }
 
     /// Takes what has been written so far, for an entry of another kind.
@@ -74,8 +96,10 @@ impl<'a> Scope<'a> {
     }
 
     pub fn finish(self) {
-        if !self.records.is_empty() {
-            self.out.entries.push(Entry::Records(self.records));
+        let (mut records, _) = self.tombstones;
+        records.extend(self.records);
+        if !records.is_empty() {
+            self.out.entries.push(Entry::Records(records));
         }
     }
 }

@@ -47,7 +47,7 @@ impl Group {
             Membership::Classic(_) => 0,
             Membership::Consumer(group) => group.partitions_held() * ASSIGNED_PARTITION_BYTES,
         };
-        weigh_name(id) + self.member_bytes + assigned + self.offsets.bytes()
+        weigh_name(id) + self.member_bytes + assigned + self.offsets.bytes(id)
     }
 
     /// The group's id is repeated in each member's record.

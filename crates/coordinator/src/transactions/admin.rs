@@ -11,11 +11,10 @@ use hawser_protocol::kafka::messages::{
     ListTransactionsRequest, list_transactions_response as listed,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
-use regex_lite::Regex;
 
 use super::Transactions;
 use super::state::{Phase, State};
-use crate::pattern::whole_name_pattern;
+use crate::pattern::Pattern;
 use crate::wire::{milliseconds, text};
 
 /// Every state that Kafka has a name for. The last two never show here.
@@ -34,15 +33,17 @@ const STATES: [&str; 8] = [
 pub struct Filter<'a> {
     request: &'a ListTransactionsRequest,
     open_longer_than: Option<Duration>,
-    pattern: Option<Regex>,
+    pattern: Option<Pattern>,
+    producers: BTreeSet<i64>,
 }
 
 impl<'a> Filter<'a> {
     pub fn new(request: &'a ListTransactionsRequest) -> Result<Self, ErrorCode> {
         let pattern = request.transactional_id_pattern.as_deref().filter(|text| !text.is_empty());
-        let pattern = pattern.map(whole_name_pattern).transpose();
+        let pattern = pattern.map(Pattern::new).transpose();
         Ok(Self {
             request,
+            producers: request.producer_id_filters.iter().map(|id| id.0).collect(),
             open_longer_than: milliseconds(request.duration_filter),
             pattern: pattern.map_err(|_| ErrorCode::InvalidRegularExpression)?,
         })
@@ -54,12 +55,12 @@ impl<'a> Filter<'a> {
     }
 
     fn matches(&self, id: &str, state: &State, now: Timestamp) -> bool {
-        let (states, producers) = (&self.request.state_filters, &self.request.producer_id_filters);
+        let (states, producers) = (&self.request.state_filters, &self.producers);
         let age = unfinished(state).map(|(since, _)| now - since);
         (states.is_empty() || states.iter().any(|name| name == state_name(state)))
-            && (producers.is_empty() || producers.contains(&state.producer.id.to_wire().into()))
+            && (producers.is_empty() || producers.contains(&state.producer.id.to_wire()))
             && self.open_longer_than.is_none_or(|least| age.is_some_and(|age| age > least))
-            && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(id))
+            && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(id))
     }
 }
 

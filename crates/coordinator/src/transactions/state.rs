@@ -67,6 +67,26 @@ impl State {
         Granted { producer: self.producer, serial: self.serial }
     }
 
+    pub fn partition_count(&self) -> usize {
+        match &self.phase {
+            Phase::Idle { .. } => 0,
+            Phase::Open { partitions, .. } | Phase::Ending { unmarked: partitions, .. } => {
+                partitions.len()
+            }
+        }
+    }
+
+    /// At most.
+    pub fn partitions_added_by(&self, call: &Call) -> usize {
+        let Call::Add { partitions: more, .. } = call else { return 0 };
+        match &self.phase {
+            Phase::Open { partitions, .. } => {
+                more.iter().filter(|it| !partitions.contains(it)).count()
+            }
+            Phase::Idle { .. } | Phase::Ending { .. } => more.len(),
+        }
+    }
+
     /// An error changes nothing.
     pub fn decide(&mut self, context: &mut Context, call: &Call) -> Result<Verdict, ErrorCode> {
         match call {

@@ -2,6 +2,7 @@
 
 mod classic;
 mod consumer;
+mod large;
 mod migration;
 mod offsets;
 mod room;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::IpAddr;
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +93,11 @@ impl Grants {
         }
     }
 
+    pub(super) fn contains(&self, Acl { pattern, rule, .. }: &Acl) -> bool {
+        let names = self.0.get(&(pattern.kind, pattern.matching));
+        names.and_then(|names| names.get(&pattern.name)).is_some_and(|rules| rules.contains(rule))
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.values().all(BTreeMap::is_empty)
     }
@@ -100,9 +106,8 @@ impl Grants {
     pub fn rules_for(&self, kind: ResourceKind, name: &str) -> impl Iterator<Item = &Rule> {
         let literal = self.0.get(&(kind, Matching::Literal)).into_iter();
         let literal = literal.flat_map(|names| [names.get(name), names.get(Acl::WILDCARD)]);
-        let prefixed = self.0.get(&(kind, Matching::Prefixed)).into_iter().flatten();
-        let prefixed = prefixed.filter(|(prefix, _)| name.starts_with(*prefix));
-        literal.flatten().chain(prefixed.map(|(_, rules)| rules)).flatten()
+        let prefixed = self.0.get(&(kind, Matching::Prefixed)).into_iter();
+        literal.flatten().chain(prefixed.flat_map(|names| prefixes_of(name, names))).flatten()
     }
 
     /// The names and prefixes that have rules.
@@ -121,5 +126,42 @@ impl Grants {
                 Acl { pattern, user: user.to_owned(), rule }
             })
         })
+    }
+}
+
+/// The rules of each key that `name` starts with, longest first. It looks at no more keys than the
+/// name has bytes, however many there are.
+fn prefixes_of<'a>(name: &str, names: &'a RulesByName) -> impl Iterator<Item = &'a BTreeSet<Rule>> {
+    let mut limit = Bound::Included(name);
+    std::iter::from_fn(move || {
+        loop {
+            let (key, rules) = names.range::<str, _>((Bound::Unbounded, limit)).next_back()?;
+            let shared = key.bytes().zip(name.bytes()).take_while(|(a, b)| a == b).count();
+            let shared = &name[..name.floor_char_boundary(shared)];
+            if shared.len() == key.len() {
+                limit = Bound::Excluded(shared);
+                return Some(rules);
+            }
+            limit = Bound::Included(shared);
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_prefixes_that_are_found_are_exactly_those_that_a_name_starts_with() {
+        let words = ["", "a", "aa", "aab", "ab", "abé", "abè", "abéa", "b", "ba", "é"];
+        for subset in 0..1 << words.len() {
+            let keys = words.iter().enumerate().filter(|(place, _)| subset >> place & 1 == 1);
+            let names: RulesByName = keys.map(|(_, key)| (key.to_string(), [].into())).collect();
+            for name in words {
+                let expected = names.iter().rev().filter(|(key, _)| name.starts_with(*key));
+                let expected = expected.map(|(_, rules)| std::ptr::from_ref(rules));
+                assert!(prefixes_of(name, &names).map(std::ptr::from_ref).eq(expected), "{name}");
+            }
+        }
     }
 }

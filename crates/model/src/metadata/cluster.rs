@@ -7,6 +7,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use super::config_bytes::config_bytes_of;
 use super::{
     Access, Broker, BrokerState, DiskState, Member, Partition, Position, Quotas, Record, Throttles,
     Witness,
@@ -34,6 +35,7 @@ pub struct Cluster {
     last_topic: TopicId,
     last_copy: CopyId,
     catalog_version: u64,
+    config_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,8 @@ impl Cluster {
         if self.reshaped.is_some() && !self.is_part_of_failover(record) {
             self.reshaped = None;
         }
+        self.config_bytes += config_bytes_of(record);
+        self.config_bytes -= self.config_bytes_replaced_by(record);
         match record {
             Record::Genesis(lineage) => self.lineage = Some(*lineage),
             Record::Broker(broker) => {
@@ -139,6 +143,11 @@ impl Cluster {
 
     pub fn is_up(&self, id: NodeId) -> bool {
         self.broker(id).is_some_and(Broker::is_up)
+    }
+
+    /// The size of all topic configs, ACLs, users, quotas and throttles.
+    pub fn config_bytes(&self) -> usize {
+        self.config_bytes
     }
 
     pub fn access(&self) -> &Access {

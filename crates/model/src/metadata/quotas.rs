@@ -86,6 +86,10 @@ impl Quotas {
         }
     }
 
+    pub fn contains(&self, entity: &Entity, measure: Measure) -> bool {
+        self.0.get(entity).is_some_and(|rates| rates.contains_key(&measure))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -82,6 +82,7 @@ keys! {
     controller.max_topics,
     controller.max_copies,
     controller.max_copies_per_broker,
+    controller.max_config_bytes,
     controller.broker_timeout,
     controller.election_timeout,
     controller.comparison_wait,

@@ -161,13 +161,13 @@ impl Link {
         let (mut input, mut output) = tokio::io::split(stream);
         let mut unsent = Unsent::starting_with(&self.peers.hello(self.to, self.channel));
         loop {
-            let backlog = unsent.remaining();
-            if backlog > MAX_UNSENT_BYTES {
+            let before = unsent.remaining();
+            if unsent.backlog() > MAX_UNSENT_BYTES {
                 return Err(io::Error::other("the peer is not reading"));
             }
             self.peers.metrics.peer_sent_messages.inc_by(self.batch.len() as u64);
             self.batch.drain(..).for_each(|message| unsent.push(message, &self.peers.broadcasts));
-            self.peers.metrics.peer_sent_bytes.inc_by((unsent.remaining() - backlog) as u64);
+            self.peers.metrics.peer_sent_bytes.inc_by((unsent.remaining() - before) as u64);
             tokio::select! {
                 biased;
                 Err(error) = unsent.write(&mut output) => return Err(error),

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use bytes::{Buf, Bytes, BytesMut};
 use hawser_model::Map;
 use hawser_protocol::peer::control::FromController;
-use hawser_protocol::peer::{Hello, Message};
+use hawser_protocol::peer::{Hello, Message, TooLarge};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
@@ -25,6 +25,8 @@ pub struct Unsent {
     pieces_bytes: usize,
     /// Comes after the pieces.
     open: BytesMut,
+    /// The size of the largest message since there was last nothing to write.
+    largest_bytes: usize,
 }
 
 /// The frames of the snapshots and changes that the controller still holds.
@@ -44,15 +46,38 @@ impl Unsent {
     pub fn starting_with(hello: &Hello) -> Self {
         let mut open = BytesMut::new();
         hello.encode(&mut open);
-        Self { pieces: VecDeque::new(), pieces_bytes: 0, open }
+        Self { pieces: VecDeque::new(), pieces_bytes: 0, open, largest_bytes: 0 }
     }
 
     pub fn push(&mut self, message: Message, broadcasts: &Broadcasts) {
+        let before = self.remaining();
         self.open.reserve(USUAL_FRAME_BYTES);
         let rest = match broadcasts.frame_of(&message) {
-            Some(frame) => vec![frame],
+            // The controller repeats what a broker is slow to apply, which may be still on its way.
+            Some(Ok(frame)) if self.is_sending(&frame) => return,
+            Some(frame) => frame.map(|frame| vec![frame]),
             None => message.encode_head(&mut self.open),
         };
+        match rest {
+            Ok(rest) => self.append(rest),
+            Err(error) => tracing::error!("dropping a message to a peer, which is a bug: {error}"),
+        }
+        self.largest_bytes = self.largest_bytes.max(self.remaining() - before);
+    }
+
+    /// What waits to be written, apart from the largest message. One large message, such as the
+    /// metadata image, is no sign that the peer has stopped reading.
+    pub fn backlog(&self) -> usize {
+        self.remaining().saturating_sub(self.largest_bytes)
+    }
+
+    /// A piece that is partly written has lost its start, so pieces are told apart by their ends.
+    fn is_sending(&self, frame: &Bytes) -> bool {
+        let ends_alike = |piece: &Bytes| piece.as_ptr_range().end == frame.as_ptr_range().end;
+        frame.len() >= SHARED_BYTES && self.pieces.iter().any(ends_alike)
+    }
+
+    fn append(&mut self, rest: Vec<Bytes>) {
         self.open.reserve(rest.iter().map(Bytes::len).filter(|&size| size < SHARED_BYTES).sum());
         for bytes in rest {
             if bytes.len() < SHARED_BYTES {
@@ -68,7 +93,7 @@ impl Unsent {
     /// If it is cancelled, just what was not written is left. If not, no buffer is.
     pub async fn write(&mut self, output: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
         output.write_all_buf(self).await?;
-        self.open = BytesMut::new();
+        (self.open, self.largest_bytes) = (BytesMut::new(), 0);
         output.flush().await
     }
 }
@@ -101,7 +126,7 @@ impl Buf for Unsent {
 
 impl Broadcasts {
     /// `None` if it is not the kind of message that many brokers get.
-    fn frame_of(&self, message: &Message) -> Option<Bytes> {
+    fn frame_of(&self, message: &Message) -> Option<Result<Bytes, TooLarge>> {
         let (after, source) = match message {
             Message::ToBroker(FromController::Snapshot(cluster)) => {
                 (0, Arc::downgrade(cluster) as _)
@@ -121,25 +146,28 @@ impl Frames {
         source: Weak<dyn Any + Send + Sync>,
         after: u64,
         message: &Message,
-    ) -> Bytes {
+    ) -> Result<Bytes, TooLarge> {
         if self.bytes > 2 * self.bytes_after_sweep {
             self.known.retain(|_, (source, _)| source.strong_count() > 0);
             self.bytes = self.known.values().map(|(_, frame)| frame.len()).sum();
             self.bytes_after_sweep = self.bytes;
         }
-        let (_, frame) = self.known.entry((source.as_ptr().addr(), after)).or_insert_with(|| {
-            let mut frame = BytesMut::new();
-            message.clone().encode(&mut frame);
-            self.bytes += frame.len();
-            (source, frame.freeze())
-        });
-        frame.clone()
+        let key = (source.as_ptr().addr(), after);
+        if let Some((_, frame)) = self.known.get(&key) {
+            return Ok(frame.clone());
+        }
+        let mut frame = BytesMut::new();
+        message.clone().encode(&mut frame)?;
+        let frame = frame.freeze();
+        self.bytes += frame.len();
+        self.known.insert(key, (source, frame.clone()));
+        Ok(frame)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::{Address, Cluster};
+    use hawser_model::metadata::{Address, Cluster, Record};
     use hawser_model::{CopyId, Incarnation, LeaderEpoch, NodeId, Offset, Timestamp};
     use hawser_protocol::batch::Builder;
     use hawser_protocol::peer::Channel;
@@ -171,7 +199,7 @@ mod tests {
         hello.encode(&mut expected);
         for sizes in [&[10, 40_001, 20, 30][..], &[], &[20_002, 30_003], &[50]] {
             unsent.push(message_with_batches_of(sizes), &Broadcasts::default());
-            message_with_batches_of(sizes).encode(&mut expected);
+            message_with_batches_of(sizes).encode(&mut expected).unwrap();
         }
         assert_eq!(unsent.remaining(), expected.len());
 
@@ -182,11 +210,30 @@ mod tests {
     }
 
     #[test]
+    fn a_large_snapshot_that_is_sent_again_while_it_is_on_its_way_is_not_queued_twice() {
+        let (node, address) = (NodeId::new(1), Address { host: "here".into(), port: 1 });
+        let hello =
+            Hello { cluster: "depot".into(), node, to: node, address, channel: Channel::Control };
+        let (mut unsent, mut cluster) = (Unsent::starting_with(&hello), Cluster::default());
+        let (id, name) = (cluster.next_topic(), "x".repeat(100_000));
+        cluster.apply(&Record::Topic { id, name, settings: Box::default() });
+        let (broadcasts, cluster) = (Broadcasts::default(), Arc::new(cluster));
+        let snapshot = || Message::ToBroker(FromController::Snapshot(Arc::clone(&cluster)));
+
+        unsent.push(snapshot(), &broadcasts);
+        unsent.advance(unsent.chunk().len());
+        unsent.advance(1000);
+        let left = unsent.remaining();
+        unsent.push(snapshot(), &broadcasts);
+        assert_eq!(unsent.remaining(), left);
+    }
+
+    #[test]
     fn a_snapshot_is_encoded_once_and_again_when_it_changes() {
         let (broadcasts, mut cluster) = (Broadcasts::default(), Arc::new(Cluster::default()));
         let frame = |cluster: &Arc<Cluster>| {
             let message = Message::ToBroker(FromController::Snapshot(Arc::clone(cluster)));
-            broadcasts.frame_of(&message).unwrap()
+            broadcasts.frame_of(&message).unwrap().unwrap()
         };
         let first = frame(&cluster);
         assert_eq!(frame(&cluster).as_ptr(), first.as_ptr());

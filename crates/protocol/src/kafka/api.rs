@@ -56,7 +56,7 @@ macro_rules! served {
             ) -> Result<Self, Malformed> {
                 let &Header { key, version, .. } = header;
                 match key {
-                    $(ApiKey::$key => Decode::decode_body(body, version, allowance).map(Self::$key),)*
+                    $(ApiKey::$key => Decode::decode_body(body, header, allowance).map(Self::$key),)*
                     _ => Err(Malformed::Unsupported { key: key as i16, version }),
                 }
             }

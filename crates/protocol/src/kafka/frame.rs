@@ -11,7 +11,7 @@ use kafka_protocol::protocol::{Decodable, Encodable};
 
 use super::rationed::Rationed;
 use super::wire::Reader;
-use super::{Header, Request, RequestBody, Response, old_commit, versions};
+use super::{Header, Request, RequestBody, Response, limits, old_commit, versions};
 use crate::batch::Allowance;
 
 pub const LENGTH_BYTES: usize = 4;
@@ -37,6 +37,8 @@ pub enum Malformed {
     Header,
     #[error("the frame's body is unreadable: {0}")]
     Body(String),
+    #[error("the request has {count} {what}; send at most {most}")]
+    TooLarge { count: usize, most: usize, what: &'static str },
 }
 
 /// A message does not fit its version: a bug in whoever filled it in.
@@ -147,7 +149,9 @@ impl Request {
         } else {
             reader.bytes
         };
-        Ok(Self { body: RequestBody::decode(&header, body, allowance)?, header })
+        let body = RequestBody::decode(&header, body, allowance)?;
+        limits::check(&body)?;
+        Ok(Self { header, body })
     }
 }
 
@@ -193,7 +197,7 @@ pub(super) fn framed(
 pub(super) trait Decode: Sized {
     fn decode_body(
         bytes: Bytes,
-        version: i16,
+        header: &Header,
         allowance: &mut Allowance,
     ) -> Result<Self, Malformed>;
 }
@@ -204,9 +208,11 @@ pub(super) trait Encode {
 }
 
 impl<T: Decodable> Decode for T {
-    fn decode_body(bytes: Bytes, version: i16, _: &mut Allowance) -> Result<Self, Malformed> {
-        T::decode(&mut Rationed::new(bytes), version)
-            .map_err(|error| Malformed::Body(error.to_string()))
+    fn decode_body(bytes: Bytes, header: &Header, _: &mut Allowance) -> Result<Self, Malformed> {
+        let mut rationed = Rationed::new(bytes);
+        let body = T::decode(&mut rationed, header.version);
+        limits::check_longest_field(header.key, rationed.longest_field)?;
+        body.map_err(|error| Malformed::Body(error.to_string()))
     }
 }
 

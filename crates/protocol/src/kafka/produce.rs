@@ -7,7 +7,7 @@ use hawser_model::{Offset, Timestamp};
 
 use super::frame::{Decode, Encode};
 use super::wire::{Reader, Writer};
-use super::{ErrorCode, LeaderHint, Malformed, StrBytes, TopicRef, Unencodable};
+use super::{ErrorCode, Header, LeaderHint, Malformed, StrBytes, TopicRef, Unencodable};
 use crate::batch::{Allowance, Compression, Invalid, Submitted};
 
 #[derive(Clone, Debug)]
@@ -97,7 +97,7 @@ const LEADER_TAG: u8 = 0;
 impl Decode for Request {
     fn decode_body(
         bytes: Bytes,
-        version: i16,
+        &Header { version, .. }: &Header,
         allowance: &mut Allowance,
     ) -> Result<Self, Malformed> {
         let mut reader = Reader { bytes, flexible: version >= since::FLEXIBLE };

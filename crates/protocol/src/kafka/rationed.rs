@@ -15,11 +15,13 @@ pub const MAX_FIELDS: usize = 1 << 19;
 pub struct Rationed {
     bytes: Bytes,
     fields_left: usize,
+    /// Of the strings and byte arrays read so far, in bytes.
+    pub longest_field: usize,
 }
 
 impl Rationed {
     pub fn new(bytes: Bytes) -> Self {
-        Self { bytes, fields_left: MAX_FIELDS }
+        Self { bytes, fields_left: MAX_FIELDS, longest_field: 0 }
     }
 
     fn spend(&mut self) {
@@ -51,6 +53,7 @@ impl ByteBuf for Rationed {
     fn get_bytes(&mut self, size: usize) -> Bytes {
         let copy = Bytes::copy_from_slice(&self.bytes[..size]);
         self.bytes.advance(size);
+        self.longest_field = self.longest_field.max(size);
         copy
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use uuid::Uuid;
 
-use super::{LeaderHint, StrBytes, TopicRef};
+use super::{LeaderHint, MAX_STRING_BYTES, StrBytes, TopicRef};
 use crate::varint;
 
 /// Every method returns `None` if the bytes run out or make no sense.
@@ -37,7 +37,7 @@ impl Reader {
     pub fn nullable_string(&mut self) -> Option<Option<StrBytes>> {
         let length = if self.flexible { self.varint()? - 1 } else { self.i16()?.into() };
         match self.take_nullable(length)? {
-            Some(bytes) if bytes.len() > i16::MAX as usize => None,
+            Some(bytes) if bytes.len() > MAX_STRING_BYTES => None,
             Some(bytes) => StrBytes::from_utf8(bytes).ok().map(Some),
             None => Some(None),
         }

@@ -58,11 +58,16 @@ pub enum BadFrame {
     Encoding,
 }
 
+/// The message is not sent. Every protocol between nodes allows for lost messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a message of {0} bytes exceeds the {MAX_MESSAGE_BYTES} that a peer accepts")]
+pub struct TooLarge(usize);
+
 impl Hello {
     pub fn encode(&self, out: &mut BytesMut) {
         out.put_slice(&MAGIC);
         out.put_u16(VERSION);
-        write_head(self, &[], out);
+        write_head(self, &[], out).expect("a node's own name and address are short");
     }
 
     /// Takes it from the front of `buffer`, if all of it has come.
@@ -82,16 +87,17 @@ impl Hello {
 }
 
 impl Message {
-    pub fn encode(self, out: &mut BytesMut) {
-        self.encode_head(out).iter().for_each(|body| out.put_slice(body));
+    pub fn encode(self, out: &mut BytesMut) -> Result<(), TooLarge> {
+        self.encode_head(out)?.iter().for_each(|body| out.put_slice(body));
+        Ok(())
     }
 
     /// Appends the start of its frame, and returns the bodies that are the rest.
-    pub fn encode_head(mut self, out: &mut BytesMut) -> Vec<Bytes> {
+    pub fn encode_head(mut self, out: &mut BytesMut) -> Result<Vec<Bytes>, TooLarge> {
         let mut bodies = Vec::new();
         self.for_each_batch(|batch| bodies.push(std::mem::take(&mut batch.body)));
-        write_head(&self, &bodies, out);
-        bodies
+        write_head(&self, &bodies, out)?;
+        Ok(bodies)
     }
 
     /// The size of the frame that begins `buffer`, once enough has come to tell.
@@ -136,20 +142,30 @@ impl Message {
     }
 }
 
-fn write_head(value: &impl Serialize, bodies: &[Bytes], out: &mut BytesMut) {
+/// On an error, `out` is as it was.
+fn write_head(
+    value: &impl Serialize,
+    bodies: &[Bytes],
+    out: &mut BytesMut,
+) -> Result<(), TooLarge> {
     let start = out.len();
     out.put_bytes(0, HEADER_BYTES);
     postcard::to_io(value, out.writer()).expect("our own types can be serialized");
     bodies.iter().for_each(|body| out.put_u32(body.len() as u32));
 
     let bodies_bytes: usize = bodies.iter().map(Bytes::len).sum();
+    let size = out.len() - start - HEADER_BYTES + bodies_bytes;
+    if size > MAX_MESSAGE_BYTES {
+        out.truncate(start);
+        return Err(TooLarge(size));
+    }
     let (header, head) = out[start..].split_at_mut(HEADER_BYTES);
-    assert!(head.len() + bodies_bytes <= MAX_MESSAGE_BYTES, "senders bound their messages");
     let (lengths, crc) = header.split_at_mut(LENGTHS_BYTES);
     let mut cursor = &mut lengths[..];
     cursor.put_u32(head.len() as u32);
     cursor.put_u32(bodies_bytes as u32);
     crc.copy_from_slice(&checksum(lengths, head));
+    Ok(())
 }
 
 /// The size of the frame that begins `buffer`, if all of it is there.

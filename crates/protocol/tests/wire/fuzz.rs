@@ -89,7 +89,7 @@ fn requests() -> Vec<Vec<u8>> {
 /// The heads of frames: a real one, and one for each way that a message can begin.
 fn peer_heads() -> Vec<Vec<u8>> {
     let mut frame = BytesMut::new();
-    range_reply(vec![placed(scans(Compression::None))]).encode(&mut frame);
+    range_reply(vec![placed(scans(Compression::None))]).encode(&mut frame).unwrap();
     let head = frame[12..frame.len() - BODY.len()].to_vec();
     let variants = (0..64).map(|kind| [vec![kind / 8, kind % 8], vec![1; 100]].concat());
     variants.chain(std::iter::repeat_n(head, 32)).collect()

@@ -3,5 +3,6 @@
 mod batches;
 mod frames;
 mod fuzz;
+mod limits;
 mod peers;
 mod samples;

@@ -24,7 +24,7 @@ fn a_connection_is_read_whole_though_it_comes_byte_by_byte() {
     let message = range_reply(Compression::ALL.map(scans).map(placed).into());
     let mut sent = BytesMut::new();
     hello().encode(&mut sent);
-    message.clone().encode(&mut sent);
+    message.clone().encode(&mut sent).unwrap();
 
     let (mut buffer, mut greeted, mut received) = (BytesMut::new(), None, Vec::new());
     for byte in sent {
@@ -41,7 +41,7 @@ fn a_connection_is_read_whole_though_it_comes_byte_by_byte() {
 #[test]
 fn batches_share_the_buffer_that_they_came_in() {
     let mut buffer = BytesMut::new();
-    range_reply(vec![placed(scans(Compression::None))]).encode(&mut buffer);
+    range_reply(vec![placed(scans(Compression::None))]).encode(&mut buffer).unwrap();
     let memory = buffer.as_ptr_range();
     let Ok(Some(Message::RangeReply(reply))) = Message::split(&mut buffer) else { panic!() };
     assert!(memory.contains(&reply.chunk.unwrap().batches[0].body.as_ptr()));
@@ -50,7 +50,7 @@ fn batches_share_the_buffer_that_they_came_in() {
 #[test]
 fn no_flipped_bit_gets_through() {
     let mut sent = BytesMut::new();
-    range_reply(vec![placed(scans(Compression::None))]).encode(&mut sent);
+    range_reply(vec![placed(scans(Compression::None))]).encode(&mut sent).unwrap();
     for bit in 0..8 * sent.len() {
         let mut damaged = sent.clone();
         damaged[bit / 8] ^= 1 << (bit % 8);
@@ -63,4 +63,13 @@ fn no_flipped_bit_gets_through() {
 fn strangers_and_other_versions_are_told_apart() {
     assert_eq!(Hello::split(&mut BytesMut::from("GET / HTTP/1.1")), Err(BadFrame::Stranger));
     assert_eq!(Hello::split(&mut BytesMut::from("HWSR\0\x63")), Err(BadFrame::Version(99)));
+}
+
+#[test]
+fn a_message_that_no_peer_would_accept_is_an_error_and_leaves_the_connection_intact() {
+    let mut batch = placed(scans(Compression::None));
+    batch.body = vec![0; 1 << 20].into();
+    let mut sent = BytesMut::from("earlier");
+    assert!(range_reply(vec![batch; 1025]).encode_head(&mut sent).is_err());
+    assert_eq!(sent, "earlier");
 }

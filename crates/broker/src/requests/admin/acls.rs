@@ -25,6 +25,9 @@ use super::controller::{self, Checked};
 use crate::requests::wire::text;
 use crate::{Broker, RequestId};
 
+/// Of a filter with an ACL, in one DeleteAcls.
+const MOST_COMPARISONS: usize = 10_000_000;
+
 /// Two requests have the same fields, in different types.
 macro_rules! filter {
     ($asked:expr) => {
@@ -112,7 +115,19 @@ fn fields_of(asked: &AclCreation) -> Fields<'_> {
 pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteAclsRequest) {
     let author = broker.author(id);
     controller::if_up_to_date(broker, authorize(broker, id, Alter), move |broker, outcome| {
-        let find = |asked: &_| outcome.clone().map(|()| matching(broker, asked));
+        let mut left: Vec<_> = broker.access().acls().filter(|_| outcome.is_ok()).collect();
+        left.sort_unstable();
+        let mut comparisons = 0;
+        // An ACL goes to the first filter that matches it, so the answer lists none twice.
+        let mut find = |asked: &Fields| {
+            outcome.clone()?;
+            comparisons += left.len();
+            if comparisons > MOST_COMPARISONS {
+                let advice = "the request has too many filters; send this one in another";
+                return Err(Rejection::new(ErrorCode::PolicyViolation, advice));
+            }
+            Ok(left.extract_if(.., |acl| asked.matches(acl)).collect::<Vec<_>>())
+        };
         let found: Vec<_> = request.filters.iter().map(|asked| find(&filter!(asked))).collect();
         let removals = |acls: Vec<Acl>| acls.into_iter().map(AccessChange::RemoveAcl).collect();
         let changes = found.iter().map(|acls| acls.clone().map(removals)).collect();

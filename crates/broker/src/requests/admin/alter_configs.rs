@@ -14,12 +14,16 @@ use super::broker_settings::{self, THROTTLES};
 use super::controller::{self, Checked, NO_TIMEOUT};
 use super::describe_configs::{BROKER, TOPIC, owner, unknown_resource};
 use crate::gather::Part;
+use crate::requests::wire::repeated;
 use crate::{Broker, RequestId};
 
 const SET: i8 = 0;
 const DELETE: i8 = 1;
 const APPEND: i8 = 2;
 const SUBTRACT: i8 = 3;
+
+/// Each is a message of its own to the controller.
+const MOST_RESOURCES: usize = 10_000;
 
 /// One resource's part of either request.
 struct Wish {
@@ -95,8 +99,20 @@ fn grant_all(
     then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
 ) {
     controller::with_fresh_metadata(broker, |broker, freshness| {
-        let begin = move |broker: &mut Broker, wish, part| {
-            grant(broker, freshness.qualify(request_for(broker, &rights, wish)), part);
+        let repeated = repeated(wishes.iter().map(|wish| (wish.kind, wish.name.clone())));
+        let mut count = 0;
+        let begin = move |broker: &mut Broker, wish: Wish, part| {
+            count += 1;
+            let request = if repeated.contains(&(wish.kind, wish.name.clone())) {
+                Err(Rejection::new(ErrorCode::InvalidRequest, "name each resource only once"))
+            } else if count > MOST_RESOURCES {
+                let advice =
+                    format!("one request may name {MOST_RESOURCES} resources; use several");
+                Err(Rejection::new(ErrorCode::PolicyViolation, advice))
+            } else {
+                freshness.qualify(request_for(broker, &rights, wish))
+            };
+            grant(broker, request, part);
         };
         broker.gather(wishes, begin, then);
     });

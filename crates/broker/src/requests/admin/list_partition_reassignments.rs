@@ -2,6 +2,8 @@
 //!
 //! A tool takes a move that is not listed for one that is done, so the answer must be up to date.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use hawser_access::Operation::Describe;
 use hawser_access::Resource;
 use hawser_model::CopyId;
@@ -32,9 +34,12 @@ fn moves(cluster: &Cluster, request: &Request) -> Vec<OngoingTopicReassignment> 
     let Some(asked) = &request.topics else {
         return cluster.topics().filter_map(|topic| moves_in(topic, |_| true)).collect();
     };
-    let topics = asked.iter().filter_map(|asked| {
-        let topic = cluster.topic_named(&asked.name)?;
-        moves_in(topic, |index| asked.partition_indexes.contains(&index))
+    let mut indexes = BTreeMap::<_, BTreeSet<_>>::new();
+    for topic in asked {
+        indexes.entry(topic.name.as_str()).or_default().extend(&topic.partition_indexes);
+    }
+    let topics = indexes.into_iter().filter_map(|(name, indexes): (_, BTreeSet<i32>)| {
+        moves_in(cluster.topic_named(name)?, |index| indexes.contains(&index))
     });
     topics.collect()
 }

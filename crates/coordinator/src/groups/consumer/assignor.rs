@@ -134,8 +134,14 @@ impl Deal {
         }
         // Those with the least choice go first.
         orphans.sort_by_key(|(number, _)| pools[*number].readers.len());
-        for (number, partition) in orphans {
-            deal.give(number, deal.lightest(&pools[number]), partition);
+        for orphans in orphans.chunk_by(|a, b| a.0 == b.0) {
+            let (number, pool) = (orphans[0].0, &pools[orphans[0].0]);
+            let mut takers = deal.by_load(pool);
+            for &(_, partition) in orphans {
+                let (load, rank) = takers.pop_first().expect("a pool has a reader");
+                deal.give(number, pool.readers[rank], partition);
+                takers.insert((load + 1, rank));
+            }
         }
         // A hand gives from its end, and so gives a part of each topic rather than whole ones.
         deal.hands.values_mut().for_each(|hand| hand.sort_by_key(|partition| partition.index));
@@ -147,9 +153,7 @@ impl Deal {
         let mut moved = true;
         while std::mem::take(&mut moved) {
             for (number, pool) in pools.iter().enumerate() {
-                while self.move_one(number, pool) {
-                    moved = true;
-                }
+                moved |= self.even_out_pool(number, pool);
             }
         }
         let mut hands = vec![Vec::new(); self.loads.len()];
@@ -157,23 +161,35 @@ impl Deal {
         hands
     }
 
-    fn move_one(&mut self, number: usize, pool: &Pool) -> bool {
-        let taker = self.lightest(pool);
-        let can_give = |reader: &usize| {
-            self.loads[*reader] > self.loads[taker] + 1
-                && self.hands.get(&(number, *reader)).is_some_and(|hand| !hand.is_empty())
+    /// Moves partitions from the heaviest readers to the lightest. True if any moved.
+    fn even_out_pool(&mut self, number: usize, pool: &Pool) -> bool {
+        let has_some = |deal: &Self, rank: usize| {
+            deal.hands.get(&(number, pool.readers[rank])).is_some_and(|hand| !hand.is_empty())
         };
-        let givers = pool.readers.iter().copied().filter(can_give);
-        let Some(giver) = givers.max_by_key(|reader| self.loads[*reader]) else { return false };
-        let partition = self.hands.get_mut(&(number, giver)).and_then(Vec::pop);
-        self.loads[giver] -= 1;
-        self.give(number, taker, partition.expect("a giver has something to give"));
-        true
+        let mut takers = self.by_load(pool);
+        let mut givers: BTreeSet<_> =
+            takers.iter().copied().filter(|&(_, rank)| has_some(self, rank)).collect();
+        let mut moved = false;
+        while let (Some(&(least, taker)), Some(&(most, giver))) = (takers.first(), givers.last())
+            && most > least + 1
+        {
+            let partition = self.hands.get_mut(&(number, pool.readers[giver])).and_then(Vec::pop);
+            self.loads[pool.readers[giver]] -= 1;
+            self.give(number, pool.readers[taker], partition.expect("a giver has some"));
+            for (rank, old, new) in [(giver, most, most - 1), (taker, least, least + 1)] {
+                takers.remove(&(old, rank));
+                givers.remove(&(old, rank));
+                takers.insert((new, rank));
+                givers.extend(has_some(self, rank).then_some((new, rank)));
+            }
+            moved = true;
+        }
+        moved
     }
 
-    fn lightest(&self, pool: &Pool) -> usize {
-        let readers = pool.readers.iter().copied();
-        readers.min_by_key(|reader| self.loads[*reader]).expect("a pool has a reader")
+    /// Each of a pool's readers, as its load and its rank in the pool.
+    fn by_load(&self, pool: &Pool) -> BTreeSet<(usize, usize)> {
+        pool.readers.iter().map(|reader| self.loads[*reader]).zip(0..).collect()
     }
 
     fn give(&mut self, pool: usize, reader: usize, partition: PartitionId) {

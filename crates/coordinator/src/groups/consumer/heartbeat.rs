@@ -17,10 +17,11 @@ use hawser_protocol::kafka::messages::{
 use super::Consumer;
 use super::assignor::Assignor;
 use super::member::{LEAVE_FOR_A_WHILE, Member, Profile};
+use super::subscription::Subscription;
 use crate::Name;
 use crate::groups::Client;
 use crate::groups::scope::Scope;
-use crate::pattern::whole_name_pattern;
+use crate::pattern::Pattern;
 use crate::wire::{by_topic, milliseconds, name, text};
 
 /// What a member sends in place of its epoch.
@@ -30,6 +31,9 @@ const LEAVE: i32 = -1;
 /// How often members call in while partitions are changing hands. Each handover takes a heartbeat
 /// from the giver and one from the taker, and one change of members tends to bring more.
 const BRISK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Each is compiled and matched against every topic, whenever a topic is created or deleted.
+const MOST_PATTERNS: usize = 10;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Rejection {
@@ -67,9 +71,8 @@ impl<'a> Heartbeat<'a> {
         if let Some(flaw) = flaw(version, request) {
             return Err(Rejection::new(ErrorCode::InvalidRequest, flaw));
         }
-        if let Some(Err(error)) = request.subscribed_topic_regex.as_deref().map(whole_name_pattern)
-        {
-            return Err(Rejection::new(ErrorCode::InvalidRegularExpression, error.to_string()));
+        if let Some(Err(error)) = request.subscribed_topic_regex.as_deref().map(Pattern::new) {
+            return Err(Rejection::new(ErrorCode::InvalidRegularExpression, error));
         }
         let assignor = request.server_assignor.as_deref().map(|name| {
             let message = || format!("there is no assignor {name:?}: use \"uniform\" or \"range\"");
@@ -94,9 +97,8 @@ impl<'a> Heartbeat<'a> {
         request.rebalance_timeout_ms >= 0 && request.topic_partitions.is_some()
     }
 
-    /// Returns whether the member now wants something else of the assignor.
-    fn update_wishes(&self, profile: &mut Profile) -> bool {
-        let mut subscription = profile.subscription.clone();
+    /// What a member with this subscription has after this heartbeat.
+    fn applied_to(&self, mut subscription: Subscription) -> Subscription {
         if let Some(topics) = &self.request.subscribed_topic_names {
             subscription.topics = Arc::new(topics.iter().map(|topic| name(topic)).collect());
         }
@@ -105,6 +107,12 @@ impl<'a> Heartbeat<'a> {
         }
         let user = self.client.user.clone().filter(|_| subscription.pattern.is_some());
         subscription.viewer = user.map(|user| (user, self.client.host));
+        subscription
+    }
+
+    /// Returns whether the member now wants something else of the assignor.
+    fn update_wishes(&self, profile: &mut Profile) -> bool {
+        let subscription = self.applied_to(profile.subscription.clone());
         let assignor = self.assignor.or(profile.assignor);
         let changed = subscription != profile.subscription || assignor != profile.assignor;
         (profile.subscription, profile.assignor) = (subscription, assignor);
@@ -163,6 +171,7 @@ impl Consumer {
             "" => scope.new_member_id().to_string().into(),
             id => Name::from(id),
         };
+        self.check_patterns(&id, &beat)?;
         let is_new = beat.is_joining() && self.enrol(scope, &id, &beat)?;
         let profile = self.identify(&id, request.instance_id.as_deref())?;
         if profile.guest.is_some() {
@@ -184,6 +193,28 @@ impl Consumer {
             .with_member_epoch(profile.epoch)
             .with_heartbeat_interval_ms(self.interval(scope, profile).as_millis() as i32)
             .with_assignment(tell.then(|| assignment(profile, scope.cluster))))
+    }
+
+    fn check_patterns(&self, id: &Name, beat: &Heartbeat) -> Result<(), Rejection> {
+        let former = || self.member_with_instance(beat.request.instance_id.as_ref()?);
+        let member = self.members.get(id).or_else(|| self.members.get(&former()?));
+        let before = member.map(|it| it.profile.subscription.clone()).unwrap_or_default();
+        let after = beat.applied_to(before.clone());
+        if after.pattern.is_none() || after == before {
+            return Ok(());
+        }
+        let all = self.members.values().map(|member| &member.profile.subscription);
+        let with_pattern =
+            all.filter(|it| it.pattern.is_some()).map(|it| (&it.pattern, &it.topics));
+        let known: BTreeSet<_> = with_pattern.collect();
+        if known.len() < MOST_PATTERNS || known.contains(&(&after.pattern, &after.topics)) {
+            return Ok(());
+        }
+        let advice = format!(
+            "a group may have {MOST_PATTERNS} different subscriptions by pattern; use one of those, \
+             or another group"
+        );
+        Err(Rejection::new(ErrorCode::GroupMaxSizeReached, advice))
     }
 
     /// Returns whether the group has gained a member. A static member that comes back takes the

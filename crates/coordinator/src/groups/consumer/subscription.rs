@@ -7,11 +7,11 @@ use std::sync::Arc;
 use hawser_access::Operation::Describe;
 use hawser_access::{Resource, Rights};
 use hawser_model::TopicId;
-use hawser_model::metadata::{AccessVersion, Cluster};
+use hawser_model::metadata::{AccessVersion, Cluster, Topic};
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
-use crate::pattern::whole_name_pattern;
+use crate::pattern::Pattern;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Subscription {
@@ -22,18 +22,25 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    fn resolve(&self, cluster: &Cluster) -> BTreeSet<TopicId> {
+    /// `matched` has the topics of the patterns that have been matched already.
+    fn resolve<'a>(
+        &self,
+        cluster: &'a Cluster,
+        matched: &mut BTreeMap<Name, Vec<&'a Topic>>,
+    ) -> BTreeSet<TopicId> {
         let named = self.topics.iter().filter_map(|name| cluster.topic_named(name));
         let mut topics: BTreeSet<_> = named.map(|topic| topic.id).collect();
-        if let Some(Ok(pattern)) = self.pattern.as_deref().map(whole_name_pattern) {
+        if let Some(pattern) = &self.pattern {
             let rights = self.viewer.as_ref().map_or(Rights::UNLIMITED, |(user, host)| {
                 Rights::granted(user, *host, cluster.access())
             });
-            let matching = cluster.topics().filter(|topic| {
-                pattern.is_match(&topic.name)
-                    && rights.allows(Describe, Resource::Topic(&topic.name))
+            let matching = matched.entry(pattern.clone()).or_insert_with(|| {
+                let Ok(pattern) = Pattern::new(pattern) else { return Vec::new() };
+                cluster.topics().filter(|topic| pattern.matches(&topic.name)).collect()
             });
-            topics.extend(matching.map(|topic| topic.id));
+            let is_visible =
+                |topic: &&&Topic| rights.allows(Describe, Resource::Topic(&topic.name));
+            topics.extend(matching.iter().filter(is_visible).map(|topic| topic.id));
         }
         topics
     }
@@ -59,9 +66,12 @@ impl Resolver {
             known.clear();
             self.version = Some(version_of(cluster));
         }
+        let mut matched = BTreeMap::new();
         for subscription in all {
             self.resolved.entry(subscription.clone()).or_insert_with(|| {
-                known.remove(subscription).unwrap_or_else(|| subscription.resolve(cluster))
+                known
+                    .remove(subscription)
+                    .unwrap_or_else(|| subscription.resolve(cluster, &mut matched))
             });
         }
     }

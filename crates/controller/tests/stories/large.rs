@@ -1,0 +1,95 @@
+//! No request makes the metadata, or one step's work, grow without bound.
+
+use std::num::NonZeroU64;
+
+use hawser_model::TopicId;
+use hawser_model::metadata::{
+    AccessChange, Acl, Entity, Matching, Measure, Operation as Right, Pattern, Permission, Quota,
+    ResourceKind, Rule, Whom,
+};
+use hawser_protocol::kafka::ErrorCode::{self, InvalidConfig, PolicyViolation};
+use hawser_protocol::peer::admin::{Alteration, Edit, Layout, NewTopic, Operation, Reply, Request};
+
+use crate::world::*;
+
+const LIST: &str = "leader.replication.throttled.replicas";
+
+/// Of each item of the request.
+fn refusals(world: &mut World, request: Request) -> Vec<Option<ErrorCode>> {
+    let results: Vec<_> = match world.ask(request) {
+        Reply::Each(each) => each,
+        Reply::Created(created) => created.into_iter().map(|it| it.map(drop)).collect(),
+        Reply::Plans(plans) => plans.into_iter().map(|it| it.map(drop)).collect(),
+        other => panic!("{other:?}"),
+    };
+    results.into_iter().map(|it| ErrorCode::try_from_code(it.err()?.code)).collect()
+}
+
+fn topic(name: usize, value_bytes: usize) -> NewTopic {
+    let settings = [(LIST.to_owned(), "x".repeat(value_bytes))].into();
+    let layout = Layout::Counts { partitions: Some(1), copies: Some(1) };
+    NewTopic { name: name.to_string(), layout, settings }
+}
+
+fn create(topics: Vec<NewTopic>) -> Request {
+    Request::CreateTopics { topics, validate_only: false }
+}
+
+fn alter(topic: TopicId, edit: Edit) -> Request {
+    let topics = vec![Alteration { topic, replace_all: false, edits: vec![(LIST.into(), edit)] }];
+    Request::AlterTopics { topics, validate_only: false }
+}
+
+#[test]
+fn a_configs_value_fits_one_of_kafkas_strings_even_if_it_is_appended_to() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_topic("scans", 1)[0].topic;
+    assert_eq!(refusals(&mut world, create(vec![topic(0, 32_768)])), [Some(InvalidConfig)]);
+
+    let append = |letter: &str| alter(scans, Edit::Append(letter.repeat(20_000)));
+    assert_eq!(refusals(&mut world, append("a")), [None]);
+    assert_eq!(refusals(&mut world, append("b")), [Some(InvalidConfig)]);
+}
+
+#[test]
+fn configs_acls_and_quotas_together_keep_the_metadata_image_small_and_can_always_be_removed() {
+    let mut world = World::with_brokers(3);
+    let (long, full) = ("x".repeat(32_000), [Some(PolicyViolation)]);
+    let acl = Acl {
+        pattern: Pattern {
+            kind: ResourceKind::Group,
+            matching: Matching::Literal,
+            name: long.clone(),
+        },
+        user: "ann".into(),
+        rule: Rule { permission: Permission::Allow, operation: Right::Read, host: None },
+    };
+    let access = |change| Request::ChangeAccess(vec![vec![change]]);
+    let entity = Entity { user: Some(Whom::Named(long.clone())), client_id: None };
+    let quota = Quota { entity, measure: Measure::Requests, per_second: NonZeroU64::new(1) };
+    let scans = world.create_topic("scans", 1)[0].topic;
+    assert_eq!(refusals(&mut world, access(AccessChange::AddAcl(acl.clone()))), [None]);
+
+    refusals(&mut world, create((0..2500).map(|name| topic(name, 32_000)).collect()));
+    let image_bytes = postcard::to_stdvec(world.cluster()).unwrap().len();
+    assert!(image_bytes < 65 << 20, "the image has {image_bytes} bytes");
+    assert_eq!(refusals(&mut world, alter(scans, Edit::Set(long))), full);
+    assert_eq!(refusals(&mut world, Request::SetQuotas(vec![vec![quota.clone()]])), full);
+    let other = Acl { user: "bob".into(), ..acl.clone() };
+    assert_eq!(refusals(&mut world, access(AccessChange::AddAcl(other))), full);
+
+    assert_eq!(refusals(&mut world, access(AccessChange::RemoveAcl(acl))), [None]);
+    assert_eq!(refusals(&mut world, Request::SetQuotas(vec![vec![quota]])), [None]);
+}
+
+#[test]
+fn one_request_has_only_so_many_of_its_topics_or_operations_looked_at() {
+    let mut world = World::with_brokers(3);
+    let topics = (0..10_001).map(|name| topic(name, 0)).collect();
+    let results = refusals(&mut world, Request::CreateTopics { topics, validate_only: true });
+    assert_eq!(results[9_999..], [None, Some(PolicyViolation)]);
+
+    let operations = vec![Operation::Rebalance; 101];
+    let results = refusals(&mut world, Request::Operate { operations, dry_run: true });
+    assert_eq!(results[99..], [None, Some(PolicyViolation)]);
+}

@@ -1,0 +1,80 @@
+//! How much of the metadata is of clients' choosing: topic configs, ACLs, users, quotas, throttles.
+//!
+//! # Invariant
+//!
+//! [`Cluster::config_bytes`] is the sum of the sizes of those entries, and each size is at least
+//! what its entry takes when it is encoded. So a limit on the sum bounds the metadata image.
+
+use super::{AccessChange, Acl, Cluster, Credential, Entity, Record};
+use crate::TopicSettings;
+
+/// What an entry costs beyond its strings.
+const ENTRY_BYTES: usize = 256;
+
+impl Cluster {
+    /// By how much a record would raise [`Self::config_bytes`].
+    pub fn config_growth(&self, record: &Record) -> usize {
+        config_bytes_of(record).saturating_sub(self.config_bytes_replaced_by(record))
+    }
+
+    pub(super) fn config_bytes_replaced_by(&self, record: &Record) -> usize {
+        let replaced = match record {
+            Record::Topic { id, .. } | Record::RemoveTopic(id) => {
+                self.topic(*id).map(|topic| topic.settings.config_bytes())
+            }
+            Record::Access(change) => match &**change {
+                AccessChange::AddAcl(acl) | AccessChange::RemoveAcl(acl) => {
+                    let grants = self.access().grants(&acl.user);
+                    grants.filter(|grants| grants.contains(acl)).map(|_| of_acl(acl))
+                }
+                AccessChange::Credential { user, hash, .. } => (self.access().account(user))
+                    .and_then(|account| Some(of_credential(user, account.credentials.get(hash)?))),
+            },
+            Record::Quota(it) => {
+                self.quotas().contains(&it.entity, it.measure).then(|| of_quota(&it.entity))
+            }
+            Record::Throttle(it) => {
+                self.throttles().set_on(it.broker, it.flow).map(|_| ENTRY_BYTES)
+            }
+            _ => None,
+        };
+        replaced.unwrap_or(0)
+    }
+}
+
+/// Of the entry that a record leaves behind.
+pub(super) fn config_bytes_of(record: &Record) -> usize {
+    match record {
+        Record::Topic { settings, .. } => settings.config_bytes(),
+        Record::Access(change) => match &**change {
+            AccessChange::AddAcl(acl) => of_acl(acl),
+            AccessChange::RemoveAcl(_) => 0,
+            AccessChange::Credential { user, credential, .. } => {
+                credential.as_ref().map_or(0, |credential| of_credential(user, credential))
+            }
+        },
+        Record::Quota(quota) => quota.per_second.map_or(0, |_| of_quota(&quota.entity)),
+        Record::Throttle(throttle) => throttle.bytes_per_second.map_or(0, |_| ENTRY_BYTES),
+        _ => 0,
+    }
+}
+
+impl TopicSettings {
+    /// Of the names and values that were set on the topic itself, and their lengths.
+    pub fn config_bytes(&self) -> usize {
+        const LENGTHS_BYTES: usize = 4;
+        self.overrides.iter().map(|(name, value)| name.len() + value.len() + LENGTHS_BYTES).sum()
+    }
+}
+
+fn of_acl(acl: &Acl) -> usize {
+    ENTRY_BYTES + acl.user.len() + acl.pattern.name.len()
+}
+
+fn of_credential(user: &str, credential: &Credential) -> usize {
+    ENTRY_BYTES + user.len() + credential.salt.len()
+}
+
+fn of_quota(entity: &Entity) -> usize {
+    ENTRY_BYTES + entity.parts().filter_map(|(_, name)| name).map(str::len).sum::<usize>()
+}

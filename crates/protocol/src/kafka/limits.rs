@@ -1,0 +1,126 @@
+//! The limits on the shape of a request, which are checked before a broker sees it.
+//!
+//! # Invariant
+//!
+//! No string in a request is longer than [`MAX_STRING_BYTES`], and no list that a broker goes
+//! through once for each of something else is long. No stock client comes near these limits. One
+//! that breaks them has its connection closed, as Kafka closes it for an overlong string.
+
+use kafka_protocol::messages::ApiKey;
+
+use super::rationed::MAX_FIELDS;
+use super::{Malformed, RequestBody, StrBytes, TopicRef};
+
+/// Kafka's own limit, also in the flexible versions, whose lengths could say more.
+pub const MAX_STRING_BYTES: usize = i16::MAX as usize;
+/// Each of a member's protocols is looked up in every other member's.
+const MAX_PROTOCOLS: usize = 32;
+/// Each filter is compared with every group, transactional id or quota.
+const MAX_FILTERS: usize = 32;
+/// There are three kinds of quota.
+const MAX_QUOTA_CHANGES: usize = 8;
+/// A topic's name is looked up, compared or quoted once for each of its partitions in a request.
+/// Legal names have at most 249 bytes, so they never come to this much.
+const MAX_REPEATED_NAME_BYTES: usize = 256 * MAX_FIELDS;
+
+/// `longest` is the length of the longest string or byte array in a request.
+pub(super) fn check_longest_field(key: ApiKey, longest: usize) -> Result<(), Malformed> {
+    // Members' metadata and assignments may be long. [`check`] looks at these requests' strings.
+    let has_long_bytes = matches!(key, ApiKey::JoinGroup | ApiKey::SyncGroup);
+    if has_long_bytes { Ok(()) } else { check_string(longest) }
+}
+
+/// The bytes of topic names in a request, counting each name once for each of its partitions.
+macro_rules! repeated_names {
+    ($topics:expr, $name:ident, $partitions:ident) => {
+        at_most(
+            $topics.map(|topic| topic.$name.len() * topic.$partitions.len()).sum(),
+            MAX_REPEATED_NAME_BYTES,
+            "bytes of topic names, counting each once for each of its partitions",
+        )
+    };
+}
+
+pub(super) fn check(request: &RequestBody) -> Result<(), Malformed> {
+    use RequestBody::*;
+    match request {
+        JoinGroup(it) => {
+            at_most(it.protocols.len(), MAX_PROTOCOLS, "protocols")?;
+            let ids = [&*it.group_id, &it.member_id, &it.protocol_type].into_iter();
+            let ids = ids.chain(&it.group_instance_id).chain(&it.reason);
+            check_strings(ids.chain(it.protocols.iter().map(|protocol| &protocol.name)))
+        }
+        SyncGroup(it) => {
+            let ids = [&*it.group_id, &it.member_id].into_iter().chain(&it.group_instance_id);
+            let ids = ids.chain(&it.protocol_type).chain(&it.protocol_name);
+            check_strings(ids.chain(it.assignments.iter().map(|part| &part.member_id)))
+        }
+        ListGroups(it) => check_filters(it.states_filter.len().max(it.types_filter.len())),
+        ListTransactions(it) => check_filters(it.state_filters.len()),
+        DescribeClientQuotas(it) => check_filters(it.components.len()),
+        Produce(it) => {
+            let names = it.partitions.iter().map(|partition| match &partition.topic {
+                TopicRef::Name(name) => name.len(),
+                TopicRef::Id(_) => 0,
+            });
+            at_most(names.sum(), MAX_REPEATED_NAME_BYTES, "bytes of topic names in its partitions")
+        }
+        Fetch(it) => repeated_names!(it.topics.iter(), topic, partitions).and(repeated_names!(
+            it.forgotten_topics_data.iter(),
+            topic,
+            partitions
+        )),
+        ListOffsets(it) => repeated_names!(it.topics.iter(), name, partitions),
+        OffsetForLeaderEpoch(it) => repeated_names!(it.topics.iter(), topic, partitions),
+        DeleteRecords(it) => repeated_names!(it.topics.iter(), name, partitions),
+        OffsetCommit(it) => repeated_names!(it.topics.iter(), name, partitions),
+        TxnOffsetCommit(it) => repeated_names!(it.topics.iter(), name, partitions),
+        OffsetDelete(it) => repeated_names!(it.topics.iter(), name, partitions),
+        OffsetFetch(it) => {
+            // A group's id is looked up for each partition too.
+            let groups = it.groups.iter().map(|group| {
+                let topics = group.topics.iter().flatten();
+                topics.map(|it| (group.group_id.len() + it.name.len()) * it.partition_indexes.len())
+            });
+            let topics = it.topics.iter().flatten().map(|topic| {
+                (it.group_id.len() + topic.name.len()) * topic.partition_indexes.len()
+            });
+            let what = "bytes of group ids and topic names, counting them once for each partition";
+            at_most(groups.flatten().chain(topics).sum(), MAX_REPEATED_NAME_BYTES, what)
+        }
+        AddPartitionsToTxn(it) => repeated_names!(it.v3_and_below_topics.iter(), name, partitions),
+        DescribeProducers(it) => repeated_names!(it.topics.iter(), name, partition_indexes),
+        WriteTxnMarkers(it) => {
+            repeated_names!(it.markers.iter().flat_map(|it| &it.topics), name, partition_indexes)
+        }
+        ElectLeaders(it) => {
+            repeated_names!(it.topic_partitions.iter().flatten(), topic, partitions)
+        }
+        AlterPartitionReassignments(it) => repeated_names!(it.topics.iter(), name, partitions),
+        AlterReplicaLogDirs(it) => {
+            repeated_names!(it.dirs.iter().flat_map(|dir| &dir.topics), name, partitions)
+        }
+        DescribeLogDirs(it) => repeated_names!(it.topics.iter().flatten(), topic, partitions),
+        AlterClientQuotas(it) => it.entries.iter().try_for_each(|entry| {
+            // Each change carries a copy of the entity's names to the controller.
+            at_most(entry.ops.len(), MAX_QUOTA_CHANGES, "changes to one entity's quotas")
+        }),
+        _ => Ok(()),
+    }
+}
+
+fn check_filters(count: usize) -> Result<(), Malformed> {
+    at_most(count, MAX_FILTERS, "filters")
+}
+
+fn check_strings<'a>(strings: impl Iterator<Item = &'a StrBytes>) -> Result<(), Malformed> {
+    check_string(strings.map(|string| string.len()).max().unwrap_or(0))
+}
+
+fn check_string(bytes: usize) -> Result<(), Malformed> {
+    at_most(bytes, MAX_STRING_BYTES, "bytes in one id, name or value")
+}
+
+fn at_most(count: usize, most: usize, what: &'static str) -> Result<(), Malformed> {
+    if count <= most { Ok(()) } else { Err(Malformed::TooLarge { count, most, what }) }
+}
