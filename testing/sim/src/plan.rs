@@ -8,7 +8,7 @@ use std::time::Duration;
 use hawser_storage::Options;
 
 use crate::agenda::{micros, millis, seconds};
-use crate::clients::TopicPlan;
+use crate::clients::{CONFIG_BYTES, TopicPlan};
 use crate::dice::Dice;
 use crate::faults::{Fault, Forecast};
 use crate::setup::Setup;
@@ -38,6 +38,7 @@ pub struct Workload {
     /// The mean time between an operator's commands, if there is one.
     pub operator_pause: Option<Duration>,
     pub resizes: bool,
+    pub sends_oversized_input: bool,
 }
 
 impl Plan {
@@ -75,6 +76,7 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
     settings.replay_bytes = dice.size(1..=1 << 17);
     settings.backfill_chunk_bytes = dice.size(256..=1 << 16) as u32;
     settings.coordinator.partitions = dice.number(1..=2);
+    settings.coordinator.tombstone_batch_bytes = dice.size(1..=1 << 16) as usize;
     if dice.chance(0.3) {
         settings.follower_timeout = dice.time(millis(300)..seconds(2));
         settings.disk_timeout = dice.time(millis(400)..seconds(2));
@@ -94,6 +96,7 @@ fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
         balance_delay: dice.time(millis(500)..seconds(60)),
         return_leadership: dice.chance(0.7),
         leadership_return_delay: dice.time(millis(200)..seconds(10)),
+        max_config_bytes: dice.number(0..=3) * CONFIG_BYTES + CONFIG_BYTES / 2,
         moves_per_disk: dice.number(1..=3),
         snapshot_bytes: dice.size(100..=1 << 16),
         ..usual
@@ -146,6 +149,7 @@ fn workload(dice: &mut Dice, setup: &Setup, forecast: &Forecast) -> Workload {
         group_members: [(); 2].map(|()| dice.one_of([0, 0, 0, 1, 3])),
         operator_pause: dice.chance(0.6).then(|| dice.time(millis(300)..seconds(3))),
         resizes: !forecast.wipes_overlap,
+        sends_oversized_input: dice.chance(0.2),
     }
 }
 

@@ -67,6 +67,10 @@ fn add_clients(sim: &mut Sim, workload: Workload) {
     }
     add_coordinated_clients(sim, workload.transactional_ids, workload.group_members);
     sim.add_client(Prober::new(workload.deletes_records));
+    if workload.sends_oversized_input {
+        let oversizer = clients::oversizer(&mut sim.dice);
+        sim.add_client(oversizer);
+    }
     if let Some(pause) = workload.operator_pause {
         sim.add_client(Operator::new(pause, workload.resizes));
     }

@@ -17,7 +17,7 @@ fn long_id() -> String {
 }
 
 fn commit(stage: &mut Stage<Groups>, read: PartitionId) -> Result<(), ErrorCode> {
-    let (group, metadata, at) = (&long_id(), String::new(), stage.now.wall);
+    let (group, metadata, at) = (&long_id(), String::new(), stage.now.latest);
     let offsets =
         vec![(read, Committed { offset: 1, leader_epoch: None, metadata, at, retention: None })];
     let commit = Commit { group, member: "", instance: None, generation: -1, by: CLIENT, offsets };
@@ -45,7 +45,7 @@ fn a_large_group_is_deleted_or_expires_in_batches_of_about_a_megabyte() {
         let mut stage = with_a_large_group();
         end(&mut stage);
 
-        let size = |entry: &Entry| entry.to_batch(stage.now.wall).body.len();
+        let size = |entry: &Entry| entry.to_batch(stage.now.latest).body.len();
         let largest = stage.log.iter().map(size).max().unwrap();
         assert!(largest < 1_100_000, "a batch has {largest} bytes");
         stage.fail_over();

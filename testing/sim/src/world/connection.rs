@@ -211,7 +211,15 @@ impl Sim {
         let session = self.connections.sessions.get_mut(&connection);
         let Some(session) = session.filter(|session| !session.closed) else { return };
         let frame = kafka::split_request(&mut bytes).ok().flatten().expect("a whole frame");
-        let request = Request::decode(frame.clone()).expect("a broker decodes a valid request");
+        let request = match Request::decode(frame.clone()) {
+            Err(kafka::Malformed::TooLarge { .. }) => {
+                session.admitted += 1;
+                session.exchanges.push_back(Exchange::HangUp);
+                self.coverage().count("client: sent a request that is too large");
+                return self.send_answers(connection);
+            }
+            decoded => decoded.expect("a broker decodes a valid request"),
+        };
         let id = RequestId { connection, serial: session.admitted };
         debug!("{id:?} from client {}: {request:?}", session.client.0);
         let question = self.checks.request_admitted(session.node, &request.header, frame, now);
