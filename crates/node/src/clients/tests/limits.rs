@@ -7,6 +7,7 @@ use hawser_model::metadata::{Entity, Measure, Quota, Quotas, Whom};
 use hawser_model::{LeaderEpoch, Offset, ProducerId};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::fetch::{self, Fetched, PartitionResult};
+use hawser_protocol::kafka::messages::fetch_request::FetchTopic;
 use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::{
@@ -253,7 +254,8 @@ async fn requests_that_wait_for_others_do_not_use_up_the_memory_that_those_need(
 async fn a_huge_long_poll_is_cut_short_and_ordinary_requests_pass_it() {
     let mut rig = Rig::new(|limits| limits.request_memory_bytes = MIB as u32).await;
     let poll = FetchRequest::default().with_max_wait_ms(60_000);
-    rig.send_meanwhile(frame(&poll.clone().with_rack_id("x".repeat(MIB).into()), 12, 0));
+    let topic = FetchTopic::default().with_topic(TopicName("x".repeat(MIB / 64).into()));
+    rig.send_meanwhile(frame(&poll.clone().with_topics(vec![topic; 64]), 12, 0));
     let RequestBody::Fetch(huge) = rig.request().await.1.body else { panic!() };
     rig.send_meanwhile(frame(&poll, 12, 0));
     let RequestBody::Fetch(ordinary) = rig.request().await.1.body else { panic!() };
