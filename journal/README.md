@@ -48,6 +48,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [The controller with 1,000 brokers](controller-at-scale.md)
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
+- [What a sequence number proves](producer-sequences.md)
 - [Pushing back on clients](pushing-back.md)
 - [A retry storm, and taking turns on the link](retry-storm.md)
 - [How a broker's work is dealt to threads](threads.md)

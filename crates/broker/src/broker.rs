@@ -25,7 +25,8 @@ use crate::disks::Disks;
 use crate::jury::Jury;
 use crate::lifecycle::Phase;
 use crate::log_start::StartProposals;
-use crate::requests::{Fetches, MetadataCache, ProducerIds};
+use crate::producer_ids::ProducerIds;
+use crate::requests::{Fetches, MetadataCache, Probation};
 use crate::stream::{Feeds, Pulls};
 use crate::tail_budget::TailBudget;
 use crate::timers::Timers;
@@ -58,6 +59,7 @@ pub struct Broker {
     pub(crate) metadata_cache: MetadataCache,
     pub(crate) creation_warnings: Every,
     pub(crate) producer_ids: ProducerIds,
+    pub(crate) probation: Probation,
     pub(crate) coordinators: Coordinators,
 
     /// Messages between two copies on this broker, as in a move from disk to disk.
@@ -87,7 +89,8 @@ impl Broker {
             fetches: Fetches::new(config.boot),
             metadata_cache: MetadataCache::default(),
             creation_warnings: Every::default(),
-            producer_ids: ProducerIds::new(config.boot),
+            probation: Probation::default(),
+            producer_ids: ProducerIds::new(config.producer_id_key),
             coordinators: Coordinators::default(),
             loopback: VecDeque::new(),
             effects: Vec::new(),

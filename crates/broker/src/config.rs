@@ -6,12 +6,15 @@ use hawser_model::metadata::Address;
 use hawser_model::{NodeId, Nonce};
 use hawser_replication::Limits;
 
+use crate::ProducerIdKey;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The cluster's name, which clients see as its id.
     pub cluster: String,
     pub id: NodeId,
     pub boot: Nonce,
+    pub producer_id_key: ProducerIdKey,
     pub rack: Option<String>,
     /// As advertised to clients.
     pub kafka: Address,

@@ -183,7 +183,7 @@ impl Broker {
             epoch: tenure.epoch,
             settings: &self.config.settings.coordinator,
             cluster: &self.cluster,
-            new_producer_id: &mut || self.producer_ids.issue(incarnation),
+            new_producer_id: &mut || self.producer_ids.issue(incarnation, &self.cluster),
             out: &mut out,
         };
         let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);

@@ -32,8 +32,8 @@ use self::admin::{
 };
 use crate::{Broker, RequestId};
 pub use fetch::Fetches;
-pub use init_producer_id::ProducerIds;
 pub use metadata::MetadataCache;
+pub use produce::Probation;
 
 impl Broker {
     pub(crate) fn serve(&mut self, id: RequestId, Request { header, body }: Request) {

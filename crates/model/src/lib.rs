@@ -14,7 +14,9 @@ pub use compaction::CompactionMarks;
 pub use epoch::{Incarnation, LeaderEpoch, LogPosition, PartitionVersion};
 pub use id::{CopyId, DiskId, Lineage, NodeId, Nonce, PartitionId, TopicId};
 pub use offset::Offset;
-pub use producer::{ProducerEpoch, ProducerId, ProducerIdentity, Sequence, TransactionSerial};
+pub use producer::{
+    ProducerEpoch, ProducerId, ProducerIdentity, Recreation, Sequence, TransactionSerial,
+};
 pub use time::{ClusterNow, Instant, Now, Timestamp};
 pub use topic_settings::{Cleanup, Compaction, Retention, TimestampKind, TopicSettings};
 pub use topic_settings::{SettingValue, TOPIC_SETTINGS, TopicSetting};

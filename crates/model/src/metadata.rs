@@ -13,6 +13,7 @@ mod config_bytes;
 mod partition;
 mod quotas;
 mod record;
+mod reused_names;
 mod throttles;
 
 pub use access::{Access, AccessChange, AccessVersion, Account, Credential, ScramHash};
@@ -22,4 +23,5 @@ pub use cluster::{Cluster, Topic};
 pub use partition::{LogStart, Member, Move, MoveReason, Partition, Standing, count_brokers};
 pub use quotas::{Entity, Measure, Quota, Quotas, Rates, Whom};
 pub use record::{Change, Position, Record, Witness};
+pub use reused_names::ReusedNames;
 pub use throttles::{Flow, Throttle, Throttles};

@@ -22,10 +22,32 @@ number! {
 }
 signed_on_the_wire!(Sequence, i32);
 
+number! {
+    /// Counts the topics that were created under the name of a deleted one.
+    Recreation(u32), "{}"
+}
+
+/// From the highest bit: a 0, a 1, the issuing process's range (20 bits), the last [`Recreation`]
+/// (10 bits), and a serial number (32 bits).
 impl ProducerId {
+    /// Apache Kafka counts its ids up from 0, so those in a topic that came from it never get here.
+    const ISSUED_HERE: u64 = 1 << 62;
+    /// Not a power of two, because salvaged metadata leaps over 2^20 broker epochs.
+    const RANGES: u32 = 1_000_000;
+    const RECREATIONS: u32 = 1 << 10;
+
     /// Each run of each broker owns a range of ids, so issuing one needs no controller.
-    pub const fn issued_by(incarnation: Incarnation, serial: u32) -> Self {
-        Self((incarnation.get() as u64) << 32 | serial as u64)
+    pub const fn issued_by(incarnation: Incarnation, last: Recreation, serial: u32) -> Self {
+        let range = incarnation.get() % Self::RANGES;
+        let high = range * Self::RECREATIONS + last.get() % Self::RECREATIONS;
+        Self(Self::ISSUED_HERE | (high as u64) << 32 | serial as u64)
+    }
+
+    /// How many topics have been re-created since this id was issued, modulo 1,024. `None` for an
+    /// id that no broker of ours issued.
+    pub fn recreations_since(self, last: Recreation) -> Option<u32> {
+        let since = last.get().wrapping_sub((self.0 >> 32) as u32) % Self::RECREATIONS;
+        (self.0 >= Self::ISSUED_HERE).then_some(since)
     }
 }
 

@@ -10,12 +10,14 @@ mod blocks;
 mod build;
 mod check;
 mod compression;
+mod fingerprint;
 mod layout;
 mod record;
 
 pub use build::Builder;
 pub use check::{Allowance, Invalid};
 pub use compression::Compression;
+pub use fingerprint::{Fingerprint, Fingerprints};
 pub use record::{Record, RecordHeader, Records};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -45,6 +47,8 @@ pub struct BatchHeader {
     /// The leader's clock at the append.
     pub appended_at: Timestamp,
     pub contents: Contents,
+    /// Of the records as their producer sent them, before any compaction.
+    pub fingerprint: Fingerprint,
 }
 
 /// What a batch's body says about itself: always equal to [`Contents::of`] that body.
@@ -89,6 +93,7 @@ pub struct Submitted {
     pub contents: Contents,
     /// A compacted topic takes only batches in which this holds.
     pub all_keyed: bool,
+    pub fingerprints: Fingerprints,
     pub body: Bytes,
 }
 
@@ -113,7 +118,8 @@ impl Submitted {
     }
 
     pub fn place(self, base: Offset, epoch: LeaderEpoch, appended_at: Timestamp) -> Batch {
-        let header = BatchHeader { base, epoch, appended_at, contents: self.contents };
+        let fingerprint = self.fingerprints.stored();
+        let header = BatchHeader { base, epoch, appended_at, contents: self.contents, fingerprint };
         Batch { header, body: self.body }
     }
 }
@@ -173,7 +179,8 @@ impl Batch {
     }
 
     /// Reads what a Fetch returned for one partition, checking each CRC. As in any client, a batch
-    /// that is cut short at the end is ignored. The wire does not carry `appended_at`, which is 0.
+    /// that is cut short at the end is ignored. The wire carries neither `appended_at` nor
+    /// `fingerprint`, which are 0.
     pub fn parse_all(mut bytes: Bytes) -> Result<Vec<Self>, Invalid> {
         let mut batches = Vec::new();
         while let Some((base, epoch, body_bytes)) = layout::read_prefix(&bytes)? {
@@ -184,6 +191,7 @@ impl Batch {
                 epoch: LeaderEpoch::from_wire(epoch).unwrap_or_default(),
                 appended_at: Timestamp::default(),
                 contents: Contents::of(&body)?,
+                fingerprint: Fingerprint::default(),
             };
             batches.push(Self { header, body });
         }

@@ -7,6 +7,8 @@
 //! themselves, through retention, compaction, restarts and moves.
 
 mod epochs;
+mod expired;
+mod overtaken;
 mod paged;
 mod producer;
 mod producer_table;
@@ -21,6 +23,8 @@ use hawser_storage::SavedState;
 use serde::{Deserialize, Serialize};
 
 pub use epochs::Epochs;
+use expired::Expired;
+use overtaken::Overtaken;
 pub use producer::{Producer, Verdict};
 use producer_table::ProducerTable;
 use transactions::{Aborted, Transactions};
@@ -34,7 +38,7 @@ const DELTAS_PER_FULL: usize = 2;
 const SWEEPS_PER_EXPIRY: u32 = 8;
 
 /// Once encoded.
-const USUAL_PRODUCER_BYTES: usize = 40;
+const USUAL_PRODUCER_BYTES: usize = 64;
 /// Looking at a producer takes about as long as encoding this many bytes of one.
 const SEARCH_COST_BYTES: usize = 4;
 
@@ -43,8 +47,8 @@ pub struct Ledger {
     pub epochs: Epochs,
     pub producers: ProducerTable,
     pub transactions: Transactions,
-    /// The greatest producer id that has expired here. Any up to it may have a past.
-    forgotten: Option<ProducerId>,
+    pub(crate) expired: Expired,
+    pub(crate) overtaken: Overtaken,
     /// No producer that wrote from here on has been forgotten.
     remembers_from: Offset,
     /// When the last batch was appended.
@@ -63,29 +67,27 @@ struct Saved<P> {
     producers: Vec<P>,
     open: Vec<(ProducerId, Offset)>,
     aborted: Vec<Aborted>,
-    forgotten: Option<ProducerId>,
+    /// Only in a full state, since a producer's expiry is always followed by one.
+    expired: Option<Expired>,
+    overtaken: Overtaken,
     remembers_from: Offset,
 }
 
 impl Ledger {
     /// For a log whose ledger is lost for good: any producer may have a past before `committed`.
     pub fn amnesiac(committed: Offset) -> Self {
-        Self {
-            forgotten: Some(ProducerId::new(u64::MAX)),
-            remembers_from: committed,
-            ..Self::default()
-        }
+        Self { expired: Expired::Unknown, remembers_from: committed, ..Self::default() }
     }
 
     pub fn apply(&mut self, batch: &BatchHeader) {
         self.log_time = batch.appended_at;
         self.epochs.apply(batch);
-        self.producers.apply(batch);
+        if let Some((base, fingerprint)) = self.producers.apply(batch)
+            && self.epochs.began_after(base)
+        {
+            self.overtaken.add(base, fingerprint);
+        }
         self.transactions.apply(batch);
-    }
-
-    pub fn may_have_forgotten(&self, id: ProducerId) -> bool {
-        Some(id) <= self.forgotten
     }
 
     pub fn is_sweep_due(&self, expiry: Duration, now: ClusterNow) -> bool {
@@ -106,12 +108,11 @@ impl Ledger {
     /// Forgets the producers that have been silent for `expiry`.
     pub fn sweep(&mut self, expiry: Duration, now: ClusterNow, committed: Offset) {
         self.swept_at = self.known_until(now);
-        let forgotten = self.producers.remove_where(|producer| {
+        let has_expired = |producer: &Producer| {
             self.swept_at - producer.last_seen > expiry
                 && self.transactions.open_since(producer.id).is_none()
-        });
-        if forgotten.is_some() {
-            self.forgotten = self.forgotten.max(forgotten);
+        };
+        if self.producers.remove_where(has_expired, |producer| self.expired.add(producer)) {
             self.remembers_from = committed;
             self.forget_saves();
         }
@@ -126,7 +127,8 @@ impl Ledger {
     /// have outgrown it. So saving costs in proportion to the changes.
     pub fn save(&mut self, since: Offset) -> SavedState {
         let changed = self.producers.take_changed();
-        let delta = self.encode(changed.iter().collect(), self.transactions.aborted_from(since));
+        let delta =
+            self.encode(changed.iter().collect(), self.transactions.aborted_from(since), None);
         if let Some(left) = self.delta_allowance.checked_sub(delta.len()) {
             self.delta_allowance = left;
             return SavedState::Delta(delta);
@@ -143,7 +145,7 @@ impl Ledger {
 
     pub fn snapshot(&self) -> Bytes {
         let all = self.producers.all().collect();
-        self.encode(all, self.transactions.aborted_from(Offset::ZERO))
+        self.encode(all, self.transactions.aborted_from(Offset::ZERO), Some(&self.expired))
     }
 
     /// What a ledger of this same log lacks, if it has got as far as `offset`. `None` if that
@@ -155,7 +157,7 @@ impl Ledger {
                 .producers
                 .all()
                 .filter(|it| it.latest_batch().is_none_or(|base| base >= offset));
-            self.encode(changed.collect(), self.transactions.aborted_from(offset))
+            self.encode(changed.collect(), self.transactions.aborted_from(offset), None)
         })
     }
 
@@ -165,7 +167,12 @@ impl Ledger {
         self.absorb(changes, ProducerTable::replace)
     }
 
-    fn encode(&self, producers: Vec<&Producer>, aborted: &[Aborted]) -> Bytes {
+    fn encode(
+        &self,
+        producers: Vec<&Producer>,
+        aborted: &[Aborted],
+        expired: Option<&Expired>,
+    ) -> Bytes {
         let size = producers.len() * USUAL_PRODUCER_BYTES;
         let saved = Saved {
             version: FORMAT_VERSION,
@@ -173,7 +180,8 @@ impl Ledger {
             producers,
             open: self.transactions.open().collect(),
             aborted: aborted.to_vec(),
-            forgotten: self.forgotten,
+            expired: expired.cloned(),
+            overtaken: self.overtaken.clone(),
             remembers_from: self.remembers_from,
         };
         postcard::to_extend(&saved, Vec::with_capacity(size)).expect("plain data encodes").into()
@@ -196,7 +204,10 @@ impl Ledger {
         self.epochs = saved.epochs;
         saved.producers.into_iter().for_each(|producer| put(&mut self.producers, producer));
         self.transactions.restore(saved.open, saved.aborted);
-        self.forgotten = self.forgotten.max(saved.forgotten);
+        if let Some(expired) = saved.expired {
+            self.expired = expired;
+        }
+        self.overtaken = saved.overtaken;
         self.remembers_from = self.remembers_from.max(saved.remembers_from);
         Some(())
     }

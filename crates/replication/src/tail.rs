@@ -41,6 +41,10 @@ impl Tail {
         self.batches.range(first..).take_while(move |batch| batch.header.base < range.end)
     }
 
+    pub fn newest_first(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().rev()
+    }
+
     /// Nearly every search is for one of the newest batches, and each older one that it looks at
     /// is a miss in the processor's cache. So it goes back from the end in doubling strides.
     fn place_of(&self, offset: Offset) -> usize {

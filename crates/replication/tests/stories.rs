@@ -105,7 +105,7 @@ impl Trio {
     }
 
     fn judge(&self, batch: &Submitted) -> Verdict {
-        self.log(self.leader).judge(&batch.contents)
+        self.log(self.leader).judge(batch)
     }
 
     fn append(&mut self, batch: Submitted) {
@@ -244,7 +244,7 @@ fn a_successor_knows_each_of_the_last_five_batches() {
     for sequence in 1..6 {
         assert_eq!(trio.judge(&scan(sequence)), Verdict::Duplicate(at(sequence.into())));
     }
-    assert_eq!(trio.judge(&scan(0)), Verdict::OldDuplicate { before: at(1) });
+    assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)));
     assert_eq!(trio.judge(&scan(6)), Verdict::Next);
     assert_eq!(trio.judge(&scan(7)), Verdict::OutOfOrder);
 }
@@ -350,8 +350,8 @@ fn a_copy_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone()
     trio.sync(&[C]);
     assert_eq!(trio.log(C).end(), at(5));
     assert_eq!(trio.log(C).gaps(), std::slice::from_ref(&(at(2)..at(5))));
-    assert_eq!(trio.log(C).judge(&batch(9, 2, 0).contents), Verdict::Fenced);
-    assert_eq!(trio.log(C).judge(&batch(9, 3, 0).contents), Verdict::Duplicate(at(0)));
+    assert_eq!(trio.log(C).judge(&batch(9, 2, 0)), Verdict::Fenced);
+    assert_eq!(trio.log(C).judge(&batch(9, 3, 0)), Verdict::Duplicate(at(0)));
 }
 
 #[test]
@@ -385,8 +385,8 @@ fn a_copy_that_jumps_is_sent_only_the_producers_that_wrote_while_it_was_away() {
     trio.leave_c_behind([scan(1)]);
 
     assert!(trio.let_c_jump() < 100);
-    assert_eq!(trio.log(C).judge(&scan(1).contents), Verdict::Duplicate(at(1000)));
-    assert_eq!(trio.log(C).judge(&batch(8, 0, 0).contents), Verdict::Duplicate(at(8)));
+    assert_eq!(trio.log(C).judge(&scan(1)), Verdict::Duplicate(at(1000)));
+    assert_eq!(trio.log(C).judge(&batch(8, 0, 0)), Verdict::Duplicate(at(8)));
 }
 
 #[test]
@@ -401,7 +401,7 @@ fn a_copy_that_jumps_keeps_nothing_stale_of_a_producer_that_went_on_and_was_forg
     }
 
     trio.let_c_jump();
-    assert_eq!(trio.log(C).judge(&scan(2).contents), Verdict::Unverifiable);
+    assert_eq!(trio.log(C).judge(&scan(2)), Verdict::Next);
 }
 
 #[test]
@@ -447,7 +447,7 @@ fn the_aborted_transactions_looked_up_for_a_fetch_are_no_more_than_its_batches()
 #[test]
 fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
     let mut trio = Trio::led_by_a();
-    assert_eq!(trio.judge(&scan(1)), Verdict::OutOfOrder);
+    assert_eq!(trio.judge(&scan(1)), Verdict::UnknownProducer);
     trio.commit(scan(0));
 
     let (leader, log) = trio.copies[A].as_leader().unwrap();
@@ -457,8 +457,12 @@ fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
 
     trio.wall = Timestamp::new(3 * DAY.as_millis() as i64);
     trio.commit(batch(8, 0, 1));
-    assert_eq!(trio.judge(&scan(1)), Verdict::Unverifiable);
-    assert_eq!(trio.judge(&batch(9, 0, 1)), Verdict::OutOfOrder);
+    assert_eq!(trio.log(A).producer(ProducerId::new(7)), None);
+    assert_eq!(trio.judge(&scan(1)), Verdict::Next);
+    assert_eq!(trio.judge(&scan(2)), Verdict::OutOfOrder);
+    for stranger in [6, 9] {
+        assert_eq!(trio.judge(&batch(stranger, 0, 1)), Verdict::UnknownProducer);
+    }
 }
 
 #[test]
@@ -468,7 +472,7 @@ fn an_old_sequence_is_a_duplicate_only_back_to_where_the_producer_was_first_seen
     leader.append(log, scan(100), Timestamp::new(0));
     (101..120).for_each(|sequence| trio.commit(scan(sequence)));
 
-    assert_eq!(trio.judge(&scan(100)), Verdict::OldDuplicate { before: at(15) });
+    assert_eq!(trio.judge(&scan(100)), Verdict::Duplicate(at(0)));
     assert_eq!(trio.judge(&scan(99)), Verdict::OutOfOrder);
 }
 

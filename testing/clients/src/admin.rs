@@ -46,6 +46,11 @@ impl Admin {
         self.end_offsets(topic).map(drop)
     }
 
+    pub fn delete_topic(&self, topic: &str) -> Result<()> {
+        let request = DeleteTopicsRequest::default().with_topic_names(vec![name(topic)]);
+        succeeded(self.ask_any(4, &request.with_timeout_ms(60_000))?.responses[0].error_code)
+    }
+
     pub fn leader(&self, topic: &str, partition: usize) -> Result<u32> {
         retry(|| Ok(self.partitions(topic)?[partition].leader_id.0.try_into()?))
     }

@@ -56,6 +56,7 @@ impl Setup {
             cluster: CLUSTER_NAME.to_owned(),
             id,
             boot,
+            producer_id_key: hawser_broker::ProducerIdKey(u128::from(boot.get()).to_le_bytes()),
             rack: id.get().checked_rem(self.racks).map(|rack| format!("rack-{rack}")),
             kafka: address(9092),
             peer: address(9093),

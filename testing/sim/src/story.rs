@@ -9,7 +9,7 @@ use std::time::Duration;
 use hawser_model::metadata::{Member, Partition, Standing};
 use hawser_model::{NodeId, Offset, PartitionId};
 use hawser_protocol::kafka::StrBytes;
-use hawser_protocol::kafka::messages::TopicName;
+use hawser_protocol::kafka::messages::{DeleteTopicsRequest, TopicName};
 
 pub use self::calls::{Answer, Parcel, Pending, Sender};
 use crate::agenda::{millis, seconds};
@@ -61,11 +61,33 @@ impl Sim {
         brokers: [NodeId; N],
         settings: &[(&'static str, &str)],
     ) -> PartitionId {
-        let topic = self.cluster().next_topic();
         let settings = settings.iter().map(|(name, value)| (*name, (*value).to_owned())).collect();
-        let name = format!("topic-{topic}");
-        let plan = TopicPlan { name, brokers: brokers.into(), settings, ..TopicPlan::default() };
-        let response = self.request(brokers[0], &plan.request(), 7).expect("an answer");
+        let name = format!("topic-{}", self.cluster().next_topic());
+        self.create(TopicPlan { name, brokers: brokers.into(), settings, ..TopicPlan::default() })
+    }
+
+    /// Deletes a partition's topic, and at once creates another of the same name.
+    pub fn recreate_partition<const N: usize>(
+        &mut self,
+        old: PartitionId,
+        brokers: [NodeId; N],
+    ) -> PartitionId {
+        let name = self.target(old).topic;
+        let plan =
+            TopicPlan { name: name.to_string(), brokers: brokers.into(), ..TopicPlan::default() };
+        self.checks.expect_sequences_to_carry_over(
+            old,
+            PartitionId { topic: self.cluster().next_topic(), ..old },
+        );
+        let request = DeleteTopicsRequest::default().with_topic_names(vec![name]);
+        let response = self.request(brokers[0], &request.with_timeout_ms(10_000), 5);
+        assert_eq!(response.expect("an answer").responses[0].error_code, 0);
+        self.create(plan)
+    }
+
+    fn create(&mut self, plan: TopicPlan) -> PartitionId {
+        let topic = self.cluster().next_topic();
+        let response = self.request(plan.brokers[0], &plan.request(), 7).expect("an answer");
         assert_eq!(response.topics[0].error_code, 0, "{response:?}");
         self.run_for(millis(100));
         PartitionId { topic, index: 0 }

@@ -4,7 +4,7 @@
 use hawser_access::Operation::{IdempotentWrite, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::transactions::Call;
-use hawser_model::{Incarnation, Nonce, ProducerEpoch, ProducerId, ProducerIdentity};
+use hawser_model::{ProducerEpoch, ProducerIdentity};
 use hawser_protocol::kafka::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use hawser_protocol::kafka::{self, ErrorCode};
 
@@ -13,32 +13,6 @@ use crate::{Broker, RequestId};
 
 /// From this version on, clients know of PRODUCER_FENCED.
 const FENCED_VERSION: i16 = 4;
-
-/// The end of a run's range is kept for transactional ids whose epochs run out, which cannot be
-/// told to go to another broker.
-const RESERVED_IDS: u32 = 1 << 24;
-
-pub struct ProducerIds {
-    issued: u32,
-}
-
-impl ProducerIds {
-    /// Each process starts at a number of its own. Controllers that lose a disk at the worst moment
-    /// may give out again the incarnation of a process that died before it wrote anything.
-    pub fn new(boot: Nonce) -> Self {
-        Self { issued: boot.get() as u32 / 2 }
-    }
-
-    /// An id that no broker has issued or ever will.
-    pub fn issue(&mut self, incarnation: Incarnation) -> ProducerId {
-        self.issued += 1;
-        ProducerId::issued_by(incarnation, self.issued)
-    }
-
-    fn has_room(&self) -> bool {
-        self.issued < u32::MAX - RESERVED_IDS
-    }
-}
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitProducerIdRequest) {
     if let Err(code) = authorize(&broker.rights(id), &request) {
@@ -53,7 +27,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitPro
         return respond(broker, id, Err(ErrorCode::InvalidRequest));
     }
     let Some(transactional_id) = &request.transactional_id else {
-        let (issued, epoch) = (broker.producer_ids.issue(incarnation), ProducerEpoch::default());
+        let issued = broker.producer_ids.issue(incarnation, &broker.cluster);
+        let epoch = ProducerEpoch::default();
         return respond(broker, id, Ok(ProducerIdentity { id: issued, epoch }));
     };
     let init = Call::Init {

@@ -4,6 +4,7 @@
 //! that a client takes as final is given only once the leader is confirmed.
 
 mod decision;
+mod probation;
 mod reply;
 
 use std::time::Duration;
@@ -17,8 +18,8 @@ use hawser_protocol::kafka::{ErrorCode, Response, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
 
 use self::decision::{Decision, check_against_topic, decide};
+pub use self::probation::Probation;
 use self::reply::Reply;
-use crate::commit_waits::InDoubt;
 use crate::coordinators::Writer;
 use crate::{Broker, RequestId};
 
@@ -117,14 +118,6 @@ fn write(broker: &mut Broker, batch: Submitted, patience: Duration, reply: Reply
         Ok(Decision::AlreadyThere { copy, base }) => {
             broker.tally.batches_duplicate += 1;
             (copy, base, None)
-        }
-        Ok(Decision::LongSinceThere { copy, before }) => {
-            broker.tally.batches_duplicate += 1;
-            return broker.when_committed(copy, before, patience, move |broker, outcome| {
-                // Clients take this code for success.
-                let committed = ErrorCode::DuplicateSequenceNumber;
-                reply.refuse(broker, outcome.err().map_or(committed, InDoubt::code));
-            });
         }
         Ok(Decision::Reject { copy, code }) => {
             broker.tally.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);

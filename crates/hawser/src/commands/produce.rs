@@ -80,9 +80,9 @@ pub fn run(asked: &Arguments) -> Result<()> {
         })?;
         written += round.len();
         for receipt in receipts.iter().filter(|_| is_typed || asked.target.json) {
-            asked.target.print(receipt, |it| {
-                format!("  partition {}, offset {}", it.partition, show::list(it.offset))
-            });
+            asked
+                .target
+                .print(receipt, |it| format!("  partition {}, offset {}", it.partition, it.offset));
         }
     }
     if !asked.target.json {

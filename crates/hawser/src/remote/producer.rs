@@ -11,8 +11,8 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, ensure};
 use hawser_model::{ProducerIdentity, Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Stamp, Submitted};
+use hawser_protocol::kafka::client;
 use hawser_protocol::kafka::messages::InitProducerIdRequest;
-use hawser_protocol::kafka::{ErrorCode, client};
 use serde::Serialize;
 
 use super::{Brokers, check, explain};
@@ -31,8 +31,8 @@ pub struct Producer<'a> {
 #[derive(Serialize)]
 pub struct Receipt {
     pub partition: i32,
-    /// Of its first record. Unknown only if it was a retry that came very late.
-    pub offset: Option<i64>,
+    /// Of its first record.
+    pub offset: i64,
     pub records: u32,
 }
 
@@ -62,13 +62,14 @@ impl<'a> Producer<'a> {
                 let request = client::produce_request(topic, batches);
                 let answer = brokers.call(leader, &request, PRODUCE_VERSION)?;
                 for row in answer.responses.iter().flat_map(|it| &it.partition_responses) {
-                    if row.error_code != ErrorCode::DuplicateSequenceNumber.code() {
-                        explain(row.error_code, &row.error_message)?;
-                    }
+                    explain(row.error_code, &row.error_message)?;
                     let records =
                         unsent.remove(&row.index).context("a stray answer")?.contents.span;
-                    let offset = Some(row.base_offset).filter(|offset| *offset >= 0);
-                    receipts.push(Receipt { partition: row.index, offset, records });
+                    receipts.push(Receipt {
+                        partition: row.index,
+                        offset: row.base_offset,
+                        records,
+                    });
                 }
             }
             ensure!(unsent.is_empty(), "the broker left a partition out of its answer");

@@ -9,10 +9,12 @@ use uuid::Uuid;
 
 use super::config_bytes::config_bytes_of;
 use super::{
-    Access, Broker, BrokerState, DiskState, Member, Partition, Position, Quotas, Record, Throttles,
-    Witness,
+    Access, Broker, BrokerState, DiskState, Member, Partition, Position, Quotas, Record,
+    ReusedNames, Throttles, Witness,
 };
-use crate::{CopyId, Incarnation, Lineage, NodeId, PartitionId, TopicId, TopicSettings};
+use crate::{
+    CopyId, Incarnation, Lineage, NodeId, PartitionId, Recreation, TopicId, TopicSettings,
+};
 
 /// One decision can place a great many copies, and their ids have room to spare.
 const COPIES_PER_SKIP: u64 = 1 << 12;
@@ -28,6 +30,7 @@ pub struct Cluster {
     brokers: IndexMap<NodeId, Broker, FxBuildHasher>,
     topics: BTreeMap<TopicId, Topic>,
     topic_ids: BTreeMap<String, TopicId>,
+    reused_names: ReusedNames,
     throttles: Throttles,
     access: Access,
     quotas: Quotas,
@@ -42,6 +45,8 @@ pub struct Cluster {
 pub struct Topic {
     pub id: TopicId,
     pub name: String,
+    /// `None` unless a topic of this name was deleted before.
+    pub recreation: Option<Recreation>,
     pub settings: TopicSettings,
     pub partitions: Vec<Partition>,
 }
@@ -66,6 +71,7 @@ impl Cluster {
             Record::RemoveTopic(id) => {
                 let topic = self.topics.remove(id).expect("only a known topic is removed");
                 self.topic_ids.remove(&topic.name);
+                self.reused_names.deleted(topic.name);
                 self.catalog_version += 1;
             }
             Record::Access(change) => self.access.apply(change),
@@ -107,9 +113,12 @@ impl Cluster {
     fn put_topic(&mut self, id: TopicId, name: &str, settings: &TopicSettings) {
         self.last_topic = self.last_topic.max(id);
         self.topic_ids.insert(name.to_owned(), id);
-        let partitions = self.topics.remove(&id).map(|old| old.partitions).unwrap_or_default();
-        let topic = Topic { id, name: name.to_owned(), settings: settings.clone(), partitions };
-        self.topics.insert(id, topic);
+        let (recreation, partitions) = match self.topics.remove(&id) {
+            Some(old) => (old.recreation, old.partitions),
+            None => (self.reused_names.created(name), Vec::new()),
+        };
+        let (name, settings) = (name.to_owned(), settings.clone());
+        self.topics.insert(id, Topic { id, name, recreation, settings, partitions });
     }
 
     fn put_partition(&mut self, id: PartitionId, partition: Partition) {
@@ -156,6 +165,10 @@ impl Cluster {
 
     pub fn quotas(&self) -> &Quotas {
         &self.quotas
+    }
+
+    pub fn reused_names(&self) -> &ReusedNames {
+        &self.reused_names
     }
 
     pub fn throttles(&self) -> &Throttles {

@@ -128,6 +128,7 @@ fn broker_config(config: &Config) -> hawser_broker::Config {
         cluster: config.cluster.clone(),
         id: config.id,
         boot: Nonce::new(rand::random()),
+        producer_id_key: hawser_broker::ProducerIdKey(rand::random()),
         rack: config.rack.clone(),
         kafka: config.advertised_kafka().clone(),
         peer: config.advertised_peer().clone(),

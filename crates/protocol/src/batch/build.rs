@@ -2,6 +2,7 @@
 
 use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
 
+use super::check::summarize;
 use super::layout::{self, Fields};
 use super::{Compression, Outcome, RecordHeader, Stamp, Submitted, record};
 
@@ -9,7 +10,6 @@ use super::{Compression, Outcome, RecordHeader, Stamp, Submitted, record};
 pub struct Builder {
     fields: Fields,
     compression: Compression,
-    all_keyed: bool,
     records: Vec<u8>,
 }
 
@@ -25,7 +25,7 @@ impl Default for Builder {
             base_sequence: -1,
             count: 0,
         };
-        Self { fields, compression: Compression::None, all_keyed: true, records: Vec::new() }
+        Self { fields, compression: Compression::None, records: Vec::new() }
     }
 }
 
@@ -71,7 +71,6 @@ impl Builder {
         fields.max_timestamp = fields.max_timestamp.max(time);
         fields.last_offset_delta = fields.count;
         fields.count += 1;
-        self.all_keyed &= key.is_some();
     }
 
     /// [`Self::push`], for a chain of calls.
@@ -96,7 +95,13 @@ impl Builder {
         let fields = self.fields.with_compression(self.compression);
         let contents = fields.contents(&self.records).expect("a batch has at least one record");
         let body = fields.seal(&self.compression.compress(&self.records));
-        Submitted { contents, all_keyed: self.all_keyed, body }
+        let summary = summarize(&self.records[..], &fields).expect("its records are well formed");
+        Submitted {
+            contents,
+            all_keyed: summary.all_keyed,
+            fingerprints: summary.fingerprints,
+            body,
+        }
     }
 }
 

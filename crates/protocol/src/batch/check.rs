@@ -5,9 +5,12 @@
 //! A batch that passes can be read to its end by any consumer, and its header tells the truth
 //! about its records. Checking it takes bounded memory, and time in proportion to the request.
 
+use std::io::BufRead;
+
 use bytes::Bytes;
 use hawser_model::Timestamp;
 
+use super::fingerprint::{Digest, Fingerprints};
 use super::layout::{self, Fields};
 use super::record::{self, Skim, Source};
 use super::{Compression, PREFIX_BYTES, Submitted};
@@ -83,8 +86,8 @@ impl Submitted {
             return Err(Invalid::NotOneBatch);
         }
         check_fields(&fields)?;
-        let Summary { max_timestamp, all_keyed } = match fields.compression()? {
-            Compression::None => summarize(&mut &*records, &fields)?,
+        let Summary { max_timestamp, all_keyed, fingerprints } = match fields.compression()? {
+            Compression::None => summarize(records, &fields)?,
             codec => summarize_compressed(codec, records, &fields, allowance)?,
         };
 
@@ -96,7 +99,7 @@ impl Submitted {
         } else {
             corrected.seal(records)
         };
-        Ok(Self { contents, all_keyed, body })
+        Ok(Self { contents, all_keyed, fingerprints, body })
     }
 
     pub fn compression(&self) -> Compression {
@@ -116,22 +119,32 @@ fn check_fields(fields: &Fields) -> Result<(), Invalid> {
     }
 }
 
-struct Summary {
+pub struct Summary {
     max_timestamp: Timestamp,
-    all_keyed: bool,
+    pub all_keyed: bool,
+    pub fingerprints: Fingerprints,
 }
 
-fn summarize(source: &mut impl Source, fields: &Fields) -> Result<Summary, Invalid> {
-    let mut summary = Summary { max_timestamp: Timestamp::new(i64::MIN), all_keyed: true };
+pub fn summarize(plain: impl BufRead, fields: &Fields) -> Result<Summary, Invalid> {
+    let mut source = Skim { stream: plain, digest: Digest::of(fields) };
+    let (mut max_timestamp, mut all_keyed) = (Timestamp::new(i64::MIN), true);
     for expected in 0..fields.count.unsigned_abs() {
-        let record = record::read(source)?;
+        let record = record::read(&mut source)?;
         if record.offset_delta != expected {
             return Err(Invalid::Offsets);
         }
-        summary.max_timestamp = summary.max_timestamp.max(record.timestamp(fields));
-        summary.all_keyed &= record.key.is_some();
+        let timestamp = record.timestamp(fields);
+        max_timestamp = max_timestamp.max(timestamp);
+        all_keyed &= record.key.is_some();
+        if let Some(digest) = &mut source.digest {
+            digest.end_record(timestamp);
+        }
     }
-    if source.byte().is_some() { Err(Invalid::Count) } else { Ok(summary) }
+    if source.byte().is_some() {
+        return Err(Invalid::Count);
+    }
+    let fingerprints = source.digest.map(Digest::finish).unwrap_or_default();
+    Ok(Summary { max_timestamp, all_keyed, fingerprints })
 }
 
 fn summarize_compressed(
@@ -141,7 +154,7 @@ fn summarize_compressed(
     allowance: &mut Allowance,
 ) -> Result<Summary, Invalid> {
     let limit = allowance.bytes.min(Allowance::BATCH_BYTES);
-    let (result, bytes) = codec.stream(records, limit, |plain| summarize(&mut Skim(plain), fields));
+    let (result, bytes) = codec.stream(records, limit, |plain| summarize(plain, fields));
     allowance.bytes = allowance.bytes.saturating_sub(bytes);
     result
 }

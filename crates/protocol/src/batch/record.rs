@@ -1,13 +1,15 @@
 //! The records inside a batch.
 //!
 //! One parser serves two purposes. Over a slice it lends out each key and value. Over a
-//! decompressing stream it skips them, so that checking a batch takes no memory for its contents.
+//! decompressing stream it only hashes them, so that checking a batch takes no memory for its
+//! contents.
 
 use std::io::BufRead;
 
 use bytes::{BufMut, Bytes};
 use hawser_model::{Offset, Timestamp};
 
+use super::fingerprint::Digest;
 use super::layout::{self, Fields};
 use super::{Allowance, Compression, Invalid};
 use crate::varint;
@@ -83,6 +85,8 @@ pub trait Source {
 
     fn byte(&mut self) -> Option<u8>;
     fn field(&mut self, length: usize) -> Option<Self::Field>;
+    /// Notes a field that is null.
+    fn null(&mut self) {}
 }
 
 impl<'a> Source for &'a [u8] {
@@ -97,25 +101,41 @@ impl<'a> Source for &'a [u8] {
     }
 }
 
-/// Passes over keys and values. An error in the stream reads as its end.
-pub struct Skim<R>(pub R);
+/// Passes over keys and values, and shows them to the digest. An error in the stream reads as its end.
+pub struct Skim<R> {
+    pub stream: R,
+    pub digest: Option<Digest>,
+}
 
 impl<R: BufRead> Source for Skim<R> {
     type Field = ();
 
     fn byte(&mut self) -> Option<u8> {
-        let byte = *self.0.fill_buf().ok()?.first()?;
-        self.0.consume(1);
+        let byte = *self.stream.fill_buf().ok()?.first()?;
+        self.stream.consume(1);
         Some(byte)
     }
 
     fn field(&mut self, mut length: usize) -> Option<()> {
+        if let Some(digest) = &mut self.digest {
+            digest.begin_field(Some(length));
+        }
         while length > 0 {
-            let step = self.0.fill_buf().ok().filter(|bytes| !bytes.is_empty())?.len().min(length);
-            self.0.consume(step);
+            let bytes = self.stream.fill_buf().ok().filter(|bytes| !bytes.is_empty())?;
+            let step = bytes.len().min(length);
+            if let Some(digest) = &mut self.digest {
+                digest.write(&bytes[..step]);
+            }
+            self.stream.consume(step);
             length -= step;
         }
         Some(())
+    }
+
+    fn null(&mut self) {
+        if let Some(digest) = &mut self.digest {
+            digest.begin_field(None);
+        }
     }
 }
 
@@ -186,7 +206,10 @@ impl<S: Source> Within<'_, S> {
 
     fn nullable_field(&mut self) -> Option<Option<S::Field>> {
         let length = match self.int()? {
-            -1 => return Some(None),
+            -1 => {
+                self.source.null();
+                return Some(None);
+            }
             length => length.try_into().ok()?,
         };
         self.bytes_left = self.bytes_left.checked_sub(length)?;

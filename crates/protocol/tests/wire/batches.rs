@@ -31,7 +31,7 @@ fn every_codec_survives_the_trip_from_producer_to_consumer() {
         let mut fetched = Vec::new();
         stored.write(&mut fetched);
         fetched.extend_from_within(..30); // A fetch may end within a batch.
-        assert_eq!(Batch::parse_all(fetched.into()), Ok(vec![stored.clone()]));
+        assert_eq!(Batch::parse_all(fetched.into()), Ok(vec![as_fetched(stored.clone())]));
         assert_eq!(keys(&stored), [(100, b'a'), (101, b'b'), (102, b'c')]);
     }
 }

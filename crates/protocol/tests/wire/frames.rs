@@ -157,7 +157,10 @@ fn a_fetch_is_answered_in_every_version() {
         let [read, refused] = &seen.responses[0].partitions[..] else { panic!() };
         assert_eq!((read.last_stable_offset, read.high_watermark), (103, 200));
         assert_eq!(read.aborted_transactions.as_ref().unwrap()[0].first_offset, 100);
-        assert_eq!(Batch::parse_all(read.records.clone().unwrap()), Ok(batches));
+        assert_eq!(
+            Batch::parse_all(read.records.clone().unwrap()),
+            Ok(batches.into_iter().map(as_fetched).collect())
+        );
         assert_eq!((refused.high_watermark, refused.records.clone()), (-1, Some(Bytes::new())));
         assert_eq!(refused.current_leader.leader_epoch, if version >= 16 { 8 } else { -1 });
         assert_eq!(seen.node_endpoints.len(), usize::from(version >= 16));

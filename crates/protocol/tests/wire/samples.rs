@@ -41,6 +41,12 @@ pub fn placed(batch: Submitted) -> Batch {
     batch.place(Offset::new(100), LeaderEpoch::new(5), Timestamp::default())
 }
 
+/// Kafka's format has no place for a fingerprint.
+pub fn as_fetched(mut batch: Batch) -> Batch {
+    batch.header.fingerprint = Default::default();
+    batch
+}
+
 pub fn on_the_wire(batch: &Submitted) -> Vec<u8> {
     let mut bytes = Vec::new();
     batch.write(&mut bytes);

@@ -26,6 +26,11 @@ impl Epochs {
         self.0.last().map(|&(epoch, _)| epoch)
     }
 
+    /// Whether the last epoch began after `offset`.
+    pub fn began_after(&self, offset: Offset) -> bool {
+        self.0.last().is_some_and(|&(_, start)| start > offset)
+    }
+
     pub fn at(&self, offset: Offset) -> Option<LeaderEpoch> {
         let begun = self.0.partition_point(|&(_, start)| start <= offset);
         self.0[..begun].last().map(|&(epoch, _)| epoch)

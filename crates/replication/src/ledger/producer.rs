@@ -3,13 +3,14 @@
 //! # Invariant
 //!
 //! The remembered batches are the producer's latest, of one epoch, with no hole in their
-//! sequences and no transaction marker after any of them. So only the next sequence is stored,
-//! and each batch's own is found by counting back.
+//! sequences and no transaction marker after any of them. A batch is taken for a retry of one of
+//! them only if it has the same fingerprint: sequence numbers alone prove nothing, since a client
+//! may use them again for other records.
 
 use std::cmp::Ordering;
 
 use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
-use hawser_protocol::batch::{BatchHeader, Kind, Stamp};
+use hawser_protocol::batch::{BatchHeader, Fingerprint, Fingerprints, Kind, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// As many as a client may have in flight on one connection.
@@ -29,9 +30,10 @@ pub struct Producer {
     last_marker: TransactionSerial,
     /// How many sequences before the next are in the log with no hole and no marker among them.
     unbroken: u32,
-    /// Newest first. A span of 0 marks an unused place.
+    /// How many places of `bases` and `fingerprints` are in use. They are newest first.
+    remembered: u8,
     bases: [Offset; REMEMBERED],
-    spans: [u32; REMEMBERED],
+    fingerprints: [Fingerprint; REMEMBERED],
 }
 
 const _: () = assert!(size_of::<Producer>() <= 96, "a broker holds tens of millions of these");
@@ -41,14 +43,15 @@ const _: () = assert!(size_of::<Producer>() <= 96, "a broker holds tens of milli
 pub enum Verdict {
     /// It is the one that was due.
     Next,
-    /// It is not the producer's first, but what came before may have expired here.
+    /// What its producer wrote before may have been forgotten here, so no sequence is known to be due.
     Unverifiable,
-    /// It is already in the log at this offset, though perhaps not yet committed.
+    /// It is not at sequence 0, and its producer has never written to this log.
+    UnknownProducer,
+    /// Its records are in the log at this offset, though perhaps not yet committed.
     Duplicate(Offset),
-    /// It is in the log somewhere before this offset. A client that turns to a new leader may
-    /// send many batches there before it retries those that it left with the old one.
-    OldDuplicate { before: Offset },
-    /// It is neither due nor known to be in the log.
+    /// Its sequence has been used, and these records cannot be shown to be in the log.
+    SequenceUsed,
+    /// Its sequence is neither due nor known to have been used.
     OutOfOrder,
     /// The producer has moved on to a later epoch.
     Fenced,
@@ -64,8 +67,9 @@ impl Producer {
             last_seen: Timestamp::default(),
             last_marker: TransactionSerial::default(),
             unbroken: 0,
+            remembered: 0,
             bases: [Offset::ZERO; REMEMBERED],
-            spans: [0; REMEMBERED],
+            fingerprints: Default::default(),
         }
     }
 
@@ -74,36 +78,34 @@ impl Producer {
     }
 
     pub fn latest_batch(&self) -> Option<Offset> {
-        (self.spans[0] > 0).then_some(self.bases[0])
+        (self.remembered > 0).then_some(self.bases[0])
     }
 
-    pub fn judge(&self, stamp: Stamp, span: u32) -> Verdict {
+    /// Going by the sequence alone, so a retry's is used too.
+    pub fn judge(&self, stamp: Stamp) -> Verdict {
         match (stamp.epoch.cmp(&self.epoch), stamp.sequence) {
             (Ordering::Less, _) => Verdict::Fenced,
             (_, None) | (Ordering::Greater, Some(Sequence::ZERO)) => Verdict::Next,
-            (Ordering::Greater, Some(_)) => Verdict::OutOfOrder,
             (Ordering::Equal, Some(sequence)) if sequence == self.next_sequence => Verdict::Next,
-            (Ordering::Equal, Some(sequence)) => self.look_back(sequence, span),
+            (Ordering::Equal, Some(sequence)) if self.has_used(sequence) => Verdict::SequenceUsed,
+            _ => Verdict::OutOfOrder,
         }
     }
 
-    fn look_back(&self, sequence: Sequence, span: u32) -> Verdict {
-        let distance = self.next_sequence.minus(sequence.get()).get();
-        let mut remembered = 0;
-        for (&base, its_span) in self.bases.iter().zip(self.spans) {
-            remembered = its_span.saturating_add(remembered);
-            if (distance, span) == (remembered, its_span) {
-                return Verdict::Duplicate(base);
-            }
-        }
-        if (remembered.saturating_add(span)..=self.unbroken).contains(&distance) {
-            return Verdict::OldDuplicate { before: self.bases[REMEMBERED - 1] };
-        }
-        Verdict::OutOfOrder
+    /// Whether some batch in the log has this sequence, and no transaction marker after it.
+    fn has_used(&self, sequence: Sequence) -> bool {
+        self.next_sequence.minus(sequence.get()).get() <= self.unbroken
     }
 
-    /// Takes in a batch of the log. It judges nothing: the leader did.
-    pub fn apply(&mut self, stamp: Stamp, batch: &BatchHeader) {
+    /// The offset of the remembered batch that has these records.
+    pub fn find(&self, batch: Fingerprints) -> Option<Offset> {
+        let remembered = &self.fingerprints[..self.remembered.into()];
+        remembered.iter().position(|it| batch.matches(*it)).map(|place| self.bases[place])
+    }
+
+    /// Takes in a batch of the log. It judges nothing: the leader did. Returns the batch that is
+    /// no longer among the last five.
+    pub fn apply(&mut self, stamp: Stamp, batch: &BatchHeader) -> Option<(Offset, Fingerprint)> {
         if stamp.epoch > self.epoch {
             *self = Self { last_marker: self.last_marker, ..Self::new(stamp) };
         }
@@ -113,14 +115,17 @@ impl Producer {
         self.last_seen = batch.appended_at;
         let is_marker = matches!(batch.contents.kind, Kind::Marker { .. });
         if is_marker || stamp.sequence.is_some_and(|sequence| sequence != self.next_sequence) {
-            (self.spans, self.unbroken) = ([0; REMEMBERED], 0);
+            (self.remembered, self.unbroken) = (0, 0);
         }
-        if let Some(sequence) = stamp.sequence {
-            self.bases.rotate_right(1);
-            self.spans.rotate_right(1);
-            (self.bases[0], self.spans[0]) = (batch.base, batch.contents.span);
-            self.unbroken = self.unbroken.saturating_add(batch.contents.span).min(LONGEST_UNBROKEN);
-            self.next_sequence = sequence.plus(batch.contents.span);
-        }
+        self.next_sequence = stamp.sequence?.plus(batch.contents.span);
+        self.unbroken = self.unbroken.saturating_add(batch.contents.span).min(LONGEST_UNBROKEN);
+
+        self.bases.rotate_right(1);
+        self.fingerprints.rotate_right(1);
+        let oldest = (self.bases[0], self.fingerprints[0]);
+        (self.bases[0], self.fingerprints[0]) = (batch.base, batch.fingerprint);
+        let was_full = usize::from(self.remembered) == REMEMBERED;
+        self.remembered += u8::from(!was_full);
+        was_full.then_some(oldest)
     }
 }

@@ -12,8 +12,8 @@
 
 use std::hash::BuildHasher;
 
-use hawser_model::ProducerId;
-use hawser_protocol::batch::BatchHeader;
+use hawser_model::{Offset, ProducerId};
+use hawser_protocol::batch::{BatchHeader, Fingerprint};
 use rustc_hash::FxBuildHasher;
 
 use super::Producer;
@@ -55,11 +55,12 @@ impl ProducerTable {
         self.changed.len()
     }
 
-    pub fn apply(&mut self, batch: &BatchHeader) {
-        let Some(stamp) = batch.contents.producer else { return };
+    /// Returns the batch that is no longer among its producer's last five.
+    pub fn apply(&mut self, batch: &BatchHeader) -> Option<(Offset, Fingerprint)> {
+        let stamp = batch.contents.producer?;
         let place = self.place_of(stamp.id).unwrap_or_else(|| self.push(Producer::new(stamp)));
-        self.entries[place].apply(stamp, batch);
         self.note_change(place);
+        self.entries[place].apply(stamp, batch)
     }
 
     /// Takes another copy's word for a producer.
@@ -81,13 +82,23 @@ impl ProducerTable {
         std::mem::take(&mut self.changed).into_iter().map(take).collect()
     }
 
-    /// Returns the greatest id removed. If there is one, the next save must be a full one.
-    pub fn remove_where(&mut self, condemned: impl Fn(&Producer) -> bool) -> Option<ProducerId> {
-        let greatest = self.all().filter(|it| condemned(it)).map(|it| it.id).max()?;
-        for &survivor in std::mem::take(self).all().filter(|it| !condemned(it)) {
-            self.push(survivor);
+    /// Returns whether it removed any. If so, the next save must be a full one.
+    pub fn remove_where(
+        &mut self,
+        condemned: impl Fn(&Producer) -> bool,
+        mut on_removal: impl FnMut(&Producer),
+    ) -> bool {
+        if !self.all().any(&condemned) {
+            return false;
         }
-        Some(greatest)
+        for producer in std::mem::take(self).all() {
+            if condemned(producer) {
+                on_removal(producer);
+            } else {
+                self.push(*producer);
+            }
+        }
+        true
     }
 
     fn note_change(&mut self, place: usize) {
@@ -177,7 +188,7 @@ mod tests {
                 let found = (0..2000).filter(|&id| table.get(ProducerId::new(id)).is_some());
                 prop_assert_eq!(&found.collect::<BTreeSet<_>>(), &expected);
                 prop_assert_eq!(table.count(), expected.len());
-                table.remove_where(|it| it.id.get().is_multiple_of(divisor));
+                table.remove_where(|it| it.id.get().is_multiple_of(divisor), |_| {});
                 expected.retain(|id| !id.is_multiple_of(divisor));
             }
         }

@@ -1,25 +1,40 @@
 //! What a leader knows of producers and transactions, up to its log's end.
 
-use hawser_model::{ProducerId, TransactionSerial};
-use hawser_protocol::batch::Contents;
+use hawser_model::{Offset, ProducerId, TransactionSerial};
+use hawser_protocol::batch::{BatchHeader, Kind, Stamp, Submitted};
 
 use super::Log;
 use crate::ledger::{Ledger, Producer, Verdict};
 use crate::uncommitted::Uncommitted;
 
+/// How many of the latest batches are searched for one that its producer's state does not list.
+const MOST_SEARCHED: usize = 1024;
+
 impl Log {
     /// Whether a batch may be appended, going by the whole log, committed or not.
-    pub fn judge(&self, batch: &Contents) -> Verdict {
-        let Some(stamp) = batch.producer else { return Verdict::Next };
-        if let Some(producer) = self.producer(stamp.id) {
-            return producer.judge(stamp, batch.span);
-        }
-        match Producer::new(stamp).judge(stamp, batch.span) {
-            Verdict::OutOfOrder if self.ledger.may_have_forgotten(stamp.id) => {
-                Verdict::Unverifiable
-            }
-            verdict => verdict,
-        }
+    pub fn judge(&self, batch: &Submitted) -> Verdict {
+        let Some(stamp) = batch.contents.producer else { return Verdict::Next };
+        let verdict = match self.producer(stamp.id) {
+            Some(producer) => producer.judge(stamp),
+            None => self.ledger.expired.judge(stamp),
+        };
+        // No retry crosses a marker, and a producer expires only after its transaction's marker.
+        let may_be_retry = verdict == Verdict::SequenceUsed
+            || verdict == Verdict::Unverifiable && batch.contents.kind == Kind::Plain;
+        may_be_retry.then(|| self.find(stamp, batch)).flatten().map_or(verdict, Verdict::Duplicate)
+    }
+
+    /// Where the records of this batch are, if that can be shown without reading the disk.
+    fn find(&self, stamp: Stamp, batch: &Submitted) -> Option<Offset> {
+        let fingerprints = batch.fingerprints;
+        let is_same = |header: &BatchHeader| {
+            header.contents.producer == Some(stamp) && fingerprints.matches(header.fingerprint)
+        };
+        let states = [self.producer(stamp.id), self.ledger.producers.get(stamp.id)];
+        let mut latest = self.tail.newest_first().take(MOST_SEARCHED).map(|it| &it.header);
+        (states.into_iter().flatten().find_map(|producer| producer.find(fingerprints)))
+            .or_else(|| latest.find(|header| is_same(header)).map(|header| header.base))
+            .or_else(|| self.ledger.overtaken.find(fingerprints))
     }
 
     /// Going by the whole log, committed or not.

@@ -26,16 +26,19 @@ func main() {
 		kgo.SeedBrokers(strings.Split(os.Args[2], ",")...),
 		kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelWarn, nil)),
 	}
-	if os.Args[1] == "produce" {
-		produce(options, os.Args[3], os.Args[4], os.Args[5:])
-	} else {
+	switch os.Args[1] {
+	case "produce":
+		produce(append(options, kgo.StopProducerOnDataLossDetected()), os.Args[3], os.Args[4], os.Args[5:])
+	case "produce-by-default":
+		produce(options, os.Args[3], "none", nil)
+	default:
 		consume(options, os.Args[3], os.Args[4], os.Args[5])
 	}
 }
 
 func produce(options []kgo.Opt, topic, codec string, transactionalID []string) {
 	options = append(options, kgo.DefaultProduceTopic(topic), kgo.AllowAutoTopicCreation(),
-		kgo.ProducerBatchCompression(codecs[codec]), kgo.StopProducerOnDataLossDetected())
+		kgo.ProducerBatchCompression(codecs[codec]))
 	for _, id := range transactionalID {
 		options = append(options, kgo.TransactionalID(id))
 	}
@@ -51,6 +54,9 @@ func produce(options []kgo.Opt, topic, codec string, transactionalID []string) {
 		case "commit", "abort":
 			check(client.Flush(ctx))
 			check(client.EndTransaction(ctx, line == "commit"))
+		case "purge":
+			check(client.Flush(ctx))
+			client.PurgeTopicsFromProducing(topic)
 		default:
 			client.Produce(ctx, kgo.KeyStringRecord(line, line), report)
 		}

@@ -7,6 +7,7 @@ mod mixed_groups;
 mod mutants;
 mod requests;
 mod scenarios;
+mod sequences;
 mod streams;
 mod tools;
 
@@ -27,14 +28,20 @@ macro_rules! plays {
 
 plays! {
     java(Java): cooperative_group, broker_assigned_group, transactions_outlive_their_coordinator,
-        transactions_outlive_another_broker;
+        transactions_outlive_another_broker,
+        writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic;
     kcat(Kcat): cooperative_group;
     confluent_kafka(ConfluentKafka): cooperative_group, broker_assigned_group,
-        transactions_outlive_their_coordinator;
+        transactions_outlive_their_coordinator,
+        writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic;
     franz_go(FranzGo): cooperative_group, broker_assigned_group,
-        transactions_outlive_their_coordinator;
-    sarama(Sarama): transactions_outlive_their_coordinator;
-    kafkajs(KafkaJs): transactions_outlive_their_coordinator;
+        transactions_outlive_their_coordinator,
+        writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic;
+    sarama(Sarama): transactions_outlive_their_coordinator,
+        writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic;
+    kafkajs(KafkaJs): transactions_outlive_their_coordinator,
+        writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic;
     // Once its coordinator refuses a connection it drops the request and hangs, also with Kafka.
-    kafka_python(KafkaPython): transactions_outlive_another_broker;
+    kafka_python(KafkaPython): transactions_outlive_another_broker,
+        writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic;
 }

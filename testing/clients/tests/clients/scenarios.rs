@@ -7,11 +7,15 @@ use hawser_clients::*;
 use hawser_harness::wait_for;
 use hawser_protocol::batch::Compression;
 
-const TOPIC: &str = "scans";
+pub use crate::sequences::{
+    transactions_go_on_in_a_re_created_topic, writes_on_in_a_re_created_topic,
+};
+
+pub const TOPIC: &str = "scans";
 const GROUP: &str = "billing";
 const PARTITIONS: i32 = 6;
 
-fn lines(scans: Range<usize>) -> String {
+pub fn lines(scans: Range<usize>) -> String {
     scans.map(|number| scan(number) + "\n").collect()
 }
 

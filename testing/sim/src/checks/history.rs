@@ -128,6 +128,12 @@ impl Checks {
         (history.expired_end, history.given_up) = (offset, Some(offset));
     }
 
+    /// For a story in which each producer goes on in `new` with the sequence that was due in `old`.
+    pub(crate) fn expect_sequences_to_carry_over(&mut self, old: PartitionId, new: PartitionId) {
+        let producers = self.histories.entry(old).or_default().producers.clone();
+        self.histories.entry(new).or_default().producers = producers;
+    }
+
     /// Some copy has been told to store this.
     pub(super) fn appended(&mut self, partition: PartitionId, entry: Entry) {
         let history = self.histories.entry(partition).or_default();

@@ -96,6 +96,11 @@ impl Sender {
         Parcel::built(builder, self.partition, key, value)
     }
 
+    /// The same producer and sequence, for the successor of a deleted partition.
+    pub fn carried_over_to(self, partition: PartitionId) -> Self {
+        Self { partition, ..self }
+    }
+
     /// The same producer in its next epoch.
     pub fn reborn(&self) -> Self {
         let epoch = ProducerEpoch::new(self.stamp.epoch.get() + 1);

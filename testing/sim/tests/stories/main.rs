@@ -12,6 +12,7 @@ mod overload;
 mod producers;
 mod retention;
 mod salvage;
+mod sequences;
 mod slow_reads;
 mod stage;
 mod stalls;

@@ -136,10 +136,6 @@ impl Batch {
         }
     }
 
-    pub fn note_duplicate(&self, pen: &Pen) {
-        self.tags.iter().for_each(|tag| pen.write(Event::AckedAsDuplicate { record: tag.clone() }));
-    }
-
     pub fn note_refused(&self, pen: &Pen, error: ResponseError) {
         for tag in &self.tags {
             pen.write(Event::Refused { record: tag.clone(), error: format!("{error:?}") });

@@ -135,7 +135,7 @@ impl Producer {
         self.deliver(&[self.remembered[place].clone()], is_forgettable).await
     }
 
-    /// A batch that the broker may have forgotten need not be given its offset.
+    /// A batch that the broker may have forgotten may be refused. It was acknowledged before.
     async fn deliver(
         &mut self,
         mut batches: &[Batch],
@@ -147,8 +147,7 @@ impl Producer {
                 match answer {
                     Answer::Written { base } => batches[0].note_acked(&self.channel.site.pen, base),
                     Answer::MaybeWritten | Answer::Refused(_) => break,
-                    Answer::Rejected(ResponseError::DuplicateSequenceNumber) if is_forgettable => {
-                        batches[0].note_duplicate(&self.channel.site.pen);
+                    Answer::Rejected(ResponseError::OutOfOrderSequenceNumber) if is_forgettable => {
                     }
                     Answer::Rejected(error) => {
                         batches[0].note_rejected(&self.channel.site.pen, error);

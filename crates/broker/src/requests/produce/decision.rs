@@ -27,11 +27,6 @@ pub enum Decision {
         copy: CopyId,
         base: Offset,
     },
-    /// So long ago that its offset is forgotten.
-    LongSinceThere {
-        copy: CopyId,
-        before: Offset,
-    },
     /// Final, if this copy really leads.
     Reject {
         copy: CopyId,
@@ -50,16 +45,18 @@ pub fn decide(
     let named = broker.find(&reply.topic, reply.index)?;
     check_against_topic(batch, named)?;
     let leading = broker.leading(named.partition)?;
-    let copy = leading.copy;
-    let verdict = leading.log.judge(&batch.contents);
-    if matches!(verdict, Verdict::OutOfOrder | Verdict::Unverifiable)
+    let (copy, partition, timestamps) = (leading.copy, named.id, named.topic.settings.timestamps);
+    let verdict = match leading.log.judge(batch) {
+        Verdict::UnknownProducer if may_predate(broker, reply, named) => Verdict::Unverifiable,
+        verdict => verdict,
+    };
+    if matches!(verdict, Verdict::OutOfOrder | Verdict::UnknownProducer)
         && let Some(code) = reply.inherited_setback(broker)
     {
         return Ok(Decision::TryAgain(code));
     }
     Ok(match verdict {
         Verdict::Duplicate(base) => Decision::AlreadyThere { copy, base },
-        Verdict::OldDuplicate { before } => Decision::LongSinceThere { copy, before },
         Verdict::Fenced => Decision::Reject { copy, code: ErrorCode::InvalidProducerEpoch },
         _ if leading.leader.is_cut_off() => {
             broker.connections.doubted(now);
@@ -67,19 +64,35 @@ pub fn decide(
         }
         _ if !leading.leader.has_enough_in_sync() => return Err(ErrorCode::NotEnoughReplicas),
         _ if let Err(code) = broker.takes_records(copy) => return Err(code),
-        Verdict::OutOfOrder if may_have_overtaken(broker, &leading) => {
+        Verdict::OutOfOrder | Verdict::UnknownProducer if may_have_overtaken(broker, &leading) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
-        Verdict::OutOfOrder => Decision::Reject { copy, code: ErrorCode::OutOfOrderSequenceNumber },
+        Verdict::OutOfOrder | Verdict::UnknownProducer | Verdict::SequenceUsed => {
+            Decision::Reject { copy, code: ErrorCode::OutOfOrderSequenceNumber }
+        }
         _ if batch.contents.kind == Kind::Plain
             && reply.stamp.is_some_and(|stamp| leading.log.in_transaction(stamp.id)) =>
         {
             Decision::Reject { copy, code: ErrorCode::InvalidTxnState }
         }
-        Verdict::Next | Verdict::Unverifiable => {
-            Decision::Append { copy, timestamps: named.topic.settings.timestamps }
+        Verdict::Unverifiable
+            if let Some(stamp) = reply.stamp
+                && !broker.probation.admit(partition, stamp, reply.connection) =>
+        {
+            return Err(ErrorCode::NotLeaderOrFollower);
         }
+        Verdict::Next | Verdict::Unverifiable => Decision::Append { copy, timestamps },
     })
+}
+
+/// Whether the producer may have begun its sequence in a deleted topic of the same name.
+fn may_predate(broker: &Broker, reply: &Reply, named: Named) -> bool {
+    let names = broker.cluster.reused_names();
+    named
+        .topic
+        .recreation
+        .zip(reply.stamp)
+        .is_some_and(|(it, stamp)| names.may_predate(stamp.id, it))
 }
 
 /// Whether the batches before this one may still be on their way back from an earlier leader.

@@ -35,13 +35,17 @@ impl Reply {
     }
 
     pub fn refuse(self, broker: &mut Broker, code: ErrorCode) {
-        if let Some(stamp) = self.stamp.filter(|_| code.is_retriable())
-            && let Some(connection) = broker.connections.get_mut(self.connection)
-        {
-            connection.setbacks.record(self.index, stamp, code, broker.clock.now());
-        }
         let named = broker.find(&self.topic, self.index).ok();
         let leader = named.and_then(|named| broker.hint(named.partition, code));
+        let partition = named.map(|named| named.id);
+        if let Some(stamp) = self.stamp.filter(|_| code.is_retriable()) {
+            if let Some(connection) = broker.connections.get_mut(self.connection) {
+                connection.setbacks.record(self.index, stamp, code, broker.clock.now());
+            }
+            if let Some(partition) = partition {
+                broker.probation.refused(partition, stamp, self.connection);
+            }
+        }
         self.send(broker, Err(Refusal { code, message: None, leader }));
     }
 

@@ -46,7 +46,13 @@ mod tests {
         let (epoch, appended_at, max_timestamp, producer_epoch) = Default::default();
         let stamp = Stamp { id: ProducerId::new(producer), epoch: producer_epoch, sequence: None };
         let contents = Contents { span: 1, max_timestamp, producer: Some(stamp), kind };
-        BatchHeader { base: Offset::new(offset), epoch, appended_at, contents }
+        BatchHeader {
+            base: Offset::new(offset),
+            epoch,
+            appended_at,
+            contents,
+            fingerprint: Default::default(),
+        }
     }
 
     #[test]

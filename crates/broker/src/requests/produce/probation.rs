@@ -1,0 +1,72 @@
+//! Finds out where a producer's sequence resumes, when the leader cannot know.
+//!
+//! That is so in a re-created topic, and where producer state was lost. To take whichever batch
+//! comes first would be wrong: an earlier one may have been refused, or have gone to another broker,
+//! and could then never be written. So the leader refuses once, with a retriable error.
+//!
+//! # Invariant
+//!
+//! A client that retries starts again from its oldest unacknowledged batch. A batch that does not
+//! come after the one last refused is the start of such a retry, and only that is let in.
+
+use std::collections::BTreeMap;
+
+use hawser_model::{PartitionId, ProducerEpoch, ProducerId, Sequence};
+use hawser_protocol::batch::Stamp;
+
+use crate::ConnectionId;
+
+/// At least this many are remembered, and at most twice as many. One that is forgotten is refused
+/// once more.
+const GENERATION: usize = 100_000;
+
+type Writer = (PartitionId, ProducerId, ProducerEpoch);
+
+#[derive(Default)]
+pub struct Probation {
+    recent: BTreeMap<Writer, Refused>,
+    older: BTreeMap<Writer, Refused>,
+}
+
+#[derive(Clone, Copy)]
+struct Refused {
+    sequence: Sequence,
+    connection: ConnectionId,
+}
+
+impl Probation {
+    /// Whether this batch begins a retry. If not, the caller must refuse it.
+    pub fn admit(
+        &mut self,
+        partition: PartitionId,
+        stamp: Stamp,
+        connection: ConnectionId,
+    ) -> bool {
+        let (writer, Some(sequence)) = ((partition, stamp.id, stamp.epoch), stamp.sequence) else {
+            return true;
+        };
+        if let Some(last) = self.get(writer) {
+            // What trickles in on a connection that the client has given up is no retry.
+            return connection >= last.connection && !sequence.is_after(last.sequence);
+        }
+        if self.recent.len() == GENERATION {
+            self.older = std::mem::take(&mut self.recent);
+        }
+        self.recent.insert(writer, Refused { sequence, connection });
+        false
+    }
+
+    /// Must be told of every retriable refusal, whatever its reason.
+    pub fn refused(&mut self, partition: PartitionId, stamp: Stamp, connection: ConnectionId) {
+        if let Some(last) = self.get((partition, stamp.id, stamp.epoch))
+            && let Some(sequence) = stamp.sequence
+            && connection >= last.connection
+        {
+            *last = Refused { sequence, connection };
+        }
+    }
+
+    fn get(&mut self, writer: Writer) -> Option<&mut Refused> {
+        self.recent.get_mut(&writer).or_else(|| self.older.get_mut(&writer))
+    }
+}

@@ -1,0 +1,109 @@
+//! Sequence numbers that are used again, forgotten, or carried over into a re-created topic.
+
+use crate::stage::*;
+
+const OUT_OF_ORDER: Result<u64, ErrorCode> = Err(ErrorCode::OutOfOrderSequenceNumber);
+
+fn is_retriable(answer: Result<u64, ErrorCode>) -> bool {
+    answer.is_err_and(|code| code.is_retriable())
+}
+
+/// A partition in which each of `count` producers has written one batch, and then expired.
+fn with_expired_producers(count: usize) -> (Sim, PartitionId, Sender, Vec<Sender>) {
+    let mut setup = Setup::default();
+    setup.broker.producer_expiry = seconds(8);
+    let (mut sim, scans, unused) = three_copies_in(setup);
+    let mut sleepers: Vec<_> = (0..count).map(|_| sim.sender(scans)).collect();
+    for (number, sleeper) in sleepers.iter_mut().enumerate() {
+        sim.write(&sleeper.pack(&format!("sleeper {number}")));
+    }
+    let mut van = sim.sender(scans);
+    for second in 0..20 {
+        sim.write(&van.pack(&format!("second {second}")));
+        sim.run_for(seconds(1));
+    }
+    (sim, scans, unused, sleepers)
+}
+
+#[test]
+fn other_records_under_a_used_sequence_are_never_called_stored() {
+    let (mut sim, scans, mut truck) = three_copies();
+    let mut restarted = truck;
+    let history = write_history(&mut sim, &mut truck, 8);
+
+    // Three are older than the last five batches, and five are among them.
+    for number in 0..8 {
+        assert_eq!(sim.write_at(A, &restarted.pack(&format!("other {number}"))), OUT_OF_ORDER);
+    }
+    assert_eq!(sim.consume(scans), history);
+}
+
+#[test]
+fn batches_left_with_an_old_leader_are_known_after_many_more_went_to_the_new_one() {
+    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    let left = ["1", "2", "3", "4"].map(|value| truck.pack(value));
+    left.iter().for_each(|scan| _ = sim.write(scan));
+    sim.kill(A, Crash);
+    sim.run_until_led_by_another_than(scans, A);
+    write_history(&mut sim, &mut truck, 30);
+    sim.run_for(seconds(30));
+    sim.kill(B, Blackout);
+    start_all(&mut sim);
+
+    assert_eq!(left.map(|scan| sim.write(&scan)), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_producer_that_never_wrote_here_starts_at_zero_whoever_has_expired() {
+    let (mut sim, _, mut truck, _) = with_expired_producers(30);
+    let (first, second) = (truck.pack("first"), truck.pack("second"));
+
+    for _ in 0..3 {
+        assert_eq!(sim.write_at(A, &second), OUT_OF_ORDER);
+    }
+    assert_eq!([sim.write(&first), sim.write(&second)], [50, 51]);
+}
+
+#[test]
+fn an_expired_producer_goes_on_exactly_where_it_stopped() {
+    let (mut sim, scans, _, mut sleepers) = with_expired_producers(1);
+    sim.kill(A, Blackout);
+    start_all(&mut sim);
+    sim.run_until_settled();
+    let leader = sim.leader(scans).unwrap();
+    let (first, second) = (sleepers[0].pack("first"), sleepers[0].pack("second"));
+
+    for _ in 0..3 {
+        assert!(sim.write_at(leader, &second).is_err());
+    }
+    assert_eq!([first, second].map(|scan| sim.write_at(leader, &scan)), [Ok(21), Ok(22)]);
+}
+
+#[test]
+fn a_producer_writes_on_in_order_when_its_topic_is_re_created_on_other_brokers() {
+    let (mut sim, scans, mut truck) = three_copies_in(Setup { brokers: 5, ..Setup::default() });
+    write_history(&mut sim, &mut truck, 3);
+    let scans = sim.recreate_partition(scans, [D, E]);
+    let mut truck = truck.carried_over_to(scans);
+    let [first, second, third] = ["first", "second", "third"].map(|value| truck.pack(value));
+
+    // The first goes to the old leader, and the others overtake it.
+    assert!(is_retriable(sim.write_at(A, &first)));
+    assert!(is_retriable(sim.write_at(D, &second)));
+    assert!(is_retriable(sim.write_at(D, &third)));
+
+    assert_eq!([first, second, third].map(|scan| sim.write_at(D, &scan)), [Ok(0), Ok(1), Ok(2)]);
+}
+
+#[test]
+fn a_producer_that_is_younger_than_a_re_created_topic_starts_at_zero() {
+    let (mut sim, scans, _) = three_copies();
+    let scans = sim.recreate_partition(scans, [A, B, C]);
+    let mut truck = sim.sender(scans);
+    let (first, second) = (truck.pack("first"), truck.pack("second"));
+
+    for _ in 0..3 {
+        assert_eq!(sim.write_at(A, &second), OUT_OF_ORDER);
+    }
+    assert_eq!([sim.write(&first), sim.write(&second)], [0, 1]);
+}
