@@ -77,7 +77,7 @@ before the end was lost, when 298,000 of 300,010 records were. Readers failed at
 so the partition never took a write again.
 
 A candidate now reports its gaps, and the operator is told of them. The election marks them as *written off*, and the leader fills them
-with nothing, as if compaction had dropped their records. The mark goes once the leader is complete, so rot that comes later is
+with nothing, as if compaction had dropped their records. The mark now lists [exactly those gaps](last-replica.md), so corruption that comes later is
 repaired as usual. A copy with gaps is also chosen over a complete one that has fewer records.
 
 Only reasoned about: moving the log's start past the last gap. That is simpler, but one rotten batch near the end would cost the whole log.

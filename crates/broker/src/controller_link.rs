@@ -21,7 +21,7 @@ use crate::Broker;
 use crate::clock::{Every, TICK};
 use crate::lifecycle::Phase;
 use asks::Asks;
-use figures::Figures;
+use figures::{Figures, reported_gaps};
 
 /// After this many unanswered heartbeats, all controllers are tried.
 const PATIENCE_HEARTBEATS: u32 = 2;
@@ -234,7 +234,8 @@ impl Broker {
             position: replica.log.position(),
             committed: replica.log.committed_position(),
             complete: replica.log.is_complete(),
-            lack: replica.log.lack(),
+            gaps: reported_gaps(&replica.log),
+            producer_state: replica.log.producer_state(),
         })
     }
 }

@@ -7,6 +7,7 @@
 //! by the end of the step, [`settling`] has drawn every consequence.
 
 mod assigning;
+mod scanning;
 mod settling;
 
 use std::collections::BTreeSet;
@@ -38,6 +39,8 @@ pub struct Held {
     /// What fetches were last woken for, and the tail budget last charged for.
     settled_bounds: Bounds,
     settled_weight: u64,
+    /// A read for [`scanning`] is under way, or is waiting to be tried again.
+    is_scanning: bool,
     is_touched: bool,
 }
 
@@ -115,6 +118,7 @@ impl Copies {
             retention: None,
             settled_bounds: replica.log.bounds(),
             settled_weight: weight,
+            is_scanning: false,
             is_touched: false,
             replica,
         };

@@ -58,6 +58,7 @@ struct Disk {
     total_bytes: u64,
     free_bytes: u64,
     deferred_bytes: u64,
+    scrub: hawser_storage::ScrubProgress,
 }
 
 enum Stage {
@@ -209,6 +210,7 @@ impl Disks {
             total_bytes: 0,
             free_bytes: 0,
             deferred_bytes: 0,
+            scrub: Default::default(),
         };
         self.disks.insert(slot, disk);
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Partition;
 use hawser_protocol::peer::control::DiskReport;
+use hawser_storage::ScrubProgress;
 
 pub use self::waits::Waits;
 use crate::Broker;
@@ -37,6 +38,7 @@ pub struct DiskVitals {
     /// How long the oldest write that is not durable has waited.
     pub backlog: Duration,
     pub deferred_bytes: u64,
+    pub scrub: ScrubProgress,
     pub sync_waits: Waits,
 }
 

@@ -15,7 +15,6 @@ mod proposal;
 
 use hawser_model::metadata::{Member, Partition};
 use hawser_model::{CopyId, LogPosition};
-use hawser_protocol::peer::control::Lack;
 
 pub use election::{Comparison, Reopening, compare, raise_floor, reopen, review};
 pub use moves::{advance_move, brokers_in_sync, retarget, target};
@@ -53,7 +52,6 @@ pub struct Report {
     /// As far as this copy knows.
     pub committed: LogPosition,
     pub complete: bool,
-    pub lack: Option<Lack>,
 }
 
 /// Changes the leader, in a new epoch.

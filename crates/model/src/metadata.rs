@@ -20,7 +20,9 @@ pub use access::{Access, AccessChange, AccessVersion, Account, Credential, Scram
 pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
-pub use partition::{LogStart, Member, Move, MoveReason, Partition, Standing, count_brokers};
+pub use partition::{
+    LogStart, Member, Move, MoveReason, Partition, Standing, WriteOff, count_brokers,
+};
 pub use quotas::{Entity, Measure, Quota, Quotas, Rates, Whom};
 pub use record::{Change, Position, Record, Witness};
 pub use reused_names::ReusedNames;

@@ -88,7 +88,8 @@ impl Backfill {
 
     /// An estimate, from the records seen so far.
     pub fn remaining_bytes(&self, log: &Log) -> u64 {
-        log.lack().map_or(0, |lack| lack.offsets.saturating_mul(self.bytes_per_offset()))
+        let offsets: u64 = log.gaps().iter().map(|gap| gap.end - gap.start).sum();
+        offsets.saturating_mul(self.bytes_per_offset())
     }
 
     fn bytes_per_offset(&self) -> u64 {

@@ -7,7 +7,6 @@
 use std::ops::Range;
 
 use hawser_model::Offset;
-use hawser_protocol::peer::control::Lack;
 
 #[derive(Debug, Default)]
 pub struct Gaps(Vec<Range<Offset>>);
@@ -15,11 +14,6 @@ pub struct Gaps(Vec<Range<Offset>>);
 impl Gaps {
     pub fn ranges(&self) -> &[Range<Offset>] {
         &self.0
-    }
-
-    pub fn in_brief(&self) -> Option<Lack> {
-        let offsets = self.0.iter().map(|gap| gap.end - gap.start).sum();
-        Some(Lack { offsets, from: self.0.first()?.start, to: self.0.last()?.end })
     }
 
     pub fn add(&mut self, mut gap: Range<Offset>) {

@@ -12,7 +12,7 @@ mod subscription;
 
 use hawser_model::metadata::{Member, Partition, Standing};
 use hawser_model::{CopyId, Incarnation, Instant, LeaderEpoch, Offset, Timestamp};
-use hawser_protocol::batch::Submitted;
+use hawser_protocol::batch::{Outcome, Submitted};
 use hawser_protocol::peer::control::{Joiner, Proposal};
 use hawser_protocol::peer::pull::{Follow, Progress, Step};
 
@@ -73,7 +73,7 @@ impl Peer {
 
 impl Leader {
     pub fn new(copy: CopyId, partition: &Partition, log: &mut Log) -> Self {
-        log.accept_lost_ledger();
+        log.use_rebuilt_ledger();
         log.fold_uncommitted();
         log.adopt(partition.epoch);
         let mut leader = Self {
@@ -165,6 +165,23 @@ impl Leader {
         log.append(batch.place(base, self.epoch(), now));
         log.fold_uncommitted();
         base
+    }
+
+    /// After an unclean election that may have lost the log's last batches, a transaction that is
+    /// open here may have ended long ago, with an outcome that nobody remembers. Left open, it would
+    /// hold the last stable offset for good, or be committed along with its producer's next one.
+    pub fn abort_truncated_transactions(&self, log: &mut Log, now: Timestamp) {
+        let truncated_at = self.confirmed.written_off.as_ref().and_then(|it| it.truncated_at);
+        if truncated_at != Some(log.end()) {
+            return;
+        }
+        for producer in log.producers_in_transaction() {
+            // It takes no serial of its own, so a marker that a coordinator still owes is appended.
+            let serial = producer.last_marker().unwrap_or_default();
+            let marker =
+                Submitted::marker(producer.id, producer.epoch, Outcome::Abort, serial, now);
+            self.append(log, marker, now);
+        }
     }
 
     pub fn advance_commit(&self, log: &mut Log) {

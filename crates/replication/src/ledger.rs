@@ -12,6 +12,7 @@ mod overtaken;
 mod paged;
 mod producer;
 mod producer_table;
+mod rebuild;
 mod transactions;
 
 use std::time::Duration;
@@ -27,6 +28,7 @@ use expired::Expired;
 use overtaken::Overtaken;
 pub use producer::{Producer, Verdict};
 use producer_table::ProducerTable;
+pub use rebuild::Rebuild;
 use transactions::{Aborted, Transactions};
 
 const FORMAT_VERSION: u8 = 1;

@@ -11,6 +11,7 @@ mod compacting;
 mod disk;
 mod producers;
 mod saving;
+mod scanning;
 mod start;
 
 use std::ops::Range;
@@ -19,14 +20,13 @@ use std::time::Duration;
 use hawser_model::{CopyId, LeaderEpoch, LogPosition, Offset, PartitionId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
-use hawser_protocol::peer::control::Lack;
 use hawser_protocol::peer::pull::LedgerState;
 use hawser_storage::{Change, RecoveredCopy, SavedState};
 
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
-use crate::ledger::{Epochs, Ledger};
+use crate::ledger::{Epochs, Ledger, Rebuild};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
 
@@ -56,7 +56,10 @@ pub struct Log {
     pub(crate) compaction: Compaction,
     ledger: Ledger,
     /// The saved ledger was damaged, so `ledger` is incomplete and must be neither used nor saved.
-    ledger_is_lost: bool,
+    /// This is what would replace it if an unclean election chose this replica.
+    rebuild: Option<Box<Rebuild>>,
+    /// How far the log has been read back since it was opened, in case of an unclean election.
+    scanned: Offset,
     /// Of the whole log, committed or not.
     epochs: Epochs,
     uncommitted: Uncommitted,
@@ -78,7 +81,7 @@ impl Log {
     pub fn recover(found: RecoveredCopy, limits: Limits) -> Self {
         let RecoveredCopy { copy, start, committed, adopted, .. } = found;
         let restored = found.state.as_ref().and_then(|state| Ledger::restore(&state.saved));
-        let ledger_is_lost = restored.is_none();
+        let rebuild = restored.is_none().then(|| Rebuild::new(committed, found.marks).into());
         let mut ledger = restored.unwrap_or_else(|| Ledger::amnesiac(committed));
         let replay = found.state.map(|state| state.replay).unwrap_or_default();
         replay.iter().for_each(|batch| ledger.apply(batch));
@@ -102,7 +105,8 @@ impl Log {
             epochs: Epochs::default(),
             uncommitted: Uncommitted::default(),
             ledger,
-            ledger_is_lost,
+            rebuild,
+            scanned: start,
             // Whatever was replayed counts as a full share, or restarts could pile replays up.
             committed_weight: if replay.is_empty() { 0 } else { limits.replay_bytes },
             last_save: (replay.first().map_or(committed, |first| first.base), 0),
@@ -179,16 +183,12 @@ impl Log {
         self.gaps.ranges()
     }
 
-    pub fn lack(&self) -> Option<Lack> {
-        self.gaps.in_brief()
-    }
-
     pub fn ledger_is_lost(&self) -> bool {
-        self.ledger_is_lost
+        self.rebuild.is_some()
     }
 
     pub fn is_complete(&self) -> bool {
-        self.gaps().is_empty() && !self.ledger_is_lost
+        self.gaps().is_empty() && !self.ledger_is_lost()
     }
 
     /// Rises by the memory that each batch takes, as it commits.
@@ -285,10 +285,10 @@ impl Log {
         match ledger {
             LedgerState::Whole(state) => {
                 self.ledger = Ledger::restore(std::slice::from_ref(&state))?;
-                self.ledger_is_lost = false;
+                self.rebuild = None;
                 Some(SavedState::Full(state))
             }
-            LedgerState::Since(since, _) if self.ledger_is_lost || self.committed < since => None,
+            LedgerState::Since(since, _) if self.ledger_is_lost() || self.committed < since => None,
             LedgerState::Since(_, changes) => {
                 self.ledger.catch_up(&changes)?;
                 Some(self.ledger.save(self.last_save.0))

@@ -55,6 +55,10 @@ impl Uncommitted {
         self.writers.get(&id).map(|writer| &writer.producer).or_else(|| ledger.producers.get(id))
     }
 
+    pub fn writers(&self) -> impl Iterator<Item = ProducerId> {
+        self.writers.keys().copied()
+    }
+
     pub fn in_transaction(&self, ledger: &Ledger, id: ProducerId) -> bool {
         match self.writers.get(&id) {
             Some(writer) => writer.in_transaction,

@@ -13,6 +13,37 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
+/// Flips back the one bit that keeps `bytes` from having the `expected` checksum. False if no
+/// single bit does.
+///
+/// A CRC is linear, so a flipped bit changes it by an amount that depends only on the bit's
+/// distance from the end. Other damage passes for one flipped bit with a chance of one in 2^32 for
+/// each bit of `bytes`, so this is for framing, which is short, and never for records.
+pub fn correct_flipped_bit(bytes: &mut [u8], expected: u32) -> bool {
+    const CASTAGNOLI_REFLECTED: u32 = 0x82f6_3b78;
+    let difference = checksum(bytes) ^ expected;
+    let mut effect = 1_u32;
+    let flipped = (0..bytes.len() * 8).rev().find(|_| {
+        effect = (effect >> 1) ^ ((effect & 1) * CASTAGNOLI_REFLECTED);
+        effect == difference
+    });
+    flipped.inspect(|bit| bytes[bit / 8] ^= 1 << (bit % 8)).is_some()
+}
+
+/// Flips each bit of a header in turn until `decode` accepts it, and leaves that bit flipped.
+pub fn decode_despite_flipped_bit<T>(
+    header: &mut [u8],
+    decode: impl Fn(&[u8]) -> Option<T>,
+) -> Option<T> {
+    (0..header.len() * 8).find_map(|bit| {
+        header[bit / 8] ^= 1 << (bit % 8);
+        decode(header).or_else(|| {
+            header[bit / 8] ^= 1 << (bit % 8);
+            None
+        })
+    })
+}
+
 /// Stands for one file of one disk.
 #[derive(Clone, Copy, Debug)]
 pub struct Salt(u64);
@@ -45,4 +76,24 @@ fn scramble(value: u64) -> u64 {
     const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
     let value = value.wrapping_add(GOLDEN_RATIO);
     (value ^ (value >> 32)).wrapping_mul(GOLDEN_RATIO).rotate_left(29).wrapping_mul(GOLDEN_RATIO)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_one_flipped_bit_is_corrected_and_two_are_not() {
+        let sound = *b"the entries of one group commit";
+        for bit in 0..sound.len() * 8 {
+            let mut bytes = sound;
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let mut twice = bytes;
+            twice[(bit / 8 + 1) % sound.len()] ^= 1;
+
+            assert!(correct_flipped_bit(&mut bytes, checksum(&sound)));
+            assert_eq!(bytes, sound);
+            assert!(!correct_flipped_bit(&mut twice, checksum(&sound)));
+        }
+    }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use hawser_model::metadata::Witness;
 use hawser_model::{Compaction, CompactionMarks, ProducerId};
 use hawser_model::{CopyId, Incarnation, LeaderEpoch, Offset, PartitionId, Retention, Timestamp};
-use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::backfill::Chunk;
 
 /// Numbers the writes to one opening of a disk, from 1.
@@ -48,6 +48,13 @@ pub enum Command {
         copy: CopyId,
         range: Range<Offset>,
         query: TimeQuery,
+    },
+    /// Checks the first few megabytes of the range, and reads their batch headers. It passes over
+    /// gaps, and yields to clients.
+    ReadHeaders {
+        id: ReadId,
+        copy: CopyId,
+        range: Range<Offset>,
     },
     /// Stores history that was missing, without the journal. Whatever part of the chunk is not
     /// missing is ignored. It waits until the writes given before it are durable.
@@ -157,6 +164,24 @@ pub struct TimeMatch {
     pub epoch: LeaderEpoch,
 }
 
+/// Every batch header that the disk knows from the start of a range up to `end`, ascending. Those of
+/// corrupt batches are included if they are legible.
+#[derive(Clone, Debug)]
+pub struct Headers {
+    pub headers: Vec<BatchHeader>,
+    pub end: Offset,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScrubProgress {
+    /// Of the pass that is under way, before and since the disk was opened.
+    pub checked_bytes: u64,
+    /// What the disk held when that pass began or was resumed.
+    pub total_bytes: u64,
+    /// When a pass last ended, if one has since the disk was opened.
+    pub completed_at: Option<Timestamp>,
+}
+
 #[derive(Clone, Debug)]
 pub enum Completion {
     /// Every write up to this one is durable. `position` only grows, across restarts too.
@@ -176,6 +201,10 @@ pub enum Completion {
     },
     /// A piece of a search by time is done, and more is left. It shows that reads do not hang.
     Searching,
+    ReadHeaders {
+        id: ReadId,
+        result: Result<Headers, ReadError>,
+    },
     /// Answers each fill, once it is durable. `stored` is false if there was no room.
     Filled {
         copy: CopyId,
@@ -218,6 +247,8 @@ pub enum Completion {
         /// Journal that is kept because its batches have not been sorted into segments.
         deferred_bytes: u64,
     },
+    /// At most once a tick, when it has changed.
+    Scrubbing(ScrubProgress),
     /// Writes are waiting for upkeep, which has just done a piece of its work.
     CatchingUp,
     /// The disk has run out of room (true), or has enough again (false). Writes may wait meanwhile.

@@ -16,6 +16,7 @@ mod commit;
 mod disk;
 mod folder;
 pub mod fs;
+mod headers;
 mod inspection;
 mod journal;
 mod lane;
@@ -38,7 +39,9 @@ mod upkeep;
 mod volume;
 mod walk;
 
-pub use command::{Change, Command, Completion, Priority, ReadError, ReadId, SavedState};
+pub use command::{
+    Change, Command, Completion, Headers, Priority, ReadError, ReadId, SavedState, ScrubProgress,
+};
 pub use command::{Compacted, CompactionOrder, Ticket, TimeMatch, TimeQuery};
 pub use disk::Disk;
 pub use inspection::Inspection;

@@ -50,8 +50,10 @@ pub struct Options {
     pub compaction_keys: usize,
     /// How often room, retention and sizes are looked at.
     pub tick: Duration,
-    /// Zero turns the scrub off.
+    /// The least that the scrub reads. Zero turns the scrub off.
     pub scrub_bytes_per_second: u64,
+    /// The scrub reads faster where that is needed to end a pass within this time.
+    pub scrub_period: Duration,
     /// The longest rest between one pass of the scrub and the next.
     pub scrub_pause: Duration,
 }
@@ -79,6 +81,7 @@ impl Default for Options {
             compaction_keys: 800_000,
             tick: Duration::from_secs(1),
             scrub_bytes_per_second: 2 * MIB,
+            scrub_period: Duration::from_secs(3 * 24 * 3600),
             scrub_pause: Duration::from_secs(20),
         }
     }
@@ -108,6 +111,7 @@ impl Options {
             compaction_keys: 16,
             tick: Duration::from_millis(200),
             scrub_bytes_per_second: 64 * KIB,
+            scrub_period: Duration::from_secs(3600),
             scrub_pause: Duration::from_secs(2),
         }
     }

@@ -12,8 +12,9 @@ use hawser_model::{CopyId, Offset};
 use hawser_protocol::peer::backfill::Chunk;
 
 use crate::fs::Access;
+use crate::headers;
 use crate::search::Searches;
-use crate::shared::{Read, Shared};
+use crate::shared::{Read, Shared, Wanted};
 use crate::walk::Walk;
 use crate::{Completion, Priority, ReadError};
 
@@ -39,10 +40,17 @@ impl Reader {
             return Ok(true);
         }
         self.reads_before_search = self.reads_before_search.saturating_sub(1);
-        let Some(Read { id, copy, range, max_bytes, priority }) = self.next(shared) else {
+        let Some(Read { id, copy, range, wanted }) = self.next(shared) else {
             return Ok(!self.searches.is_empty());
         };
-        out.push(Completion::Read { id, result: read(shared, copy, range, max_bytes, priority)? });
+        out.push(match wanted {
+            Wanted::Batches { max_bytes, priority } => {
+                Completion::Read { id, result: read(shared, copy, range, max_bytes, priority)? }
+            }
+            Wanted::Headers => {
+                Completion::ReadHeaders { id, result: headers::read_some(shared, copy, range)? }
+            }
+        });
         Ok(true)
     }
 

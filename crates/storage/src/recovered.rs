@@ -38,7 +38,7 @@ pub struct RecoveredCopy {
     pub bytes: u64,
     /// Ascending, disjoint, and all within `start..committed`.
     pub missing: Vec<Range<Offset>>,
-    /// `None` if it is damaged, or a batch that it needs is.
+    /// `None` if it is damaged, or the header of a batch that it needs is.
     pub state: Option<RecoveredState>,
     /// The log from `committed` to its end.
     pub uncommitted: Vec<Batch>,

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,10 +19,10 @@ use hawser_protocol::batch::BatchHeader;
 use crate::catalog::Log;
 use crate::fs::{Access, File, if_found, is_full};
 use crate::name::FileId;
-use crate::piece;
 use crate::record::Life;
 use crate::shared::Shared;
 use crate::walk::Walk;
+use crate::{headers, piece};
 
 const NAME: &str = "remnants";
 /// For its seals. No other file ever has this number.
@@ -85,18 +85,13 @@ impl Remnants {
         let kept = |base| self.headers.get(&(life, base)).copied().filter(|_| base < range.end);
         let mut headers: Vec<_> =
             std::iter::successors(kept(range.start), |last| kept(last.end())).collect();
-        let mut next = headers.last().map_or(range.start, BatchHeader::end);
+        let next = headers.last().map_or(range.start, BatchHeader::end);
         let mut walk = Walk::new(shared, life.copy, next..range.end);
         walk.includes_trimmed = true;
-        let _missing = walk.run(|batch| {
-            if batch.header.base != next {
-                return ControlFlow::Break(());
-            }
-            next = batch.header.end();
-            headers.push(batch.header);
-            ControlFlow::Continue(())
-        })?;
-        Ok((next >= range.end).then_some(headers))
+        headers.extend(headers::collect(shared, life.copy, walk)?.map_or(vec![], |it| it.headers));
+        let follow = |next, header: &BatchHeader| (header.base == next).then(|| header.end());
+        let end = headers.iter().try_fold(range.start, follow);
+        Ok((end >= Some(range.end)).then_some(headers))
     }
 
     /// Takes in the headers of a range. They are safe only once they are stored.

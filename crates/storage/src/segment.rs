@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::encoder::Encoder;
 pub use self::index::{Index, Slots};
 pub use self::pointer::{Pointer, PointerReader, Spot};
-pub use self::scanner::{Cursor, Scanner, Step};
+pub use self::scanner::{Cursor, Damage, Scanner, Step};
 use crate::name::{FileId, Name};
 use crate::volume::Generation;
 

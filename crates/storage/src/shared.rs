@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Witness;
 use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_protocol::batch::BatchHeader;
 use hawser_protocol::peer::backfill::Chunk;
 use parking_lot::{Condvar, Mutex};
 
@@ -20,6 +21,7 @@ use crate::name::FileId;
 use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
 use crate::search::Search;
+use crate::segment::Damage;
 use crate::{Change, Command, Compacted, CompactionOrder, Lane, Options, Priority, ReadId, Ticket};
 
 pub struct Shared {
@@ -53,7 +55,7 @@ pub struct Inbox {
     policies: BTreeMap<CopyId, Policy>,
     pub time: Option<Timestamp>,
     pub new_policies: Vec<CopyId>,
-    pub damaged_indexes: BTreeSet<(CopyId, FileId)>,
+    pub suspect_segments: BTreeSet<(CopyId, FileId)>,
     /// The segments that a note on its way to the journal is about.
     pub growing: Vec<FileId>,
     /// What the writes that are not yet durable will let go of: all before this offset.
@@ -104,8 +106,12 @@ pub struct Read {
     pub id: ReadId,
     pub copy: CopyId,
     pub range: Range<Offset>,
-    pub max_bytes: u32,
-    pub priority: Priority,
+    pub wanted: Wanted,
+}
+
+pub enum Wanted {
+    Batches { max_bytes: u32, priority: Priority },
+    Headers,
 }
 
 #[derive(Default)]
@@ -147,9 +153,11 @@ impl Shared {
     }
 
     /// Stops believing a segment within a range, and says so if that is news.
-    pub fn report_damage(&self, copy: CopyId, segment: FileId, range: Range<Offset>) {
+    pub fn report_damage(&self, copy: CopyId, segment: FileId, damage: Damage) {
         let cut = self.catalog.lock().update(copy, |log| {
-            let mut lost = log.history.cut(range, |holder| holder.id == segment);
+            let mut lost = log.history.cut(damage.range, |holder| holder.id == segment);
+            let was_believed = |it: &BatchHeader| lost.iter().any(|range| range.contains(&it.base));
+            damage.header.filter(was_believed).into_iter().for_each(|it| log.note_corrupt(it));
             lost.retain(|range| range.end > log.start);
             lost
         });
@@ -202,11 +210,16 @@ impl Inbox {
                     Priority::Client => &mut self.client_reads,
                     Priority::Bulk => &mut self.bulk_reads,
                 };
-                queue.push_back(Read { id, copy, range, max_bytes, priority });
+                let wanted = Wanted::Batches { max_bytes, priority };
+                queue.push_back(Read { id, copy, range, wanted });
                 Lane::Reads
             }
             Command::FindTime { id, copy, range, query } => {
                 self.searches.push(Search::new(id, copy, range, query));
+                Lane::Reads
+            }
+            Command::ReadHeaders { id, copy, range } => {
+                self.bulk_reads.push_back(Read { id, copy, range, wanted: Wanted::Headers });
                 Lane::Reads
             }
             Command::Fill { copy, chunk } => {

@@ -167,7 +167,7 @@ impl Upkeep {
         self.retainer.review(shared, sizes.iter().map(|(copy, _)| *copy), time, out);
         self.room.report_usage(sizes, space, self.shelving.kept_bytes(), out);
         self.is_flush_due = true;
-        self.scrub.earn(&shared.options);
+        self.scrub.tick(shared, out)?;
         let written_bytes = shared.pool.lock().written_bytes;
         let journaled_bytes = written_bytes - self.journaled_bytes_at_last_tick;
         self.journaled_bytes_at_last_tick = written_bytes;

@@ -14,7 +14,7 @@ use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
 
 use crate::catalog::Location;
 use crate::fs::Access;
-use crate::segment::{BEFORE_ALL_TIME, Index, Scanner, Segment, Step};
+use crate::segment::{BEFORE_ALL_TIME, Damage, Index, Scanner, Segment, Step};
 use crate::shared::Shared;
 use crate::turn::Turn;
 use crate::{Lane, ReadError};
@@ -142,8 +142,10 @@ impl<'a> Walk<'a> {
             match self.step(&mut scanner, extent_end, visit)? {
                 Stride::Taken(Flow::Continue(())) => {}
                 Stride::Taken(over) => return Ok(over),
-                Stride::Damage(range) => {
-                    self.shared.report_damage(self.copy, segment.id, range.clone());
+                Stride::Damage(damage) => {
+                    let range = damage.range.clone();
+                    self.shared.report_damage(self.copy, segment.id, damage);
+                    self.have_scrubbed(segment);
                     if range.end > self.range.start {
                         self.pass(range.start.min(extent_end));
                         break;
@@ -163,10 +165,15 @@ impl<'a> Walk<'a> {
             to.offset <= self.range.start || to.greatest_time < self.earliest
         })?;
         if index.is_damaged {
-            self.shared.inbox.lock().damaged_indexes.insert((self.copy, segment.id));
-            self.shared.wake(Lane::Upkeep);
+            self.have_scrubbed(segment);
         }
         Ok(scanner)
+    }
+
+    /// The scrub rebuilds a corrupt index, and finds whatever else is corrupt in the segment.
+    fn have_scrubbed(&self, segment: Segment) {
+        self.shared.inbox.lock().suspect_segments.insert((self.copy, segment.id));
+        self.shared.wake(Lane::Upkeep);
     }
 
     /// Allows for framing, and for beginning an index interval too early. A search usually ends at
@@ -184,7 +191,7 @@ impl<'a> Walk<'a> {
         visit: &mut impl FnMut(Batch) -> Flow,
     ) -> io::Result<Stride> {
         let frame = match scanner.step()? {
-            Step::Damage(range) => return Ok(Stride::Damage(range)),
+            Step::Damage(damage) => return Ok(Stride::Damage(damage)),
             Step::Frame(frame) if frame.header.base < extent_end => frame,
             Step::Frame(_) | Step::End => {
                 self.pass(extent_end);
@@ -201,7 +208,7 @@ impl<'a> Walk<'a> {
         }
         Ok(match scanner.body(&frame)? {
             Some(body) => Stride::Taken(self.hand_over(Batch { header, body }, visit)),
-            None => Stride::Damage(header.base..header.end()),
+            None => Stride::Damage(Damage::to_body_of(header)),
         })
     }
 
@@ -250,5 +257,5 @@ impl<'a> Walk<'a> {
 
 enum Stride {
     Taken(Flow),
-    Damage(Range<Offset>),
+    Damage(Damage),
 }

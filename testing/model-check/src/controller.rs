@@ -205,7 +205,7 @@ fn report(check: &Check, disk: Disk) -> Report {
         position.epoch = 0;
     }
     let (position, committed) = (position.unpack(), LogPosition::default());
-    Report { position, committed, complete: true, lack: None }
+    Report { position, committed, complete: true }
 }
 
 fn last_word(check: &Check, copy: Replica) -> Position {

@@ -37,10 +37,18 @@ impl Sim {
     }
 
     pub fn with(setup: Setup) -> Self {
+        Self::with_seed(setup, Self::story_seed())
+    }
+
+    /// The value of `SIM_SEED`, or 0.
+    pub fn story_seed() -> u64 {
+        std::env::var("SIM_SEED").map_or(0, |seed| seed.parse().expect("a number"))
+    }
+
+    pub fn with_seed(setup: Setup, seed: u64) -> Self {
         if let Ok(level) = std::env::var("SIM_LOG") {
             log::print(level.parse().expect("SIM_LOG is info, debug or trace"));
         }
-        let seed = std::env::var("SIM_SEED").map_or(0, |seed| seed.parse().expect("a number"));
         let mut sim = Self::new(setup, Dice::new(seed));
         sim.run_until_settled();
         sim

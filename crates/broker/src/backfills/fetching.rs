@@ -60,14 +60,15 @@ impl Broker {
         let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
         let led =
             self.cluster.partition(held.replica.partition).filter(|it| it.leader == Some(copy));
-        let Some(before) = led.and_then(|it| it.written_off).filter(|_| job.storing.is_none())
-        else {
+        let given_up = led.and_then(|it| it.written_off.as_ref());
+        let Some(given_up) = given_up.filter(|_| job.storing.is_none()) else {
             return false;
         };
         let log = &mut self.copies.edit(copy).expect("it was just found").replica.log;
-        let Some(chunk) = log.write_off(before) else { return false };
+        let Some(chunk) = log.write_off(&given_up.gaps) else { return false };
         tracing::warn!(%copy, range = ?chunk.range, "giving up records after an unclean election");
         (job.storing, job.stage) = (Some(self.clock.now()), Stage::HeldUp(None));
+        job.lacks_source = false;
         self.disks.command(job.slot, Command::Fill { copy, chunk });
         true
     }

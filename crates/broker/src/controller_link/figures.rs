@@ -5,11 +5,12 @@
 //! Only copies whose figures have changed are reported, so an idle broker reports none.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{CopyId, Instant};
-use hawser_protocol::peer::control::CopyReport;
-use hawser_replication::Follower;
+use hawser_model::{CopyId, Instant, Offset};
+use hawser_protocol::peer::control::{CopyReport, MOST_REPORTED_GAPS};
+use hawser_replication::{Follower, Log};
 
 use crate::Broker;
 
@@ -29,6 +30,10 @@ impl Figures {
     pub fn all_changed(&mut self, copies: impl Iterator<Item = CopyId>) {
         self.changed.extend(copies);
     }
+}
+
+pub fn reported_gaps(log: &Log) -> Vec<Range<Offset>> {
+    log.gaps().iter().take(MOST_REPORTED_GAPS).cloned().collect()
 }
 
 impl Broker {
@@ -58,6 +63,7 @@ impl Broker {
             bytes: held.bytes,
             bytes_per_second: (traffic as f64 / elapsed.as_secs_f64()) as u64,
             backfill,
+            gaps: reported_gaps(&held.replica.log),
             in_conflict: held.replica.follower().is_some_and(Follower::is_in_conflict),
         })
     }

@@ -57,6 +57,9 @@ impl Broker {
         // for the old one.
         let followed = held.replica.following();
         held.replica.assign(partition, !self.disks.is_full(held.slot));
+        if let Some((leader, log)) = held.replica.as_leader() {
+            leader.abort_truncated_transactions(log, self.clock.cluster_now().latest);
+        }
         if held.replica.following() != followed {
             if let Some((leader, ..)) = followed {
                 self.pulls.unfollow(leader, copy, partition.epoch);

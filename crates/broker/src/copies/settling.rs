@@ -49,6 +49,7 @@ impl Broker {
             needs_watching |= self.settle_leader(copy);
         } else {
             self.settle_other_role(copy);
+            self.scan_if_due(copy);
         }
         needs_watching |= self.settle_log(copy);
         if needs_watching {

@@ -27,6 +27,7 @@ impl Broker {
             Completion::Read { id, result } => self.finish_read(slot, id, result),
             Completion::FoundTime { id, result } => self.finish_search(slot, id, result),
             Completion::Searching => self.disks.reads.note_progress(slot, self.jury.time()),
+            Completion::ReadHeaders { id, result } => self.finish_headers(slot, id, result),
             Completion::Filled { copy, range, stored } => self.finish_fill(copy, range, stored),
             Completion::Damaged { copy, range } => {
                 tracing::warn!(path = disk.path, %copy, ?range, "found rot; repairing from a peer");
@@ -52,6 +53,7 @@ impl Broker {
                 (disk.total_bytes, disk.free_bytes) = (total_bytes, free_bytes);
                 copies.into_iter().for_each(|(copy, bytes)| self.take_size(copy, bytes));
             }
+            Completion::Scrubbing(progress) => disk.scrub = progress,
             Completion::Full(is_full) => {
                 let news = if is_full { "a disk is full" } else { "a disk has room again" };
                 tracing::warn!(path = disk.path, "{news}");

@@ -16,6 +16,7 @@ pub struct Found {
     pub(super) witness: Option<Witness>,
     pub(super) lossy: bool,
     pub(super) damaged: Vec<CopyId>,
+    pub(super) without_state: Vec<CopyId>,
     /// Each with its size.
     pub(super) replicas: Vec<(Replica, u64)>,
 }
@@ -24,22 +25,22 @@ impl Found {
     /// With millions of producers this takes seconds, so the disk's own thread should do it.
     pub fn new(recovered: Recovered, settings: &Settings) -> Self {
         let Recovered { disk, position, closed_by, witness, lossy, copies } = recovered;
-        let (mut damaged, mut replicas) = (Vec::new(), Vec::new());
+        let (mut damaged, mut without_state, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
         for found in copies {
             let (copy, partition) = (found.copy, found.partition);
             let (bytes, lost_tail) = (found.bytes, found.lost_tail);
             let log = Log::recover(found, settings.log_limits());
-            if lost_tail || log.ledger_is_lost() {
-                damaged.push(copy);
-            }
+            damaged.extend(lost_tail.then_some(copy));
+            without_state.extend(log.ledger_is_lost().then_some(copy));
             replicas.push((Replica::new(copy, partition, log), bytes));
         }
-        Self { disk, position, closed_by, witness, lossy, damaged, replicas }
+        Self { disk, position, closed_by, witness, lossy, damaged, without_state, replicas }
     }
 
     pub(super) fn arrival(&self, path: String, opening: Nonce) -> Arrival {
         let &Self { disk, position, closed_by, lossy, .. } = self;
-        Arrival { disk, path, opening, position, closed_by, lossy, damaged: self.damaged.clone() }
+        let (damaged, without_state) = (self.damaged.clone(), self.without_state.clone());
+        Arrival { disk, path, opening, position, closed_by, lossy, damaged, without_state }
     }
 
     /// Whether the disk has seen metadata that `cluster` knows nothing of.

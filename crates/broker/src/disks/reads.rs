@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hawser_model::{CopyId, Instant, Offset};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Command, Priority, ReadError, ReadId, TimeMatch, TimeQuery};
+use hawser_storage::{Command, Headers, Priority, ReadError, ReadId, TimeMatch, TimeQuery};
 
 use crate::broker::Then;
 use crate::{Broker, DiskSlot};
@@ -22,6 +22,7 @@ const TIMEOUTS_PER_READ: u32 = 2;
 const TIMEOUTS_PER_READ_WHILE_WRITING: u32 = 10;
 
 type ReadResult = Result<Chunk, ReadError>;
+type HeadersResult = Result<Headers, ReadError>;
 type SearchResult = Result<Option<TimeMatch>, ReadError>;
 
 #[derive(Default)]
@@ -34,6 +35,7 @@ pub struct Reads {
 
 enum Reader {
     Range(Then<ReadResult>),
+    Headers(Then<HeadersResult>),
     Time(Then<SearchResult>),
 }
 
@@ -41,6 +43,7 @@ impl Reader {
     fn fail(self, broker: &mut Broker, error: ReadError) {
         match self {
             Self::Range(then) => then(broker, Err(error)),
+            Self::Headers(then) => then(broker, Err(error)),
             Self::Time(then) => then(broker, Err(error)),
         }
     }
@@ -97,6 +100,16 @@ impl Broker {
         self.begin_read(copy, range, Reader::Time(Box::new(then)), command);
     }
 
+    pub(crate) fn read_headers(
+        &mut self,
+        copy: CopyId,
+        range: Range<Offset>,
+        then: impl FnOnce(&mut Self, HeadersResult) + Send + 'static,
+    ) {
+        let command = |id, range| Command::ReadHeaders { id, copy, range };
+        self.begin_read(copy, range, Reader::Headers(Box::new(then)), command);
+    }
+
     fn begin_read(
         &mut self,
         copy: CopyId,
@@ -121,6 +134,12 @@ impl Broker {
 
     pub(super) fn finish_read(&mut self, slot: DiskSlot, id: ReadId, result: ReadResult) {
         if let Some(Reader::Range(then)) = self.disks.reads.answered(slot, id, self.jury.time()) {
+            then(self, result);
+        }
+    }
+
+    pub(super) fn finish_headers(&mut self, slot: DiskSlot, id: ReadId, result: HeadersResult) {
+        if let Some(Reader::Headers(then)) = self.disks.reads.answered(slot, id, self.jury.time()) {
             then(self, result);
         }
     }

@@ -55,6 +55,7 @@ impl Disks {
             report: disk.report(),
             backlog: disk.writes.backlog(now),
             deferred_bytes: disk.deferred_bytes,
+            scrub: disk.scrub,
             sync_waits: disk.writes.sync_waits.clone(),
         });
         vitals.collect()

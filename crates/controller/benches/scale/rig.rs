@@ -110,6 +110,7 @@ impl Rig {
                     bytes,
                     bytes_per_second,
                     backfill: None,
+                    gaps: Vec::new(),
                     in_conflict,
                 };
                 self.copies.entry(node).or_default().push(report);
@@ -220,7 +221,7 @@ impl Rig {
             return FromBroker::Register(Box::new(registration));
         };
         let disks = (0..DISKS).map(|slot| DiskId::new(u64::MAX - slot));
-        let growing = |it: &CopyReport| CopyReport { bytes: it.bytes + self.steps, ..*it };
+        let growing = |it: &CopyReport| CopyReport { bytes: it.bytes + self.steps, ..it.clone() };
         let copies = self.copies.get(&id).filter(|_| reports).into_iter().flatten().map(growing);
         FromBroker::Heartbeat(Box::new(Heartbeat {
             incarnation: known.incarnation,
@@ -247,7 +248,16 @@ impl Rig {
 
 fn arrival(disk: DiskId) -> Arrival {
     let (path, opening) = (format!("/data/{}", u64::MAX - disk.get()), Nonce::default());
-    Arrival { disk, path, opening, position: 0, closed_by: None, lossy: false, damaged: Vec::new() }
+    Arrival {
+        disk,
+        path,
+        opening,
+        position: 0,
+        closed_by: None,
+        lossy: false,
+        damaged: Vec::new(),
+        without_state: Vec::new(),
+    }
 }
 
 fn disk_report(disk: DiskId, position: u64, free_bytes: u64) -> DiskReport {

@@ -6,7 +6,7 @@ use hawser_protocol::peer::control::{Candidate, CopyReport, Joiner, Proposal};
 
 use super::Decider;
 use super::index::{Size, place};
-use crate::rules::{self, Fitness, Report, Surroundings};
+use crate::rules::{self, Fitness, Surroundings};
 
 impl Decider {
     pub(super) fn consider_proposal(&mut self, from: NodeId, proposal: &Proposal) {
@@ -48,9 +48,8 @@ impl Decider {
         else {
             return;
         };
-        let &Candidate { position, committed, complete, lack, .. } = candidate;
-        let report = (opening, Report { position, committed, complete, lack });
-        let is_news = vacancy.reports.insert(candidate.copy, report) != Some(report);
+        let earlier = vacancy.reports.insert(candidate.copy, (opening, candidate.clone()));
+        let is_news = earlier.is_none_or(|it| (it.0, &it.1) != (opening, candidate));
         let has_failed =
             |it: &Member| self.draft.cluster().disk_state(it) == Some(DiskState::Failed);
         let any_failed = self.draft.partition(id).members.iter().any(has_failed);
@@ -68,7 +67,7 @@ impl Decider {
 
     fn take_report(&mut self, report: &CopyReport, known: Size) {
         if report.backfill.is_some() || report.in_conflict {
-            self.progress.insert(report.copy, *report);
+            self.progress.insert(report.copy, report.clone());
         } else {
             self.progress.remove(&report.copy);
         }

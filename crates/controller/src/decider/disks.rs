@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::metadata::{Broker, Disk, DiskState};
+use hawser_model::metadata::{Broker, Disk, DiskState, Member};
 use hawser_model::{CopyId, DiskId, LogPosition, Map, NodeId, PartitionId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{Arrival, DiskReport, Heartbeat};
@@ -115,20 +115,32 @@ impl Decider {
         disks: &[(&Arrival, Reopening)],
         last_words: &Map<CopyId, LogPosition>,
     ) {
-        let verdict = |disk: DiskId, copy: CopyId| {
-            let (arrival, verdict) = disks.iter().find(|(arrival, _)| arrival.disk == disk)?;
-            Some(if arrival.damaged.contains(&copy) { Reopening::Lossy } else { *verdict })
-        };
+        let here = self.draft.partition(id).members.iter().filter(|member| member.node == broker);
+        let here: Vec<Member> = here.copied().collect();
+        // The verdict on each reopened replica's log, and whether it still has its producer state.
+        let reopened = here.iter().filter_map(|member| {
+            let (arrival, of_disk) = disks.iter().find(|(it, _)| it.disk == member.disk)?;
+            let is_damaged = arrival.damaged.contains(&member.copy);
+            let verdict = if is_damaged { Reopening::Lossy } else { *of_disk };
+            Some((member, verdict, !arrival.without_state.contains(&member.copy)))
+        });
         self.draft.revise(id, |partition, _| {
-            for member in partition.members.clone().iter().filter(|member| member.node == broker) {
-                if let Some(&committed) = last_words.get(&member.copy) {
-                    rules::raise_floor(partition, committed);
-                }
-                if let Some(verdict) = verdict(member.disk, member.copy) {
-                    rules::reopen(partition, member.copy, verdict);
-                }
+            for &committed in here.iter().filter_map(|member| last_words.get(&member.copy)) {
+                rules::raise_floor(partition, committed);
+            }
+            for (member, verdict, has_state) in reopened.clone() {
+                let verdict = if has_state { verdict } else { Reopening::Lossy };
+                rules::reopen(partition, member.copy, verdict);
             }
         });
+        let Some(vacancy) = self.draft.vacancies.get_mut(&id) else { return };
+        for (member, verdict, has_state) in reopened {
+            if verdict == Reopening::Lossy {
+                vacancy.up_to_date.remove(&member.copy);
+            } else if member.standing.is_holder() && !has_state {
+                vacancy.up_to_date.insert(member.copy);
+            }
+        }
     }
 
     fn take_gauges(&mut self, broker: NodeId, report: &DiskReport) {

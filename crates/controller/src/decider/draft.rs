@@ -8,12 +8,13 @@
 
 mod trial;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Member, Partition, Record};
 use hawser_model::{CopyId, Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId};
 use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::control::Candidate;
 use hawser_storage::fs::Space;
 
 use super::chronicle::Shifts;
@@ -52,7 +53,10 @@ pub struct Vacancy {
     pub epoch: LeaderEpoch,
     pub since: Instant,
     /// Each is good only for the opening of the disk that it was made on.
-    pub reports: BTreeMap<CopyId, (Nonce, Report)>,
+    pub reports: BTreeMap<CopyId, (Nonce, Candidate)>,
+    /// The replicas that stopped being holders during this vacancy only because their producer
+    /// state was corrupt. Nothing has been committed without them.
+    pub up_to_date: BTreeSet<CopyId>,
 }
 
 /// One partition's view of the draft.
@@ -222,8 +226,8 @@ impl Draft {
         match partition.filter(|partition| partition.leader.is_none()) {
             Some(it) if self.vacancies.get(&id).is_some_and(|known| known.epoch == it.epoch) => {}
             Some(it) => {
-                let vacancy =
-                    Vacancy { epoch: it.epoch, since: self.now, reports: BTreeMap::new() };
+                let (reports, up_to_date) = Default::default();
+                let vacancy = Vacancy { epoch: it.epoch, since: self.now, reports, up_to_date };
                 self.vacancies.insert(id, vacancy);
             }
             None => drop(self.vacancies.remove(&id)),
@@ -273,7 +277,13 @@ impl Draft {
     }
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    /// What the member has said of itself since the partition lost its leader.
+    pub fn candidate(&self, member: &Member) -> Option<&'a Candidate> {
+        let (opening, candidate) = self.vacancy?.reports.get(&member.copy)?;
+        (self.draft.opening(member) == Some(*opening)).then_some(candidate)
+    }
+
     /// When power fails, disks often report errors just before their broker dies, and come back
     /// with it. So a comparison passes over a failed disk only once its broker has outlived it.
     fn may_return_from_failure(&self, member: &Member) -> bool {
@@ -293,8 +303,8 @@ impl Surroundings for View<'_> {
     }
 
     fn report(&self, member: &Member) -> Option<Report> {
-        let &(opening, report) = self.vacancy?.reports.get(&member.copy)?;
-        (self.draft.opening(member) == Some(opening)).then_some(report)
+        let &Candidate { position, committed, complete, .. } = self.candidate(member)?;
+        Some(Report { position, committed, complete })
     }
 
     fn is_out_of_patience(&self) -> bool {

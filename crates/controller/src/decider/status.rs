@@ -4,12 +4,14 @@ use hawser_model::metadata::{Broker, BrokerState, DiskState, Member, Partition, 
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::admin::{BrokerStatus, DiskStatus, EndangeredPartition, MoveStatus};
 use hawser_protocol::peer::admin::{Place, Status, Totals};
+use hawser_protocol::peer::control::CopyReport;
 
 use super::Decider;
 use super::index::place;
 use super::mover::describe_move;
 use super::repair::{Fate, places_of};
 use super::spread::is_as_requested;
+use super::unclean::describe_gaps;
 use crate::rules::{self, Comparison, Fitness};
 
 const LONGEST_LIST: usize = 1000;
@@ -19,6 +21,7 @@ impl Decider {
     pub fn status(&self) -> Status {
         let (draft, index) = (&self.draft, &self.draft.index);
         let mut endangered: Vec<_> = index.endangered.iter().copied().collect();
+        endangered.extend(self.in_sync_but_incomplete());
         endangered
             .sort_by_cached_key(|&id| rules::brokers_in_sync(draft.partition(id).members.iter()));
         let is_unwritable = |id: &&PartitionId| {
@@ -91,10 +94,34 @@ impl Decider {
             copies: partition.wanted_copies() as u32,
             writable: partition.has_enough_in_sync(),
             waiting_for: match partition.leader {
-                Some(_) => missing.map(|member| self.outlook(id, member)).collect(),
+                Some(_) => {
+                    let outlooks = missing.map(|member| self.outlook(id, member));
+                    self.advice_on_gaps(id).into_iter().chain(outlooks).collect()
+                }
                 None => self.awaited_for_election(id, partition),
             },
         }
+    }
+
+    /// The partitions that lack no replica, but whose replicas all lack the same records.
+    fn in_sync_but_incomplete(&self) -> impl Iterator<Item = PartitionId> {
+        let leads = |report: &&CopyReport| {
+            let partition = self.draft.cluster().partition(report.partition);
+            partition.is_some_and(|it| it.leader == Some(report.copy))
+        };
+        self.progress.values().filter(leads).map(|report| report.partition).filter(|id| {
+            !self.draft.index.endangered.contains(id) && self.advice_on_gaps(*id).is_some()
+        })
+    }
+
+    fn advice_on_gaps(&self, id: PartitionId) -> Option<String> {
+        let gaps = Some(self.gaps_that_no_replica_can_fill(id)).filter(|gaps| !gaps.is_empty())?;
+        Some(format!(
+            "a lost disk or broker to be brought back, since no running replica has all records; \
+             or for {}, with which {}",
+            self.unclean_election_command(id),
+            describe_gaps(&gaps)
+        ))
     }
 
     fn awaited_for_election(&self, id: PartitionId, partition: &Partition) -> Vec<String> {
@@ -102,15 +129,25 @@ impl Decider {
             Some(ailment) => format!("a copy that may hold acknowledged records: {ailment}"),
             None => format!("broker {} to say how far its copy has come", member.node),
         };
+        let election = match self.running_candidates(id) {
+            Ok(_) => format!("an unclean election ({})", self.unclean_election_command(id)),
+            Err(awaited) => format!("{awaited}, and then an unclean election"),
+        };
         match rules::compare(partition, &self.draft.view(id)) {
             Comparison::Awaiting(holders) if holders.is_empty() => {
-                let advice = "a lost disk to be brought back, or an unclean election: no other \
-                              copy is known to hold every acknowledged record";
-                vec![advice.to_owned()]
+                vec![format!(
+                    "a lost disk to be brought back, or {election}: no other copy is known to \
+                     hold every acknowledged record"
+                )]
+            }
+            Comparison::Awaiting(holders) if !holders.iter().any(|it| self.is_running(it)) => {
+                let mut awaited: Vec<_> = holders.iter().map(describe).collect();
+                awaited[holders.len() - 1] += &format!("; or, if none comes back, {election}");
+                awaited
             }
             Comparison::Awaiting(holders) => holders.iter().map(describe).collect(),
             Comparison::Short { best, end, committed } => vec![format!(
-                "a lost disk to be brought back, or an unclean election: all before offset \
+                "a lost disk to be brought back, or {election}: all before offset \
                  {committed} was acknowledged, but the best copy left, on broker {}, is an older \
                  state that ends at {end}",
                 best.node

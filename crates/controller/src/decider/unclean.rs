@@ -2,23 +2,31 @@
 //!
 //! # Invariant
 //!
-//! No other copy survives an unclean election. Each is replaced by a fresh one, since it may hold
-//! committed records at offsets that the new leader is about to fill differently. What the
-//! survivor lacks is written off, or no other copy could ever become complete.
+//! No replica survives an unclean election that could hold what the leader has given up. Each such
+//! replica is replaced by a fresh one. The offsets that no remaining replica has are written off,
+//! or none could ever become complete, and they are exactly those that the operator is told of.
 
-use hawser_model::metadata::{Member, Partition, Standing};
-use hawser_model::{CopyId, LogPosition, PartitionId};
+use std::ops::Range;
+
+use hawser_model::metadata::{Member, Partition, Standing, WriteOff};
+use hawser_model::{CopyId, LogPosition, Offset, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
-use hawser_protocol::peer::control::Lack;
+use hawser_protocol::peer::control::{Candidate, ProducerState};
 
 use super::index::place;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
 use super::{Decider, Outcome, reject};
-use crate::rules::{self, Fitness, Report, Surroundings};
+use crate::rules::{self, Fitness, Surroundings};
+
+/// More gaps than this are described by their count and their bounds.
+const MOST_LISTED_GAPS: usize = 20;
 
 impl Decider {
     pub(super) fn elect_survivor(&mut self, id: PartitionId) -> Outcome<String> {
+        if self.draft.partition(id).leader.is_some() {
+            return self.reject_as_needless(id);
+        }
         let mut places = self.draft.partition(id).members.iter().map(place);
         if places.all(|it| self.draft.fitness(it) < Fitness::Ailing) {
             let why =
@@ -30,30 +38,104 @@ impl Decider {
 
     /// Returns what is lost, in words.
     pub(super) fn elect_unclean(&mut self, id: PartitionId) -> Outcome<String> {
-        let (partition, name) = (self.draft.partition(id), self.draft.name(id));
-        if partition.leader.is_some() {
-            return reject(ErrorCode::ElectionNotNeeded, format!("{name} has a leader"));
+        if self.draft.partition(id).leader.is_some() {
+            return self.write_off_leaders_gaps(id);
         }
-        let view = self.draft.view(id);
-        let mut reports = Vec::new();
-        for member in partition.members.iter().filter(|it| view.fitness(it) >= Fitness::Ailing) {
-            let Some(report) = view.report(member) else {
-                let why = format!("broker {} has not said what it holds; try again", member.node);
-                return reject(ErrorCode::EligibleLeadersNotAvailable, why);
-            };
-            reports.push((report, *member));
-        }
-        let survivor = choose_survivor(&reports);
-        let (home, loss) = match survivor {
-            Some((report, best)) => (place(&best), describe_loss(&report)),
-            None => (self.home_for_empty_copy(id)?, "ALL of its records are lost".to_owned()),
+        let candidates = self.running_candidates(id).or_else(|awaited| {
+            let why = format!("waiting for {awaited}; try again");
+            reject(ErrorCode::EligibleLeadersNotAvailable, why)
+        })?;
+        let survivor = choose_survivor(&candidates);
+        let (home, written_off, loss) = match &survivor {
+            Some((candidate, member)) => {
+                let written_off = self.cost_of_electing(id, candidate);
+                let loss = describe_loss(candidate, &written_off);
+                (place(member), written_off, loss)
+            }
+            None => {
+                let loss = "ALL of its records are lost".to_owned();
+                (self.home_for_empty_copy(id)?, WriteOff::default(), loss)
+            }
         };
         let first_fresh = self.draft.cluster().next_copy();
         self.draft.revise(id, |partition, _| {
             start_again(partition, home, survivor.map(|(_, best)| best.copy), first_fresh);
-            partition.written_off = survivor.and_then(|(report, _)| Some(report.lack?.to));
+            partition.written_off = Some(Box::new(written_off));
         });
-        Ok(format!("{name} goes to broker {}, and {loss}", home.broker))
+        Ok(format!("{} goes to broker {}, and {loss}", self.draft.name(id), home.broker))
+    }
+
+    /// What each running replica has said of itself, or what an unclean election has to wait for.
+    pub(super) fn running_candidates(
+        &self,
+        id: PartitionId,
+    ) -> Result<Vec<(Candidate, Member)>, String> {
+        let view = self.draft.view(id);
+        let members = self.draft.partition(id).members.iter();
+        let candidate = |member: &Member| match view.candidate(member) {
+            None => Err(format!("broker {} to say what it holds", member.node)),
+            Some(it) if it.producer_state == ProducerState::Rebuilding => {
+                Err(format!("broker {} to rebuild its producer state from its log", member.node))
+            }
+            Some(it) => Ok((it.clone(), *member)),
+        };
+        members.filter(|it| view.fitness(it) >= Fitness::Ailing).map(candidate).collect()
+    }
+
+    fn cost_of_electing(&self, id: PartitionId, survivor: &Candidate) -> WriteOff {
+        let vacancy = &self.draft.vacancies[&id];
+        let known = vacancy.reports.values().map(|(_, it)| it.committed);
+        let is_up_to_date = vacancy.up_to_date.contains(&survivor.copy)
+            && survivor.position >= known.fold(self.draft.partition(id).floor, LogPosition::max);
+        let truncated_at = (!is_up_to_date).then_some(survivor.position.end);
+        WriteOff { gaps: survivor.gaps.clone(), truncated_at }
+    }
+
+    /// The offsets that the leader has asked its followers for in vain, and that every running
+    /// replica reports as missing too.
+    pub(super) fn gaps_that_no_replica_can_fill(&self, id: PartitionId) -> Vec<Range<Offset>> {
+        let partition = self.draft.partition(id);
+        let of_leader = partition.leader.and_then(|leader| self.progress.get(&leader));
+        let Some(report) = of_leader.filter(|it| it.backfill.is_some_and(|it| it.lacks_source))
+        else {
+            return Vec::new();
+        };
+        let running = partition.members.iter().filter(|member| self.is_running(member));
+        let gaps = running.map(|it| self.progress.get(&it.copy).map_or(&[][..], |it| &it.gaps));
+        let common = gaps.fold(report.gaps.clone(), |common, gaps| intersection(&common, gaps));
+        // Reports trail a write-off by a second or so.
+        let given_up = partition.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
+        if intersection(&common, given_up) == common { Vec::new() } else { common }
+    }
+
+    pub(super) fn is_running(&self, member: &Member) -> bool {
+        self.draft.fitness(place(member)) >= Fitness::Ailing
+    }
+
+    /// The leader stays, and so do the running replicas, which have the same log and the same gaps.
+    fn write_off_leaders_gaps(&mut self, id: PartitionId) -> Outcome<String> {
+        let gaps = self.gaps_that_no_replica_can_fill(id);
+        if gaps.is_empty() {
+            return self.reject_as_needless(id);
+        }
+        let loss = describe_gaps(&gaps);
+        let away = self.draft.partition(id).members.iter().filter(|it| !self.is_running(it));
+        let fresh = (self.draft.cluster().next_copy().get()..).map(CopyId::new);
+        let replacements: Vec<_> = away.map(|member| member.copy).zip(fresh).collect();
+        self.draft.revise(id, |partition, _| {
+            replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
+            partition.written_off.get_or_insert_default().gaps = gaps;
+        });
+        Ok(format!("{} keeps its leader, and {loss}", self.draft.name(id)))
+    }
+
+    fn reject_as_needless(&self, id: PartitionId) -> Outcome<String> {
+        reject(ErrorCode::ElectionNotNeeded, format!("{} has a leader", self.draft.name(id)))
+    }
+
+    /// The command that accepts this partition's loss, as the status recommends it.
+    pub(super) fn unclean_election_command(&self, id: PartitionId) -> String {
+        format!("`hawser elect-unclean {} {} --accept-loss`", self.draft.topic_name(id), id.index)
     }
 
     fn home_for_empty_copy(&mut self, id: PartitionId) -> Outcome<Place> {
@@ -67,22 +149,65 @@ impl Decider {
 }
 
 /// The complete copy that has come furthest, unless another has more records in spite of its gaps.
-fn choose_survivor(reports: &[(Report, Member)]) -> Option<(Report, Member)> {
-    let held = |it: &Report| it.position.end.get() - it.lack.map_or(0, |lack| lack.offsets);
-    let (complete, others): (Vec<&_>, Vec<&_>) = reports.iter().partition(|(it, _)| it.complete);
+fn choose_survivor(candidates: &[(Candidate, Member)]) -> Option<(Candidate, Member)> {
+    let held = |it: &Candidate| it.position.end.get() - count_offsets(&it.gaps);
+    let (complete, others): (Vec<&_>, Vec<&_>) = candidates.iter().partition(|(it, _)| it.complete);
     let furthest = complete.into_iter().max_by_key(|(it, _)| it.position);
-    others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).copied()
+    others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).cloned()
 }
 
-fn describe_loss(survivor: &Report) -> String {
-    let tail =
-        format!("any acknowledged records from offset {} on are lost", survivor.position.end);
-    match survivor.lack {
-        Some(Lack { offsets, from, to }) => {
-            format!("{offsets} records between offsets {from} and {to} are lost; {tail} too")
-        }
-        None => tail,
+fn describe_loss(survivor: &Candidate, written_off: &WriteOff) -> String {
+    let mut losses = Vec::new();
+    losses.extend((!survivor.gaps.is_empty()).then(|| describe_gaps(&survivor.gaps)));
+    let end = survivor.position.end;
+    losses.push(format!("any acknowledged records from offset {end} on are lost"));
+    if written_off.truncated_at.is_some() {
+        losses.push("any transaction that is open at that offset is aborted".to_owned());
     }
+    if let ProducerState::Rebuilt { hidden_transactions } = survivor.producer_state {
+        losses.push("its producer state was corrupt, and has been rebuilt from its log".to_owned());
+        losses.extend((hidden_transactions > 0).then(|| {
+            format!(
+                "{hidden_transactions} transactions may have ended among the lost records, so \
+                 read_committed consumers are not shown what they wrote before those"
+            )
+        }));
+    }
+    losses.join("; ")
+}
+
+/// There must be a gap.
+pub(super) fn describe_gaps(gaps: &[Range<Offset>]) -> String {
+    let bounds = |from, to| format!("between offsets {from} and {to}");
+    let places = if gaps.len() > MOST_LISTED_GAPS {
+        format!("in {} gaps {}", gaps.len(), bounds(gaps[0].start, gaps[gaps.len() - 1].end))
+    } else {
+        gaps.iter().map(|gap| bounds(gap.start, gap.end)).collect::<Vec<_>>().join(", ")
+    };
+    format!("{} records {places} are lost", count_offsets(gaps))
+}
+
+fn count_offsets(gaps: &[Range<Offset>]) -> u64 {
+    gaps.iter().map(|gap| gap.end - gap.start).sum()
+}
+
+fn intersection(these: &[Range<Offset>], those: &[Range<Offset>]) -> Vec<Range<Offset>> {
+    let overlaps = these.iter().flat_map(|this| {
+        let later = &those[those.partition_point(|that| that.end <= this.start)..];
+        let overlapping = later.iter().take_while(|that| that.start < this.end);
+        overlapping.map(|that| this.start.max(that.start)..this.end.min(that.end))
+    });
+    overlaps.collect()
+}
+
+/// Puts an empty replica in the place of another.
+fn replace(partition: &mut Partition, old: CopyId, fresh: CopyId) {
+    for member in partition.members.iter_mut().filter(|member| member.copy == old) {
+        (member.copy, member.standing) = (fresh, Standing::Behind);
+    }
+    let moving = partition.moving.iter_mut();
+    let listed = moving.flat_map(|it| it.original.iter_mut().chain(&mut it.target));
+    listed.filter(|copy| **copy == old).for_each(|copy| *copy = fresh);
 }
 
 fn start_again(partition: &mut Partition, home: Place, survivor: Option<CopyId>, fresh: CopyId) {

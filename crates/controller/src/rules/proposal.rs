@@ -14,8 +14,6 @@ pub fn grant(
     around: &impl Surroundings,
 ) {
     let Some(leader) = partition.leader else { return };
-    // A sole holder has nothing to propose until it has closed its gaps.
-    partition.written_off = None;
     let is_wanted = |member: &Member| match member.standing {
         Standing::InSync => keep.contains(&member.copy) || join.contains(&member.copy),
         _ => join.contains(&member.copy) && around.fitness(member) == Fitness::Healthy,

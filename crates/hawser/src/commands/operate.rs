@@ -26,7 +26,7 @@ pub enum Command {
     },
     /// Accept the nodes' clocks after they all jumped or the cluster was stopped for long
     TrustClocks(Manner),
-    /// Give a leaderless partition to whatever copy is left. Acknowledged records may be lost
+    /// Carry on with the replica that is left, and give up the acknowledged records that it lacks
     ElectUnclean {
         topic: String,
         partition: u32,

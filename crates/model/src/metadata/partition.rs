@@ -8,6 +8,8 @@
 //! to have lost data). So the controller may suspect whom it likes, as often as it likes: that
 //! alone never costs a copy its claim to lead.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{CopyId, DiskId, LeaderEpoch, LogPosition, NodeId, Offset, PartitionVersion};
@@ -28,9 +30,8 @@ pub struct Partition {
     pub floor: LogPosition,
     /// The log start offset. No replica deletes a record before it has been committed here.
     pub start: LogStart,
-    /// An unclean election gave up what its leader lacks before this offset. Set until the leader,
-    /// which is the only holder meanwhile, has closed those gaps with nothing.
-    pub written_off: Option<Offset>,
+    /// What the latest unclean election gave up, if there has been one.
+    pub written_off: Option<Box<WriteOff>>,
     pub moving: Option<Box<Move>>,
 }
 
@@ -41,6 +42,16 @@ pub struct LogStart {
     /// The epoch of the leader that proposed it.
     pub epoch: LeaderEpoch,
     pub offset: Offset,
+}
+
+/// The loss that an operator accepted. Leaders give up nothing but this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteOff {
+    /// Offsets that no replica has, ascending. A leader that lacks them fills them with nothing.
+    pub gaps: Vec<Range<Offset>>,
+    /// Where the elected replica's log ended, if later batches may have been lost. Their markers
+    /// will never be sent again, so the leader aborts the transactions that are open there.
+    pub truncated_at: Option<Offset>,
 }
 
 /// One copy of a partition: where it lies, and what it is known to hold.

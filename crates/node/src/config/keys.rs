@@ -117,6 +117,7 @@ keys! {
     storage.compaction_keys,
     storage.tick,
     storage.scrub_bytes_per_second,
+    storage.scrub_period,
     storage.scrub_pause,
 }
 

@@ -59,7 +59,7 @@ impl Reading {
 
     fn encode_disks(&self, out: &mut DescriptorEncoder) -> fmt::Result {
         type Figure = fn(&DiskVitals) -> Option<f64>;
-        let gauges: [(_, _, Figure); 5] = [
+        let gauges: [(_, _, Figure); _] = [
             ("disk_online", "1 unless it is opening, stalled, starved, full or failed.", |disk| {
                 Some(disk.report.is_some_and(|report| report.state == DiskState::Online).into())
             }),
@@ -67,6 +67,15 @@ impl Reading {
             ("disk_free_bytes", "Its room.", |disk| Some(disk.report?.free_bytes as f64)),
             ("disk_deferred_bytes", "Journal that waits to be sorted into segments.", |disk| {
                 Some(disk.deferred_bytes as f64)
+            }),
+            ("disk_scrub_checked_bytes", "What the scrub's current pass has checked.", |disk| {
+                Some(disk.scrub.checked_bytes as f64)
+            }),
+            ("disk_scrub_size_bytes", "What the scrub's current pass has to check.", |disk| {
+                Some(disk.scrub.total_bytes as f64)
+            }),
+            ("disk_scrub_completed_timestamp_seconds", "When its last pass ended.", |disk| {
+                Some(disk.scrub.completed_at?.get() as f64 / 1000.0)
             }),
             ("disk_backlog_seconds", "The age of its oldest write that is not durable.", |disk| {
                 Some(disk.backlog.as_secs_f64())

@@ -1,10 +1,14 @@
 //! Makes batches: the coordinators' own records, transaction markers, and load for tests.
 
-use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
+use hawser_model::{
+    LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial,
+};
 
 use super::check::summarize;
 use super::layout::{self, Fields};
-use super::{Compression, Outcome, RecordHeader, Stamp, Submitted, record};
+use super::{
+    Batch, BatchHeader, Compression, Kind, Outcome, RecordHeader, Stamp, Submitted, record,
+};
 
 #[derive(Clone, Debug)]
 pub struct Builder {
@@ -118,5 +122,23 @@ impl Submitted {
         builder.fields.attributes |= layout::CONTROL;
         let (key, value) = layout::marker_record(outcome, serial);
         builder.record(time, Some(&key), Some(&value)).finish()
+    }
+}
+
+impl Batch {
+    /// The batch that has this header, if it is a transaction marker. A marker's body holds nothing
+    /// that its header does not, so a corrupt one can be made again byte for byte.
+    pub fn marker_with(header: BatchHeader) -> Option<Self> {
+        let Kind::Marker { outcome, serial } = header.contents.kind else { return None };
+        let (Stamp { id, epoch, .. }, time) =
+            (header.contents.producer?, header.contents.max_timestamp);
+        Some(Self { header, body: Submitted::marker(id, epoch, outcome, serial, time).body })
+    }
+
+    /// A batch with no records, which moves a consumer's position past `offset`.
+    pub fn empty_at(offset: Offset, epoch: LeaderEpoch) -> Self {
+        let time = Timestamp::default();
+        let batch = Builder::new().record(time, None, None).finish().place(offset, epoch, time);
+        batch.retain(|_| false).expect("it was just built")
     }
 }

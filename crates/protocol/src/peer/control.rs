@@ -3,6 +3,7 @@
 //! A broker states what it sees and wants in heartbeats, and repeats it until the metadata shows
 //! that it was heard. So a lost message or a new controller needs no special case.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -135,8 +136,10 @@ pub struct Arrival {
     pub closed_by: Option<Incarnation>,
     /// Its journal was damaged: any of its copies may have lost durable records.
     pub lossy: bool,
-    /// Copies that have lost durable records that may have been committed, or their saved state.
+    /// Copies that have lost durable records that may have been committed.
     pub damaged: Vec<CopyId>,
+    /// Replicas whose saved producer state is corrupt.
+    pub without_state: Vec<CopyId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,7 +187,7 @@ pub struct Joiner {
 }
 
 /// A copy's position, taken after it learnt that `epoch` has no leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
     pub partition: PartitionId,
     pub copy: CopyId,
@@ -193,25 +196,34 @@ pub struct Candidate {
     pub committed: LogPosition,
     /// None of its history is missing, nor what it knew of producers.
     pub complete: bool,
-    pub lack: Option<Lack>,
+    /// The oldest of its gaps, ascending, up to [`MOST_REPORTED_GAPS`].
+    pub gaps: Vec<Range<Offset>>,
+    pub producer_state: ProducerState,
 }
 
-/// The gaps in a copy's history, in brief.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lack {
-    pub offsets: u64,
-    /// Where the first gap begins, and where the last ends.
-    pub from: Offset,
-    pub to: Offset,
+pub const MOST_REPORTED_GAPS: usize = 1000;
+
+/// Whether a replica knows its producers and the outcomes of their transactions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProducerState {
+    #[default]
+    Intact,
+    /// The saved state was corrupt, and the replica is reading its log to rebuild it.
+    Rebuilding,
+    /// The rebuilt state counts this many transactions as aborted because their markers may have
+    /// been in a gap.
+    Rebuilt { hidden_transactions: u64 },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyReport {
     pub partition: PartitionId,
     pub copy: CopyId,
     pub bytes: u64,
     pub bytes_per_second: u64,
     pub backfill: Option<BackfillReport>,
+    /// The oldest of its gaps, ascending, up to [`MOST_REPORTED_GAPS`].
+    pub gaps: Vec<Range<Offset>>,
     /// It holds committed records that its leader lacks, and has stopped.
     pub in_conflict: bool,
 }

@@ -95,7 +95,6 @@ impl Leader {
         peers.any(|peer| peer.is_in_sync() && !peer.stays(timeout, now))
             || self.peers.iter().any(|peer| peer.as_joiner(log).is_some())
             || self.may_release()
-            || (self.confirmed.written_off.is_some() && log.is_complete())
     }
 
     /// A holder that the controller suspects is let go once the rest have been heard since. Until

@@ -50,6 +50,23 @@ impl Transactions {
         }
     }
 
+    /// Counts the producer's open transaction as aborted by a marker that was lost at `marker`.
+    /// If the producer has written since, a transaction stays open from `goes_on_from`.
+    pub fn hide_before(
+        &mut self,
+        producer: ProducerId,
+        marker: Offset,
+        goes_on_from: Option<Offset>,
+    ) {
+        let Some(first) = self.open.remove(&producer) else { return };
+        self.first_offsets.remove(&first);
+        let place = self.aborted.partition_point(|it| it.marker < marker);
+        self.add_aborted(Aborted { producer, first, marker, stable: Offset::ZERO });
+        self.aborted[place..].rotate_right(1);
+        self.open.extend(goes_on_from.map(|from| (producer, from)));
+        self.first_offsets.extend(goes_on_from);
+    }
+
     fn add_aborted(&mut self, aborted: Aborted) {
         self.aborted_by_producer.insert((aborted.producer, aborted.marker), aborted.first);
         self.aborted.push(aborted);

@@ -104,12 +104,13 @@ impl Log {
 
     /// An empty chunk for a gap that an operator has given up. To be stored once the changes that
     /// this queues have been. Readers then pass over it, as over what compaction has dropped.
-    pub fn write_off(&mut self, before: Offset) -> Option<Chunk> {
-        let gap = self.gaps().first()?;
-        let range = gap.start..gap.end.min(before).min(self.stored_end());
-        if range.is_empty() {
-            return None;
-        }
+    pub fn write_off(&mut self, given_up: &[Range<Offset>]) -> Option<Chunk> {
+        let range = given_up.iter().find_map(|given_up| {
+            let after = self.gaps().partition_point(|gap| gap.end <= given_up.start);
+            let gap = self.gaps().get(after)?;
+            let end = gap.end.min(given_up.end).min(self.stored_end());
+            Some(gap.start.max(given_up.start)..end).filter(|range| !range.is_empty())
+        })?;
         self.save_beyond(range.end);
         let chunk = Chunk { range, batches: Vec::new() };
         self.admit(&chunk, &self.provenance(self.marks())).then_some(chunk)

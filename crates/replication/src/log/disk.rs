@@ -37,6 +37,8 @@ impl Log {
 
     pub fn damaged(&mut self, range: Range<Offset>) {
         self.gaps.add(range.start.max(self.start)..range.end.min(self.end()));
+        // Recovery replays the batches since the last save, and these can no longer be read.
+        self.save_beyond(range.end);
     }
 
     pub fn filled(&mut self, range: Range<Offset>) {

@@ -1,5 +1,7 @@
 //! What a leader knows of producers and transactions, up to its log's end.
 
+use std::collections::BTreeSet;
+
 use hawser_model::{Offset, ProducerId, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp, Submitted};
 
@@ -45,6 +47,14 @@ impl Log {
     /// Going by the whole log, committed or not.
     pub fn in_transaction(&self, id: ProducerId) -> bool {
         self.folded().in_transaction(&self.ledger, id)
+    }
+
+    /// The producers that have a transaction open, going by the whole log.
+    pub(crate) fn producers_in_transaction(&self) -> Vec<Producer> {
+        let committed = self.ledger.transactions.open().map(|(id, _)| id);
+        let ids: BTreeSet<_> = committed.chain(self.folded().writers()).collect();
+        let open = ids.into_iter().filter(|&id| self.in_transaction(id));
+        open.filter_map(|id| self.producer(id).copied()).collect()
     }
 
     /// Whether the marker of this transaction is still to come, going by the whole log.

@@ -12,13 +12,13 @@ impl Log {
         // With very many producers, wait until the delta is small beside the log that it spares.
         let delta_bytes = self.ledger.producers.changed_count() * size_of::<Producer>();
         let unsaved = self.committed_weight - self.last_save.1;
-        !self.ledger_is_lost && unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64)
+        !self.ledger_is_lost() && unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64)
     }
 
     /// Saves the ledger, so that recovery replays nothing that is committed now. Returns what
     /// that cost, as bytes encoded.
     pub fn save(&mut self) -> usize {
-        if self.ledger_is_lost {
+        if self.ledger_is_lost() {
             return 0;
         }
         let state = self.ledger.save(self.last_save.0);
@@ -46,12 +46,5 @@ impl Log {
     pub fn save_in_full(&mut self) {
         self.ledger.forget_saves();
         self.save();
-    }
-
-    /// Carries on without the ledger that was lost. Only an operator's unclean election does this.
-    pub(crate) fn accept_lost_ledger(&mut self) {
-        if std::mem::take(&mut self.ledger_is_lost) {
-            self.save();
-        }
     }
 }

@@ -7,12 +7,12 @@
 //! The uncommitted ones run without
 //! a gap from `committed` to the end. An offset below that is missing if nothing holds it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_model::{CompactionMarks, LeaderEpoch, Offset, PartitionId, Timestamp};
-use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::{Batch, BatchHeader};
 use serde::{Deserialize, Serialize};
 
 use super::Saved;
@@ -21,6 +21,9 @@ use super::uncommitted::{Body, Uncommitted};
 use crate::name::{FileId, Name};
 use crate::record::{Edition, Life, LogEntry};
 use crate::segment::{Origin, Segment, Spot};
+
+/// Keeps the checkpoint small when much of a disk is corrupt.
+const MOST_CORRUPT_HEADERS: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
 pub struct Log {
@@ -34,6 +37,9 @@ pub struct Log {
     pub marked_at: u64,
     pub saved: Saved,
     pub history: History,
+    /// The headers of committed batches that were found corrupt, by offset. The producer state can
+    /// be worked out from headers alone, so it need not be lost with such a batch.
+    corrupt: BTreeMap<Offset, BatchHeader>,
     #[serde(skip)]
     unwritten: VecDeque<Unwritten>,
     #[serde(skip)]
@@ -72,6 +78,7 @@ impl Log {
             marked_at: life.since,
             saved: Saved::default(),
             history: History::default(),
+            corrupt: BTreeMap::new(),
             unwritten: VecDeque::new(),
             unwritten_bytes: 0,
             uncommitted: VecDeque::new(),
@@ -143,7 +150,10 @@ impl Log {
         let (committed, end) = (self.committed, self.end());
         match entry {
             LogEntry::Batch(header) if header.base == end => {
-                let body = Body::Journaled(payload, spot);
+                let body = match payload {
+                    Some(_) => Body::Journaled(payload, spot),
+                    None => Body::Journaled(Batch::marker_with(header).map(|it| it.body), None),
+                };
                 self.uncommitted.push_back(Uncommitted { header, body });
             }
             LogEntry::Placed(header, placement) if header.base == end => {
@@ -195,9 +205,28 @@ impl Log {
                 Body::Journaled(Some(body), spot) => {
                     self.push_unwritten(Batch { header, body }, spot)
                 }
-                Body::Journaled(None, _) => {}
+                Body::Journaled(None, _) => self.note_corrupt(header),
             }
         }
+    }
+
+    pub fn note_corrupt(&mut self, header: BatchHeader) {
+        if self.corrupt.len() < MOST_CORRUPT_HEADERS {
+            self.corrupt.insert(header.base, header);
+        }
+    }
+
+    /// The headers of the corrupt batches that begin in the range, repaired since or not.
+    pub fn corrupt_headers(&self, range: Range<Offset>) -> impl Iterator<Item = BatchHeader> {
+        self.corrupt.range(range).map(|(_, &header)| header)
+    }
+
+    /// The first offset from this one on that is held, or else the end of what is committed.
+    pub fn next_held(&self, offset: Offset) -> Offset {
+        let stored = self.history.extents(offset..self.committed).next().map(|it| it.0.start);
+        let mut unwritten = self.unwritten.iter().map(|it| it.batch.header);
+        let unwritten = unwritten.find(|it| it.end() > offset).map(|it| it.base);
+        stored.into_iter().chain(unwritten).fold(self.committed, Offset::min).max(offset)
     }
 
     pub fn cut_tail(&mut self, end: Offset) {
@@ -226,6 +255,7 @@ impl Log {
     pub fn release(&mut self, floor: Offset, growing: &[FileId]) -> Vec<Name> {
         let copy = self.life.copy;
         self.drop_unwritten_before(floor);
+        self.corrupt.retain(|_, header| header.end() > floor);
         let placed = self.uncommitted.iter().filter_map(|it| Some(it.placement()?.segment));
         let growing: Vec<_> = placed.chain(self.placing).chain(growing.iter().copied()).collect();
         let segments = self.history.release(floor, &growing).into_iter();

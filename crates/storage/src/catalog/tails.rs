@@ -87,6 +87,7 @@ fn put_back(log: &mut Log, header: BatchHeader, body: Body) {
     match body {
         _ if header.base >= log.committed => log.push_uncommitted(Uncommitted { header, body }),
         Body::Journaled(Some(body), spot) => log.push_unwritten(Batch { header, body }, spot),
-        Body::Journaled(None, _) | Body::Placed(..) => {}
+        Body::Journaled(None, _) => log.note_corrupt(header),
+        Body::Placed(..) => {}
     }
 }

@@ -71,12 +71,8 @@ impl<'a> Replay<'a> {
 
     /// `None` at the journal's end, or where it cannot be followed any further.
     pub fn next_round(&mut self) -> io::Result<Option<Vec<Record>>> {
-        let header = self.header_at(self.place.position);
-        let Some(header) = header.filter(|it| it.round == self.place.round) else {
-            return Ok(None);
-        };
-        let records = header.records(&self.contents, self.place.position);
-        let Some(records) = records else { return Ok(None) };
+        let found = self.round_here().or_else(|| self.corrected_round_here());
+        let Some((header, records)) = found else { return Ok(None) };
         if records.iter().any(|record| record.payload.is_none()) && !self.has_later_round() {
             return Ok(None);
         }
@@ -113,6 +109,31 @@ impl<'a> Replay<'a> {
     pub fn spare(&self) -> Vec<JournalFile> {
         let sound = self.files.values().filter_map(|found| found.identity);
         sound.filter(|file| !self.chain.contains(file)).collect()
+    }
+
+    fn round_here(&self) -> Option<(Header, Vec<Record>)> {
+        let Place { position, round, .. } = self.place;
+        let header = self.header_at(position).filter(|it| it.round == round)?;
+        Some((header, header.records(&self.contents, position)?))
+    }
+
+    /// Corrupt framing would cost every round after it, so one flipped bit there is corrected.
+    fn corrected_round_here(&mut self) -> Option<(Header, Vec<Record>)> {
+        if !self.has_later_round() {
+            return None;
+        }
+        let Place { file, position, .. } = self.place;
+        let mut buffer = AlignedBuffer::default();
+        let contents = buffer.get(self.contents.len());
+        contents.copy_from_slice(&self.contents);
+        let round = contents.get_mut(position as usize..)?;
+        if !Header::correct(self.folder.salt(file.id), position, round) {
+            return None;
+        }
+        let disk = self.folder.label.disk;
+        tracing::warn!(%disk, file = %file.name(), position, "corrected a flipped bit in the journal");
+        self.contents = buffer.freeze(self.contents.len());
+        self.round_here()
     }
 
     fn enter(&mut self, place: Place) -> io::Result<()> {

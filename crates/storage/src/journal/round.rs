@@ -11,7 +11,9 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{BLOCK, JournalFile, Place};
-use crate::checksum::{SEAL_BYTES, Salt, checksum};
+use crate::checksum::{
+    SEAL_BYTES, Salt, checksum, correct_flipped_bit, decode_despite_flipped_bit,
+};
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, File};
 use crate::record::{Entry, Journaled, Record};
@@ -48,6 +50,20 @@ impl Header {
             payload_bytes: fields.get_u64_le(),
             entry_checksum: fields.get_u32_le(),
         })
+    }
+
+    /// Corrects one flipped bit in the header or the entries of the round that begins `bytes`,
+    /// which lie at `position`. False if there is none, or more is wrong.
+    pub fn correct(salt: Salt, position: u64, bytes: &mut [u8]) -> bool {
+        let Some((header, rest)) = bytes.split_at_mut_checked(ROUND_HEADER_BYTES) else {
+            return false;
+        };
+        let decode = |header: &[u8]| Self::decode(salt, position, header);
+        let Some(sound) = decode(header) else {
+            return decode_despite_flipped_bit(header, decode).is_some();
+        };
+        let entries = rest.get_mut(..sound.entry_bytes as usize);
+        entries.is_some_and(|entries| correct_flipped_bit(entries, sound.entry_checksum))
     }
 
     fn encode(&self, salt: Salt, position: u64, out: &mut [u8]) {

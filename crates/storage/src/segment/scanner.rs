@@ -13,11 +13,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_model::{CopyId, Offset, Timestamp};
 use hawser_protocol::batch::BatchHeader;
+use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Frame, MOST_HEADER_BYTES};
 use super::pointer::PointerReader;
 use super::{BEFORE_ALL_TIME, Index, Segment};
-use crate::checksum::{Salt, checksum};
+use crate::checksum::{Salt, checksum, decode_despite_flipped_bit};
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
 
@@ -25,7 +26,7 @@ use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
 const PREFETCHED_BODIES: usize = 256;
 
 /// A place between two frames.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub position: u64,
     /// Batches before the cursor end by this offset, and those after it begin at or beyond it.
@@ -47,8 +48,28 @@ impl Cursor {
 pub enum Step {
     /// Its header is sound. Its body has not been looked at.
     Frame(Frame),
-    Damage(Range<Offset>),
+    Damage(Damage),
     End,
+}
+
+/// Offsets whose batches cannot be read.
+#[derive(Clone)]
+pub struct Damage {
+    pub range: Range<Offset>,
+    /// Of the first of those batches, if it is still legible.
+    pub header: Option<BatchHeader>,
+}
+
+impl Damage {
+    pub fn to_body_of(header: BatchHeader) -> Self {
+        Self { range: header.base..header.end(), header: Some(header) }
+    }
+}
+
+impl From<Range<Offset>> for Damage {
+    fn from(range: Range<Offset>) -> Self {
+        Self { range, header: None }
+    }
 }
 
 pub struct Scanner<'a> {
@@ -146,6 +167,9 @@ impl<'a> Scanner<'a> {
 
     fn skip_damage(&mut self) -> io::Result<Step> {
         let from = self.cursor;
+        let within = self.load(from.position..from.position + MOST_HEADER_BYTES as u64)?;
+        let decode = |bytes: &[u8]| frame::decode(self.salt, from.position, bytes);
+        let frame = decode_despite_flipped_bit(&mut self.window[within].to_vec(), decode);
         (self.cursor.position, self.cursor.offset) = (self.segment.bytes, self.segment.end);
         let file_bytes = self.file.as_ref().map_or(Ok(0), |file| file.size())?;
         for position in from.position + 1..self.segment.bytes.min(file_bytes) {
@@ -154,7 +178,8 @@ impl<'a> Scanner<'a> {
                 break;
             }
         }
-        Ok(Step::Damage(from.offset..self.cursor.offset))
+        let range = from.offset..self.cursor.offset;
+        Ok(Step::Damage(Damage { range, header: frame.map(|it| it.header) }))
     }
 
     fn frame_at(&mut self, position: u64) -> io::Result<Option<Frame>> {

@@ -36,8 +36,11 @@ pub fn store_next(
     let mut inbox = shared.inbox.lock();
     let is_free = inbox.growing.is_empty();
     let is_ready = |it: &mut Queued<_>| upkeep.room.is_full || is_free && it.position <= position;
-    let Some(fill) = inbox.fills.pop_front_if(is_ready) else { return Ok(false) };
+    let Some(mut fill) = inbox.fills.pop_front_if(is_ready) else { return Ok(false) };
     drop(inbox);
+    if fill.what.batches.is_empty() {
+        fill.what.batches = corrupt_markers(shared, &fill);
+    }
     let Queued { copy, what: ref chunk, .. } = fill;
     let refusal = Completion::Filled { copy, range: chunk.range.clone(), stored: false };
     if upkeep.room.is_full {
@@ -62,6 +65,15 @@ pub fn store_next(
             Err(error)
         }
     }
+}
+
+/// A range that an operator has given up comes with no batches. Its transaction markers need not be
+/// lost with it, and readers and coordinators rely on them.
+fn corrupt_markers(shared: &Shared, fill: &Queued<Chunk>) -> Vec<Batch> {
+    let catalog = shared.catalog.lock();
+    let log = catalog.logs().get(&fill.copy).into_iter();
+    let headers = log.flat_map(|log| log.corrupt_headers(fill.what.range.clone()));
+    headers.filter_map(Batch::marker_with).collect()
 }
 
 fn plan(shared: &Shared, upkeep: &Upkeep, fill: &Queued<Chunk>) -> Vec<Part> {

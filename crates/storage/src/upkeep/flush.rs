@@ -106,7 +106,7 @@ impl Flusher {
         let fresh = || Segment::empty(shared.folder.new_file_id(), run.origin, start);
         let segment = run.segment.unwrap_or_else(fresh);
         let Some(file) = self.unsynced.open(shared, segment.name(copy), segment.bytes)? else {
-            shared.report_damage(copy, segment.id, segment.range());
+            shared.report_damage(copy, segment.id, segment.range().into());
             return Ok(());
         };
         let batches = run.batches.iter().map(|it| (&it.batch, it.spot));

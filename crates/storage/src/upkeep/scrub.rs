@@ -4,34 +4,51 @@
 //!
 //! A pass covers the checkpoints and all that each copy held when the pass came to it, so it ends
 //! however fast the logs grow. Indexes and checkpoints are mended here; the rest is reported.
+//! A restart resumes the pass, and the pace follows what the disk holds.
 //!
 //! It reads in order. So it does not follow pointers, but goes through the journal files that they
 //! lead to. Only where one of those is flawed are they followed, to learn whose batches have rotted.
+
+mod bookmark;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Bound;
 
-use hawser_model::{CopyId, Instant, Now};
+use hawser_model::{CopyId, Instant, Now, Timestamp};
 
+use self::bookmark::Bookmark;
 use super::checkpointer::Checkpointer;
-use crate::catalog::Census;
+use crate::catalog::{Census, Log};
 use crate::checkpoint::Twins;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
 use crate::journal::{Audit, Finding};
 use crate::name::FileId;
-use crate::segment::{Cursor, Scanner, Segment, Slots, Step};
+use crate::segment::{Cursor, Damage, Scanner, Segment, Slots, Step};
 use crate::shared::Shared;
 use crate::turn::Turn;
 use crate::volume::Generation;
-use crate::{Completion, Options};
+use crate::{Completion, Options, ScrubProgress};
 
 const BYTES_PER_TURN: u64 = 1 << 20;
 /// What opening a file is reckoned to cost.
 const BYTES_PER_FILE: u64 = BLOCK_BYTES as u64;
 
+/// A crash sets the pass back by at most this many ticks.
+const TICKS_PER_BOOKMARK: u32 = 3;
+
+#[derive(Default)]
 pub struct Scrub {
+    /// What may still be read in this tick.
     credit_bytes: u64,
+    /// What the disk held when the pass began or was resumed.
+    total_bytes: u64,
+    bookmark: Bookmark,
+    /// What the bookmark's file holds. `None` until that has been read.
+    stored: Option<Bookmark>,
+    ticks_since_stored: u32,
+    completed_at: Option<Timestamp>,
+    reported: ScrubProgress,
     resting_until: Instant,
     /// The last copy that this pass has come to, and its segments that are still to be checked.
     copy: Option<CopyId>,
@@ -39,7 +56,7 @@ pub struct Scrub {
     /// The journal files that were pointed into when the pass began, and are still to be checked.
     shelved: Vec<(Generation, Audit)>,
     is_underway: bool,
-    /// A segment whose index a reader found damaged. It does not wait for credit.
+    /// A segment in which a reader found corruption, or in whose index. It does not wait for credit.
     urgent: Option<Check>,
     /// Not hurried twice in one pass, since damage to the segment may leave gaps in its index.
     hurried: BTreeSet<FileId>,
@@ -55,22 +72,30 @@ struct Check {
 
 impl Scrub {
     pub fn new(resting_until: Instant) -> Self {
-        let (copy, segments, shelved, is_underway, urgent, hurried) = Default::default();
-        Self {
-            credit_bytes: 0,
-            resting_until,
-            copy,
-            segments,
-            shelved,
-            is_underway,
-            urgent,
-            hurried,
-        }
+        Self { resting_until, ..Self::default() }
     }
 
-    pub fn earn(&mut self, options: &Options) {
-        self.credit_bytes =
-            (options.scrub_bytes_per_second as f64 * options.tick.as_secs_f64()).ceil() as u64;
+    /// Grants the next tick's reading, stores the bookmark and reports the progress.
+    pub fn tick(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<()> {
+        let is_strained = shared.inbox.lock().journal.was_strained;
+        let rate = bytes_per_second(&shared.options, self.total_bytes, is_strained);
+        self.credit_bytes = (rate * shared.options.tick.as_secs_f64()).ceil() as u64;
+        if self.stored.is_some_and(|stored| stored != self.bookmark) {
+            self.ticks_since_stored += 1;
+            if self.ticks_since_stored >= TICKS_PER_BOOKMARK {
+                self.bookmark.store(&shared.folder)?;
+                (self.stored, self.ticks_since_stored) = (Some(self.bookmark), 0);
+            }
+        }
+        let progress = ScrubProgress {
+            checked_bytes: self.bookmark.checked_bytes,
+            total_bytes: self.total_bytes,
+            completed_at: self.completed_at,
+        };
+        if std::mem::replace(&mut self.reported, progress) != progress {
+            out.push(Completion::Scrubbing(progress));
+        }
+        Ok(())
     }
 
     pub fn work(
@@ -89,11 +114,16 @@ impl Scrub {
             return Ok(false);
         }
         if !std::mem::replace(&mut self.is_underway, true) {
-            self.shelved = files_pointed_into(shared);
+            self.begin_pass(shared)?;
         }
         let mut spent_bytes = BYTES_PER_FILE;
         if let Some(check) = self.segments.last_mut() {
-            spent_bytes += check.advance(shared, self.credit_bytes.min(BYTES_PER_TURN))?;
+            let checked_bytes = check.advance(shared, self.credit_bytes.min(BYTES_PER_TURN))?;
+            spent_bytes += checked_bytes;
+            if !check.follows_pointers {
+                self.bookmark.checked_bytes += checked_bytes;
+                self.bookmark.place = Some((check.copy, check.segment.id, check.cursor));
+            }
             self.segments.pop_if(|check| check.is_done());
         } else if let Some((generation, audit)) = self.shelved.pop() {
             spent_bytes += self.check_shelved(shared, generation, audit)?;
@@ -102,11 +132,33 @@ impl Scrub {
         } else {
             checkpointer.is_wanted |= !Twins::are_sound(&*shared.folder.fs)?;
             self.resting_until = now.instant + shared.own_share_of(shared.options.scrub_pause);
-            self.is_underway = false;
+            (self.is_underway, self.completed_at) = (false, Some(now.wall));
+            (self.bookmark, self.ticks_since_stored) = (Bookmark::default(), 0);
             self.hurried.clear();
         }
         self.credit_bytes = self.credit_bytes.saturating_sub(spent_bytes);
         Ok(true)
+    }
+
+    /// The first pass after the disk is opened goes on from the bookmark. It leaves out the journal
+    /// files, which come first in a pass and so have been checked.
+    fn begin_pass(&mut self, shared: &Shared) -> io::Result<()> {
+        self.total_bytes = shared.catalog.lock().logs().values().map(Log::bytes).sum();
+        if self.stored.is_none() {
+            self.bookmark = Bookmark::load(&shared.folder)?;
+            self.stored = Some(self.bookmark);
+        }
+        let Some((copy, segment, cursor)) = self.bookmark.place else {
+            (self.shelved, self.bookmark) = (files_pointed_into(shared), Bookmark::default());
+            return Ok(());
+        };
+        self.copy = Some(copy);
+        if let Some(log) = shared.catalog.lock().logs().get(&copy) {
+            let rest = log.history.segments().range(segment..).rev();
+            self.segments = rest.map(|(_, &segment)| Check::new(copy, segment)).collect();
+        }
+        let begun = self.segments.last_mut().filter(|check| check.segment.id == segment);
+        begun.map_or(Ok(()), |check| check.skip_to(shared, cursor))
     }
 
     /// Returns how much it checked.
@@ -119,6 +171,7 @@ impl Scrub {
         let from = audit.position;
         let finding = audit.advance(&shared.folder, self.credit_bytes.min(BYTES_PER_TURN))?;
         let checked_bytes = audit.position - from;
+        self.bookmark.checked_bytes += checked_bytes;
         match finding {
             Finding::SoundSoFar => self.shelved.push((generation, audit)),
             Finding::Sound => {}
@@ -132,7 +185,7 @@ impl Scrub {
 
     fn next_urgent(&mut self, shared: &Shared) -> Option<Check> {
         loop {
-            let (copy, id) = shared.inbox.lock().damaged_indexes.pop_first()?;
+            let (copy, id) = shared.inbox.lock().suspect_segments.pop_first()?;
             if let Some(segment) = find(shared, copy, id).filter(|_| self.hurried.insert(id)) {
                 return Some(Check::new(copy, segment));
             }
@@ -150,6 +203,16 @@ impl Scrub {
         self.copy = Some(copy);
         self.copy
     }
+}
+
+/// A pass ends within `scrub_period` even if live writes are slow throughout. While they are not,
+/// it goes twice as fast, which also leaves time for what the logs gain meanwhile.
+fn bytes_per_second(options: &Options, total_bytes: u64, is_strained: bool) -> f64 {
+    if options.scrub_bytes_per_second == 0 {
+        return 0.0;
+    }
+    let needed = total_bytes as f64 / options.scrub_period.max(options.tick).as_secs_f64();
+    (if is_strained { needed } else { 2.0 * needed }).max(options.scrub_bytes_per_second as f64)
 }
 
 fn files_pointed_into(shared: &Shared) -> Vec<(Generation, Audit)> {
@@ -205,6 +268,17 @@ impl Check {
         Self { follows_pointers: true, ..Self::new(copy, segment) }
     }
 
+    /// A crash may have made recovery write the segment's end again, so the cursor is taken only if
+    /// a frame still begins there, or the segment ends there.
+    fn skip_to(&mut self, shared: &Shared, cursor: Cursor) -> io::Result<()> {
+        let mut scanner = Scanner::open(&shared.folder, self.copy, self.segment, Access::Direct)?;
+        scanner.cursor = cursor;
+        if !matches!(scanner.step()?, Step::Damage(_)) {
+            self.cursor = cursor;
+        }
+        Ok(())
+    }
+
     fn is_done(&self) -> bool {
         self.cursor.position >= self.segment.bytes
     }
@@ -255,14 +329,14 @@ impl Check {
                 );
                 let is_read = frame.pointer.is_none() || self.follows_pointers;
                 (is_read && scanner.body(&frame)?.is_none())
-                    .then(|| frame.header.base..frame.header.end())
+                    .then(|| Damage::to_body_of(frame.header))
             }
-            Step::Damage(range) => Some(range),
+            Step::Damage(damage) => Some(damage),
             Step::End => None,
         };
         damage
             .into_iter()
-            .for_each(|range| shared.report_damage(self.copy, self.segment.id, range));
+            .for_each(|damage| shared.report_damage(self.copy, self.segment.id, damage));
         Ok(())
     }
 }

@@ -171,7 +171,7 @@ impl Job {
             self.file = folder.open(name, Access::Buffered)?;
         }
         if self.file.is_none() {
-            shared.report_damage(self.copy(), self.target.id, self.target.range());
+            shared.report_damage(self.copy(), self.target.id, self.target.range().into());
         }
         Ok(self.file.clone())
     }

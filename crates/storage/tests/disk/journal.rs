@@ -10,8 +10,9 @@ use crate::rig::{COPY, Rig, batch, batches, offsets, partition};
 
 /// Flips a bit in the header of the round that holds this record.
 fn rot_round(rig: &Rig, offset: u64) {
+    // One flipped bit would be corrected.
     let (name, at) = rig.find(".journal", offset);
-    rig.memory.flip_bit(&name, (at - at % BLOCK_BYTES as u64) * 8);
+    (0..2).for_each(|bit| rig.memory.flip_bit(&name, (at - at % BLOCK_BYTES as u64) * 8 + bit));
 }
 
 #[test]
@@ -129,6 +130,24 @@ fn a_rotted_uncommitted_batch_is_a_lost_tail_until_the_next_write() {
     rig.append(1..4);
     assert!(!rig.restart().copies[0].lost_tail);
     assert_eq!(rig.read(0..4), Ok(batches(0..4)));
+}
+
+#[test]
+fn one_flipped_bit_anywhere_in_a_round_costs_at_most_the_batch_that_it_is_in() {
+    let mut rig = Rig::new();
+    (0..6).for_each(|n| rig.append(n..n + 1));
+    let (image, (name, at)) = (rig.memory.image(), rig.find(".journal", 2));
+    for byte in at - at % BLOCK_BYTES as u64..at + 10 {
+        rig.memory.restore(&image);
+        rig.memory.flip_bit(&name, byte * 8 + byte % 8);
+
+        let mut found = rig.restart();
+
+        let replica = found.copies.remove(0);
+        assert!(!found.lossy && replica.committed == Offset::new(6), "byte {byte}");
+        assert!(replica.missing.iter().all(|gap| *gap == offsets(2..3)), "byte {byte}");
+        assert_eq!(replica.state.unwrap().replay.len(), 6, "byte {byte}");
+    }
 }
 
 #[test]

@@ -149,3 +149,48 @@ fn a_backfill_resumes_after_a_crash_and_continues_its_own_segment() {
     assert_eq!(rig.read(10..101), Ok(batches(10..101)));
     assert_eq!(rig.read(9..10), Err(ReadError::Gone));
 }
+
+/// About 230 kB, with a corrupt batch near the end. At its least rate the scrub would take half a
+/// minute to get there.
+fn corrupt_near_the_end(options: Options) -> Rig {
+    let options = Options { segment_bytes: 1 << 20, defer_bytes: 0, ..options };
+    let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..options.clone() });
+    (0..600).step_by(10).for_each(|from| rig.append(from..from + 10));
+    rig.save(600, b"state");
+    rig.checkpoint();
+    rig.rot_record(".segment", 590);
+    rig.options = Options { scrub_bytes_per_second: 8 << 10, ..options };
+    rig.restart();
+    rig
+}
+
+#[test]
+fn the_scrub_gets_through_a_disk_that_crashes_more_often_than_a_pass_takes() {
+    let mut rig = corrupt_near_the_end(Options::tiny());
+    let mut damage = Vec::new();
+    for _ in 0..20 {
+        rig.pass(Duration::from_secs(3));
+        damage.extend(rig.take_damage());
+        rig.restart();
+    }
+    assert_eq!(damage.first(), Some(&offsets(590..591)));
+}
+
+#[test]
+fn the_scrub_speeds_up_to_end_a_pass_within_its_period_and_says_how_far_it_is() {
+    let scrub_period = Duration::from_secs(6);
+    let mut rig = corrupt_near_the_end(Options { scrub_period, ..Options::tiny() });
+    let progress = |rig: &Rig| {
+        let mut heard = rig.heard.iter().rev();
+        heard.find_map(|it| if let Completion::Scrubbing(it) = it { Some(*it) } else { None })
+    };
+
+    rig.pass(scrub_period / 4);
+    let early = progress(&rig).unwrap();
+    assert!((1..early.total_bytes * 3 / 4).contains(&early.checked_bytes), "{early:?}");
+    assert_eq!(early.completed_at, None);
+
+    rig.pass(scrub_period * 3 / 4);
+    assert!(progress(&rig).unwrap().completed_at.is_some());
+    assert_eq!(rig.take_damage(), [offsets(590..591)]);
+}

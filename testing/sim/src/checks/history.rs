@@ -134,6 +134,12 @@ impl Checks {
         self.histories.entry(new).or_default().producers = producers;
     }
 
+    /// Whether this is an empty batch that moves a reader past what a story has given up.
+    pub(super) fn stands_for_given_up_offsets(&self, id: PartitionId, batch: &Batch) -> bool {
+        self.history(id).and_then(|history| history.given_up) >= Some(batch.header.end())
+            && batch.records().is_ok_and(|records| records.iter().next().is_none())
+    }
+
     /// Some copy has been told to store this.
     pub(super) fn appended(&mut self, partition: PartitionId, entry: Entry) {
         let history = self.histories.entry(partition).or_default();

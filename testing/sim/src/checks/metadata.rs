@@ -172,7 +172,8 @@ impl Checks {
 
         let committed = self.history(id).map_or(Offset::ZERO, super::History::end);
         let given_up = self.history(id).and_then(|history| history.given_up);
-        let survivor = after.leader.filter(|_| given_up.is_some() && after.written_off == given_up);
+        let survivor =
+            after.leader.filter(|_| given_up.is_some() && after.written_off != before.written_off);
         let holders = after.members.iter().filter(|member| member.standing.is_holder());
         for member in holders.filter(|member| Some(member.copy) != survivor) {
             let was_holder = before.member(member.copy).is_some_and(|it| it.standing.is_holder());

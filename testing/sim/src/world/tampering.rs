@@ -116,7 +116,7 @@ impl Sim {
         self.flip_bit(bay, &name, position);
     }
 
-    fn flip_bit(&mut self, bay: Bay, name: &str, position: usize) {
+    pub fn flip_bit(&mut self, bay: Bay, name: &str, position: usize) {
         info!("rot byte {position} of {name} on {bay:?}");
         let bit = position as u64 * 8 + self.dice.number(0..=7);
         self.drive(bay).files.flip_bit(name, bit);

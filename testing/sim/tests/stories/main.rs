@@ -7,6 +7,7 @@ mod controllers;
 mod disks;
 mod groups;
 mod in_sync;
+mod last_replica;
 mod moves;
 mod overload;
 mod producers;

@@ -25,7 +25,8 @@ use crate::groups::{GROUP, coordinate, fetch_offset, setup};
 use crate::stage::*;
 
 /// A transactional producer that writes to one partition, which its coordinator does not lead.
-struct Truck {
+pub struct Truck {
+    name: &'static str,
     protocol: Protocol,
     identity: ProducerIdentity,
     sequence: Sequence,
@@ -42,13 +43,8 @@ fn truck_with(protocol: Protocol, settings: &[(&'static str, &str)]) -> (Sim, Tr
     let log = coordinate(&mut sim, Topic::TRANSACTIONS);
     let brokers = if sim.leader(log) == Some(A) { [B, C, A] } else { [A, B, C] };
     let scans = sim.create_partition_with(brokers, settings);
-    let request = InitProducerIdRequest::default()
-        .with_transactional_id(Some(Truck::name()))
-        .with_transaction_timeout_ms(20_000);
-    let granted = at_leader(&mut sim, log, &request, 5);
-    let identity =
-        ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch).unwrap();
-    (sim, Truck { protocol, identity, sequence: Sequence::ZERO, scans, log })
+    let truck = Truck::new(&mut sim, "truck", protocol, scans);
+    (sim, truck)
 }
 
 fn at_leader<R: Call>(sim: &mut Sim, id: PartitionId, request: &R, version: i16) -> R::Response {
@@ -60,14 +56,25 @@ fn result(code: i16) -> Result<(), ErrorCode> {
 }
 
 impl Truck {
-    fn name<T: From<StrBytes>>() -> T {
-        T::from("truck".into())
+    pub fn new(sim: &mut Sim, name: &'static str, protocol: Protocol, scans: PartitionId) -> Self {
+        let log = coordinate(sim, Topic::TRANSACTIONS);
+        let request = InitProducerIdRequest::default()
+            .with_transactional_id(Some(StrBytes::from(name).into()))
+            .with_transaction_timeout_ms(20_000);
+        let granted = at_leader(sim, log, &request, 5);
+        let identity =
+            ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch).unwrap();
+        Self { name, protocol, identity, sequence: Sequence::ZERO, scans, log }
     }
 
-    fn begin(&self, sim: &mut Sim) {
+    fn name<T: From<StrBytes>>(&self) -> T {
+        T::from(self.name.into())
+    }
+
+    pub fn begin(&self, sim: &mut Sim) {
         let topic = AddPartitionsToTxnTopic::default().with_name(sim.target(self.scans).topic);
         let request = AddPartitionsToTxnRequest::default()
-            .with_v3_and_below_transactional_id(Self::name())
+            .with_v3_and_below_transactional_id(self.name())
             .with_v3_and_below_producer_id(self.identity.id.to_wire().into())
             .with_v3_and_below_producer_epoch(self.identity.epoch.to_wire())
             .with_v3_and_below_topics(vec![topic.with_partitions(vec![0])]);
@@ -85,17 +92,17 @@ impl Truck {
         let request = requests::produce(&[(&sim.target(self.scans), &batch)], seconds(10));
         let version = if self.protocol == Protocol::First { 9 } else { 12 };
         let leader = sim.leader(self.scans).unwrap();
-        sim.begin(leader, &request.with_transactional_id(Some(Self::name())), version)
+        sim.begin(leader, &request.with_transactional_id(Some(self.name())), version)
     }
 
-    fn write(&mut self, sim: &mut Sim, value: &str) -> Result<u64, ErrorCode> {
+    pub fn write(&mut self, sim: &mut Sim, value: &str) -> Result<u64, ErrorCode> {
         let pending = self.send(sim, value);
         sim.receipt(&pending)
     }
 
-    fn end(&mut self, sim: &mut Sim, outcome: Outcome) -> Result<(), ErrorCode> {
+    pub fn end(&mut self, sim: &mut Sim, outcome: Outcome) -> Result<(), ErrorCode> {
         let request = EndTxnRequest::default()
-            .with_transactional_id(Self::name())
+            .with_transactional_id(self.name())
             .with_producer_id(self.identity.id.to_wire().into())
             .with_producer_epoch(self.identity.epoch.to_wire())
             .with_committed(outcome == Commit);
@@ -109,7 +116,7 @@ impl Truck {
     }
 
     /// The last stable offset, and the end.
-    fn bounds(&self, sim: &mut Sim) -> [i64; 2] {
+    pub fn bounds(&self, sim: &mut Sim) -> [i64; 2] {
         sim.run_for(seconds(1));
         [1, 0].map(|isolation| {
             let request = requests::list_offset(&sim.target(self.scans), LATEST);
@@ -228,7 +235,7 @@ fn an_offset_is_visible_by_the_time_the_next_transaction_can_write() {
     let partition = TxnOffsetCommitRequestPartition::default().with_committed_offset(17);
     let topic = TxnOffsetCommitRequestTopic::default().with_name(sim.target(truck.scans).topic);
     let request = TxnOffsetCommitRequest::default()
-        .with_transactional_id(Truck::name())
+        .with_transactional_id(truck.name())
         .with_group_id(GROUP.into())
         .with_producer_id(truck.identity.id.to_wire().into())
         .with_producer_epoch(truck.identity.epoch.to_wire())

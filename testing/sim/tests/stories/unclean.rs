@@ -53,7 +53,8 @@ fn an_unclean_election_names_the_gap_that_it_gives_up_and_the_partition_carries_
 
         sim.write(&truck.pack("new"));
         sim.run_until_settled();
-        assert_eq!(sim.partition(scans).written_off, None);
+        let written_off = sim.partition(scans).written_off.clone().unwrap();
+        assert_eq!(written_off.gaps, [Offset::new(1)..Offset::new(11)]);
         assert_eq!(sim.consume(scans), ["before the gap", "after the gap", "new"]);
         sim.kill(C, Crash);
         assert_eq!(sim.consume(scans), ["before the gap", "after the gap", "new"]);

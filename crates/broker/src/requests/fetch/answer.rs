@@ -5,7 +5,7 @@
 //! The answer keeps within the client's limits, except that the first partition with records
 //! gives at least one batch, so that a large batch cannot hold a consumer up for ever.
 
-use hawser_model::CopyId;
+use hawser_model::{CopyId, Offset};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, PartitionResult, Refusal, Response};
@@ -178,7 +178,12 @@ impl Reply {
     fn read_from_disk(self, broker: &mut Broker, records: Records, share: Share) {
         let (copy, range) = (records.copy, records.range.clone());
         let then = move |broker: &mut Broker, read: Result<Chunk, _>| match read {
-            Ok(chunk) => self.send_batches(broker, &records, share.of(chunk.batches)),
+            Ok(mut chunk) => {
+                if chunk.batches.is_empty() {
+                    chunk.batches.extend(way_past_write_off(broker, &records, chunk.range.end));
+                }
+                self.send_batches(broker, &records, share.of(chunk.batches));
+            }
             // The next fetch will find out what became of it.
             Err(ReadError::Gone) => self.send_batches(broker, &records, Vec::new()),
             Err(ReadError::Missing) => self.send(broker, Err(ErrorCode::KafkaStorageError.into())),
@@ -207,4 +212,14 @@ impl Reply {
         let Wanted { topic, index, .. } = self.wanted;
         self.part.fill(broker, PartitionResult { topic, index, result });
     }
+}
+
+/// A consumer moves past an offset only by being given a batch that reaches it. So where a read has
+/// found nothing but offsets that an unclean election gave up, an empty batch stands for them.
+fn way_past_write_off(broker: &Broker, records: &Records, end: Offset) -> Option<Batch> {
+    let written_off = broker.cluster.partition(records.partition)?.written_off.as_ref()?;
+    written_off.gaps.iter().find(|gap| gap.start < end && end <= gap.end)?;
+    let last = Offset::new(end.get() - 1);
+    let epoch = broker.copies.get(records.copy)?.replica.log.epochs().at(last);
+    Some(Batch::empty_at(last, epoch.unwrap_or_default()))
 }

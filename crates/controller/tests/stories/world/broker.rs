@@ -148,8 +148,16 @@ impl Broker {
                 heartbeat.unreadable.push(path);
             } else {
                 let (lossy, damaged) = (false, Vec::new());
-                let arrival =
-                    Arrival { disk: id, path, opening, position, closed_by, lossy, damaged };
+                let arrival = Arrival {
+                    disk: id,
+                    path,
+                    opening,
+                    position,
+                    closed_by,
+                    lossy,
+                    damaged,
+                    without_state: Vec::new(),
+                };
                 heartbeat.arrivals.push(arrival);
             }
         }
@@ -177,7 +185,8 @@ impl Broker {
                         epoch,
                         position,
                         committed: LogPosition::default(),
-                        lack: None,
+                        gaps: Vec::new(),
+                        producer_state: Default::default(),
                         complete,
                     });
                 }
@@ -187,7 +196,15 @@ impl Broker {
 }
 
 fn figures(partition: PartitionId, copy: CopyId, bytes: u64) -> CopyReport {
-    CopyReport { partition, copy, bytes, bytes_per_second: 0, backfill: None, in_conflict: false }
+    CopyReport {
+        partition,
+        copy,
+        bytes,
+        bytes_per_second: 0,
+        backfill: None,
+        gaps: Vec::new(),
+        in_conflict: false,
+    }
 }
 
 fn propose(

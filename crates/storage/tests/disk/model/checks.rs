@@ -111,7 +111,8 @@ impl World {
             Completion::Full(_) => assert!(self.trouble == Trouble::Full),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
-            Completion::Searching => {}
+            Completion::Searching | Completion::Scrubbing(_) => {}
+            Completion::ReadHeaders { .. } => panic!("unasked for"),
             Completion::Compactable { .. } | Completion::Compacted { .. } => panic!("unasked for"),
         }
     }
@@ -192,7 +193,7 @@ impl World {
         self.write(lanes, changes, Reference::default());
         self.settle(lanes);
         let mut files = self.fs.files();
-        let fixtures = [".journal", ".checkpoint", "remnants"];
+        let fixtures = [".journal", ".checkpoint", "remnants", "scrub"];
         files.retain(|(name, _)| !fixtures.iter().any(|kind| name.ends_with(kind)));
         assert_eq!(files, []);
     }

@@ -1,0 +1,126 @@
+//! Works the producer state out again from the batch headers that a log still has.
+//!
+//! # Invariant
+//!
+//! A transaction counts as committed only if the log proves it. Where headers are missing, one of
+//! them may have been the marker of a transaction that was open there, and the producer's next
+//! marker would then belong to a later transaction. So what the producer wrote before such a gap is
+//! hidden from readers of committed records, unless the gap is shown to have held no marker of its.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ProducerId};
+use hawser_protocol::batch::{BatchHeader, Kind, Stamp};
+
+use super::{Ledger, Producer};
+
+#[derive(Debug)]
+pub struct Rebuild {
+    ledger: Ledger,
+    marks: CompactionMarks,
+    /// The offsets whose headers are missing and may have been markers, ascending.
+    gaps: Vec<Range<Offset>>,
+    /// Where the latest batch of each open transaction ends.
+    open_until: BTreeMap<ProducerId, Offset>,
+    /// How many of the transactions that have ended so far are hidden.
+    hidden: u64,
+}
+
+impl Rebuild {
+    pub fn new(committed: Offset, marks: CompactionMarks) -> Self {
+        let (gaps, open_until) = Default::default();
+        Self { ledger: Ledger::amnesiac(committed), marks, gaps, open_until, hidden: 0 }
+    }
+
+    /// Takes in the headers of the next `range`. `missing` is what the replica knows that it lacks.
+    pub fn apply(
+        &mut self,
+        range: Range<Offset>,
+        headers: &[BatchHeader],
+        missing: &[Range<Offset>],
+    ) {
+        let mut next = range.start;
+        for header in headers {
+            self.pass_over(next..header.base, missing);
+            self.apply_header(header);
+            next = header.end();
+        }
+        self.pass_over(next..range.end, missing);
+    }
+
+    pub fn hidden_transactions(&self) -> u64 {
+        let undecided = self.open_until.keys().filter(|&&id| self.gap_within(id).is_some());
+        self.hidden + undecided.count() as u64
+    }
+
+    /// `log` is the range of committed offsets, all of which has been applied.
+    pub fn finish(mut self, log: Range<Offset>) -> Ledger {
+        let open: Vec<_> = self.open_until.keys().copied().collect();
+        open.into_iter().for_each(|id| self.hide_before_gap(id));
+        // A follower that restarts finds its place by an epoch that it shares with its leader.
+        if self.ledger.epochs.last().is_none() && !log.is_empty() {
+            self.ledger.epochs.0.push((LeaderEpoch::default(), log.start));
+        }
+        self.ledger
+    }
+
+    /// Compaction leaves gaps too, but drops no marker while its transaction has a record left.
+    fn pass_over(&mut self, gap: Range<Offset>, missing: &[Range<Offset>]) {
+        let is_missing = || missing.iter().any(|it| it.start < gap.end && gap.start < it.end);
+        if !gap.is_empty() && (gap.end > self.marks.goal || is_missing()) {
+            self.gaps.push(gap);
+        }
+    }
+
+    fn apply_header(&mut self, header: &BatchHeader) {
+        let Some(stamp) = header.contents.producer else { return self.ledger.apply(header) };
+        self.explain_gap(stamp);
+        match header.contents.kind {
+            // Compaction has dropped every aborted record up to here.
+            Kind::Transactional if header.end() <= self.marks.clean => {
+                let mut plain = *header;
+                plain.contents.kind = Kind::Plain;
+                return self.ledger.apply(&plain);
+            }
+            Kind::Transactional => drop(self.open_until.insert(stamp.id, header.end())),
+            Kind::Marker { serial, .. } => {
+                // A producer's transactions are numbered, so none has ended between two in a row.
+                let previous = self.ledger.producers.get(stamp.id).and_then(Producer::last_marker);
+                if previous.unwrap_or_default().next() != serial {
+                    self.hide_before_gap(stamp.id);
+                }
+                self.open_until.remove(&stamp.id);
+            }
+            Kind::Plain => {}
+        }
+        self.ledger.apply(header);
+    }
+
+    /// If a producer's sequence has skipped as many records as the only gap since its last batch
+    /// has offsets, those records filled the gap, and no marker was in it.
+    fn explain_gap(&mut self, stamp: Stamp) {
+        let known = self.ledger.producers.get(stamp.id).filter(|it| it.epoch == stamp.epoch);
+        let Some((known, sequence)) = known.zip(stamp.sequence) else { return };
+        let Some(latest) = known.latest_batch() else { return };
+        let skipped = u64::from(sequence.minus(known.next_sequence.get()).get());
+        let since = &self.gaps[self.gaps.partition_point(|gap| gap.start < latest)..];
+        if matches!(since, [gap] if gap.end - gap.start == skipped) && latest >= self.marks.goal {
+            self.gaps.pop();
+        }
+    }
+
+    /// What the producer has written since the gap is still decided by its next marker.
+    fn hide_before_gap(&mut self, id: ProducerId) {
+        let Some(gap) = self.gap_within(id) else { return };
+        let goes_on_from = (self.open_until[&id] > gap.end).then_some(gap.end);
+        self.ledger.transactions.hide_before(id, gap.start, goes_on_from);
+        self.hidden += 1;
+    }
+
+    /// The last gap since the producer's open transaction began.
+    fn gap_within(&self, id: ProducerId) -> Option<Range<Offset>> {
+        let first = self.ledger.transactions.open_since(id)?;
+        self.gaps.last().filter(|gap| gap.start > first).cloned()
+    }
+}

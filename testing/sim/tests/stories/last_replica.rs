@@ -1,0 +1,377 @@
+//! Two disks are lost, and the last replica is corrupt. An operator who does what `hawser status`
+//! says loses only the corrupt batches, and no reader is shown an aborted record.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use hawser_model::Offset;
+use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::batch::{Batch, Kind};
+use hawser_protocol::peer::admin::{Reply, Request};
+use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
+use hawser_storage::fs::FileSystem;
+
+use crate::stage::*;
+use crate::transactions::Truck;
+
+/// What the last replica, which is on [`C`], was before the other two were lost.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Role {
+    Leader,
+    InSyncFollower,
+    OutOfTheIsr,
+}
+
+/// A batch is named by its place in the log.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flip {
+    Body(usize),
+    FrameHeader(usize),
+    /// Two bits of the frame header, so that nothing is known of the batch.
+    BeyondRecognition(usize),
+    /// A bit that the seed chooses, in a file whose name ends like this.
+    Anywhere(&'static str),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Discovery {
+    Scrub,
+    Backfill,
+    CleanRestart,
+    RestartAfterCrash,
+}
+
+const ROLES: [Role; 3] = [Role::Leader, Role::InSyncFollower, Role::OutOfTheIsr];
+const DISCOVERIES: [Discovery; 4] =
+    [Discovery::Scrub, Discovery::Backfill, Discovery::CleanRestart, Discovery::RestartAfterCrash];
+/// How many batches [`Story::write_transactions`] writes.
+const BATCHES: usize = 18;
+
+#[derive(Clone, Debug)]
+struct Case {
+    role: Role,
+    flips: Vec<Flip>,
+    discovery: Discovery,
+    /// Whether the producer state is in a file, or has to be replayed from the log at a restart.
+    has_state_file: bool,
+}
+
+struct Story {
+    sim: Sim,
+    scans: PartitionId,
+    trucks: [Truck; 2],
+    /// The offsets of the records that are plain, or whose transactions were committed.
+    committed: BTreeSet<u64>,
+    /// The offsets that the operator has been told are lost.
+    given_up: BTreeSet<u64>,
+    /// Whether the operator has been told that some transactions are hidden.
+    hides_transactions: bool,
+}
+
+impl Story {
+    fn new(case: &Case, seed: u64) -> Self {
+        let mut setup = crate::groups::setup();
+        if !case.has_state_file {
+            setup.broker.replay_bytes = 1 << 30;
+        }
+        if case.discovery != Discovery::Scrub {
+            setup.storage.scrub_bytes_per_second = 0;
+        }
+        if case
+            .flips
+            .iter()
+            .any(|flip| matches!(flip, Flip::FrameHeader(_) | Flip::BeyondRecognition(_)))
+        {
+            setup.storage.defer_bytes = 0;
+        }
+        let mut sim = Sim::with_seed(setup, seed);
+        let scans =
+            sim.create_partition(if case.role == Role::Leader { [C, A, B] } else { [A, B, C] });
+        let trucks = start_trucks(&mut sim, scans);
+        let (committed, given_up, hides_transactions) = Default::default();
+        Self { sim, scans, trucks, committed, given_up, hides_transactions }
+    }
+
+    /// Enough producers that their state does not fit into the checkpoint.
+    fn write_from_many_producers(&mut self) {
+        for number in 0..150 {
+            let parcel = self.sim.sender(self.scans).pack(&format!("scanner {number:.<400}"));
+            self.committed.insert(self.sim.write(&parcel));
+        }
+    }
+
+    /// Each producer commits after an abort and aborts after a commit, amid the other's batches.
+    fn write_transactions(&mut self) {
+        let Self { sim, trucks, committed, scans, .. } = self;
+        for outcomes in [[Abort, Commit], [Commit, Abort], [Abort, Commit]] {
+            trucks[0].begin(sim);
+            for (truck, outcome) in trucks.iter_mut().zip(outcomes) {
+                let offset = truck.write(sim, &format!("{:.<300?}", sim.now())).unwrap();
+                committed.extend((outcome == Commit).then_some(offset));
+            }
+            if outcomes[0] == Abort {
+                committed.insert(sim.write(&Parcel::plain(*scans, &format!("{:?}", sim.now()))));
+            }
+            for (truck, outcome) in trucks.iter_mut().zip(outcomes) {
+                truck.end(sim, outcome).unwrap();
+                sim.run_for(millis(50));
+            }
+        }
+        committed.insert(trucks[1].write(sim, &format!("{:?}", sim.now())).unwrap());
+        committed.insert(trucks[1].write(sim, &format!("{:?} too", sim.now())).unwrap());
+        trucks[1].end(sim, Commit).unwrap();
+        sim.run_for(millis(50));
+        committed.insert(sim.write(&Parcel::plain(*scans, &format!("{:?}", sim.now()))));
+    }
+
+    fn flip(&mut self, flip: Flip, batches: &[Batch]) {
+        let disk = self.sim.disk_holding(self.scans, C);
+        let (batch, bytes_before_body) = match flip {
+            Flip::Anywhere(kind) => return assert!(self.sim.rot(disk, kind), "there is no {kind}"),
+            Flip::Body(place) => (&batches[place], vec![0]),
+            Flip::FrameHeader(place) => (&batches[place], vec![1 + place]),
+            Flip::BeyondRecognition(place) => (&batches[place], vec![1, 2]),
+        };
+        let files = self.sim.drive(disk).files.clone();
+        let find_in = |kind| {
+            let mut named = files.files().into_iter().filter(|(name, _)| name.ends_with(kind));
+            named.find_map(|(name, _)| {
+                let bytes = files.read(&name).unwrap();
+                Some((bytes.windows(batch.body.len()).position(|it| it == batch.body)?, name))
+            })
+        };
+        // A segment may have only a pointer to the body.
+        let (position, name) = find_in(".segment").or_else(|| find_in(".journal")).unwrap();
+        bytes_before_body.iter().for_each(|back| self.sim.flip_bit(disk, &name, position - back));
+    }
+
+    fn stop(&mut self, node: NodeId, is_clean: bool) {
+        if is_clean {
+            self.sim.stop(node);
+            self.sim.run_until(|sim| !sim.is_running(node));
+        } else {
+            self.sim.kill(node, PowerLoss);
+        }
+    }
+
+    fn lose_the_other_disks(&mut self) {
+        let disks = [A, B].map(|node| self.sim.disk_holding(self.scans, node));
+        [A, B].into_iter().for_each(|node| self.sim.kill(node, PowerLoss));
+        disks.into_iter().for_each(|disk| self.sim.wipe(disk));
+    }
+
+    fn ask(&mut self, request: Request) -> Option<Reply> {
+        let id = self.sim.ask(C, request);
+        self.sim.run_until(|sim| sim.answer_to(id).is_some());
+        self.sim.answer_to(id)?.clone()
+    }
+
+    /// Runs `elect-unclean` whenever the status says to, until all replicas are in sync.
+    fn do_as_the_status_says(&mut self) {
+        let name = self.sim.target(self.scans).topic.to_string();
+        let command = format!("`hawser elect-unclean {name} 0 --accept-loss`");
+        let mut advice = String::new();
+        for _ in 0..40 {
+            self.sim.run_for(seconds(1));
+            let Some(Reply::Status(status)) = self.ask(Request::Status) else { continue };
+            let Some(ours) = status.endangered.iter().find(|it| it.topic == name) else { return };
+            advice = ours.waiting_for.concat();
+            if advice.contains(&command) {
+                self.elect_unclean();
+            }
+        }
+        panic!("the partition is still waiting for {advice}");
+    }
+
+    fn elect_unclean(&mut self) {
+        let operations = vec![Operation::ElectUnclean(self.scans)];
+        let reply = self.ask(Request::Operate { operations, dry_run: false });
+        let Some(Reply::Plans(plans)) = reply else { panic!("no plan: {reply:?}") };
+        let told = plans[0].as_ref().expect("the status advised it").remarks.concat();
+        self.hides_transactions |= told.contains("are not shown");
+        self.given_up.extend(told.split("between offsets ").skip(1).flat_map(range_at_start_of));
+    }
+
+    /// The offsets that Java's consumer would hand over with `isolation.level=read_committed`.
+    fn read_committed(&mut self, max_bytes: i32) -> BTreeSet<u64> {
+        let [stable, end] = self.trucks[0].bounds(&mut self.sim);
+        assert_eq!(stable, end, "the last stable offset hangs");
+        let start = self.sim.start_offset(self.scans);
+        let (mut shown, mut offset) = (BTreeSet::new(), Offset::new(start));
+        while offset.to_wire() < end {
+            let want = Want { offset, leader_epoch: NO_EPOCH, max_bytes };
+            let request = requests::fetch(&[(&self.sim.target(self.scans), want)], millis(100));
+            let leader = self.sim.leader(self.scans).unwrap();
+            let response = self.sim.request(leader, &request.with_isolation_level(1), 16);
+            let data = response.unwrap().responses.remove(0).partitions.remove(0);
+            let (mut ahead, mut aborting) = (data.aborted_transactions.unwrap(), BTreeSet::new());
+            let batches = Batch::parse_all(data.records.unwrap()).unwrap();
+            offset = batches.last().unwrap_or_else(|| panic!("stuck at {offset}")).header.end();
+            for batch in batches {
+                let (header, producer) = (batch.header, batch.header.contents.producer);
+                let begun = ahead.extract_if(.., |it| it.first_offset < header.end().to_wire());
+                aborting.extend(begun.map(|it| *it.producer_id));
+                let producer = producer.map_or(-1, |stamp| stamp.id.to_wire());
+                match header.contents.kind {
+                    Kind::Marker { outcome: Abort, .. } => drop(aborting.remove(&producer)),
+                    Kind::Marker { .. } => {}
+                    Kind::Transactional if aborting.contains(&producer) => {}
+                    _ => shown.extend(batch.records().unwrap().iter().map(|it| it.offset.get())),
+                }
+            }
+        }
+        shown
+    }
+
+    fn check_what_readers_see(&mut self) {
+        for max_bytes in [1, 1 << 20] {
+            let shown = self.read_committed(max_bytes);
+            let aborted: Vec<_> = shown.difference(&self.committed).collect();
+            assert!(aborted.is_empty(), "the aborted records at {aborted:?} were served");
+            let surviving: BTreeSet<_> = &self.committed - &self.given_up;
+            let lacking: Vec<_> = surviving.difference(&shown).collect();
+            // Each producer's transaction has at most two records.
+            let most = if self.hides_transactions { 2 } else { 0 };
+            assert!(lacking.len() <= most, "{lacking:?} are gone, besides {:?}", self.given_up);
+            assert!(shown.is_disjoint(&self.given_up), "the loss was overstated");
+        }
+    }
+
+    /// Each replica also comes to lead, and so to be read.
+    fn restart_every_broker(&mut self, is_clean: bool) {
+        for node in [A, B, C] {
+            self.stop(node, is_clean);
+            self.sim.start(node);
+            self.sim.run_until_settled();
+            self.check_what_readers_see();
+        }
+    }
+}
+
+fn start_trucks(sim: &mut Sim, scans: PartitionId) -> [Truck; 2] {
+    let kinds = [("old", Protocol::First), ("new", Protocol::Second)];
+    kinds.map(|(name, protocol)| Truck::new(sim, name, protocol, scans))
+}
+
+/// Reads "3 and 5 are lost".
+fn range_at_start_of(text: &str) -> Range<u64> {
+    let mut numbers = text.split(|it: char| !it.is_ascii_digit()).filter_map(|it| it.parse().ok());
+    numbers.next().unwrap()..numbers.next().unwrap()
+}
+
+fn tell(case: &Case, seed: u64) {
+    let mut story = Story::new(case, seed);
+    let scans = story.scans;
+    if case.has_state_file {
+        story.write_from_many_producers();
+    }
+    story.write_transactions();
+    let mut batches = story.sim.consume_batches(scans);
+    let batches = batches.split_off(batches.len() - BATCHES);
+    let end = batches[BATCHES - 1].header.end();
+    // Recovery reads the journal only as far back as the last checkpoint.
+    let is_in_journal = case.flips.contains(&Flip::Anywhere(".journal"));
+    story.sim.run_for(if is_in_journal { millis(1300) } else { seconds(5) });
+
+    if case.role == Role::OutOfTheIsr {
+        story.stop(C, case.discovery != Discovery::RestartAfterCrash);
+        story.sim.run_until(|sim| sim.standing(scans, C) == Some(Behind));
+    }
+    story.lose_the_other_disks();
+    if matches!(case.discovery, Discovery::CleanRestart | Discovery::RestartAfterCrash) {
+        story.stop(C, case.discovery == Discovery::CleanRestart);
+    } else {
+        story.sim.start(C);
+        story.sim.run_for(seconds(1));
+    }
+    story.sim.checks.expect_loss_before(scans, end);
+    case.flips.iter().for_each(|&flip| story.flip(flip, &batches));
+    story.sim.run_for(seconds(3));
+    start_all(&mut story.sim);
+
+    story.do_as_the_status_says();
+    let may_cost_a_batch = |flip: &&Flip| !matches!(flip, Flip::Anywhere(".state" | ".index"));
+    let allowed = case.flips.iter().filter(may_cost_a_batch).count();
+    assert!(story.given_up.len() <= allowed, "{:?} were given up", story.given_up);
+    let is_outcome_unknown = matches!(case.flips[0], Flip::BeyondRecognition(_));
+    assert!(is_outcome_unknown || !story.hides_transactions, "a known outcome was hidden");
+    story.sim.run_until_settled();
+    story.check_what_readers_see();
+    story.restart_every_broker(seed.is_multiple_of(2));
+    if is_outcome_unknown {
+        // A producer whose last batch has left no trace is out of sequence, and takes a new epoch.
+        story.trucks = start_trucks(&mut story.sim, scans);
+    }
+    story.write_transactions();
+    story.restart_every_broker(!seed.is_multiple_of(2));
+}
+
+/// Tells each case with every role and every way of discovery, and lists all that go wrong.
+fn tell_all(flips: impl IntoIterator<Item = Vec<Flip>>, has_state_file: bool) {
+    let mut failures = Vec::new();
+    let mut seeds = Sim::story_seed() * 1_000_000..;
+    for flips in flips {
+        for (role, discovery) in ROLES.into_iter().flat_map(|it| DISCOVERIES.map(|how| (it, how))) {
+            let case = Case { role, flips: flips.clone(), discovery, has_state_file };
+            let seed = seeds.next().unwrap();
+            if let Err(panic) = std::panic::catch_unwind(|| tell(&case, seed)) {
+                let message = panic.downcast_ref::<String>().map_or("", String::as_str);
+                failures.push(format!("{case:?} with seed {seed}: {message:.300}"));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{} cases failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn a_corrupt_batch_at_any_position_costs_only_itself() {
+    tell_all((0..BATCHES).map(|place| vec![Flip::Body(place)]), false);
+}
+
+#[test]
+fn a_corrupt_frame_header_at_any_position_costs_only_its_batch() {
+    tell_all((0..BATCHES).map(|place| vec![Flip::FrameHeader(place)]), false);
+}
+
+#[test]
+fn several_corrupt_batches_cost_only_themselves() {
+    let three = |first| [0, 1, 6].map(|step| Flip::Body((first + step) % BATCHES)).into();
+    tell_all((0..BATCHES).step_by(3).map(three), false);
+}
+
+#[test]
+fn corrupt_producer_state_is_rebuilt_from_the_log_even_if_a_batch_is_corrupt_too() {
+    let with_state = |place| vec![Flip::Anywhere(".state"), Flip::Body(place)];
+    tell_all([0, 2, 3, 4, 7, 8, 16].map(with_state), true);
+}
+
+#[test]
+fn a_flipped_bit_in_any_kind_of_file_costs_at_most_one_batch() {
+    let kinds = [".segment", ".index", ".state", ".checkpoint", ".journal", ".journal"];
+    tell_all(kinds.map(|kind| vec![Flip::Anywhere(kind)]), true);
+}
+
+#[test]
+fn a_transaction_whose_outcome_cannot_be_known_is_hidden_and_the_operator_is_told() {
+    tell_all((0..BATCHES).map(|place| vec![Flip::BeyondRecognition(place)]), false);
+}
+
+#[test]
+fn a_transaction_that_is_open_when_the_producer_state_is_lost_can_still_be_committed() {
+    let (role, discovery) = (Role::Leader, Discovery::CleanRestart);
+    let mut story = Story::new(&Case { role, flips: vec![], discovery, has_state_file: true }, 0);
+    story.write_from_many_producers();
+    let open = story.trucks[1].write(&mut story.sim, "open").unwrap();
+    story.sim.run_for(seconds(5));
+    story.lose_the_other_disks();
+    story.stop(C, true);
+    story.flip(Flip::Anywhere(".state"), &[]);
+    start_all(&mut story.sim);
+
+    story.do_as_the_status_says();
+    story.trucks[1].end(&mut story.sim, Commit).unwrap();
+
+    story.committed.insert(open);
+    story.check_what_readers_see();
+}
