@@ -22,6 +22,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Overload must not look like failure](overload.md)
 - [Cluster time: no wrong clock deletes anything](cluster-time.md)
 - [A shortage is not a disk's fault](shortages.md)
+- [Bounding what one request can cost](bounded-requests.md)
 - [The simulator](simulator.md)
 
 ## Moves

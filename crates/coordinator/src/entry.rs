@@ -40,6 +40,12 @@ pub struct Record {
 pub struct Unreadable;
 
 impl Entry {
+    /// Of its keys and values.
+    pub fn bytes(&self) -> usize {
+        let (Self::Records(records) | Self::Transactional(_, records)) = self else { return 0 };
+        records.iter().map(|it| it.key.len() + it.value.as_ref().map_or(0, Bytes::len)).sum()
+    }
+
     pub fn to_batch(&self, time: Timestamp) -> Submitted {
         let (mut builder, records) = match self {
             Self::Records(records) => (Builder::new(), records),

@@ -1,8 +1,10 @@
 //! ListGroups, DescribeGroups, ConsumerGroupDescribe, DeleteGroups and OffsetDelete.
 
+use std::cell::Cell;
+
 use hawser_access::Operation::{Delete, Describe, Read};
 use hawser_access::{Resource, Rights};
-use hawser_coordinator::{Context, Groups};
+use hawser_coordinator::{Context, Entry, Groups};
 use hawser_protocol::kafka::messages::delete_groups_response::DeletableGroupResult;
 use hawser_protocol::kafka::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
@@ -22,6 +24,8 @@ use crate::{Broker, RequestId};
 
 /// Before this version, DescribeGroups shows a group that does not exist as dead.
 const NOT_FOUND_VERSION: i16 = 6;
+/// A DeleteGroups deletes no further group once it has written this many batches' worth.
+const TOMBSTONE_BATCHES: usize = 16;
 
 pub fn list(broker: &mut Broker, id: RequestId, request: ListGroupsRequest) {
     let passes = |filter: &[StrBytes], value: &str| {
@@ -112,7 +116,18 @@ fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
 }
 
 pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteGroupsRequest) {
-    for_each_group(broker, id, request.groups_names, Intent::Write, Groups::delete, |results| {
+    let written_bytes = Cell::new(0);
+    let delete = |groups: &mut Groups, context: &mut Context, group: &str| {
+        if written_bytes.get() >= TOMBSTONE_BATCHES * context.settings.tombstone_batch_bytes {
+            // Clients ask again for the groups that get this answer.
+            return Err(ErrorCode::CoordinatorLoadInProgress);
+        }
+        let deleted = groups.delete(context, group);
+        written_bytes
+            .update(|sum| sum + context.out.entries.iter().map(Entry::bytes).sum::<usize>());
+        deleted
+    };
+    for_each_group(broker, id, request.groups_names, Intent::Write, delete, |results| {
         let results = results.into_iter().map(|(group, result)| {
             DeletableGroupResult::default().with_group_id(group).with_error_code(code_of(&result))
         });

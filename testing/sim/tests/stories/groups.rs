@@ -4,7 +4,8 @@ use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
 use hawser_protocol::kafka::messages::{
-    FindCoordinatorRequest, HeartbeatRequest, JoinGroupRequest, SyncGroupRequest,
+    DeleteGroupsRequest, FindCoordinatorRequest, HeartbeatRequest, JoinGroupRequest,
+    SyncGroupRequest,
 };
 use hawser_protocol::peer::admin;
 use hawser_sim::clients::requests;
@@ -207,4 +208,26 @@ fn a_coordinator_is_silent_while_its_predecessors_last_writes_could_still_come_b
     sim.clear(split);
     let last = successor(&mut sim, offsets, heir);
     assert_eq!(fetch_offset(&mut sim, last, scans), Ok(20));
+}
+
+#[test]
+fn one_request_deletes_only_so_many_large_groups_and_its_retry_deletes_the_rest() {
+    let mut setup = setup();
+    setup.broker.coordinator.tombstone_batch_bytes = 1000;
+    let (mut sim, scans, _) = three_copies_in(setup);
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let coordinator = sim.leader(offsets).unwrap();
+    let groups = ["a", "b"].map(|letter| StrBytes::from(letter.repeat(10_000)));
+    for group in &groups {
+        sim.request(coordinator, &requests::offset_commit(group, &sim.target(scans), 1), 9)
+            .unwrap();
+    }
+
+    let request = DeleteGroupsRequest::default().with_groups_names(groups.map(Into::into).into());
+    let mut delete = || -> Vec<_> {
+        let results = sim.request(coordinator, &request, 2).unwrap().results;
+        results.iter().map(|it| ErrorCode::try_from_code(it.error_code)).collect()
+    };
+    assert_eq!(delete(), [None, Some(ErrorCode::CoordinatorLoadInProgress)]);
+    assert_eq!(delete(), [Some(ErrorCode::GroupIdNotFound), None]);
 }
