@@ -38,7 +38,8 @@ the kept verdict, and a full follower's trimming by itself. Neither other option
 
 ## The price
 
-- Nothing is deleted while the controllers have no quorum. Compaction goes on.
+- Nothing is deleted while the controllers have no quorum. Compaction goes on, but purges no tombstones.
+- If most controllers share a full file system with brokers and have used up their ballast, retention cannot make room on it.
 - Each advance is one small metadata record. A broker has one request open at a time, which carries all of its proposals.
 - A full replica of a partition that has no leader frees nothing by retention.
 
@@ -47,7 +48,8 @@ take offsets below it. Their later epoch protects them.
 
 ## Compaction
 
-Its verdict is no longer kept either: a leader acts on it once its leadership is confirmed, or drops it.
+Its verdict is no longer kept either: a leader acts on it once its leadership is confirmed, or drops it. Each replica purges tombstones by its own
+timer, so it first confirms with the controller that `delete.retention.ms` has not been raised.
 
 Kafka's cleaner never touches the active segment, and a segment is rolled by an append, so the last record stays. Faust relies on that: it recovers a
 table until it has been given the record at the high watermark minus one. We do compact the last segment, so that an idle partition meets

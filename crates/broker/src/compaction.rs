@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hawser_model::{ClusterNow, Compaction, CopyId, Instant, Offset};
-use hawser_replication::{CompactionStep, Replica};
+use hawser_protocol::peer::admin::Request;
+use hawser_replication::{CompactionStep, Replica, TombstoneRetention};
 use hawser_storage::{Command, Compacted};
 
 use crate::Broker;
@@ -11,12 +12,16 @@ use crate::timers::Timers;
 
 /// A wake-up that would come within this much of one already set is not worth another timer.
 const CLOSE_ENOUGH: Duration = Duration::from_millis(100);
+const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Compacting {
     /// `None` unless the topic is compacted.
     pub settings: Option<Compaction>,
     wakes_at: Instant,
+    is_confirming_settings: bool,
+    /// Holds only until the copy is next settled, which is in the same step.
+    are_settings_confirmed: bool,
 }
 
 impl Compacting {
@@ -27,17 +32,24 @@ impl Compacting {
         timers: &mut Timers,
         now: ClusterNow,
     ) -> Option<Command> {
+        let is_confirmed = std::mem::take(&mut self.are_settings_confirmed);
         let (settings, copy) = (self.settings?, replica.copy);
         if let Some((leader, log)) = replica.as_leader() {
             leader.aim_compaction(log);
         }
-        match replica.log.compact(settings.tombstone_age, now) {
+        let retention = TombstoneRetention { age: settings.tombstone_age, is_confirmed };
+        match replica.log.compact(retention, now) {
             CompactionStep::Order(order) => return Some(Command::Compact { copy, order }),
             CompactionStep::WaitFor(pause) => {
                 let due = now.instant + pause;
                 if self.wakes_at <= now.instant || due + CLOSE_ENOUGH < self.wakes_at {
                     self.wakes_at = due;
                     timers.set(due, move |broker| broker.copies.touch(copy));
+                }
+            }
+            CompactionStep::ConfirmSettings => {
+                if !std::mem::replace(&mut self.is_confirming_settings, true) {
+                    timers.set(now.instant, move |broker| broker.confirm_settings(copy));
                 }
             }
             CompactionStep::Nothing => {}
@@ -64,6 +76,16 @@ impl Broker {
                 && held.compacting.settings == Some(settings)
             {
                 held.replica.log.raise_compaction_goal(before);
+            }
+        });
+    }
+
+    /// Brings the metadata up to date with the controller's, and has the copy settled again.
+    fn confirm_settings(&mut self, copy: CopyId) {
+        self.ask(Request::Barrier, WAIT_FOR_CONTROLLER, move |broker, reply| {
+            if let Some(held) = broker.copies.edit(copy) {
+                held.compacting.is_confirming_settings = false;
+                held.compacting.are_settings_confirmed = reply.is_some();
             }
         });
     }

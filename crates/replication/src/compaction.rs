@@ -45,7 +45,17 @@ enum Pass {
 pub enum CompactionStep {
     Nothing,
     WaitFor(Duration),
+    /// A purge is due, unless `delete.retention.ms` has been raised without this replica knowing.
+    ConfirmSettings,
     Order(CompactionOrder),
+}
+
+/// A topic's `delete.retention.ms`, as this replica knows it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TombstoneRetention {
+    pub age: Duration,
+    /// The controller has just shown that it is up to date.
+    pub is_confirmed: bool,
 }
 
 /// Whether a chunk from another copy fits with this one's history.
@@ -72,7 +82,7 @@ impl Compaction {
     pub fn step(
         &mut self,
         stable: Offset,
-        tombstone_age: Duration,
+        retention: TombstoneRetention,
         now: ClusterNow,
     ) -> CompactionStep {
         match self.pass {
@@ -82,7 +92,7 @@ impl Compaction {
             }
             Pass::None | Pass::GivenUp { .. } => {}
         }
-        match self.purge(tombstone_age, now) {
+        match self.purge(retention, now) {
             order @ CompactionStep::Order(_) => order,
             otherwise => self.clean(stable).unwrap_or(otherwise),
         }
@@ -98,15 +108,18 @@ impl Compaction {
         Some(CompactionStep::Order(CompactionOrder { dirty, ..CompactionOrder::default() }))
     }
 
-    fn purge(&mut self, tombstone_age: Duration, now: ClusterNow) -> CompactionStep {
+    fn purge(&mut self, retention: TombstoneRetention, now: ClusterNow) -> CompactionStep {
         let marks = &mut self.marks;
         // A marker is spent only if its records are gone from every copy, not just from this one.
         if !marks.has_gravestones || self.aims.horizon.min(marks.clean) < marks.goal {
             return CompactionStep::Nothing;
         }
         let (purge_before, since) = *marks.agreed.get_or_insert((marks.clean, now.latest));
-        if now.age_of(since) < tombstone_age {
-            return CompactionStep::WaitFor(tombstone_age - now.age_of(since));
+        if now.age_of(since) < retention.age {
+            return CompactionStep::WaitFor(retention.age - now.age_of(since));
+        }
+        if !retention.is_confirmed {
+            return CompactionStep::ConfirmSettings;
         }
         (marks.purged, self.pass) = (marks.clean, Pass::Underway { purges: true });
         let dirty = marks.clean..marks.clean;
@@ -179,7 +192,7 @@ mod tests {
         let (mut own, now) = (Compaction::new(marks(0, 80)), ClusterNow::default());
         own.merge(Offset::new(10), &marks(0, 30));
 
-        let step = own.step(Offset::new(100), Duration::ZERO, now);
+        let step = own.step(Offset::new(100), TombstoneRetention::default(), now);
 
         let dirty = Offset::new(30)..Offset::new(80);
         assert!(matches!(step, CompactionStep::Order(order) if order.dirty == dirty));
@@ -189,7 +202,7 @@ mod tests {
     fn a_pass_proves_nothing_if_a_chunk_arrived_during_it() {
         let (mut own, now, goal) = (Compaction::default(), ClusterNow::default(), Offset::new(80));
         own.aims.goal = goal;
-        own.step(goal, Duration::ZERO, now);
+        own.step(goal, TombstoneRetention::default(), now);
         own.merge(Offset::new(10), &marks(0, 0));
 
         own.finish(Some(Compacted { before: goal, has_gravestones: false }), now.instant);

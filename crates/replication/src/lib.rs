@@ -18,7 +18,7 @@ mod tail;
 mod uncommitted;
 
 pub use backfill::Backfill;
-pub use compaction::CompactionStep;
+pub use compaction::{CompactionStep, TombstoneRetention};
 pub use exchange::Exchange;
 pub use follower::Follower;
 pub use leader::{Leader, News, Peer};

@@ -30,7 +30,7 @@ fn one_broker() -> Builder {
 }
 
 fn hawser() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_hawser"))
+    Command::new(hawser_harness::binary().expect("cargo has built it"))
 }
 
 /// Runs a command that must fail, and returns what it said.

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
 use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset, ProducerId};
 use hawser_protocol::batch::Batch;
@@ -10,7 +9,7 @@ use hawser_protocol::peer::backfill::{Chunk, Provenance};
 use hawser_storage::{Change, Compacted};
 
 use super::Log;
-use crate::compaction::{CompactionStep, Fit};
+use crate::compaction::{CompactionStep, Fit, TombstoneRetention};
 
 impl Log {
     pub fn marks(&self) -> CompactionMarks {
@@ -38,12 +37,12 @@ impl Log {
     }
 
     /// An order must reach the disk after the changes that this queues.
-    pub fn compact(&mut self, tombstone_age: Duration, now: ClusterNow) -> CompactionStep {
+    pub fn compact(&mut self, retention: TombstoneRetention, now: ClusterNow) -> CompactionStep {
         if !self.is_complete() {
             return CompactionStep::Nothing;
         }
         let earlier = self.marks();
-        let mut step = self.compaction.step(self.bounds().last_stable, tombstone_age, now);
+        let mut step = self.compaction.step(self.bounds().last_stable, retention, now);
         if let CompactionStep::Order(order) = &mut step {
             // The markers that decide its transactions may lie beyond its end.
             self.note_commit();

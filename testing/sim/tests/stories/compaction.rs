@@ -126,6 +126,23 @@ fn a_tombstone_waits_for_a_copy_that_is_away() {
 }
 
 #[test]
+fn a_replica_that_has_not_heard_of_a_longer_tombstone_retention_purges_nothing_by_the_old_one() {
+    let settings = [EAGER[0], EAGER[1], EAGER[2], ("delete.retention.ms", "10000")];
+    let (mut sim, parcels, mut depot) = compacted(&settings);
+    write(&mut sim, &mut depot, &["a=1", "a", "b=1"]);
+    sim.run_for(seconds(3));
+
+    cut_off(&mut sim, A);
+    configure(&mut sim, B, parcels, "delete.retention.ms", "86400000");
+    sim.run_for(seconds(15));
+    sim.clear_all();
+    lead_again(&mut sim, parcels, A);
+
+    assert_eq!(contents(&mut sim, parcels), ["a", "b=1"]);
+    sim.audit();
+}
+
+#[test]
 fn a_disk_from_before_a_purged_tombstone_does_not_bring_its_key_back() {
     let (mut sim, parcels, mut depot) = compacted(&EAGER);
     write(&mut sim, &mut depot, &["a=1", "b=1"]);

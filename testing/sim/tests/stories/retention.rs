@@ -3,7 +3,6 @@
 use hawser_model::Offset;
 use hawser_model::metadata::DiskState;
 use hawser_protocol::batch::Builder;
-use hawser_protocol::peer::admin::{Alteration, Edit, Reply, Request};
 use hawser_protocol::peer::pull::{Feed, Step, Update};
 use hawser_sim::clients::requests::delete_records;
 
@@ -55,14 +54,6 @@ fn a_copy_that_lacks_its_history_does_not_take_it_for_expired() {
 
 /// A parcel's record is two days old, so under this setting it has ten seconds to live.
 const NEARLY_EXPIRED: (&str, &str) = ("retention.ms", "172810000");
-
-fn configure(sim: &mut Sim, via: NodeId, partition: PartitionId, name: &str, value: &str) {
-    let edits = vec![(name.to_owned(), Edit::Set(value.to_owned()))];
-    let topics = vec![Alteration { topic: partition.topic, replace_all: false, edits }];
-    let id = sim.ask(via, Request::AlterTopics { topics, validate_only: false });
-    sim.run_until(|sim| sim.answer_to(id).is_some());
-    assert_eq!(sim.answer_to(id), Some(&Some(Reply::Each(vec![Ok(())]))));
-}
 
 #[test]
 fn a_replica_that_has_not_heard_of_a_longer_retention_deletes_nothing_by_the_old_one() {

@@ -4,6 +4,7 @@ pub use hawser_model::metadata::Standing::{Behind, Doubtful, Eligible, InSync};
 pub use hawser_model::{NodeId, PartitionId};
 pub use hawser_protocol::kafka::ErrorCode;
 pub use hawser_protocol::peer::admin::Operation;
+use hawser_protocol::peer::admin::{Alteration, Edit, Reply, Request};
 use hawser_protocol::peer::control::FromBroker;
 pub use hawser_protocol::peer::{Channel, Message};
 pub use hawser_sim::agenda::{millis, seconds};
@@ -71,6 +72,15 @@ pub fn lead_again(sim: &mut Sim, partition: PartitionId, preferred: NodeId) {
 pub fn reassign<const N: usize>(sim: &mut Sim, partition: PartitionId, brokers: [NodeId; N]) {
     let brokers = brokers.into();
     sim.operate(Operation::Reassign { partition, brokers, may_change_copies: false }).unwrap();
+}
+
+/// Changes a topic setting through the broker `via`.
+pub fn configure(sim: &mut Sim, via: NodeId, partition: PartitionId, name: &str, value: &str) {
+    let edits = vec![(name.to_owned(), Edit::Set(value.to_owned()))];
+    let topics = vec![Alteration { topic: partition.topic, replace_all: false, edits }];
+    let id = sim.ask(via, Request::AlterTopics { topics, validate_only: false });
+    sim.run_until(|sim| sim.answer_to(id).is_some());
+    assert_eq!(sim.answer_to(id), Some(&Some(Reply::Each(vec![Ok(())]))));
 }
 
 pub fn brokers_of(sim: &Sim, partition: PartitionId) -> Vec<NodeId> {
