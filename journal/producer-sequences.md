@@ -45,8 +45,8 @@ is set, which keeps clear of ids that Kafka issued.
 ## A producer that the partition does not know
 
 The partition kept only the greatest id that had expired, and took any sequence from all ids below it. It now lists where each
-expired producer stopped (`ledger/expired.rs`), so both those and newcomers are held to the exact sequence. The list is given up beyond
-16,384. A Bloom filter would last longer, but could not say which sequence is due.
+expired producer stopped (`ledger/expired.rs`), so both those and newcomers are held to the exact sequence. Beyond 16,384 the list becomes a
+Bloom filter, which still tells most newcomers apart, but cannot say which sequence is due.
 
 In a re-created topic, producers go on with their old sequences, and librdkafka dies of the refusal. Carrying producer state over
 from the deleted topic would be exact, but its replicas may be on other brokers, and are gone. So the metadata notes that a name

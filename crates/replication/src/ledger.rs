@@ -6,6 +6,7 @@
 //! are never truncated, so neither is a ledger, nor any saved form of it. It outlives the batches
 //! themselves, through retention, compaction, restarts and moves.
 
+mod bloom_filter;
 mod epochs;
 mod expired;
 mod overtaken;

@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! Until there are too many, every producer that has ever expired here is listed, with the epoch and
-//! the sequence at which it stopped. So one producer's expiry changes nothing for any other, and
-//! one that comes back goes on exactly where it left off.
+//! A producer that has expired here is never taken for one that has not. Until there are too many,
+//! each is listed with the epoch and the sequence at which it stopped. So one producer's expiry
+//! changes nothing for any other, and one that comes back goes on exactly where it left off.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +12,7 @@ use hawser_model::{ProducerEpoch, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;
 use serde::{Deserialize, Serialize};
 
+use super::bloom_filter::BloomFilter;
 use super::{Producer, Verdict};
 
 /// About half a megabyte of memory. Short-lived producers would otherwise pile up for ever.
@@ -20,6 +21,8 @@ const MOST_LISTED: usize = 16_384;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Expired {
     Listed(BTreeMap<ProducerId, (ProducerEpoch, Sequence)>),
+    /// Too many to list.
+    Filtered(BloomFilter),
     /// Any producer may have had state here.
     Unknown,
 }
@@ -32,10 +35,15 @@ impl Default for Expired {
 
 impl Expired {
     pub fn add(&mut self, producer: &Producer) {
-        let Self::Listed(stopped_at) = self else { return };
-        stopped_at.insert(producer.id, (producer.epoch, producer.next_sequence));
-        if stopped_at.len() > MOST_LISTED {
-            *self = Self::Unknown;
+        match self {
+            Self::Listed(stopped_at) => {
+                stopped_at.insert(producer.id, (producer.epoch, producer.next_sequence));
+                if stopped_at.len() > MOST_LISTED {
+                    *self = Self::Filtered(BloomFilter::of(stopped_at.keys().copied()));
+                }
+            }
+            Self::Filtered(filter) => filter.insert(producer.id),
+            Self::Unknown => {}
         }
     }
 
@@ -44,8 +52,9 @@ impl Expired {
         let Some(sequence) = stamp.sequence else { return Verdict::Next };
         let stopped_at = match self {
             Self::Listed(stopped_at) => stopped_at.get(&stamp.id).copied(),
-            Self::Unknown if sequence == Sequence::ZERO => return Verdict::Next,
-            Self::Unknown => return Verdict::Unverifiable,
+            Self::Filtered(filter) if !filter.may_contain(stamp.id) => None,
+            _ if sequence == Sequence::ZERO => None,
+            Self::Filtered(_) | Self::Unknown => return Verdict::Unverifiable,
         };
         match stopped_at {
             Some((epoch, _)) if stamp.epoch < epoch => Verdict::Fenced,
@@ -71,12 +80,14 @@ mod tests {
     }
 
     #[test]
-    fn once_the_list_overflows_any_producer_may_have_expired() {
+    fn long_after_the_list_has_overflowed_most_newcomers_are_still_told_from_the_expired() {
+        const EXPIRED: usize = 200_000;
         let mut expired = Expired::default();
-        (0..MOST_LISTED).for_each(|id| expired.add(&Producer::new(stamp(id, 0))));
-        assert_eq!(expired.judge(stamp(MOST_LISTED, 9)), Verdict::UnknownProducer);
+        (0..EXPIRED).for_each(|id| expired.add(&Producer::new(stamp(id, 0))));
 
-        expired.add(&Producer::new(stamp(MOST_LISTED, 0)));
-        assert_eq!(expired.judge(stamp(0, 9)), Verdict::Unverifiable);
+        let is_in_doubt = |id: &usize| expired.judge(stamp(*id, 9)) == Verdict::Unverifiable;
+        assert_eq!((0..EXPIRED).filter(is_in_doubt).count(), EXPIRED);
+        let mistaken = (EXPIRED..2 * EXPIRED).filter(is_in_doubt).count();
+        assert!(mistaken < EXPIRED / 50, "{mistaken} newcomers were taken for expired producers");
     }
 }

@@ -70,3 +70,44 @@ impl Probation {
         self.recent.get_mut(&writer).or_else(|| self.older.get_mut(&writer))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::TopicId;
+
+    use super::*;
+
+    const SCANS: PartitionId = PartitionId { topic: TopicId::new(1), index: 0 };
+
+    fn stamp(sequence: u32) -> Stamp {
+        let (id, epoch) = (ProducerId::new(7), ProducerEpoch::new(0));
+        Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) }
+    }
+
+    fn send(probation: &mut Probation, sequence: u32, connection: u64) -> bool {
+        let is_admitted = probation.admit(SCANS, stamp(sequence), ConnectionId(connection));
+        if !is_admitted {
+            probation.refused(SCANS, stamp(sequence), ConnectionId(connection));
+        }
+        is_admitted
+    }
+
+    #[test]
+    fn a_retry_whose_first_batch_is_refused_for_another_reason_must_start_again() {
+        let mut probation = Probation::default();
+        assert_eq!([11, 12].map(|sequence| send(&mut probation, sequence, 1)), [false; 2]);
+
+        probation.refused(SCANS, stamp(10), ConnectionId(1));
+        assert_eq!([11, 12].map(|sequence| send(&mut probation, sequence, 1)), [false; 2]);
+        assert!(send(&mut probation, 10, 1));
+    }
+
+    #[test]
+    fn a_late_batch_on_an_abandoned_connection_is_not_the_start_of_a_retry() {
+        let mut probation = Probation::default();
+        assert_eq!([10, 11].map(|sequence| send(&mut probation, sequence, 2)), [false; 2]);
+
+        assert!(!send(&mut probation, 11, 1));
+        assert!(send(&mut probation, 10, 3));
+    }
+}
