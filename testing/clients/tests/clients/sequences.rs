@@ -41,9 +41,10 @@ fn franz_go_loses_nothing_when_a_purge_restarts_its_sequences() -> Result<()> {
     cluster.finish()
 }
 
+/// Kafka 4.4 acknowledges all three records, and stores one.
 #[test]
 fn franz_go_may_send_the_same_payload_again_after_a_purge() -> Result<()> {
-    let cluster = Subject::start(3)?;
+    let cluster = Subject::hawser(3)?;
     produce_through_purges(&cluster, &[lines(0..1), lines(0..1), lines(0..1)])?;
     cluster.finish()
 }
