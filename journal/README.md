@@ -19,6 +19,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Failure detection](failure-detection.md)
 - [Who may lead](who-may-lead.md)
 - [When the last replica is corrupt](last-replica.md)
+- [A second process with a live node's id](duplicate-ids.md)
 - [Overload must not look like failure](overload.md)
 - [Cluster time: no wrong clock deletes anything](cluster-time.md)
 - [A shortage is not a disk's fault](shortages.md)

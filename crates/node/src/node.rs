@@ -211,6 +211,7 @@ impl<'a> Node<'a> {
         };
         tokio::select! {
             outcome = stop => outcome,
+            reason = self.peers.until_refused() => bail!(reason),
             state = self.lifecycle.until(|state| state.fatal.is_some()) => {
                 bail!(state.fatal.unwrap_or_default())
             }

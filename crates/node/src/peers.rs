@@ -6,6 +6,7 @@
 //! and drops what it cannot deliver. Each channel has its own thread, so that control messages
 //! wait behind no data, either in a socket or for a processor.
 
+mod identity;
 mod inbound;
 mod outbound;
 mod proof;
@@ -16,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use hawser_access::NodeSecret;
 use hawser_model::metadata::Address;
-use hawser_model::{Map, NodeId};
+use hawser_model::{Map, NodeId, Nonce};
 use hawser_protocol::peer::{Channel, Hello, Message, survey};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -54,6 +55,7 @@ pub struct Threads {
 pub struct Peers {
     cluster: String,
     id: NodeId,
+    boot: Nonce,
     address: Address,
     /// Their addresses come from the configuration alone.
     voters: Vec<NodeId>,
@@ -66,6 +68,8 @@ pub struct Peers {
     refusals: LogThrottle,
     known: Mutex<Map<NodeId, Peer>>,
     live_links_started: AtomicU64,
+    /// Why this process must exit, once it is known to have another's id.
+    refusal: watch::Sender<Option<String>>,
 }
 
 /// A link's connection, with or without TLS.
@@ -75,6 +79,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 struct Peer {
     address: watch::Sender<Address>,
+    /// The one process whose messages are delivered, once it has been admitted at this address.
+    boot: Option<Nonce>,
     links: Map<Channel, Mailbox<Message>>,
     /// As the log last said.
     is_in_reach: bool,
@@ -93,6 +99,7 @@ impl Peers {
         Arc::new(Self {
             cluster: config.cluster.clone(),
             id: config.id,
+            boot: Nonce::new(rand::random()),
             address: config.advertised_peer().clone(),
             voters: config.voters(),
             roles,
@@ -104,6 +111,7 @@ impl Peers {
             refusals: LogThrottle::default(),
             known: Mutex::new(known.collect()),
             live_links_started: AtomicU64::new(0),
+            refusal: watch::Sender::default(),
         })
     }
 
@@ -117,6 +125,7 @@ impl Peers {
         if *peer.address.borrow() != *address && !self.voters.contains(&node) {
             tracing::info!(%node, %address, "a peer has a new address");
             peer.address.send_replace(address.clone());
+            peer.boot = None;
         }
     }
 
@@ -141,7 +150,7 @@ impl Peers {
 
     fn hello(&self, to: NodeId, channel: Channel) -> Hello {
         let (cluster, address) = (self.cluster.clone(), self.address.clone());
-        Hello { cluster, node: self.id, to, address, channel }
+        Hello { cluster, node: self.id, boot: self.boot, to, address, channel, is_probe: false }
     }
 
     fn spawn_sender(
@@ -174,6 +183,7 @@ impl Peer {
     fn at(address: &Address) -> Self {
         Self {
             address: watch::Sender::new(address.clone()),
+            boot: None,
             links: Map::default(),
             is_in_reach: true,
         }

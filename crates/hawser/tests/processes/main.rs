@@ -6,6 +6,7 @@ mod command_line;
 mod connections;
 mod demo;
 mod disks;
+mod duplicate_id;
 mod escapes;
 mod local_cluster;
 mod moves;

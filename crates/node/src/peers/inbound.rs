@@ -19,6 +19,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
+use super::identity::read_hello;
 use super::{Peers, Stream, proof};
 use crate::lobby::Lobby;
 use crate::socket::{self, Socket};
@@ -26,7 +27,6 @@ use crate::{open_files, tls};
 
 const TLS_ADVICE: &str = "its TLS handshake failed; set tls.peer_ca alike on every node";
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
-const HELLO_CHUNK_BYTES: usize = 1 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
 /// The most that is set aside on the word of a frame's length, which no checksum has covered yet.
 const TRUSTED_BYTES: usize = 16 << 20;
@@ -54,7 +54,7 @@ impl Peers {
 
     async fn greet(self: Arc<Self>, stream: Socket, from: SocketAddr) {
         match timeout(HELLO_TIMEOUT, self.open(stream)).await {
-            Ok(Ok(link)) => {
+            Ok(Ok(Some(link))) => {
                 let node = link.hello.node;
                 Arc::clone(&self).spawn(link.hello.channel, async move {
                     let Err(error) = self.receive(link).await;
@@ -69,11 +69,12 @@ impl Peers {
                     tracing::warn!(%from, "refusing a link: {error:#}");
                 }
             }
-            Ok(Err(_)) | Err(_) => {}
+            Ok(Ok(None) | Err(_)) | Err(_) => {}
         }
     }
 
-    async fn open(&self, socket: Socket) -> Result<Link> {
+    /// `None` if it was only a probe.
+    async fn open(&self, socket: Socket) -> Result<Option<Link>> {
         let (certificate, mut stream): (_, Box<dyn Stream>) = match &self.tls {
             Some(tls) => {
                 let stream = tls.accept_peer(socket).await.context(TLS_ADVICE)?;
@@ -85,9 +86,15 @@ impl Peers {
             proof::answer(&mut stream, secret, self.id).await?;
         }
         let mut unread = BytesMut::new();
-        let hello = self.read_hello(&mut stream, &mut unread).await?;
+        let hello = read_hello(&mut stream, &mut unread).await?;
+        self.check_parties(&hello)?;
         certificate.map_or(Ok(()), |certificate| self.check_name(&hello, &certificate))?;
-        Ok(Link { hello, stream, unread })
+        if hello.is_probe {
+            self.answer_probe(&hello, &mut stream).await;
+            return Ok(None);
+        }
+        self.admit(&hello, &mut stream).await?;
+        Ok(Some(Link { hello, stream, unread }))
     }
 
     /// So a certificate that is good for a broker's host cannot vote in a controller's name.
@@ -103,33 +110,24 @@ impl Peers {
         Ok(())
     }
 
-    async fn read_hello(&self, stream: &mut impl Stream, unread: &mut BytesMut) -> Result<Hello> {
-        let hello = loop {
-            match Hello::split(unread)? {
-                Some(hello) => break hello,
-                None => socket::read_more(stream, unread, HELLO_CHUNK_BYTES).await?,
-            }
-        };
-        let Hello { cluster, node, to, .. } = &hello;
+    fn check_parties(&self, Hello { cluster, node, to, .. }: &Hello) -> Result<()> {
         ensure!(*cluster == self.cluster, "node {node} is of the cluster {cluster:?}, not of ours");
         ensure!(*to == self.id, "node {node} expects node {to} at this address");
         ensure!(*node != self.id, "another node has this node's id");
-        Ok(hello)
+        Ok(())
     }
 
     async fn receive(&self, Link { hello, mut stream, mut unread }: Link) -> Result<Infallible> {
-        self.locate(hello.node, &hello.address);
         loop {
             let mut frame = next_frame(&mut stream, &mut unread).await?;
             let memory_bytes = frame.len().max(CHUNK_BYTES);
             self.metrics.peer_received_bytes.inc_by(frame.len() as u64);
             let mut message = Message::split(&mut frame)?.expect("the frame is whole");
-            match hello.channel {
-                // Whoever speaks now knows its address better than old metadata does.
-                Channel::Control => self.locate(hello.node, &hello.address),
-                Channel::Live => unshare(&mut message, memory_bytes),
-                Channel::Bulk => {}
+            if hello.channel == Channel::Live {
+                unshare(&mut message, memory_bytes);
             }
+            // If it is alive it connects again, and is judged afresh.
+            ensure!(self.is_heard(&hello), "its node has moved, or has another process now");
             self.roles.deliver(hello.node, message);
         }
     }

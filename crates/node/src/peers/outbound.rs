@@ -12,7 +12,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Buf;
+use bytes::{Buf, BytesMut};
 use hawser_model::NodeId;
 use hawser_model::metadata::Address;
 use hawser_protocol::peer::{Channel, Message};
@@ -22,6 +22,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::identity::read_hello;
 use super::unsent::Unsent;
 use super::{Peers, Stream, proof};
 use crate::mailbox::Mailbox;
@@ -94,40 +95,9 @@ impl Link {
     }
 
     async fn connect(&mut self) -> io::Result<Box<dyn Stream>> {
-        let Address { host, port } = self.address.borrow_and_update().clone();
+        let address = self.address.borrow_and_update().clone();
         let limit_ms = CONNECT_TIMEOUTS_MS[self.failures % CONNECT_TIMEOUTS_MS.len()];
-        let connecting = async { TcpStream::connect(&self.look_up(&host, port).await?[..]).await };
-        let stream = timeout(Duration::from_millis(limit_ms), connecting).await??;
-        if stream.local_addr()? == stream.peer_addr()? {
-            // The kernel picked the dead peer's own port for our end.
-            SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-            return Err(io::ErrorKind::ConnectionRefused.into());
-        }
-        stream.set_nodelay(true)?;
-        SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
-        let stream = Socket::new(stream);
-        let mut stream: Box<dyn Stream> = match &self.peers.tls {
-            Some(tls) => Box::new(tls.connect_to_peer(&host, stream).await?),
-            None => Box::new(stream),
-        };
-        if let Some(secret) = &self.peers.secret {
-            timeout(SILENCE_TIMEOUT, proof::call(&mut stream, secret, self.to)).await??;
-        }
-        Ok(stream)
-    }
-
-    async fn look_up(&self, host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
-        if let Ok(address) = host.parse() {
-            return Ok(vec![SocketAddr::new(address, port)]);
-        }
-        let (name, (sender, found)) = ((host.to_owned(), port), oneshot::channel());
-        self.peers.threads.lookups.spawn_blocking(move || {
-            // Lookups that have timed out while they waited must not hold up fresh ones.
-            if !sender.is_closed() {
-                drop(sender.send(name.to_socket_addrs().map(Vec::from_iter)));
-            }
-        });
-        found.await.map_err(io::Error::other)?
+        self.peers.dial(self.to, &address, Duration::from_millis(limit_ms)).await
     }
 
     fn note_unreachable(&mut self, error: &io::Error) {
@@ -172,10 +142,58 @@ impl Link {
                 biased;
                 Err(error) = unsent.write(&mut output) => return Err(error),
                 () = self.outbox.receive(&mut self.batch) => {}
-                // Nothing ever comes this way, so this ends only when the connection does.
-                read = input.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
+                // Only a refusal ever comes this way, so this ends only when the link does.
+                first = input.read_u8() => {
+                    let mut unread = BytesMut::from(&[first?][..]);
+                    let holder = timeout(SILENCE_TIMEOUT, read_hello(&mut input, &mut unread)).await?;
+                    self.peers.take_refusal(self.to, &holder.map_err(io::Error::other)?);
+                    return Err(io::Error::other("another process has this node's id"));
+                }
                 _ = self.address.changed() => return Err(io::Error::other("the peer has moved")),
             }
         }
+    }
+}
+
+impl Peers {
+    /// Connects within `limit`, and exchanges whatever proofs the configuration asks for.
+    pub(super) async fn dial(
+        &self,
+        to: NodeId,
+        Address { host, port }: &Address,
+        limit: Duration,
+    ) -> io::Result<Box<dyn Stream>> {
+        let connecting = async { TcpStream::connect(&self.look_up(host, *port).await?[..]).await };
+        let stream = timeout(limit, connecting).await??;
+        if stream.local_addr()? == stream.peer_addr()? {
+            // The kernel picked the dead peer's own port for our end.
+            SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
+        let stream = Socket::new(stream);
+        let mut stream: Box<dyn Stream> = match &self.tls {
+            Some(tls) => Box::new(tls.connect_to_peer(host, stream).await?),
+            None => Box::new(stream),
+        };
+        if let Some(secret) = &self.secret {
+            timeout(SILENCE_TIMEOUT, proof::call(&mut stream, secret, to)).await??;
+        }
+        Ok(stream)
+    }
+
+    async fn look_up(&self, host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(address) = host.parse() {
+            return Ok(vec![SocketAddr::new(address, port)]);
+        }
+        let (name, (sender, found)) = ((host.to_owned(), port), oneshot::channel());
+        self.threads.lookups.spawn_blocking(move || {
+            // Lookups that have timed out while they waited must not hold up fresh ones.
+            if !sender.is_closed() {
+                drop(sender.send(name.to_socket_addrs().map(Vec::from_iter)));
+            }
+        });
+        found.await.map_err(io::Error::other)?
     }
 }

@@ -193,8 +193,15 @@ mod tests {
     #[tokio::test]
     async fn copied_and_shared_batches_leave_in_order_however_little_each_write_takes() {
         let (node, address) = (NodeId::new(1), Address { host: "here".into(), port: 1 });
-        let hello =
-            Hello { cluster: "depot".into(), node, to: node, address, channel: Channel::Bulk };
+        let hello = Hello {
+            cluster: "depot".into(),
+            node,
+            to: node,
+            address,
+            channel: Channel::Bulk,
+            boot: Default::default(),
+            is_probe: false,
+        };
         let (mut unsent, mut expected) = (Unsent::starting_with(&hello), BytesMut::new());
         hello.encode(&mut expected);
         for sizes in [&[10, 40_001, 20, 30][..], &[], &[20_002, 30_003], &[50]] {

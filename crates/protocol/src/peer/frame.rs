@@ -14,8 +14,8 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use crc_fast::{CrcAlgorithm, Digest};
-use hawser_model::NodeId;
 use hawser_model::metadata::Address;
+use hawser_model::{NodeId, Nonce};
 use serde::{Deserialize, Serialize};
 
 use super::pull::{Feed, Step};
@@ -31,16 +31,21 @@ const HEADER_BYTES: usize = 12;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
-/// Opens every connection between nodes.
+/// Opens every connection between nodes. One comes the other way only to answer a probe, or to name
+/// the process that already has the caller's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub cluster: String,
     pub node: NodeId,
+    /// Tells the sender from any other process that has, or had, the same id.
+    pub boot: Nonce,
     /// Whom the sender believes that it has reached.
     pub to: NodeId,
     /// Where the sender listens for its peers.
     pub address: Address,
     pub channel: Channel,
+    /// No messages follow. The sender only asks for the other end's own [`Hello`].
+    pub is_probe: bool,
 }
 
 /// Nothing after it on the connection can be trusted.

@@ -16,6 +16,8 @@ fn hello() -> Hello {
         to: NodeId::new(2),
         address,
         channel: Channel::Bulk,
+        boot: Default::default(),
+        is_probe: false,
     }
 }
 

@@ -1,0 +1,139 @@
+//! Which process speaks for a node id, when two claim it.
+//!
+//! # Invariant
+//!
+//! Only one process of each node is heard at a time. Another takes its place only after a probe of
+//! the node's known address has failed to find the first. So a second process can neither speak
+//! for a live node nor draw its messages away, and one that has really restarted at the same
+//! address is let in after one round trip, because it answers the probe itself.
+//!
+//! No record depends on this: broker epochs and Raft keep two processes from doing harm to data.
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::BytesMut;
+use hawser_model::NodeId;
+use hawser_model::metadata::Address;
+use hawser_protocol::peer::{Channel, Hello};
+use tokio::io::{AsyncRead, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+use super::{Peer, Peers, Stream};
+use crate::socket;
+
+/// A process that answers no probe for this long is taken for dead. By default the controller has
+/// fenced it by then.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_RETRY: Duration = Duration::from_millis(50);
+const HELLO_CHUNK_BYTES: usize = 1 << 10;
+
+impl Peers {
+    /// Whether the sender of `hello` is the process that speaks for its node.
+    pub(super) fn is_heard(&self, hello: &Hello) -> bool {
+        self.known.lock().get(&hello.node).is_some_and(|peer| peer.boot == Some(hello.boot))
+    }
+
+    /// Makes the sender of `hello` the process that speaks for its node, unless another still does.
+    pub(super) async fn admit(&self, hello: &Hello, stream: &mut impl Stream) -> Result<()> {
+        let &Hello { node, boot, ref address, .. } = hello;
+        if self.is_heard(hello) {
+            return Ok(());
+        }
+        let probed = self.address_of(node);
+        let found = match &probed {
+            Some(address) => self.find_process(node, address).await,
+            None => None,
+        };
+        if let Some(holder) = found.filter(|holder| holder.boot != boot) {
+            // Anybody else may know the node by an address that is out of date.
+            let is_certain = self.voters.contains(&node) || self.is_active_controller();
+            if is_certain && self.address_of(node) == probed {
+                drop(timeout(PROBE_TIMEOUT, say_last(stream, &holder)).await);
+            }
+            bail!("node {node} is running at {}, and a second process has its id", holder.address);
+        }
+        let current = self.address_of(node);
+        ensure!(current == probed || current.as_ref() == Some(address), "node {node} has moved");
+        self.locate(node, address);
+        self.known.lock().entry(node).and_modify(|peer| peer.boot = Some(boot));
+        Ok(())
+    }
+
+    pub(super) async fn answer_probe(&self, probe: &Hello, stream: &mut impl Stream) {
+        drop(say_last(stream, &self.hello(probe.node, probe.channel)).await);
+    }
+
+    /// A peer has answered one of our links with the [`Hello`] of another process that has our id.
+    pub(super) fn take_refusal(&self, from: NodeId, Hello { node, address, .. }: &Hello) {
+        // A broker may have been given a wrong address for one of several controllers.
+        if self.voters.contains(&from) || self.voters == [self.id] {
+            self.refusal.send_replace(Some(format!(
+                "another process is running as node {node} at {address}, and node {from} can reach \
+                 it; give this one another id, or stop the other first"
+            )));
+        }
+    }
+
+    /// Returns, with the reason, once this process turns out to have another's id.
+    pub async fn until_refused(&self) -> String {
+        let mut refusal = self.refusal.subscribe();
+        let reason = refusal.wait_for(Option::is_some).await.expect("we hold the sender");
+        reason.clone().unwrap_or_default()
+    }
+
+    fn is_active_controller(&self) -> bool {
+        self.metrics.active_controller.get() > 0
+    }
+
+    fn address_of(&self, node: NodeId) -> Option<Address> {
+        self.known.lock().get(&node).map(|peer: &Peer| peer.address.borrow().clone())
+    }
+
+    /// Only a refused connection is proof of absence. Other errors may be passing, or our own.
+    async fn find_process(&self, node: NodeId, address: &Address) -> Option<Hello> {
+        let is_refusal = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+        let search = async {
+            loop {
+                match self.probe(node, address).await {
+                    Ok(hello) => return Some(hello),
+                    Err(error) if error.downcast_ref().is_some_and(is_refusal) => return None,
+                    Err(_) => sleep(PROBE_RETRY).await,
+                }
+            }
+        };
+        timeout(PROBE_TIMEOUT, search).await.ok().flatten()
+    }
+
+    async fn probe(&self, node: NodeId, address: &Address) -> Result<Hello> {
+        let mut stream = self.dial(node, address, PROBE_TIMEOUT).await?;
+        say(&mut stream, &Hello { is_probe: true, ..self.hello(node, Channel::Control) }).await?;
+        read_hello(&mut stream, &mut BytesMut::new()).await.context("no answer")
+    }
+}
+
+pub async fn read_hello(
+    stream: &mut (impl AsyncRead + Unpin),
+    unread: &mut BytesMut,
+) -> Result<Hello> {
+    loop {
+        match Hello::split(unread)? {
+            Some(hello) => return Ok(hello),
+            None => socket::read_more(stream, unread, HELLO_CHUNK_BYTES).await?,
+        }
+    }
+}
+
+async fn say(stream: &mut impl Stream, hello: &Hello) -> io::Result<()> {
+    let mut bytes = BytesMut::new();
+    hello.encode(&mut bytes);
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}
+
+/// Waits for the other end to close, since closing with bytes unread could discard what was said.
+async fn say_last(stream: &mut impl Stream, hello: &Hello) -> io::Result<u64> {
+    say(stream, hello).await?;
+    tokio::io::copy(stream, &mut tokio::io::sink()).await
+}
