@@ -66,12 +66,18 @@ pub struct Settings {
     pub replay_bytes: u64,
     /// The most that one backfill request fetches.
     pub backfill_chunk_bytes: u32,
+    /// How many producers go into one piece of a jump. Only tests change it.
+    pub piece_entries: usize,
     pub coordinator: hawser_coordinator::Settings,
 }
 
 impl Settings {
     pub(crate) fn log_limits(&self) -> Limits {
-        Limits { replay_bytes: self.replay_bytes, producer_expiry: self.producer_expiry }
+        Limits {
+            replay_bytes: self.replay_bytes,
+            producer_expiry: self.producer_expiry,
+            piece_entries: self.piece_entries,
+        }
     }
 }
 
@@ -86,6 +92,7 @@ impl Default for Settings {
             producer_expiry: Duration::from_secs(24 * 3600),
             replay_bytes: 1 << 20,
             backfill_chunk_bytes: 8 << 20,
+            piece_entries: 8192,
             coordinator: hawser_coordinator::Settings::default(),
         }
     }

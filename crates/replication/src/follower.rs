@@ -10,6 +10,7 @@ use hawser_model::{LeaderEpoch, NodeId, Nonce, Offset, PartitionId};
 use hawser_protocol::peer::pull::{Follow, Progress, Step};
 
 use crate::Log;
+use crate::ledger::Incoming;
 
 #[derive(Debug)]
 pub struct Follower {
@@ -18,6 +19,8 @@ pub struct Follower {
     pub has_room: bool,
     state: State,
     reported: Option<Progress>,
+    /// The pieces of a jump that is under way.
+    incoming: Option<Box<Incoming>>,
 }
 
 #[derive(Debug)]
@@ -32,7 +35,7 @@ enum State {
 
 impl Follower {
     pub fn new(epoch: LeaderEpoch, leader: NodeId, has_room: bool) -> Self {
-        Self { epoch, leader, has_room, state: State::Asking, reported: None }
+        Self { epoch, leader, has_room, state: State::Asking, reported: None, incoming: None }
     }
 
     pub fn is_accepted(&self) -> bool {
@@ -47,6 +50,7 @@ impl Follower {
     pub fn ask(&mut self, log: &Log, partition: PartitionId, opening: Nonce) -> Follow {
         self.state = State::Asking;
         self.reported = None;
+        self.incoming = None;
         let runs = &log.epochs().0;
         let committed_runs = runs.partition_point(|&(_, first)| first < log.committed());
         Follow {
@@ -67,8 +71,14 @@ impl Follower {
                 log.truncate(keep);
                 self.state = State::Accepted { epoch_start };
             }
+            (Step::Piece(piece), State::Accepted { .. }) => {
+                if self.incoming.get_or_insert_default().add(piece).is_none() {
+                    self.state = State::InConflict;
+                }
+            }
+            (Step::DiscardPieces, State::Accepted { .. }) => self.incoming = None,
             (Step::Jump { at, start, ledger }, State::Accepted { .. }) => {
-                if !log.jump(at, start, ledger) {
+                if !log.jump(at, start, ledger, *self.incoming.take().unwrap_or_default()) {
                     self.state = State::InConflict;
                 }
             }

@@ -271,7 +271,7 @@ impl Leader {
     }
 
     /// The next step for a follower, with about `max_bytes` of batches at most, and its size.
-    pub fn feed(&mut self, log: &Log, copy: CopyId, max_bytes: usize) -> Option<(Step, usize)> {
+    pub fn feed(&mut self, log: &mut Log, copy: CopyId, max_bytes: usize) -> Option<(Step, usize)> {
         let peer = self.peer_mut(copy)?;
         let electable = peer.is_electable();
         peer.subscription.as_mut()?.step(log, electable, max_bytes)

@@ -15,6 +15,7 @@ mod producer;
 mod producer_table;
 mod rebuild;
 mod transactions;
+mod transfer;
 
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ pub use producer::{Producer, Verdict};
 use producer_table::ProducerTable;
 pub use rebuild::Rebuild;
 use transactions::{Aborted, Transactions};
+pub use transfer::{Incoming, Transfer};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -70,7 +72,7 @@ struct Saved<P> {
     producers: Vec<P>,
     open: Vec<(ProducerId, Offset)>,
     aborted: Vec<Aborted>,
-    /// Only in a full state, since a producer's expiry is always followed by one.
+    /// Only in a full state, or its last piece, since a producer's expiry is followed by one.
     expired: Option<Expired>,
     overtaken: Overtaken,
     remembers_from: Offset,
@@ -149,25 +151,6 @@ impl Ledger {
     pub fn snapshot(&self) -> Bytes {
         let all = self.producers.all().collect();
         self.encode(all, self.transactions.aborted_from(Offset::ZERO), Some(&self.expired))
-    }
-
-    /// What a ledger of this same log lacks, if it has got as far as `offset`. `None` if that
-    /// cannot be told, because a producer that it knows of may have gone on and been forgotten.
-    pub fn changes_since(&self, offset: Offset) -> Option<Bytes> {
-        (offset >= self.remembers_from).then(|| {
-            // A marker leaves no offset behind, so whoever has had one last may have changed.
-            let changed = self
-                .producers
-                .all()
-                .filter(|it| it.latest_batch().is_none_or(|base| base >= offset));
-            self.encode(changed.collect(), self.transactions.aborted_from(offset), None)
-        })
-    }
-
-    /// Takes in another copy's [`Self::changes_since`]. `None`, with nothing changed, if they are
-    /// not in a format that we know.
-    pub fn catch_up(&mut self, changes: &[u8]) -> Option<()> {
-        self.absorb(changes, ProducerTable::replace)
     }
 
     fn encode(

@@ -17,6 +17,7 @@ mod start;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hawser_model::{CopyId, LeaderEpoch, LogPosition, Offset, PartitionId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
@@ -26,7 +27,7 @@ use hawser_storage::{Change, RecoveredCopy, SavedState};
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
-use crate::ledger::{Epochs, Ledger, Rebuild};
+use crate::ledger::{Epochs, Incoming, Ledger, Rebuild, Transfer};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
 
@@ -38,6 +39,8 @@ pub struct Limits {
     /// How much may be committed before the ledger is saved again.
     pub replay_bytes: u64,
     pub producer_expiry: Duration,
+    /// How many producers, and how many aborted transactions, go into one piece of a jump.
+    pub piece_entries: usize,
 }
 
 #[derive(Debug)]
@@ -183,6 +186,11 @@ impl Log {
         self.gaps.ranges()
     }
 
+    /// What the search for the last piece of a jump may take, as bytes that could be encoded.
+    pub fn piece_search_cost(&self) -> usize {
+        self.ledger.piece_search_cost(self.limits.piece_entries)
+    }
+
     pub fn ledger_is_lost(&self) -> bool {
         self.rebuild.is_some()
     }
@@ -267,8 +275,14 @@ impl Log {
 
     /// Resumes at the leader's committed offset `at`, with its ledger as of there. All that this
     /// log has must agree with the leader's. False if `ledger` is of no use.
-    pub(crate) fn jump(&mut self, at: Offset, start: Offset, ledger: LedgerState) -> bool {
-        let Some(state) = self.take_ledger(ledger) else { return false };
+    pub(crate) fn jump(
+        &mut self,
+        at: Offset,
+        start: Offset,
+        ledger: LedgerState,
+        earlier: Incoming,
+    ) -> bool {
+        let Some((state, rest)) = self.take_ledger(ledger, earlier) else { return false };
         self.truncate(at);
         self.start = self.start.max(start);
         self.gaps.add(self.end()..at);
@@ -277,23 +291,35 @@ impl Log {
         (self.committed, self.noted, self.last_save) = (at, at, (at, self.committed_weight));
         self.refold_uncommitted();
         self.changes.push(Change::Jump { copy: self.copy, at, start, state });
+        // They go to the disk in the same write, so a crash leaves all of them or none.
+        let save = |piece| Change::Save { copy: self.copy, at, state: SavedState::Delta(piece) };
+        self.changes.extend(rest.into_iter().map(save));
         true
     }
 
-    /// Returns what must be saved of it.
-    fn take_ledger(&mut self, ledger: LedgerState) -> Option<SavedState> {
-        match ledger {
-            LedgerState::Whole(state) => {
-                self.ledger = Ledger::restore(std::slice::from_ref(&state))?;
-                self.rebuild = None;
-                Some(SavedState::Full(state))
+    /// Returns what must be saved of it, and the deltas that must follow that.
+    fn take_ledger(
+        &mut self,
+        last: LedgerState,
+        mut incoming: Incoming,
+    ) -> Option<(SavedState, Vec<Bytes>)> {
+        incoming.add(last.clone())?;
+        let Incoming { mut pieces, whole } = incoming;
+        match last {
+            LedgerState::Whole(_) => {
+                (self.ledger, self.rebuild) = (whole, None);
+                Some((SavedState::Full(pieces.remove(0)), pieces))
             }
             LedgerState::Since(since, _) if self.ledger_is_lost() || self.committed < since => None,
-            LedgerState::Since(_, changes) => {
-                self.ledger.catch_up(&changes)?;
-                Some(self.ledger.save(self.last_save.0))
+            LedgerState::Since(..) => {
+                pieces.iter().try_for_each(|changes| self.ledger.catch_up(changes))?;
+                Some((self.ledger.save(self.last_save.0), Vec::new()))
             }
         }
+    }
+
+    pub(crate) fn begin_transfer(&mut self, since: Option<Offset>) -> Transfer {
+        self.ledger.begin_transfer(since, self.limits.piece_entries)
     }
 
     /// Frees the memory of the committed batches before `offset`.

@@ -18,7 +18,7 @@ const B: usize = 1;
 const C: usize = 2;
 const SCANS: PartitionId = PartitionId { topic: TopicId::new(1), index: 0 };
 const DAY: Duration = Duration::from_secs(24 * 3600);
-const LIMITS: Limits = Limits { replay_bytes: 1000, producer_expiry: DAY };
+const LIMITS: Limits = Limits { replay_bytes: 1000, producer_expiry: DAY, piece_entries: 1000 };
 
 struct Trio {
     partition: Partition,
@@ -49,6 +49,10 @@ fn at(offset: u64) -> Offset {
 
 impl Trio {
     fn led_by_a() -> Self {
+        Self::within(LIMITS)
+    }
+
+    fn within(limits: Limits) -> Self {
         let member = |who| Member {
             copy: copy(who),
             node: NodeId::new(who as u32),
@@ -66,7 +70,7 @@ impl Trio {
             written_off: None,
             moving: None,
         };
-        let create = |who| Replica::new(copy(who), SCANS, Log::create(copy(who), SCANS, LIMITS));
+        let create = |who| Replica::new(copy(who), SCANS, Log::create(copy(who), SCANS, limits));
         let (copies, wall) = ([A, B, C].map(create), Timestamp::new(0));
         let mut trio = Self { partition, copies, leader: A, written: Default::default(), wall };
         trio.elect(A);
@@ -160,6 +164,14 @@ impl Trio {
 
     /// Returns the size of what C is sent.
     fn let_c_jump(&mut self) -> usize {
+        let mut size = 0;
+        while self.log(C).committed() < self.committed() {
+            size += self.send_c_a_piece();
+        }
+        size
+    }
+
+    fn send_c_a_piece(&mut self) -> usize {
         let (leader, log) = self.copies[A].as_leader().unwrap();
         assert_eq!(leader.news_for(log, copy(C)).unwrap().1, News::Jump);
         let (step, size) = leader.feed(log, copy(C), 1 << 20).unwrap();
@@ -504,6 +516,40 @@ proptest! {
         for producer in (0..12).map(ProducerId::new) {
             prop_assert_eq!(trio.log(C).producer(producer), trio.log(A).producer(producer));
             prop_assert_eq!(restored.producer(producer), trio.log(A).producer(producer));
+        }
+    }
+
+    #[test]
+    fn a_jump_in_pieces_misses_nothing_that_is_written_or_expires_meanwhile(
+        before in prop::collection::vec(0..40u64, 1..40),
+        rounds in prop::collection::vec((prop::collection::vec(0..40u64, 1..30), 0..8u32), 1..8),
+    ) {
+        let mut trio = Trio::within(Limits { piece_entries: 2, ..LIMITS });
+        let write = |trio: &mut Trio, id: u64| {
+            // One that has expired comes back in a later epoch.
+            let known = trio.log(A).producer(ProducerId::new(id));
+            let fresh = (trio.committed().get() as u16, 0);
+            let (epoch, next) = known.map_or(fresh, |it| (it.epoch.get(), it.next_sequence.get()));
+            batch(id, epoch, next)
+        };
+        for id in before {
+            let batch = write(&mut trio, id);
+            trio.commit(batch);
+        }
+        for (writers, half_days) in rounds {
+            trio.wall = Timestamp::new(trio.wall.get() + (DAY * half_days / 2).as_millis() as i64);
+            for id in writers {
+                let batch = write(&mut trio, id);
+                trio.leave_c_behind([batch]);
+            }
+            prop_assert!(trio.send_c_a_piece() < 1000);
+        }
+        trio.let_c_jump();
+        for id in (0..40).map(ProducerId::new) {
+            // A follower expires producers at times of its own.
+            if let Some(producer) = trio.log(A).producer(id) {
+                prop_assert_eq!(trio.log(C).producer(id), Some(producer));
+            }
         }
     }
 

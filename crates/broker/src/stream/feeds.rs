@@ -178,11 +178,18 @@ impl Stream {
             return None;
         }
         let (step, size) = leader.feed(log, copy, FEED_BYTES)?;
-        if matches!(step, Step::Jump { .. }) {
-            jumping.spend(size + log.ledger().search_cost());
+        match step {
+            // It is not the last because it is full, of producers sent or of producers searched.
+            Step::Piece(_) => jumping.spend(size.max(JUMP_BYTES_PER_TICK / 2)),
+            Step::Jump { .. } => jumping.spend(size + log.piece_search_cost()),
+            _ => {}
         }
         if let Some((peer, news)) = leader.news_for(log, copy) {
             self.offer(peer, news);
+        }
+        // Producers that write between two pieces are sent again, so jumps must not take turns.
+        if matches!(step, Step::Piece(_)) && self.jumps_due.back() == Some(&copy) {
+            self.jumps_due.rotate_right(1);
         }
         Some((Item { copy, attempt, step }, size))
     }

@@ -143,7 +143,11 @@ impl Broker {
 fn size_of_item(item: &Item) -> usize {
     match &item.step {
         Step::Append { batches, .. } => batches.iter().map(Batch::size).sum(),
-        Step::Jump { ledger, .. } => ledger.size(),
-        Step::Accept { .. } | Step::Conflict | Step::Compact(_) | Step::RollCall => 0,
+        Step::Piece(ledger) | Step::Jump { ledger, .. } => ledger.size(),
+        Step::Accept { .. }
+        | Step::Conflict
+        | Step::DiscardPieces
+        | Step::Compact(_)
+        | Step::RollCall => 0,
     }
 }

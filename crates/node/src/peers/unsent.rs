@@ -219,8 +219,15 @@ mod tests {
     #[test]
     fn a_large_snapshot_that_is_sent_again_while_it_is_on_its_way_is_not_queued_twice() {
         let (node, address) = (NodeId::new(1), Address { host: "here".into(), port: 1 });
-        let hello =
-            Hello { cluster: "depot".into(), node, to: node, address, channel: Channel::Control };
+        let hello = Hello {
+            cluster: "depot".into(),
+            node,
+            to: node,
+            address,
+            channel: Channel::Control,
+            boot: Default::default(),
+            is_probe: false,
+        };
         let (mut unsent, mut cluster) = (Unsent::starting_with(&hello), Cluster::default());
         let (id, name) = (cluster.next_topic(), "x".repeat(100_000));
         cluster.apply(&Record::Topic { id, name, settings: Box::default() });

@@ -122,6 +122,11 @@ pub enum Step {
     },
     /// Answers a [`Follow`]: the leader lacks records that the follower knows to be committed.
     Conflict,
+    /// A part of the state that the next jump completes, when that is too large for one step. A
+    /// later piece overrides an earlier one.
+    Piece(LedgerState),
+    /// The pieces so far are of no use. Others follow.
+    DiscardPieces,
     /// What the follower needs next is no longer in the leader's memory. It resumes at the
     /// committed offset `at`, with the state as of there, and backfills the gap.
     Jump {

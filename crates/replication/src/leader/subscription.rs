@@ -14,10 +14,10 @@ use std::collections::VecDeque;
 use hawser_model::Offset;
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::control::Joiner;
-use hawser_protocol::peer::pull::{CompactionAims, Follow, LedgerState, Progress, Step};
+use hawser_protocol::peer::pull::{CompactionAims, Follow, Progress, Step};
 
 use crate::Log;
-use crate::ledger::Epochs;
+use crate::ledger::{Epochs, Transfer};
 
 /// How far a follower that commit does not wait for may be fed beyond what its disk has taken.
 /// The others need no such limit: the leader's own backlog is theirs.
@@ -38,6 +38,8 @@ pub struct Subscription {
     /// The ends and sizes of what a learner has been sent and has not synced.
     unsynced: VecDeque<(Offset, usize)>,
     unsynced_bytes: usize,
+    /// Of a jump whose last piece is still to be sent.
+    transfer: Option<Transfer>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -89,6 +91,7 @@ impl Subscription {
             told_aims: CompactionAims::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
+            transfer: None,
         }
     }
 
@@ -147,10 +150,15 @@ impl Subscription {
         }
     }
 
-    pub fn step(&mut self, log: &Log, electable: bool, max_bytes: usize) -> Option<(Step, usize)> {
+    pub fn step(
+        &mut self,
+        log: &mut Log,
+        electable: bool,
+        max_bytes: usize,
+    ) -> Option<(Step, usize)> {
         self.news(log, electable)?;
         let unsent = self.next..self.goal(log, electable);
-        let (step, size) = match (self.stage, log.in_memory(unsent.clone())) {
+        let (step, size) = match (self.stage, log.is_in_memory(unsent.start)) {
             (Stage::Accepting { needs_snapshot }, _) => {
                 self.stage = if needs_snapshot { Stage::NeedsSnapshot } else { Stage::Streaming };
                 (Step::Accept { keep: self.next, epoch_start: self.epoch_start }, 0)
@@ -168,10 +176,14 @@ impl Subscription {
                 (Step::Compact(self.told_aims), 0)
             }
             (Stage::Streaming, _) if unsent.is_empty() => self.append(log, Vec::new()),
-            (Stage::Streaming, Some(unsent)) => self.append(log, up_to_bytes(unsent, max_bytes)),
-            (Stage::Streaming, None) | (Stage::NeedsSnapshot, _) => self.jump(log),
+            (Stage::Streaming, true) => {
+                let batches = up_to_bytes(log.in_memory(unsent)?, max_bytes);
+                self.append(log, batches)
+            }
+            (Stage::Streaming, false) | (Stage::NeedsSnapshot, _) => self.jump(log),
         };
-        if !electable && size > 0 {
+        // A piece is not written until its jump, so no progress would ever release it.
+        if !electable && size > 0 && !matches!(step, Step::Piece(_)) {
             self.unsynced.push_back((self.next, size));
             self.unsynced_bytes += size;
         }
@@ -185,25 +197,32 @@ impl Subscription {
         (Step::Append { batches, committed: self.told.0, start: log.start() }, size)
     }
 
-    fn jump(&mut self, log: &Log) -> (Step, usize) {
-        let ledger = self.ledger_to_send(log);
+    /// The next piece of the ledger. The last is the jump itself.
+    fn jump(&mut self, log: &mut Log) -> (Step, usize) {
+        let mut transfer = match self.transfer.take() {
+            Some(transfer) if transfer.is_futile() => {
+                self.transfer = Some(log.begin_transfer(None));
+                return (Step::DiscardPieces, 0);
+            }
+            Some(transfer) => transfer,
+            None => log.begin_transfer(self.has_ledger_until(log)),
+        };
+        let (ledger, is_last) = transfer.next_piece(log.ledger());
+        let size = ledger.size();
+        if !is_last {
+            self.transfer = Some(transfer);
+            return (Step::Piece(ledger), size);
+        }
         self.stage = Stage::Streaming;
         self.next = log.committed();
         self.told = (log.committed(), log.start());
-        let size = ledger.size();
         (Step::Jump { at: log.committed(), start: log.start(), ledger }, size)
     }
 
     /// Changes will do if the follower has a ledger, and its log could be compared with ours.
-    fn ledger_to_send(&self, log: &Log) -> LedgerState {
+    fn has_ledger_until(&self, log: &Log) -> Option<Offset> {
         let since = self.told.0;
-        if matches!(self.stage, Stage::Streaming)
-            && since > log.start()
-            && let Some(changes) = log.ledger().changes_since(since)
-        {
-            return LedgerState::Since(since, changes);
-        }
-        LedgerState::Whole(log.ledger().snapshot())
+        (self.is_streaming() && since > log.start()).then_some(since)
     }
 }
 

@@ -10,7 +10,9 @@
 //! the same moment. This is linear hashing: each new entry brings one new bucket, which takes over
 //! part of one old chain.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use hawser_model::{Offset, ProducerId};
 use hawser_protocol::batch::{BatchHeader, Fingerprint};
@@ -30,6 +32,35 @@ pub struct ProducerTable {
     /// The place of each chain's first entry. There are as many buckets as entries.
     buckets: Paged<u32>,
     changed: Vec<u32>,
+    watches: Vec<Weak<Places>>,
+}
+
+type Places = Mutex<BTreeSet<usize>>;
+
+/// The places of the entries that have changed since it was begun. Dropping it ends that.
+#[derive(Debug)]
+pub struct Watch(Arc<Places>);
+
+impl Watch {
+    /// Whether the table has been rebuilt, so that its entries are in other places now.
+    pub fn has_lapsed(&self) -> bool {
+        Arc::weak_count(&self.0) == 0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.places().is_empty()
+    }
+
+    /// Takes out at most `most` of those before `end`, and forgets those from `end` on.
+    pub fn take_before(&mut self, end: usize, most: usize) -> Vec<usize> {
+        let mut places = self.places();
+        places.split_off(&end);
+        std::iter::from_fn(|| places.pop_first()).take(most).collect()
+    }
+
+    fn places(&self) -> MutexGuard<'_, BTreeSet<usize>> {
+        self.0.lock().expect("only the broker's own thread takes it")
+    }
 }
 
 #[derive(Debug)]
@@ -49,6 +80,17 @@ impl ProducerTable {
 
     pub fn get(&self, id: ProducerId) -> Option<&Producer> {
         Some(&self.entries[self.place_of(id)?])
+    }
+
+    pub fn at(&self, place: usize) -> &Producer {
+        &self.entries[place]
+    }
+
+    pub fn watch(&mut self) -> Watch {
+        let places = Arc::default();
+        self.watches.retain(|watch| watch.strong_count() > 0);
+        self.watches.push(Arc::downgrade(&places));
+        Watch(places)
     }
 
     pub fn changed_count(&self) -> usize {
@@ -102,6 +144,7 @@ impl ProducerTable {
     }
 
     fn note_change(&mut self, place: usize) {
+        self.watches.retain(|it| it.upgrade().map(|it| Watch(it).places().insert(place)).is_some());
         if !std::mem::replace(&mut self.links[place].is_changed, true) {
             self.changed.push(place as u32);
         }

@@ -238,3 +238,43 @@ fn a_large_busy_copy_arrives_even_with_a_fifth_of_the_bandwidth_to_spare() {
         assert!(report.most_under_way_bytes <= 16 * MB);
     }
 }
+
+#[test]
+fn a_partition_with_more_producers_than_fit_in_a_frame_gets_a_new_replica_while_they_write() {
+    const FRAME_LIMIT_BYTES: usize = 2000;
+    let mut setup = short_memory(4);
+    setup.broker.piece_entries = 4;
+    let (mut sim, scans, _) = three_copies_in(setup);
+    let mut trucks = Vec::from_iter((0..200).map(|_| sim.sender(scans)));
+    let mut latest = Vec::new();
+    for (number, truck) in trucks.iter_mut().enumerate() {
+        let parcel = truck.pack(&format!("first of {number}"));
+        latest.push((sim.write(&parcel), parcel));
+    }
+    sim.lose(|packet| {
+        let mut frame = bytes::BytesMut::new();
+        packet.message.iter().for_each(|message| message.clone().encode(&mut frame).unwrap());
+        is_feed(packet) && frame.len() > FRAME_LIMIT_BYTES
+    });
+
+    reassign(&mut sim, scans, [D, B, C]);
+    // One write each, so that none makes up for what the jump has missed of that producer.
+    for (number, truck) in trucks.iter_mut().enumerate() {
+        let parcel = truck.pack(&format!("second of {number}"));
+        latest[number] = (sim.write(&parcel), parcel);
+        sim.run_for(millis(if number < 20 { 100 } else { 10 }));
+    }
+    sim.run_until(|sim| sim.leader(scans) == Some(D));
+
+    // What it has saved must do as well as what it has in memory.
+    for is_restarted in [false, true] {
+        if is_restarted {
+            sim.kill(D, PowerLoss);
+            sim.start(D);
+            sim.run_for(seconds(3));
+            lead_again(&mut sim, scans, D);
+        }
+        latest.iter().for_each(|(offset, parcel)| assert_eq!(sim.write(parcel), *offset));
+    }
+    sim.audit();
+}

@@ -1,0 +1,114 @@
+//! Sends a ledger to a follower in pieces of bounded size, while the log goes on.
+//!
+//! # Invariant
+//!
+//! Taken in order, the pieces add up to the ledger as it is when the last one is made. Every
+//! producer behind the cursor has either been sent as it is now, or is listed to be sent again. So
+//! the leader freezes nothing, copies nothing, and never looks at all its producers in one step.
+
+use bytes::Bytes;
+use hawser_model::Offset;
+use hawser_protocol::peer::pull::LedgerState;
+
+use super::producer_table::{ProducerTable, Watch};
+use super::{DELTAS_PER_FULL, Ledger, SEARCH_COST_BYTES};
+
+/// Looking at this many producers takes about as long as encoding one.
+const SEARCHED_PER_SENT: usize = 16;
+/// A follower applies changes all at once, so beyond this many full pieces it is sent everything.
+const MOST_PIECES_OF_CHANGES: usize = 64;
+
+/// The leader's end.
+#[derive(Debug)]
+pub struct Transfer {
+    /// The follower's ledger has come this far, so only changes are sent.
+    since: Option<Offset>,
+    piece_entries: usize,
+    cursor: usize,
+    changed: Watch,
+    next_aborted: Offset,
+    entries_sent: usize,
+}
+
+/// The follower's end. Its own ledger is untouched until the last piece has come.
+#[derive(Debug, Default)]
+pub struct Incoming {
+    pub pieces: Vec<Bytes>,
+    /// Built as the pieces come, unless they are only changes.
+    pub whole: Ledger,
+}
+
+impl Ledger {
+    /// Sends only the changes from `since` on, unless a producer that the follower knows of may
+    /// have gone on and been forgotten.
+    pub fn begin_transfer(&mut self, since: Option<Offset>, piece_entries: usize) -> Transfer {
+        let since = since.filter(|&since| since >= self.remembers_from);
+        Transfer {
+            since,
+            piece_entries,
+            cursor: 0,
+            changed: self.producers.watch(),
+            next_aborted: since.unwrap_or_default(),
+            entries_sent: 0,
+        }
+    }
+
+    /// The most that the search for one piece takes, as the bytes that could be encoded instead.
+    pub fn piece_search_cost(&self, piece_entries: usize) -> usize {
+        self.search_cost().min(piece_entries * SEARCHED_PER_SENT * SEARCH_COST_BYTES)
+    }
+
+    /// Takes in a piece of changes. `None` if it is not in a format that we know.
+    pub fn catch_up(&mut self, changes: &[u8]) -> Option<()> {
+        self.absorb(changes, ProducerTable::replace)
+    }
+}
+
+impl Transfer {
+    /// Whether a transfer of the whole ledger must take its place.
+    pub fn is_futile(&self) -> bool {
+        let is_long = self.entries_sent > MOST_PIECES_OF_CHANGES * self.piece_entries;
+        self.changed.has_lapsed() || self.since.is_some() && is_long
+    }
+
+    /// Also returns whether it is the last.
+    pub fn next_piece(&mut self, ledger: &Ledger) -> (LedgerState, bool) {
+        let (table, most) = (&ledger.producers, self.piece_entries);
+        let again = self.changed.take_before(self.cursor, most);
+        let mut producers = Vec::from_iter(again.iter().map(|&place| table.at(place)));
+        let search_end = table.count().min(self.cursor + most * SEARCHED_PER_SENT);
+        while self.cursor < search_end && producers.len() < again.len() + most {
+            let producer = table.at(self.cursor);
+            // A marker leaves no offset behind, so whoever has had one last may have changed.
+            if producer.latest_batch().is_none_or(|base| Some(base) >= self.since) {
+                producers.push(producer);
+            }
+            self.cursor += 1;
+        }
+        let unsent = ledger.transactions.aborted_from(self.next_aborted);
+        let (aborted, later) = unsent.split_at(most.min(unsent.len()));
+        self.next_aborted = aborted.last().map_or(self.next_aborted, |last| last.marker + 1);
+        self.entries_sent += producers.len() + aborted.len();
+
+        let is_last = self.cursor == table.count() && self.changed.is_empty() && later.is_empty();
+        let expired = (is_last && self.since.is_none()).then_some(&ledger.expired);
+        let bytes = ledger.encode(producers, aborted, expired);
+        match self.since {
+            Some(since) => (LedgerState::Since(since, bytes), is_last),
+            None => (LedgerState::Whole(bytes), is_last),
+        }
+    }
+}
+
+impl Incoming {
+    /// `None` if it is not in a format that we know.
+    pub fn add(&mut self, piece: LedgerState) -> Option<()> {
+        if let LedgerState::Whole(bytes) = &piece {
+            self.whole.absorb(bytes, ProducerTable::restore)?;
+            self.whole.delta_allowance += DELTAS_PER_FULL * bytes.len();
+        }
+        let (LedgerState::Whole(bytes) | LedgerState::Since(_, bytes)) = piece;
+        self.pieces.push(bytes);
+        Some(())
+    }
+}
