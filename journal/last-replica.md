@@ -32,6 +32,9 @@ records those ranges. The earlier mark covered all before one offset, so it coul
 the next marker has the next serial number, or a producer's sequence accounts for the whole gap. A transaction that is open where the
 survivor's log was cut short gets an abort marker.
 
+**Name an aborted transaction by a batch that is served.** KafkaJS takes in one entry of a fetch's list of aborted transactions at each
+record (`filterAbortedMessages.js`). An entry that begins at a batch which was given up would put it one record behind.
+
 ## Only reasoned about
 
 - Rebuilding in recovery would keep the disk's other replicas offline for a read of the whole log, even where a leader could send the state.

@@ -439,6 +439,25 @@ fn a_reader_is_not_led_past_an_abort_marker_that_was_written_off() {
 }
 
 #[test]
+fn an_aborted_transaction_whose_first_batch_was_written_off_begins_at_a_batch_that_is_served() {
+    let (mut trio, epoch) = (Trio::led_by_a(), ProducerEpoch::new(0));
+    let (early, late) = (ProducerId::new(7), ProducerId::new(8));
+    for (id, sequence) in [(early, 0), (late, 0), (early, 1)] {
+        let stamp = Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) };
+        trio.commit(Builder::new().transactional(stamp).record(trio.wall, None, None).finish());
+    }
+    for id in [early, late] {
+        let serial = TransactionSerial::new(1);
+        trio.commit(Submitted::marker(id, epoch, Outcome::Abort, serial, trio.wall));
+    }
+    let log = trio.log(A);
+    let mut batches = log.in_memory(at(1)..log.end()).unwrap().cloned().collect();
+
+    // Were `early` listed first, KafkaJS would not yet know at offset 1 that `late` has aborted.
+    assert_eq!(log.aborted_among(&mut batches), [(late, at(1)), (early, at(2))]);
+}
+
+#[test]
 fn the_aborted_transactions_looked_up_for_a_fetch_are_no_more_than_its_batches() {
     let (mut trio, epoch) = (Trio::led_by_a(), ProducerEpoch::new(0));
     let producers = || (0..500).map(ProducerId::new);

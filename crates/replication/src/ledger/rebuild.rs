@@ -124,3 +124,61 @@ impl Rebuild {
         self.gaps.last().filter(|gap| gap.start > first).cloned()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{ProducerEpoch, Sequence, Timestamp, TransactionSerial};
+    use hawser_protocol::batch::{Builder, Outcome, Submitted};
+
+    use super::*;
+
+    const TRUCK: ProducerId = ProducerId::new(7);
+
+    fn header(offset: u64, batch: Submitted) -> BatchHeader {
+        batch.place(Offset::new(offset), LeaderEpoch::new(1), Timestamp::default()).header
+    }
+
+    fn record(offset: u64, sequence: u32) -> BatchHeader {
+        let (epoch, sequence) = (ProducerEpoch::new(0), Some(Sequence::new(sequence)));
+        let builder = Builder::new().transactional(Stamp { id: TRUCK, epoch, sequence });
+        header(offset, builder.record(Timestamp::default(), None, None).finish())
+    }
+
+    fn marker(offset: u64, outcome: Outcome, serial: u32) -> BatchHeader {
+        let (epoch, serial) = (ProducerEpoch::new(0), TransactionSerial::new(serial));
+        header(offset, Submitted::marker(TRUCK, epoch, outcome, serial, Timestamp::default()))
+    }
+
+    /// Which of the first ten offsets are hidden, and where a transaction is left open.
+    fn rebuild(compacted_to: u64, headers: &[BatchHeader]) -> (Vec<u64>, Option<u64>) {
+        let (log, clean) = (Offset::ZERO..Offset::new(10), Offset::new(compacted_to));
+        let marks = CompactionMarks { clean, goal: clean, ..CompactionMarks::default() };
+        let mut rebuild = Rebuild::new(log.end, marks);
+        rebuild.apply(log.start..headers.last().unwrap().end(), headers, &[]);
+        let transactions = rebuild.finish(log).transactions;
+        let records = headers.iter().filter(|it| it.contents.kind == Kind::Transactional);
+        let hidden = records.filter(|it| transactions.abort_marker_of(TRUCK, it.base).is_some());
+        (hidden.map(|it| it.base.get()).collect(), transactions.first_open().map(Offset::get))
+    }
+
+    #[test]
+    fn a_commit_after_a_gap_does_not_cover_what_may_have_been_aborted_in_it() {
+        let log = [record(0, 0), record(2, 1), marker(3, Outcome::Commit, 2)];
+        assert_eq!(rebuild(0, &log), (vec![0], None));
+        assert_eq!(rebuild(0, &log[..2]), (vec![0], Some(2)));
+    }
+
+    #[test]
+    fn it_does_if_the_serial_or_the_sequence_leaves_no_room_for_a_marker() {
+        let next_serial = [record(0, 0), record(2, 1), marker(3, Outcome::Commit, 1)];
+        let skipped_sequence = [record(0, 0), record(2, 2), marker(3, Outcome::Commit, 5)];
+        assert_eq!(rebuild(0, &next_serial), (vec![], None));
+        assert_eq!(rebuild(0, &skipped_sequence), (vec![], None));
+    }
+
+    #[test]
+    fn what_compaction_has_kept_was_committed_even_if_its_marker_is_gone() {
+        let log = [record(0, 0), record(5, 3), marker(6, Outcome::Abort, 9)];
+        assert_eq!(rebuild(5, &log), (vec![5], None));
+    }
+}

@@ -93,12 +93,11 @@ impl Transactions {
         &self.aborted[self.aborted.partition_point(|aborted| aborted.marker < offset)..]
     }
 
-    /// The producer's aborted transaction that has a batch or its marker at `offset`, as the
-    /// offsets of its first batch and of its marker.
-    pub fn aborted_at(&self, producer: ProducerId, offset: Offset) -> Option<(Offset, Offset)> {
+    /// Where the producer's transaction that has a batch or its marker at `offset` was aborted.
+    pub fn abort_marker_of(&self, producer: ProducerId, offset: Offset) -> Option<Offset> {
         let (&(next, marker), &first) =
             self.aborted_by_producer.range((producer, offset)..).next()?;
-        (next == producer && first <= offset).then_some((first, marker))
+        (next == producer && first <= offset).then_some(marker)
     }
 
     /// The aborted transactions that reach into `range`, ascending by first offset.

@@ -1,10 +1,10 @@
 //! What compaction asks of a log. The rules themselves are in [`crate::compaction`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset, ProducerId};
-use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::{Batch, Stamp};
 use hawser_protocol::peer::backfill::{Chunk, Provenance};
 use hawser_storage::{Change, Compacted};
 
@@ -116,29 +116,31 @@ impl Log {
     }
 
     /// What a reader of committed records must be told along with these batches: the producer and
-    /// first offset of each aborted transaction that has a batch among them, ascending by offset.
+    /// offset of the first batch that each aborted transaction has among them, ascending by offset.
+    ///
+    /// KafkaJS takes in only one entry of that list at each record. Given the offset of an earlier
+    /// batch, which was written off or is before the fetch, it would fall behind and show aborted records.
     ///
     /// A transaction whose marker was purged or written off would seem never to end, so the batches
     /// are cut short where its marker was. The work is one lookup for each batch, however many
     /// transactions the log has aborted.
     pub fn aborted_among(&self, batches: &mut Vec<Batch>) -> Vec<(ProducerId, Offset)> {
-        let (mut aborted, mut awaited_markers) = (BTreeMap::new(), BTreeSet::new());
+        let (mut aborted, mut awaited_markers) = (Vec::new(), BTreeSet::new());
         let cut = batches.iter().position(|Batch { header, .. }| {
-            if awaited_markers.first().is_some_and(|&marker| marker < header.base) {
+            if awaited_markers.first().is_some_and(|&(marker, _)| marker < header.base) {
                 return true;
             }
-            if let Some(stamp) = header.contents.producer
-                && let Some((first, marker)) =
-                    self.ledger.transactions.aborted_at(stamp.id, header.base)
+            let Some(Stamp { id, .. }) = header.contents.producer else { return false };
+            if let Some(marker) = self.ledger.transactions.abort_marker_of(id, header.base)
+                && awaited_markers.insert((marker, id))
             {
-                aborted.insert(first, stamp.id);
-                awaited_markers.insert(marker);
+                aborted.push((id, header.base));
             }
-            awaited_markers.remove(&header.base);
+            awaited_markers.remove(&(header.base, id));
             false
         });
         batches.truncate(cut.unwrap_or(batches.len()));
-        aborted.into_iter().map(|(first, producer)| (producer, first)).collect()
+        aborted
     }
 
     /// Recovery replays the batches since the last save, so those may not be compacted.

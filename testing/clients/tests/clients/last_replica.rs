@@ -3,6 +3,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, bail, ensure};
@@ -44,7 +45,7 @@ fn corrupt_abort_markers_expose_nothing() -> Result<()> {
 
 #[test]
 fn a_transaction_whose_marker_the_last_replica_missed_neither_hangs_nor_is_exposed() -> Result<()> {
-    let mut subject = start()?;
+    let mut subject = start(2)?;
     let mut producer = Client::Java.producer(&subject, "scans", &["none", "truck"])?;
     producer.write("begin\ncommitted-1\ncommit\nbegin\naborted-1\n")?;
     wait_for("its receipt", PATIENCE, || producer.output().contains("aborted-1").then_some(()))?;
@@ -54,11 +55,14 @@ fn a_transaction_whose_marker_the_last_replica_missed_neither_hangs_nor_is_expos
 
     let nodes = cluster(&mut subject);
     nodes.kill_together(&OTHERS)?;
-    OTHERS.iter().try_for_each(|&broker| nodes.wipe(broker))?;
+    // The coordinator's log is on the other disks, so it knows that the transaction is over.
+    for broker in OTHERS {
+        let first_disk = places_of(&nodes.node(broker).disks[0], "journal", b"committed-1")?;
+        nodes.wipe_disk(broker, usize::from(first_disk.is_empty()))?;
+    }
     [1, 2, 3].into_iter().try_for_each(|broker| nodes.restart(broker))?;
     retry_for(PATIENCE, || do_as_the_status_says(nodes))?;
-    // The coordinator has lost its last writes too, so another producer carries on.
-    let mut producer = Client::Java.producer(&subject, "scans", &["none", "van"])?;
+    let mut producer = Client::Java.producer(&subject, "scans", &["none", "truck"])?;
     producer.write("begin\ncommitted-3\ncommit\n")?;
     producer.finish()?;
 
@@ -66,15 +70,15 @@ fn a_transaction_whose_marker_the_last_replica_missed_neither_hangs_nor_is_expos
     subject.finish()
 }
 
-fn start() -> Result<Subject> {
-    let shape = Cluster::builder().disks(1).set("broker.coordinator.partitions", 1);
+fn start(disks: u16) -> Result<Subject> {
+    let shape = Cluster::builder().disks(disks).set("broker.coordinator.partitions", 1);
     let cluster = shape.set("broker.tail_bytes", 1).start()?;
     hawser(&cluster, "topic create scans --partitions=1")?;
     Ok(Subject::Hawser(Box::new(cluster)))
 }
 
 fn corrupt_the_last_replica(text: &[u8], restarts: bool, surviving: &[&str]) -> Result<()> {
-    let mut subject = start()?;
+    let mut subject = start(1)?;
     let mut producer = Client::ConfluentKafka.producer(&subject, "scans", &["none", "truck"])?;
     producer.write(&(SCRIPT.replace(' ', "\n") + "\n"))?;
     producer.finish()?;
@@ -115,14 +119,17 @@ fn hawser(cluster: &Cluster, line: &str) -> Result<String> {
 }
 
 fn ensure_in_a_segment(cluster: &Cluster, text: &[u8]) -> Result<()> {
-    ensure!(!places_of(cluster, "segment", text)?.is_empty(), "it is only in the journal");
+    ensure!(
+        !places_of(&cluster.node(SURVIVOR).disks[0], "segment", text)?.is_empty(),
+        "it is only in the journal"
+    );
     Ok(())
 }
 
 /// The batch may be in the journal as well, from which a restart would restore it.
 fn flip_a_bit_of_each(cluster: &Cluster, text: &[u8]) -> Result<()> {
     for kind in ["segment", "journal"] {
-        for (file, position) in places_of(cluster, kind, text)? {
+        for (file, position) in places_of(&cluster.node(SURVIVOR).disks[0], kind, text)? {
             file.write_all_at(&[text[0] ^ 1], position)?;
             file.sync_all()?;
         }
@@ -130,9 +137,9 @@ fn flip_a_bit_of_each(cluster: &Cluster, text: &[u8]) -> Result<()> {
     Ok(())
 }
 
-fn places_of(cluster: &Cluster, kind: &str, text: &[u8]) -> Result<Vec<(File, u64)>> {
+fn places_of(disk: &Path, kind: &str, text: &[u8]) -> Result<Vec<(File, u64)>> {
     let mut places = Vec::new();
-    for entry in fs::read_dir(&cluster.node(SURVIVOR).disks[0])? {
+    for entry in fs::read_dir(disk)? {
         let path = entry?.path();
         let bytes = if path.extension() == Some(kind.as_ref()) { fs::read(&path)? } else { vec![] };
         for (position, _) in (0..).zip(bytes.windows(text.len())).filter(|(_, it)| *it == text) {
