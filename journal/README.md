@@ -29,6 +29,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 ## Moves
 
 - [Moves: tail first, and paced by feedback](moves.md)
+- [Sending producer state in pieces](jump-in-pieces.md)
 - [The default replication factor, and getting back into every rack](replication-and-racks.md)
 - [Moving 2 TB in the simulator](long-move.md)
 - [Placement, repair and balance](placement.md)

@@ -69,14 +69,18 @@ impl Follower {
         match (step, &self.state) {
             (Step::Accept { keep, epoch_start }, State::Asking) if keep >= log.committed() => {
                 log.truncate(keep);
+                log.discard_pieces();
                 self.state = State::Accepted { epoch_start };
             }
             (Step::Piece(piece), State::Accepted { .. }) => {
-                if self.incoming.get_or_insert_default().add(piece).is_none() {
+                if log.take_piece(piece, self.incoming.get_or_insert_default()).is_none() {
                     self.state = State::InConflict;
                 }
             }
-            (Step::DiscardPieces, State::Accepted { .. }) => self.incoming = None,
+            (Step::DiscardPieces, State::Accepted { .. }) => {
+                self.incoming = None;
+                log.discard_pieces();
+            }
             (Step::Jump { at, start, ledger }, State::Accepted { .. }) => {
                 if !log.jump(at, start, ledger, *self.incoming.take().unwrap_or_default()) {
                     self.state = State::InConflict;

@@ -44,6 +44,8 @@ const SWEEPS_PER_EXPIRY: u32 = 8;
 
 /// Once encoded.
 const USUAL_PRODUCER_BYTES: usize = 64;
+/// The same, for one that has written a single batch.
+const LEAST_PRODUCER_BYTES: usize = 32;
 /// Looking at a producer takes about as long as encoding this many bytes of one.
 const SEARCH_COST_BYTES: usize = 4;
 
@@ -60,8 +62,9 @@ pub struct Ledger {
     log_time: Timestamp,
     /// The time by which producers were last judged.
     swept_at: Timestamp,
-    /// How many more bytes of deltas may be saved before a full state is the shorter.
-    delta_allowance: usize,
+    /// The size of the last full state that was saved, and of all that was saved from then on.
+    /// `None` if the next save must be a full one.
+    saved_bytes: Option<(usize, usize)>,
 }
 
 /// A full state, or a delta: in a delta, `producers` and `aborted` add to what came before.
@@ -134,18 +137,22 @@ impl Ledger {
         let changed = self.producers.take_changed();
         let delta =
             self.encode(changed.iter().collect(), self.transactions.aborted_from(since), None);
-        if let Some(left) = self.delta_allowance.checked_sub(delta.len()) {
-            self.delta_allowance = left;
+        // Deltas that bring new producers repeat nothing, so a full state would be no shorter.
+        let least = self.producers.count() * LEAST_PRODUCER_BYTES;
+        if let Some((full, total)) = &mut self.saved_bytes
+            && *total + delta.len() <= (1 + DELTAS_PER_FULL) * least.max(*full)
+        {
+            *total += delta.len();
             return SavedState::Delta(delta);
         }
         let full = self.snapshot();
-        self.delta_allowance = DELTAS_PER_FULL * full.len();
+        self.saved_bytes = Some((full.len(), full.len()));
         SavedState::Full(full)
     }
 
     /// Makes the next save a full one.
     pub fn forget_saves(&mut self) {
-        self.delta_allowance = 0;
+        self.saved_bytes = None;
     }
 
     pub fn snapshot(&self) -> Bytes {
@@ -173,28 +180,32 @@ impl Ledger {
         postcard::to_extend(&saved, Vec::with_capacity(size)).expect("plain data encodes").into()
     }
 
-    /// From a full state and the deltas after it. `None` if one is not in a format that we know.
+    /// From a full state and the deltas after it. `None` if one is not in a format that we know,
+    /// or if they are the pieces of a jump that was never finished.
     pub fn restore(parts: &[Bytes]) -> Option<Self> {
         let mut ledger = Self::default();
-        parts.iter().try_for_each(|part| ledger.absorb(part, ProducerTable::restore))?;
-        if let Some((full, deltas)) = parts.split_first() {
-            let spent = deltas.iter().map(Bytes::len).sum();
-            ledger.delta_allowance = (DELTAS_PER_FULL * full.len()).saturating_sub(spent);
+        let mut is_whole = parts.is_empty();
+        for part in parts {
+            is_whole |= ledger.absorb(part, ProducerTable::restore)?;
         }
-        Some(ledger)
+        let total = parts.iter().map(Bytes::len).sum();
+        ledger.saved_bytes = parts.first().map(|full| (full.len(), total));
+        is_whole.then_some(ledger)
     }
 
-    fn absorb(&mut self, part: &[u8], put: fn(&mut ProducerTable, Producer)) -> Option<()> {
+    /// Returns whether the part completes a full state.
+    fn absorb(&mut self, part: &[u8], put: fn(&mut ProducerTable, Producer)) -> Option<bool> {
         let saved = postcard::from_bytes::<Saved<Producer>>(part).ok();
         let saved = saved.filter(|saved| saved.version == FORMAT_VERSION)?;
         self.epochs = saved.epochs;
         saved.producers.into_iter().for_each(|producer| put(&mut self.producers, producer));
         self.transactions.restore(saved.open, saved.aborted);
+        let is_whole = saved.expired.is_some();
         if let Some(expired) = saved.expired {
             self.expired = expired;
         }
         self.overtaken = saved.overtaken;
         self.remembers_from = self.remembers_from.max(saved.remembers_from);
-        Some(())
+        Some(is_whole)
     }
 }

@@ -9,6 +9,7 @@
 
 mod compacting;
 mod disk;
+mod jumping;
 mod producers;
 mod saving;
 mod scanning;
@@ -17,17 +18,15 @@ mod start;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use hawser_model::{CopyId, LeaderEpoch, LogPosition, Offset, PartitionId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
-use hawser_protocol::peer::pull::LedgerState;
-use hawser_storage::{Change, RecoveredCopy, SavedState};
+use hawser_storage::{Change, RecoveredCopy};
 
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
-use crate::ledger::{Epochs, Incoming, Ledger, Rebuild, Transfer};
+use crate::ledger::{Epochs, Ledger, Rebuild};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
 
@@ -69,6 +68,8 @@ pub struct Log {
     /// The weight of all that was committed since this log was opened.
     committed_weight: u64,
     last_save: (Offset, u64),
+    /// How many pieces of an unfinished jump the disk has, in place of the saved ledger.
+    pieces_saved: usize,
     /// The commit point that the disk has been given.
     noted: Offset,
     changes: Vec<Change>,
@@ -113,6 +114,7 @@ impl Log {
             // Whatever was replayed counts as a full share, or restarts could pile replays up.
             committed_weight: if replay.is_empty() { 0 } else { limits.replay_bytes },
             last_save: (replay.first().map_or(committed, |first| first.base), 0),
+            pieces_saved: 0,
             noted: committed,
             changes: Vec::new(),
         };
@@ -184,11 +186,6 @@ impl Log {
 
     pub fn gaps(&self) -> &[Range<Offset>] {
         self.gaps.ranges()
-    }
-
-    /// What the search for the last piece of a jump may take, as bytes that could be encoded.
-    pub fn piece_search_cost(&self) -> usize {
-        self.ledger.piece_search_cost(self.limits.piece_entries)
     }
 
     pub fn ledger_is_lost(&self) -> bool {
@@ -271,55 +268,6 @@ impl Log {
             self.adopted = Some(epoch);
             self.changes.push(Change::Adopt { copy: self.copy, epoch });
         }
-    }
-
-    /// Resumes at the leader's committed offset `at`, with its ledger as of there. All that this
-    /// log has must agree with the leader's. False if `ledger` is of no use.
-    pub(crate) fn jump(
-        &mut self,
-        at: Offset,
-        start: Offset,
-        ledger: LedgerState,
-        earlier: Incoming,
-    ) -> bool {
-        let Some((state, rest)) = self.take_ledger(ledger, earlier) else { return false };
-        self.truncate(at);
-        self.start = self.start.max(start);
-        self.gaps.add(self.end()..at);
-        self.gaps.remove(Offset::ZERO..self.start);
-        self.tail = Tail::empty_at(at);
-        (self.committed, self.noted, self.last_save) = (at, at, (at, self.committed_weight));
-        self.refold_uncommitted();
-        self.changes.push(Change::Jump { copy: self.copy, at, start, state });
-        // They go to the disk in the same write, so a crash leaves all of them or none.
-        let save = |piece| Change::Save { copy: self.copy, at, state: SavedState::Delta(piece) };
-        self.changes.extend(rest.into_iter().map(save));
-        true
-    }
-
-    /// Returns what must be saved of it, and the deltas that must follow that.
-    fn take_ledger(
-        &mut self,
-        last: LedgerState,
-        mut incoming: Incoming,
-    ) -> Option<(SavedState, Vec<Bytes>)> {
-        incoming.add(last.clone())?;
-        let Incoming { mut pieces, whole } = incoming;
-        match last {
-            LedgerState::Whole(_) => {
-                (self.ledger, self.rebuild) = (whole, None);
-                Some((SavedState::Full(pieces.remove(0)), pieces))
-            }
-            LedgerState::Since(since, _) if self.ledger_is_lost() || self.committed < since => None,
-            LedgerState::Since(..) => {
-                pieces.iter().try_for_each(|changes| self.ledger.catch_up(changes))?;
-                Some((self.ledger.save(self.last_save.0), Vec::new()))
-            }
-        }
-    }
-
-    pub(crate) fn begin_transfer(&mut self, since: Option<Offset>) -> Transfer {
-        self.ledger.begin_transfer(since, self.limits.piece_entries)
     }
 
     /// Frees the memory of the committed batches before `offset`.

@@ -106,7 +106,7 @@ fn a_broker_that_was_killed_rejoins_from_another_address() -> Result<()> {
 fn a_silent_broker_is_replaced_and_exits_if_it_wakes() -> Result<()> {
     // Its successor's disk is at another path, so the old ones are awaited for this long.
     let shape = Cluster::builder().set("controller.repair_grace", "1s");
-    let (mut cluster, ports) = (shape.start()?, Ports::reserve(3)?);
+    let (cluster, ports) = (shape.start()?, Ports::reserve(3)?);
     client::write(cluster.bootstrap(), "parcel-17")?;
     let (node, home) = (cluster.node(1).clone(), tempfile::tempdir()?);
     let others = Vec::from_iter(cluster.bootstrap().split(',').skip(1)).join(",");

@@ -1,5 +1,7 @@
 //! A partition whose producer state is far larger than any message between brokers.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use hawser_harness::{Cluster, PATIENCE, wait_for};
 use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp};
@@ -31,6 +33,7 @@ fn write(cluster: &Cluster, producers: std::ops::Range<u64>) -> Result<i64> {
 
 #[test]
 #[ignore = "takes minutes, and gigabytes of memory and disk"]
+#[expect(clippy::disallowed_macros, reason = "it is run by hand, and reports its times")]
 fn a_partition_with_twelve_million_producers_gets_a_new_replica() -> Result<()> {
     let shape = Cluster::builder().brokers(2).disks(1).controllers(1);
     let shape = shape.set("controller.default_copies", 1).set("topic.retention.bytes", 16 << 20);
@@ -39,7 +42,6 @@ fn a_partition_with_twelve_million_producers_gets_a_new_replica() -> Result<()> 
     for first in (0..PRODUCERS).step_by(PER_REQUEST as usize) {
         write(&cluster, first..first + PER_REQUEST)?;
     }
-    eprintln!("FILLED {:?}", std::time::SystemTime::now());
 
     let heir = 3 - client::leader(cluster.bootstrap())?;
     let (to, bootstrap) = (heir.to_string(), cluster.bootstrap().to_owned());
@@ -53,16 +55,15 @@ fn a_partition_with_twelve_million_producers_gets_a_new_replica() -> Result<()> 
         "--bootstrap",
         &bootstrap,
     ])?;
-    let (began, mut next, mut worst) =
-        (std::time::Instant::now(), PRODUCERS, std::time::Duration::ZERO);
+    let (began, mut next, mut worst) = (Instant::now(), PRODUCERS, Duration::ZERO);
     while client::leader(&bootstrap)? != heir {
         ensure!(began.elapsed() < 3 * PATIENCE, "the move does not end");
-        let at = std::time::Instant::now();
+        let at = Instant::now();
         write(&cluster, next..next + 10)?;
         worst = worst.max(at.elapsed());
         next += 10;
     }
-    eprintln!("MOVED in {:?}, worst write {worst:?}, {} more", began.elapsed(), next - PRODUCERS);
+    println!("moved in {:?}; the slowest write took {worst:?}", began.elapsed());
 
     cluster.kill(heir)?;
     cluster.restart(heir)?;

@@ -11,7 +11,7 @@ use hawser_model::Offset;
 use hawser_protocol::peer::pull::LedgerState;
 
 use super::producer_table::{ProducerTable, Watch};
-use super::{DELTAS_PER_FULL, Ledger, SEARCH_COST_BYTES};
+use super::{Ledger, SEARCH_COST_BYTES};
 
 /// Looking at this many producers takes about as long as encoding one.
 const SEARCHED_PER_SENT: usize = 16;
@@ -60,7 +60,7 @@ impl Ledger {
 
     /// Takes in a piece of changes. `None` if it is not in a format that we know.
     pub fn catch_up(&mut self, changes: &[u8]) -> Option<()> {
-        self.absorb(changes, ProducerTable::replace)
+        self.absorb(changes, ProducerTable::replace).map(drop)
     }
 }
 
@@ -105,7 +105,8 @@ impl Incoming {
     pub fn add(&mut self, piece: LedgerState) -> Option<()> {
         if let LedgerState::Whole(bytes) = &piece {
             self.whole.absorb(bytes, ProducerTable::restore)?;
-            self.whole.delta_allowance += DELTAS_PER_FULL * bytes.len();
+            let size = self.whole.saved_bytes.map_or(0, |(size, _)| size) + bytes.len();
+            self.whole.saved_bytes = Some((size, size));
         }
         let (LedgerState::Whole(bytes) | LedgerState::Since(_, bytes)) = piece;
         self.pieces.push(bytes);

@@ -6,11 +6,15 @@ use hawser_storage::{Change, SavedState};
 use super::Log;
 use crate::ledger::Producer;
 
+/// Beyond this many a save waits no longer, or it would come to stall the broker when it is made.
+const MOST_CHANGED_PRODUCERS: usize = 1 << 17;
+
 impl Log {
     /// Whether a recovery would replay more than it should.
     pub fn is_save_due(&self) -> bool {
         // With very many producers, wait until the delta is small beside the log that it spares.
-        let delta_bytes = self.ledger.producers.changed_count() * size_of::<Producer>();
+        let changed = self.ledger.producers.changed_count().min(MOST_CHANGED_PRODUCERS);
+        let delta_bytes = changed * size_of::<Producer>();
         let unsaved = self.committed_weight - self.last_save.1;
         !self.ledger_is_lost() && unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64)
     }
@@ -18,6 +22,7 @@ impl Log {
     /// Saves the ledger, so that recovery replays nothing that is committed now. Returns what
     /// that cost, as bytes encoded.
     pub fn save(&mut self) -> usize {
+        self.pieces_saved = 0;
         if self.ledger_is_lost() {
             return 0;
         }

@@ -278,3 +278,22 @@ fn a_partition_with_more_producers_than_fit_in_a_frame_gets_a_new_replica_while_
     }
     sim.audit();
 }
+
+#[test]
+fn a_new_replica_that_crashes_between_two_pieces_of_producer_state_still_learns_all_of_it() {
+    let mut setup = short_memory(4);
+    setup.broker.piece_entries = 2;
+    let (mut sim, scans, _) = three_copies_in(setup);
+    let parcels = Vec::from_iter((0..60).map(|n| sim.sender(scans).pack(&format!("scan {n}"))));
+    let offsets = Vec::from_iter(parcels.iter().map(|parcel| sim.write(parcel)));
+
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_for(millis(400));
+    assert_eq!(sim.standing(scans, D), Some(Behind));
+    sim.kill(D, PowerLoss);
+    sim.start(D);
+    sim.run_until(|sim| sim.leader(scans) == Some(D));
+
+    assert_eq!(Vec::from_iter(parcels.iter().map(|parcel| sim.write(parcel))), offsets);
+    sim.audit();
+}
