@@ -17,12 +17,15 @@ starts over. The simulator draws pieces of 1, 2 and 4 producers.
 
 ## At full size
 
-`cargo test -p hawser --test processes millions -- --ignored` moves such a partition while ten new producers at a time write to it. One
-run, on a machine with about three times more work than cores: the move took 51 s, and no write took over 270 ms.
+A throwaway test on two real brokers wrote one batch from each of 12 million producers to a partition of one replica, ran `hawser move`
+while ten new producers at a time wrote on, killed and restarted the new replica, and had every 100,003rd producer retry. It takes five
+minutes, so it is not in the suite. On a machine with about three times more work than cores, the first run's move took 51 s, and no
+write took over 270 ms.
 
-It showed three things that we had not expected, all about saving. The new replica wrote the pieces in one go after the last, and its
+What we had not expected was all about saving. The new replica wrote the pieces in one go after the last, and its
 disk counted as stalled for 7 s; an empty replica now writes each as it comes. The leader was fenced for 3 s while it saved 383 MB in
-full, which gained nothing, since no producer had written twice; a full save now waits until it would be shorter. And with one batch
-for each producer no save ever came due, because the delta never was small beside the log; deltas now have a largest size.
+full, which gained nothing, since no producer had written twice; a full save now waits until it would be shorter. And the code showed
+that with one batch for each producer no save comes due until a trim, since the delta is never small beside the log; that wait is now bounded.
+In a second run the move took 40 s, no write took over 74 ms, and no broker was fenced and no disk stalled. The restart took most of a minute.
 
 A full save is still one step and one write, and so is the search for expired producers. See [the limits](../docs/guarantees.md#limits).

@@ -9,7 +9,6 @@ mod disks;
 mod duplicate_id;
 mod escapes;
 mod local_cluster;
-mod millions;
 mod moves;
 mod node;
 mod replication_factor;
