@@ -43,7 +43,7 @@ fn is_marker(entry: &Entry) -> bool {
 
 impl Checks {
     pub fn is_compacted(&self, id: PartitionId) -> bool {
-        self.cluster().topic(id.topic).is_some_and(|topic| topic.settings.cleanup.compact)
+        self.metadata.compacted.contains(&id.topic)
     }
 
     pub(super) fn keep_original(&mut self, id: PartitionId, batch: &Batch) {

@@ -27,6 +27,8 @@ pub struct Metadata {
     minimums: Map<PartitionId, u8>,
     /// The latest for each partition.
     proposals: Map<PartitionId, Proposal>,
+    /// Deleted ones too, since a broker that has not heard of the deletion goes on compacting.
+    pub compacted: Set<hawser_model::TopicId>,
     deleted_names: Vec<String>,
     removed_brokers: Vec<NodeId>,
     /// Only a story sets this, having destroyed most of the controllers' disks.
@@ -126,6 +128,8 @@ impl Checks {
             self.coverage.count("metadata: topic deleted");
             self.metadata.deleted_names.push(topic.name.clone());
         }
+        let compacted = next.topics().filter(|topic| topic.settings.cleanup.compact);
+        self.metadata.compacted.extend(compacted.map(|topic| topic.id));
         for broker in before.brokers().filter(|broker| next.broker(broker.id).is_none()) {
             self.coverage.count("metadata: broker removed");
             self.metadata.removed_brokers.push(broker.id);

@@ -10,6 +10,8 @@
 //!   and it is done only when they are all unharmed. But an older disk may be put back while they have
 //!   failed, if one of their brokers knew of a commit that it lacks, or if it lacks nothing.
 //! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
+//!   For want of better, a new topic is also placed on failed disks. So those that are lost and still
+//!   listed, and older disks that have yet to be opened, are on at most two brokers.
 //! - Of three or more controllers, one and the same may lose its disk, as often as chance has it,
 //!   but only while most brokers have the latest metadata on disk, and so can bear witness to it.
 //!   One of three goes for good only once the others have joined: an empty one waits for both.
@@ -54,11 +56,16 @@ impl Harm {
 }
 
 impl Debt {
-    fn weighs_on(&self, member: &Member, checks: &Checks) -> bool {
-        let disk = checks.cluster().broker(member.node).and_then(|it| it.disks.get(&self.disk));
+    /// Whether the controller knows of an opening of the disk that came after the harm.
+    fn has_reopened(&self, node: NodeId, checks: &Checks) -> bool {
+        let disk = checks.cluster().broker(node).and_then(|it| it.disks.get(&self.disk));
         let later_openings = &checks.openings(self.disk)[self.openings..];
-        let has_reopened = disk.is_some_and(|disk| later_openings.contains(&disk.opening));
-        let is_sound_again = has_reopened && member.standing == Standing::InSync;
+        disk.is_some_and(|disk| later_openings.contains(&disk.opening))
+    }
+
+    fn weighs_on(&self, member: &Member, checks: &Checks) -> bool {
+        let is_sound_again =
+            self.has_reopened(member.node, checks) && member.standing == Standing::InSync;
         member.disk == self.disk
             && match self.harm {
                 Harm::Failure | Harm::PutBack => !is_sound_again,
@@ -94,7 +101,8 @@ impl Budget {
         let mut partitions = cluster.partitions();
         let affordable = partitions
             .all(|(id, it)| self.covers(checks, id, it, harmless.contains(&id)))
-            && self.brokers_wiped_unnoticed(checks) <= 1 + usize::from(self.wipes_overlap);
+            && self.brokers_wiped_unnoticed(checks) <= 1 + usize::from(self.wipes_overlap)
+            && self.brokers_unfit_for_a_new_topic(checks) <= 2;
         if !affordable {
             self.debts.pop();
         }
@@ -115,6 +123,20 @@ impl Budget {
             disks.any(|(id, disk)| disk.state == DiskState::Online && is_wiped(*id))
         };
         checks.cluster().brokers().filter(hides_a_wipe).count()
+    }
+
+    /// The brokers on which a new replica might never become a holder that can lead.
+    fn brokers_unfit_for_a_new_topic(&self, checks: &Checks) -> usize {
+        let is_unfit = |broker: &&Broker| {
+            self.debts.iter().any(|debt| {
+                broker.disks.get(&debt.disk).is_some_and(|disk| match debt.harm {
+                    Harm::Wipe => disk.state != DiskState::Replaced,
+                    Harm::PutBack => !debt.has_reopened(broker.id, checks),
+                    Harm::Failure | Harm::Rot => false,
+                })
+            })
+        };
+        checks.cluster().brokers().filter(is_unfit).count()
     }
 
     fn covers(
