@@ -25,6 +25,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [A shortage is not a disk's fault](shortages.md)
 - [Bounding what one request can cost](bounded-requests.md)
 - [The simulator](simulator.md)
+- [The simulator works out for itself what may be gone](what-may-be-gone.md)
 
 ## Moves
 

@@ -150,12 +150,13 @@ since [the broker was mended](coordinators.md#later-heartbeats-while-loading-and
 
 ## In 408,000 after those cures
 
-None of 204,000 failed on `6e069c3`. Three of 204,000 others did on `bb88fe7`, which differs by two lines in the group coordinator. **None of the three is mended.**
+None of 204,000 failed on `6e069c3`. Three of 204,000 others did on `bb88fe7`, which differs by two lines in the group coordinator. All three were mended later.
 
 **A log's start can still go back** (70107385). A leader moved the start from 11 to 19 while one follower was being restarted, and was then stopped itself.
 That follower joined and took over in one change, and gave 11 as the earliest offset. So `d9ad399` does not cover every way in. The way was found later, and [is closed](log-start-offset.md).
 
-The other two are the simulator's own.
+The other two are the simulator's own. The checks now keep every batch as it was appended, and the budget counts the brokers
+whose disks are lost or restored and still listed. With those two corrections alone, both seeds pass on `1129887`.
 
 | seed | what happened |
 |---|---|

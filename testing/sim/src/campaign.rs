@@ -18,10 +18,25 @@ const REPLAYED_ONE_IN: u64 = 50;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Besides the delicate moments.
-const RARE_EVENTS: [&str; 10] = [
+const RARE_EVENTS: &[&str] = &[
+    "client: reused a sequence for other records",
+    "client: sent old records",
+    "client: sent records dated in the future",
+    "client: sent records without timestamps",
+    "compaction: purged",
     "disk: found rot",
     "disk: reopened with damage",
     "disk: reported full",
+    "expiry: a group's offset was forgotten",
+    "expiry: a producer was forgotten",
+    "expiry: a transaction timed out",
+    "expiry: a transactional id was forgotten",
+    "fault: all clocks at once",
+    "fault: clock ahead",
+    "fault: clock behind",
+    "fault: clock of a controller",
+    "fault: clock wrong for good",
+    "fault: clocks of several nodes",
     "fault: older disk",
     "fault: older disk that only a witness shows up",
     "fault: wipe",
@@ -29,6 +44,9 @@ const RARE_EVENTS: [&str; 10] = [
     "move: cancelled",
     "node: died during recovery",
     "produce: a retry was acknowledged",
+    "retention: a batch went by size",
+    "retention: a batch went by time",
+    "retention: a topic's policy changed",
 ];
 
 thread_local! {
@@ -101,7 +119,8 @@ impl Campaign {
 impl Findings {
     /// The rare events that so many seeds should have reached, and did not.
     pub fn unreached(&self) -> Vec<&'static str> {
-        let due = DELICATE_MOMENTS.into_iter().chain(RARE_EVENTS).filter(|_| self.passed >= 1000);
+        let due =
+            DELICATE_MOMENTS.iter().chain(RARE_EVENTS).copied().filter(|_| self.passed >= 1000);
         due.filter(|event| self.coverage.times(event) == 0).collect()
     }
 

@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! The checks never look inside a broker or a controller, and share none of their reasoning. They
-//! know only what an observer with a tap on every link and every disk could know.
+//! know only what an observer with a tap on every link and every disk could know, and the true
+//! time. What may be gone they work out for themselves, from what clients sent and asked for.
 
 mod adoption;
 mod answers;
@@ -13,7 +14,11 @@ mod disks;
 mod groups;
 mod history;
 mod metadata;
+mod policy;
+mod producers;
+mod retention;
 mod shadow_log;
+mod time;
 mod transactions;
 
 use std::collections::BTreeMap;
@@ -28,19 +33,25 @@ use hawser_protocol::peer::pull::{Feed, Step};
 pub use self::answers::Question;
 pub use self::disks::Tampering;
 pub use self::history::{Entry, Fingerprint, History};
+pub use self::time::{RIGHT_CLOCK_ERROR_MILLIS, TrueTime};
 pub use self::transactions::{TransactionId, Transactions};
+use crate::agenda::Time;
 use crate::coverage::Coverage;
+use crate::setup::Setup;
 
 #[derive(Default)]
 pub struct Checks {
     pub coverage: Coverage,
+    pub time: TrueTime,
+    /// As the operator configured it.
+    setup: Setup,
     pub transactions: Transactions,
     pub offsets: groups::Offsets,
-    /// By group and generation.
-    group_leaders: BTreeMap<(StrBytes, i32), StrBytes>,
+    /// By group and generation, each with the time when it was first named.
+    group_leaders: BTreeMap<(StrBytes, i32), (StrBytes, Time)>,
     metadata: metadata::Metadata,
     histories: BTreeMap<PartitionId, History>,
-    originals: compaction::Originals,
+    policies: policy::Policies,
     /// What has become of each batch that a client has sent.
     fates: Map<Fingerprint, history::Fate>,
     disks: Map<DiskId, disks::Shadow>,
@@ -51,6 +62,10 @@ pub struct Checks {
 }
 
 impl Checks {
+    pub fn new(setup: Setup) -> Self {
+        Self { setup, ..Self::default() }
+    }
+
     pub fn cluster(&self) -> &Cluster {
         &self.metadata.cluster
     }
@@ -60,9 +75,9 @@ impl Checks {
         self.histories.get(&partition)
     }
 
-    /// A reader may be told that it is out of range only before this.
-    pub fn expired_end(&self, partition: PartitionId) -> Offset {
-        self.history(partition).map_or(Offset::ZERO, |history| history.expired_end)
+    /// The latest start that a disk was given or a client told.
+    pub fn log_start(&self, partition: PartitionId) -> Offset {
+        self.history(partition).map_or(Offset::ZERO, |history| history.start)
     }
 
     pub(crate) fn message_sent(&mut self, message: &Message) {

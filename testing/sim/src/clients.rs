@@ -5,6 +5,7 @@
 
 mod admin;
 mod committed_reader;
+mod committer;
 mod consumer;
 mod member;
 mod operator;
@@ -19,10 +20,13 @@ mod transactor;
 use std::time::Duration;
 
 use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::batch::Stamp;
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::Call;
 
 pub use self::admin::{Admin, TopicPlan};
 pub use self::committed_reader::committed_reader;
+pub use self::committer::committer;
 pub use self::consumer::Consumer;
 pub use self::member::{member, onlooker};
 pub use self::operator::Operator;
@@ -31,7 +35,7 @@ pub use self::prober::Prober;
 pub use self::producer::Producer;
 pub use self::requests::{EARLIEST, LATEST};
 pub use self::routes::{Route, Routes, Target};
-pub use self::transactor::transactor;
+pub use self::transactor::{Claim, transactor};
 use crate::agenda::seconds;
 use crate::world::{CallId, Reply, Sim};
 
@@ -64,6 +68,19 @@ pub struct Clients {
     /// A client is taken out for its turn.
     all: Vec<Option<Box<dyn Client>>>,
     finishing: bool,
+    pub(crate) keys: Keys,
+}
+
+pub(crate) struct Keys {
+    pub count: u64,
+    /// Any topic may become compacted at any time, and then takes only records with keys.
+    pub in_every_topic: bool,
+}
+
+impl Default for Keys {
+    fn default() -> Self {
+        Self { count: 200, in_every_topic: false }
+    }
 }
 
 impl Port<'_> {
@@ -81,10 +98,18 @@ impl Port<'_> {
         self.sim.call((self.id, node), request, version, timeout)
     }
 
-    /// `None` unless the partition is compacted. A few keys are common, and many are rare.
+    /// `None` unless the partition may be compacted. A few keys are common, and many are rare.
     pub fn draw_key(&mut self, id: PartitionId) -> Option<Vec<u8>> {
-        let is_compacted = self.sim.checks.is_compacted(id);
-        is_compacted.then(|| self.sim.dice.size(1..=200).to_string().into_bytes())
+        let Keys { count, in_every_topic } = self.sim.clients.keys;
+        let needs_key = in_every_topic || self.sim.checks.is_compacted(id);
+        needs_key.then(|| self.sim.dice.size(1..=count).to_string().into_bytes())
+    }
+
+    /// A correct batch was refused as if its producer had no past in the partition.
+    pub fn check_forgotten(&mut self, id: PartitionId, stamp: Stamp, code: ErrorCode) {
+        let is_excused = self.sim.checks.may_have_forgotten(id, stamp);
+        assert!(is_excused, "a correct batch for {id} was refused with {code:?}: {stamp:?}");
+        self.sim.coverage().count("expiry: a producer was forgotten");
     }
 
     /// Up or not.

@@ -3,9 +3,10 @@
 //! # Invariant
 //!
 //! Every fault is undone after a while, and all at once when the storm ends. What cannot be undone
-//! stays within the [`budget`].
+//! stays within the [`budget`]. A [`clock`] may stay wrong for good.
 
 pub mod budget;
+mod clock;
 mod disk;
 mod loss;
 mod network;
@@ -47,6 +48,7 @@ pub enum Fault {
     Stop,
     RollingRestart,
     ClockJump,
+    CommonClockJump,
     Isolation,
     Split,
     LinkCut,
@@ -67,7 +69,7 @@ pub enum Fault {
 
 impl Fault {
     /// Those that leave every disk working.
-    pub const OF_MACHINES: [Self; 10] = [
+    pub const OF_MACHINES: [Self; 11] = [
         Self::Crash,
         Self::PowerLoss,
         Self::Blackout,
@@ -75,6 +77,7 @@ impl Fault {
         Self::Stop,
         Self::RollingRestart,
         Self::ClockJump,
+        Self::CommonClockJump,
         Self::Isolation,
         Self::Split,
         Self::LinkCut,
@@ -175,7 +178,8 @@ impl Storm {
             Fault::Pause => process::pause(sim, node, lasts),
             Fault::Stop => process::restart(sim, vec![node], lasts),
             Fault::RollingRestart => process::restart(sim, sim.setup.nodes().collect(), millis(50)),
-            Fault::ClockJump => process::jump_clock(sim, node),
+            Fault::ClockJump => clock::jump(sim, node, lasts),
+            Fault::CommonClockJump => clock::jump_together(sim, lasts),
             Fault::Isolation => network::isolate(sim, node, lasts),
             Fault::Split => network::split(sim, lasts),
             Fault::LinkCut => network::cut_link(sim, node, lasts),

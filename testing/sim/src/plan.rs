@@ -3,6 +3,7 @@
 //! Each run turns most features off and shrinks some limits to almost nothing. A bug that hides
 //! behind one feature, or needs a limit to be reached, then shows in the runs that suit it.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use hawser_storage::Options;
@@ -13,6 +14,22 @@ use crate::dice::Dice;
 use crate::faults::{Fault, Forecast};
 use crate::setup::Setup;
 use crate::world::Weather;
+
+type DrawValue = fn(&mut Dice) -> String;
+
+/// The settings that bear on what a topic keeps. Each is drawn without regard to the others.
+pub const TOPIC_SETTINGS: [(&str, DrawValue); 10] = [
+    ("cleanup.policy", |dice| dice.one_of(["delete", "compact", "compact,delete"]).to_owned()),
+    ("retention.ms", |dice| limit(dice, 500..=60_000)),
+    ("retention.bytes", |dice| limit(dice, 1..=400_000)),
+    ("segment.ms", |dice| dice.size(100..=5_000).to_string()),
+    ("segment.bytes", |dice| dice.size(500..=100_000).to_string()),
+    ("message.timestamp.type", |dice| dice.one_of(["CreateTime", "LogAppendTime"]).to_owned()),
+    ("delete.retention.ms", |dice| dice.size(1..=10_000).to_string()),
+    ("min.compaction.lag.ms", |dice| dice.size(1..=5_000).to_string()),
+    ("max.compaction.lag.ms", |dice| dice.size(500..=10_000).to_string()),
+    ("min.cleanable.dirty.ratio", |dice| dice.one_of(["0", "0.1", "0.5"]).to_owned()),
+];
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -26,6 +43,10 @@ pub struct Plan {
 pub struct Workload {
     pub topics: Vec<TopicPlan>,
     pub churns_topics: bool,
+    /// Whether what the topics keep changes during the run.
+    pub reconfigures_topics: bool,
+    /// How many different keys records have.
+    pub keys: u64,
     pub idempotent_producers: u32,
     pub plain_producers: u32,
     /// The mean time between one producer's bursts.
@@ -34,6 +55,8 @@ pub struct Workload {
     pub transactional_ids: u32,
     /// Of each of two groups, one for each protocol.
     pub group_members: [u32; 2],
+    /// Consumers that commit offsets without joining a group.
+    pub committers: u32,
     pub deletes_records: bool,
     /// The mean time between an operator's commands, if there is one.
     pub operator_pause: Option<Duration>,
@@ -81,6 +104,17 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
     if dice.chance(0.3) {
         settings.follower_timeout = dice.time(millis(300)..seconds(2));
         settings.disk_timeout = dice.time(millis(400)..seconds(2));
+    }
+    let coordinator = &mut settings.coordinator;
+    let expiries = [
+        &mut settings.producer_expiry,
+        &mut coordinator.offset_retention,
+        &mut coordinator.transactional_id_expiry,
+    ];
+    for expiry in expiries {
+        if dice.chance(0.3) {
+            *expiry = dice.time(millis(500)..seconds(15));
+        }
     }
     settings
 }
@@ -141,6 +175,9 @@ fn workload(dice: &mut Dice, setup: &Setup, forecast: &Forecast) -> Workload {
     Workload {
         topics: topics.collect(),
         churns_topics: dice.chance(0.25),
+        reconfigures_topics: dice.chance(0.25),
+        committers: dice.one_of([0, 0, 1, 2]),
+        keys: dice.size(4..=1000),
         idempotent_producers: dice.number(1..=4),
         plain_producers: dice.number(0..=1),
         producer_pause: dice.time(millis(40)..millis(500)),
@@ -162,22 +199,22 @@ fn topic(dice: &mut Dice, number: u32, setup: &Setup, loses_disks: bool) -> Topi
         dice.one_of([(3, 2), (3, 2), (3, 2), (3, 2), (3, 2), (2, 2), (3, 3), (setup.brokers, 2)])
     };
     let mut settings = vec![("min.insync.replicas", min_in_sync.to_string())];
-    match dice.number(0..=5) {
-        0 => settings.push(("retention.bytes", dice.size(1..=100_000).to_string())),
-        1 => {
-            settings.push(("retention.ms", dice.size(500..=10_000).to_string()));
-            settings.push(("segment.ms", dice.size(200..=5_000).to_string()));
-        }
-        2 => settings.push(("message.timestamp.type", "LogAppendTime".to_owned())),
-        3 => settings.extend([
-            ("cleanup.policy", dice.one_of(["compact", "compact", "compact,delete"]).to_owned()),
-            ("retention.bytes", dice.size(10_000..=200_000).to_string()),
-            ("segment.ms", dice.size(200..=5_000).to_string()),
-            ("delete.retention.ms", dice.size(1..=3_000).to_string()),
-            ("min.cleanable.dirty.ratio", dice.one_of(["0", "0.1", "0.5"]).to_owned()),
-        ]),
-        _ => {}
+    let share = dice.one_of([0.0, 0.3, 0.6, 0.9]);
+    for (name, draw) in TOPIC_SETTINGS {
+        let is_set = name == "cleanup.policy" || dice.chance(share);
+        settings.extend(is_set.then(|| (name, draw(dice))));
     }
     let (name, partitions) = (format!("lasting-{number}"), dice.number(1..=3));
     TopicPlan { name, partitions, copies: copies as i16, brokers: Vec::new(), settings }
+}
+
+/// A setting that bears on what a topic keeps, and a value for it.
+pub fn draw_topic_setting(dice: &mut Dice) -> (&'static str, String) {
+    let (name, draw) = dice.one_of(TOPIC_SETTINGS);
+    (name, draw(dice))
+}
+
+/// Sometimes -1, which is no limit.
+fn limit(dice: &mut Dice, range: RangeInclusive<u64>) -> String {
+    if dice.chance(0.25) { "-1".to_owned() } else { dice.size(range).to_string() }
 }

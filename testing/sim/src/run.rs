@@ -7,7 +7,7 @@ use tracing::info;
 
 use crate::agenda::{millis, seconds};
 use crate::checks::audit;
-use crate::clients::{self, Admin, Consumer, Operator, Prober, Producer};
+use crate::clients::{self, Admin, Claim, Consumer, Keys, Operator, Prober, Producer};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::faults::Storm;
@@ -55,7 +55,9 @@ pub fn run(seed: u64) -> Outcome {
 }
 
 fn add_clients(sim: &mut Sim, workload: Workload) {
-    sim.add_client(Admin::new(workload.topics, workload.churns_topics));
+    let Workload { churns_topics, reconfigures_topics, .. } = workload;
+    sim.clients.keys = Keys { count: workload.keys, in_every_topic: reconfigures_topics };
+    sim.add_client(Admin::new(workload.topics, churns_topics, reconfigures_topics));
     for number in 0..workload.idempotent_producers + workload.plain_producers {
         let idempotent = number < workload.idempotent_producers;
         let producer = Producer::new(idempotent, workload.producer_pause, &mut sim.dice);
@@ -66,6 +68,10 @@ fn add_clients(sim: &mut Sim, workload: Workload) {
         sim.add_client(consumer);
     }
     add_coordinated_clients(sim, workload.transactional_ids, workload.group_members);
+    for number in 0..workload.committers {
+        let committer = clients::committer(&format!("offsets-{number}"), &mut sim.dice);
+        sim.add_client(committer);
+    }
     sim.add_client(Prober::new(workload.deletes_records));
     if workload.sends_oversized_input {
         let oversizer = clients::oversizer(&mut sim.dice);
@@ -79,8 +85,9 @@ fn add_clients(sim: &mut Sim, workload: Workload) {
 fn add_coordinated_clients(sim: &mut Sim, transactional_ids: u32, group_members: [u32; 2]) {
     let (dice, mut scripts) = (&mut sim.dice, Vec::new());
     for name in (0..transactional_ids).map(|number| format!("truck-{number}")) {
-        scripts.push(clients::transactor(&name, false, dice));
-        scripts.extend(dice.chance(0.5).then(|| clients::transactor(&name, true, dice)));
+        let claims: &[Claim] =
+            if dice.chance(0.5) { &[Claim::Sole] } else { &[Claim::Shared, Claim::Rival] };
+        scripts.extend(claims.iter().map(|claim| clients::transactor(&name, *claim, dice)));
         scripts.push(clients::committed_reader(dice));
     }
     for (group, members) in ["classic", "consumer"].into_iter().zip(group_members) {

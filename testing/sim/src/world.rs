@@ -58,7 +58,7 @@ impl Sim {
         let nodes = setup.nodes().map(|id| (id, node::Node::new(id, &setup, &mut dice))).collect();
         let mut sim = Self {
             dice,
-            checks: Checks::default(),
+            checks: Checks::new(setup.clone()),
             weather: Weather::CALM,
             setup,
             clients: Clients::default(),
@@ -110,6 +110,7 @@ impl Sim {
         let limit = self.now() + duration;
         while !done(self) {
             let action = self.agenda.next(limit);
+            self.checks.time.advance(self.agenda.now());
             log::set_scene(self.now(), None);
             let Some(action) = action else { return done(self) };
             action(self);

@@ -3,11 +3,12 @@
 //! # Invariant
 //!
 //! All that is acknowledged or served is committed. A batch that is refused as not written was not
-//! written. An end offset is no lower than any that a client had been told when it asked.
+//! written, and one that is called a duplicate is in the log with the very records that were sent. An
+//! earliest or end offset is no lower than any that a client had been told when it asked.
 
 use bytes::Bytes;
 use hawser_model::{NodeId, Offset, PartitionId, ProducerId, Timestamp, TopicId};
-use hawser_protocol::batch::{Batch, PREFIX_BYTES};
+use hawser_protocol::batch::{Batch, Contents, PREFIX_BYTES};
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::messages::{
     ApiKey, DeleteRecordsRequest, DeleteRecordsResponse, FetchRequest, FetchResponse,
@@ -124,10 +125,14 @@ impl Checks {
     fn produce_asked(&mut self, request: &ProduceRequest) -> Subject {
         let partitions = request.topic_data.iter().flat_map(|topic| &topic.partition_data);
         let batches = partitions.map(|data| data.records.as_ref().expect("a batch"));
-        let batches: Vec<_> =
-            batches.map(|bytes| Fingerprint::of(&bytes[PREFIX_BYTES..])).collect();
-        batches.iter().for_each(|batch| self.fates.entry(*batch).or_default().chances += 1);
-        Subject::Produce(batches)
+        let batches = batches.map(|bytes| {
+            let body = &bytes[PREFIX_BYTES..];
+            let fate = self.fates.entry(Fingerprint::of(body)).or_default();
+            fate.chances += 1;
+            fate.timestamp = Contents::of(body).map(|it| it.max_timestamp).unwrap_or_default();
+            Fingerprint::of(body)
+        });
+        Subject::Produce(batches.collect())
     }
 
     fn produce_answered(
@@ -144,8 +149,14 @@ impl Checks {
         for ((topic, result), &batch) in results.into_iter().zip(batches) {
             let partition = self.partition_of(&topic.name, topic.topic_id, result.index);
             match (ErrorCode::try_from_code(result.error_code), partition) {
-                (None, Some(id)) => self.acknowledged(node, id, offset(result.base_offset), batch),
-                (None, None) => {}
+                (None, Some(id)) => {
+                    self.acknowledged(node, id, offset(result.base_offset), batch);
+                    self.told_start(id, result.log_start_offset);
+                }
+                (Some(ErrorCode::DuplicateSequenceNumber), Some(id)) => {
+                    self.called_a_duplicate(node, id, batch);
+                }
+                (None | Some(ErrorCode::DuplicateSequenceNumber), None) => {}
                 (Some(code), _) => {
                     assert_eq!(result.base_offset, -1, "a refusal names no offset");
                     self.refused(batch, code);
@@ -170,12 +181,28 @@ impl Checks {
         self.served(partition, entry);
     }
 
+    /// Clients take DUPLICATE_SEQUENCE_NUMBER for success, though it names no offset.
+    fn called_a_duplicate(&mut self, node: NodeId, partition: PartitionId, batch: Fingerprint) {
+        self.coverage.count_code("produce:", ErrorCode::DuplicateSequenceNumber.code());
+        let places = self.fates[&batch].places.iter().filter(|(id, _)| *id == partition);
+        // The latest place first. One that the history has given to another batch was truncated.
+        let entry = places.rev().find_map(|&(_, base)| {
+            let committed = self.history(partition)?.from(base).next().filter(|it| it.base <= base);
+            let uncommitted = || self.batches_at(node, partition, base).first().copied();
+            committed.copied().or_else(uncommitted).filter(|it| it.fingerprint == batch)
+        });
+        let entry = entry.unwrap_or_else(|| {
+            panic!("{batch:?} was called a duplicate, and is not in {partition}")
+        });
+        self.served(partition, entry);
+    }
+
     fn refused(&mut self, batch: Fingerprint, code: ErrorCode) {
         self.coverage.count_code("produce:", code.code());
         let fate = self.fates.entry(batch).or_default();
         if !MAYBE_WRITTEN.contains(&code) {
             fate.chances -= 1;
-            let lied = fate.appended && fate.chances == 0;
+            let lied = !fate.places.is_empty() && fate.chances == 0;
             assert!(!lied, "{batch:?} was appended, and then refused as not written: {code:?}");
         }
     }
@@ -188,6 +215,19 @@ impl Checks {
     fn told(&mut self, partition: PartitionId, end: Offset) {
         let history = self.histories.entry(partition).or_default();
         history.told_end = history.told_end.max(end);
+    }
+
+    /// A reader at an offset that it had been given was told OFFSET_OUT_OF_RANGE.
+    pub fn told_out_of_range(&mut self, partition: PartitionId, offset: Offset) {
+        self.told_start(partition, (offset + 1).to_wire());
+    }
+
+    /// Older versions of an answer have no start, which then reads as -1.
+    fn told_start(&mut self, partition: PartitionId, wire: i64) {
+        let Some(start) = Offset::from_wire(wire) else { return };
+        self.start_claimed(partition, start);
+        let history = self.histories.entry(partition).or_default();
+        history.told_start = history.told_start.max(start);
     }
 
     fn fetch_answered(&mut self, response: FetchResponse) {
@@ -212,6 +252,7 @@ impl Checks {
                     self.served(id, self.original(id, &batch));
                 }
                 self.told(id, high_watermark);
+                self.told_start(id, result.log_start_offset);
             }
         }
     }
@@ -257,20 +298,24 @@ impl Checks {
                 self.told(partition, end);
             }
             (EARLIEST, Some(start)) => {
-                assert!(start <= history.expired_end, "{partition} starts too late, at {start}");
                 assert!(start >= known_start, "{partition} is back to {start} from {known_start}");
+                self.told_start(partition, start.to_wire());
             }
             (LATEST | EARLIEST, None) => panic!("{partition} has no bounds"),
             (..0, _) => {}
             (_, found) => {
-                let before =
-                    history.from(history.expired_end).filter(|it| it.base >= history.expired_end);
+                let before = history.from(history.start).filter(|it| it.base >= history.start);
                 let mut before = before.take_while(|it| it.end() <= found.unwrap_or(known_end));
                 let time = Timestamp::new(timestamp);
                 let missed = before.find(|it| {
                     it.contents.max_timestamp >= time && !self.may_lack(partition, it, time)
                 });
                 assert!(missed.is_none(), "seeking {timestamp} found {found:?} and not {missed:?}");
+                let there = found.and_then(|offset| history.record_at(offset));
+                assert!(
+                    there.is_none_or(|it| it.time >= time),
+                    "seeking {timestamp} found {there:?}"
+                );
             }
         }
     }
@@ -281,7 +326,7 @@ impl Checks {
                 if let Some(id) = self.partition_of(&topic.name, Uuid::nil(), asked.partition_index)
                 {
                     let history = self.histories.entry(id).or_default();
-                    history.expired_end = history.expired_end.max(offset(asked.offset));
+                    history.deleted_end = history.deleted_end.max(offset(asked.offset));
                 }
             }
         }
@@ -294,8 +339,7 @@ impl Checks {
                 self.coverage.count_code("delete records:", result.error_code);
                 let id = self.partition_of(&topic.name, Uuid::nil(), result.partition_index);
                 if let Some(id) = id.filter(|_| result.error_code == 0) {
-                    let history = self.histories.entry(id).or_default();
-                    history.told_start = history.told_start.max(offset(result.low_watermark));
+                    self.told_start(id, offset(result.low_watermark).to_wire());
                 }
             }
         }

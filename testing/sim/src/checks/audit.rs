@@ -97,9 +97,11 @@ fn compare(
     let mut batches = read_committed(sim, node, disk, found)?;
     batches.extend(found.uncommitted.iter().cloned());
     let entries: Vec<Entry> = batches.iter().map(|it| sim.checks.original(partition, it)).collect();
-    assert!(found.start <= history.expired_end, "copy {copy} starts too late: {found:?}");
+    assert!(found.start <= history.start, "copy {copy} starts too late: {found:?}");
     let is_due = |it: &&Entry| !sim.checks.may_lack_whole(partition, it) || entries.contains(it);
     let due = history.from(found.start).filter(is_due);
+    let lacking = due.clone().find(|it| !entries.contains(it));
+    assert!(lacking.is_none(), "copy {copy} lacks {lacking:?} of {partition}, which ends at {end}");
     assert!(entries.iter().eq(due), "copy {copy} differs: {entries:?}");
     if sim.checks.is_compacted(partition) {
         sim.checks.check_compacted_copy(partition, found.start, &batches);

@@ -2,31 +2,31 @@
 //!
 //! # Invariant
 //!
-//! A record is absent only if its topic is compacted and it was aborted, was replaced by a
-//! committed record, or is a tombstone. All that is present is as it was written. In the end each
-//! copy gives every key its true last value, and holds no transaction without its marker.
+//! A record is absent only if its topic has been compacted, it is truly older than
+//! `min.compaction.lag.ms`, and it was aborted, was replaced by a committed record, or is a tombstone
+//! or a marker older than `delete.retention.ms`. A partition's last record stays. All that is present
+//! is as it was written. In the end each copy gives every key its true last value, and holds no
+//! transaction without its marker.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use hawser_model::{LeaderEpoch, Map, Offset, PartitionId, Timestamp};
+use hawser_model::{Offset, PartitionId, Timestamp};
 use hawser_protocol::batch::{Batch, Kind, Outcome};
 
+use super::policy::Policy;
 use super::{Checks, Entry};
 
-/// The batches of compacted topics, as they were written.
-#[derive(Default)]
-pub struct Originals(Map<(PartitionId, Offset, LeaderEpoch), (Entry, Vec<Written>)>);
-
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Written {
-    offset: Offset,
-    time: Timestamp,
+pub struct Written {
+    pub offset: Offset,
+    pub time: Timestamp,
     key: Option<Vec<u8>>,
     value: Option<Vec<u8>>,
 }
 
-fn records_of(batch: &Batch) -> Vec<Written> {
+pub(super) fn records_of(batch: &Batch) -> Vec<Written> {
     let records = batch.records().expect("well-formed records");
     let written = records.iter().map(|record| Written {
         offset: record.offset,
@@ -42,24 +42,17 @@ fn is_marker(entry: &Entry) -> bool {
 }
 
 impl Checks {
+    /// Whether it is, or ever was.
     pub fn is_compacted(&self, id: PartitionId) -> bool {
-        self.metadata.compacted.contains(&id.topic)
-    }
-
-    pub(super) fn keep_original(&mut self, id: PartitionId, batch: &Batch) {
-        if self.is_compacted(id) {
-            let place = (id, batch.header.base, batch.header.epoch);
-            self.originals.0.entry(place).or_insert_with(|| (Entry::of(batch), records_of(batch)));
-        }
+        self.policies(id.topic).any(|(policy, _)| policy.compacts)
     }
 
     /// The batch as it was written, having checked that it lacks only what it may.
     pub fn original(&self, id: PartitionId, batch: &Batch) -> Entry {
         let found = Entry::of(batch);
-        let original = self.originals.0.get(&(id, found.base, found.epoch));
-        let Some((entry, records)) = original.filter(|(entry, _)| *entry != found) else {
-            return found;
-        };
+        let original = self.history(id).and_then(|it| it.appended.get(&(found.base, found.epoch)));
+        let Some(original) = original.filter(|it| it.entry != found) else { return found };
+        let (entry, records) = (&original.entry, original.records());
         assert!(
             entry.contents == found.contents && !is_marker(entry),
             "{entry:?} became {found:?}"
@@ -77,10 +70,10 @@ impl Checks {
 
     /// Whether compaction may have taken all of the batch that is stamped this late or later.
     pub fn may_lack(&self, id: PartitionId, entry: &Entry, since: Timestamp) -> bool {
-        self.written(id, entry).is_some_and(|records| {
-            let mut records = records.iter().filter(|record| record.time >= since);
-            is_marker(entry) || records.all(|record| self.may_go(id, entry, record))
-        })
+        self.is_compacted(id) && {
+            let mut records = self.written(id, entry).iter().filter(|it| it.time >= since);
+            records.all(|record| self.may_go(id, entry, record))
+        }
     }
 
     pub fn may_lack_whole(&self, id: PartitionId, entry: &Entry) -> bool {
@@ -98,8 +91,7 @@ impl Checks {
     /// Checks all that a copy holds, given from its start on.
     pub(super) fn check_compacted_copy(&self, id: PartitionId, start: Offset, held: &[Batch]) {
         let history = self.history(id).into_iter().flat_map(|history| history.from(start));
-        let all =
-            history.flat_map(|it| self.written(id, it).map(|records| (*it, records.to_vec())));
+        let all = history.map(|it| (*it, self.written(id, it).to_vec()));
         let held: Vec<_> = held.iter().map(|it| (self.original(id, it), records_of(it))).collect();
         assert_eq!(
             self.last_values(id, start, &held),
@@ -134,20 +126,34 @@ impl Checks {
         values
     }
 
-    fn written(&self, id: PartitionId, entry: &Entry) -> Option<&[Written]> {
-        self.originals.0.get(&(id, entry.base, entry.epoch)).map(|(_, records)| &records[..])
+    fn written(&self, id: PartitionId, entry: &Entry) -> &[Written] {
+        self.histories[&id].written(entry).records()
     }
 
     fn may_go(&self, id: PartitionId, entry: &Entry, record: &Written) -> bool {
+        let history = &self.histories[&id];
+        let is_older_than = |interval: fn(Policy) -> Duration| {
+            let mut policies = self.policies(id.topic).filter(|(policy, _)| policy.compacts);
+            let appended_at = history.appended_at(entry);
+            policies.any(|(it, until)| self.time.had_passed(interval(it), appended_at, until))
+        };
         let replaces = |later: &Entry| {
-            let mut records = self.written(id, later).unwrap_or_default().iter();
+            let mut records = self.written(id, later).iter();
             records.any(|it| it.offset > record.offset && it.key == record.key)
                 && self.counts(id, later)
         };
-        let mut from_there = self.history(id).into_iter().flat_map(|it| it.from(record.offset));
-        record.value.is_none()
-            || self.outcome(id, entry) == Some(Outcome::Abort)
-            || record.key.is_some() && from_there.any(replaces)
+        let is_dead = || {
+            self.outcome(id, entry) == Some(Outcome::Abort)
+                || record.key.is_some() && history.from(record.offset).any(replaces)
+        };
+        let is_spent = || {
+            (is_marker(entry) || record.value.is_none())
+                && is_older_than(|policy| policy.tombstone_retention)
+        };
+        let is_last = record.offset + 1 >= history.end();
+        !is_last
+            && is_older_than(|policy| policy.min_compaction_lag)
+            && (is_spent() || !is_marker(entry) && is_dead())
     }
 
     /// Whether a batch's records bear on their keys' values.

@@ -155,6 +155,7 @@ impl Checks {
         (shadow.given, shadow.durable) = (found.clone(), found.clone());
         (shadow.writing, shadow.reading) = Default::default();
         for (copy, log) in found {
+            self.start_claimed(log.partition, log.start);
             let history = self.histories.entry(log.partition).or_default();
             log.uncommitted.iter().for_each(|entry| history.keepers(entry).push((node, copy)));
             self.note_reach(recovered.disk, copy);
@@ -198,8 +199,7 @@ impl Checks {
         };
         match *change {
             Change::Append { ref batches, .. } => {
-                batches.iter().for_each(|batch| self.appended(partition, Entry::of(batch)));
-                batches.iter().for_each(|batch| self.keep_original(partition, batch));
+                batches.iter().for_each(|batch| self.appended(partition, batch));
             }
             Change::Truncate { end, .. } => {
                 let cut = cut.into_iter().flat_map(|(_, entries)| entries);
@@ -219,7 +219,7 @@ impl Checks {
         let member = self.metadata.cluster.partition(id).and_then(|it| it.member(copy));
         let history = self.histories.entry(id).or_default();
         for entry in cut.filter(|_| member.is_some_and(|it| it.standing.is_holder())) {
-            let is_kept = entry.end() > history.expired_end;
+            let is_kept = entry.end() > history.start;
             let lost = is_kept && history.from(entry.base).next() == Some(&entry);
             assert!(!lost, "{member:?} of {id} truncated {entry:?}, which is committed");
         }
@@ -227,11 +227,7 @@ impl Checks {
 
     fn trimmed(&mut self, partition: PartitionId, start: Offset, event: &'static str) {
         self.coverage.count(event);
-        let expired = self.histories.entry(partition).or_default().expired_end;
-        assert!(
-            start <= expired,
-            "{partition} was trimmed to {start}, but had expired to {expired}"
-        );
+        self.start_claimed(partition, start);
     }
 
     pub(crate) fn disk_completed(&mut self, disk: DiskId, completion: &Completion) {
@@ -256,11 +252,6 @@ impl Checks {
                     "{range:?} of copy {copy} is damaged without cause"
                 );
                 self.coverage.count("disk: found rot");
-            }
-            Completion::Expired { copy, before, .. } => {
-                let Some(log) = shadow.given.get(copy) else { return };
-                let history = self.histories.entry(log.partition).or_default();
-                history.expired_end = history.expired_end.max(*before);
             }
             Completion::Compacted { done: Some(_), .. } => self.coverage.count("compaction: done"),
             Completion::Compacted { done: None, .. } => self.coverage.count("compaction: given up"),
@@ -312,7 +303,7 @@ impl Checks {
             chunk.batches.iter().map(|it| self.original(partition, it)).collect();
         entries.iter().for_each(|entry| self.committed(partition, *entry));
         let Some(history) = self.history(partition) else { return };
-        let due = history.from(chunk.range.start.max(history.expired_end));
+        let due = history.from(chunk.range.start.max(history.start));
         let skipped = due
             .take_while(|it| it.base < chunk.range.end)
             .find(|it| !entries.contains(it) && !self.may_lack_whole(partition, it));

@@ -3,14 +3,15 @@
 //! # Invariant
 //!
 //! An offset never goes back: no read returns a commit that had been acknowledged before a later
-//! acknowledged one was even sent. A commit that was refused for good is never read. A generation
-//! has one leader.
+//! acknowledged one was even sent. A commit that was refused for good is never read. An offset
+//! is gone only once its last commit is truly older than `offset_retention`. A generation has one leader.
 
 use std::collections::BTreeMap;
 
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
 use super::Checks;
+use crate::agenda::Time;
 
 /// Each commit stores its own number as the offset. The numbers also serve as the clock.
 #[derive(Default)]
@@ -22,6 +23,7 @@ pub struct Offsets {
 
 struct Commit {
     group: StrBytes,
+    sent_at: Time,
     fate: Fate,
 }
 
@@ -33,22 +35,33 @@ enum Fate {
 }
 
 impl Offsets {
-    /// Returns the offset to commit.
-    pub fn commit_asked(&mut self, group: StrBytes) -> i64 {
-        self.commits.push(Commit { group, fate: Fate::InDoubt });
-        self.commits.len() as i64 - 1
-    }
-
     /// To be taken before a read is sent.
     pub fn floor(&self, group: &StrBytes) -> Option<usize> {
         self.floors.get(group).copied()
     }
+}
 
-    pub fn read(&self, offset: i64, floor: Option<usize>) {
+impl Checks {
+    /// Returns the offset to commit.
+    pub fn commit_asked(&mut self, group: StrBytes) -> i64 {
+        let commits = &mut self.offsets.commits;
+        commits.push(Commit { group, sent_at: self.time.now(), fate: Fate::InDoubt });
+        commits.len() as i64 - 1
+    }
+
+    /// Whether an offset whose commit was sent at this time may have expired.
+    pub(super) fn offset_may_have_expired(&self, sent_at: Time) -> bool {
+        self.time.has_passed(self.setup.broker.coordinator.offset_retention, sent_at)
+    }
+
+    pub fn offset_read(&mut self, offset: i64, floor: Option<usize>) {
         let Ok(number) = usize::try_from(offset) else {
-            return assert!(floor.is_none(), "a group lost its offset {floor:?}");
+            let Some(sent_at) = floor.map(|it| self.offsets.commits[it].sent_at) else { return };
+            let is_old = self.offset_may_have_expired(sent_at);
+            assert!(is_old, "a group lost its offset {floor:?}, which was sent at {sent_at:?}");
+            return self.coverage.count("expiry: a group's offset was forgotten");
         };
-        match self.commits[number].fate {
+        match self.offsets.commits[number].fate {
             Fate::InDoubt => {}
             Fate::Refused => panic!("offset {offset} was refused, and then read"),
             Fate::Acknowledged(sent) => {
@@ -56,9 +69,7 @@ impl Offsets {
             }
         }
     }
-}
 
-impl Checks {
     pub fn commit_answered(&mut self, offset: i64, code: i16) {
         self.coverage.count_code("offset commit:", code);
         let Offsets { commits, floors } = &mut self.offsets;
@@ -77,7 +88,11 @@ impl Checks {
 
     pub fn generation_formed(&mut self, group: StrBytes, generation: i32, leader: StrBytes) {
         self.coverage.count("group: a member joined a generation");
-        let first = self.group_leaders.entry((group, generation)).or_insert(leader.clone());
-        assert_eq!(*first, leader, "generation {generation} has two leaders");
+        let named = (leader.clone(), self.time.now());
+        if let Some((first, at)) = self.group_leaders.insert((group, generation), named) {
+            // A group that has expired counts its generations from the beginning again.
+            let is_new_group = self.offset_may_have_expired(at);
+            assert!(first == leader || is_new_group, "generation {generation} has two leaders");
+        }
     }
 }

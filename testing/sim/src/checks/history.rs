@@ -4,18 +4,20 @@
 //! # Invariant
 //!
 //! All those claims agree. When the first is made of a batch, every copy that may lead has had it
-//! on disk, on enough brokers. No batch commits twice, and each producer's commit in order.
+//! on disk, on enough brokers. [`super::producers`] checks that each commits once and in order.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
-use hawser_model::{
-    CopyId, LeaderEpoch, Map, NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, Sequence,
-};
+use hawser_model::{CopyId, LeaderEpoch, Map, NodeId, Offset, PartitionId, ProducerId, Timestamp};
 use hawser_protocol::batch::{Batch, Contents, Kind};
 use rustc_hash::FxBuildHasher;
 
 use super::Checks;
+use super::compaction::{Written, records_of};
+use super::producers::Writer;
+use crate::agenda::Time;
 
 /// Where a body's producer id begins. A broker may rewrite the times and the CRC before it.
 const UNCHANGING_FROM: usize = 27;
@@ -36,20 +38,33 @@ pub struct Entry {
 /// The copies that have had a batch on disk.
 type Keepers = Vec<(NodeId, CopyId)>;
 
+/// A batch as its leader appended it, before any compaction.
+pub struct Appended {
+    pub entry: Entry,
+    batch: Batch,
+    /// Decoded when compaction first makes that necessary.
+    records: OnceCell<Vec<Written>>,
+    /// By the true time.
+    at: Time,
+    keepers: Keepers,
+}
+
 #[derive(Default)]
 pub struct History {
     /// By base. It has gaps for as long as later batches have been claimed and earlier ones not.
     committed: BTreeMap<Offset, Entry>,
     /// Every batch that any leader has appended.
-    appended: BTreeMap<(Offset, LeaderEpoch), (Entry, Keepers)>,
+    pub(super) appended: BTreeMap<(Offset, LeaderEpoch), Appended>,
     /// There is no gap before this.
     gapless_end: Offset,
-    /// Each producer's epoch and next sequence as of `gapless_end`.
-    producers: Map<ProducerId, (ProducerEpoch, Sequence)>,
+    /// As of `gapless_end`.
+    pub(super) writers: Map<ProducerId, Writer>,
     /// The greatest offset that a client has been told is committed.
     pub told_end: Offset,
-    /// All before this may go: retention has let go of it on some copy, or a client asked for that.
-    pub expired_end: Offset,
+    /// A client or an operator has asked that all before this be given up.
+    pub(super) deleted_end: Offset,
+    /// The latest start that a disk was given or a client told. [`super::retention`] has allowed it.
+    pub(super) start: Offset,
     /// A client has been told that all before this is gone.
     pub told_start: Offset,
     /// An unclean election may choose a copy with gaps up to here. Only a story sets this.
@@ -60,8 +75,21 @@ pub struct History {
 pub struct Fate {
     /// The requests that carried it and have not been answered with "not written".
     pub chances: u32,
-    pub appended: bool,
+    /// Its greatest timestamp, as the client sent it.
+    pub timestamp: Timestamp,
+    /// Each place at which a leader has appended it.
+    pub places: Vec<(PartitionId, Offset)>,
     committed_at: Option<Offset>,
+}
+
+impl Appended {
+    pub fn size(&self) -> usize {
+        self.batch.size()
+    }
+
+    pub fn records(&self) -> &[Written] {
+        self.records.get_or_init(|| records_of(&self.batch))
+    }
 }
 
 impl Fingerprint {
@@ -88,7 +116,7 @@ impl History {
     }
 
     /// The committed batches that end after `offset`.
-    pub fn from(&self, offset: Offset) -> impl Iterator<Item = &Entry> {
+    pub fn from(&self, offset: Offset) -> impl Iterator<Item = &Entry> + Clone {
         let first = self.committed.range(..=offset).next_back().map_or(offset, |(base, _)| *base);
         self.committed.range(first..).map(|(_, entry)| entry).filter(move |it| it.end() > offset)
     }
@@ -97,27 +125,31 @@ impl History {
         self.gapless_end == self.end()
     }
 
-    pub(super) fn keepers(&mut self, entry: &Entry) -> &mut Keepers {
-        let known = self.appended.get_mut(&(entry.base, entry.epoch));
-        let known = known.filter(|(appended, _)| appended == entry);
-        &mut known.unwrap_or_else(|| panic!("no leader ever appended {entry:?}")).1
+    pub(super) fn written(&self, entry: &Entry) -> &Appended {
+        let known = self.appended.get(&(entry.base, entry.epoch)).filter(|it| it.entry == *entry);
+        known.unwrap_or_else(|| panic!("no leader ever appended {entry:?}"))
     }
 
-    /// Checks each producer's epochs and sequences, as far as the history has no gap.
-    fn follow_producers(&mut self) {
-        while let Some(entry) = self.committed.get(&self.gapless_end) {
-            self.gapless_end = entry.end();
-            let Some(stamp) = entry.contents.producer else { continue };
-            let (epoch, due) = self.producers.entry(stamp.id).or_default();
-            assert!(stamp.epoch >= *epoch, "{entry:?} committed after epoch {epoch} had fenced it");
-            if stamp.epoch > *epoch {
-                (*epoch, *due) = (stamp.epoch, Sequence::ZERO);
-            }
-            if let Some(sequence) = stamp.sequence {
-                assert!(sequence == *due, "{entry:?} committed where sequence {due} was due");
-                *due = sequence.plus(entry.contents.span);
-            }
-        }
+    /// `None` unless it has been claimed to be committed.
+    pub(super) fn record_at(&self, offset: Offset) -> Option<&Written> {
+        self.written(self.from(offset).next()?).records().iter().find(|it| it.offset == offset)
+    }
+
+    pub(super) fn appended_at(&self, entry: &Entry) -> Time {
+        self.written(entry).at
+    }
+
+    pub(super) fn keepers(&mut self, entry: &Entry) -> &mut Keepers {
+        let known = self.appended.get_mut(&(entry.base, entry.epoch));
+        let known = known.filter(|it| it.entry == *entry);
+        &mut known.unwrap_or_else(|| panic!("no leader ever appended {entry:?}")).keepers
+    }
+
+    /// Moves `gapless_end` past one more batch, if there is one.
+    fn close_gap(&mut self) -> Option<Entry> {
+        let entry = *self.committed.get(&self.gapless_end)?;
+        self.gapless_end = entry.end();
+        Some(entry)
     }
 }
 
@@ -125,13 +157,13 @@ impl Checks {
     /// For a story in which an operator gives up some of the records before `offset`.
     pub fn expect_loss_before(&mut self, partition: PartitionId, offset: Offset) {
         let history = self.histories.entry(partition).or_default();
-        (history.expired_end, history.given_up) = (offset, Some(offset));
+        (history.start, history.deleted_end, history.given_up) = (offset, offset, Some(offset));
     }
 
     /// For a story in which each producer goes on in `new` with the sequence that was due in `old`.
     pub(crate) fn expect_sequences_to_carry_over(&mut self, old: PartitionId, new: PartitionId) {
-        let producers = self.histories.entry(old).or_default().producers.clone();
-        self.histories.entry(new).or_default().producers = producers;
+        let producers = self.histories.entry(old).or_default().writers.clone();
+        self.histories.entry(new).or_default().writers = producers;
     }
 
     /// Whether this is an empty batch that moves a reader past what a story has given up.
@@ -141,17 +173,28 @@ impl Checks {
     }
 
     /// Some copy has been told to store this.
-    pub(super) fn appended(&mut self, partition: PartitionId, entry: Entry) {
-        let history = self.histories.entry(partition).or_default();
-        let (first, _) =
-            history.appended.entry((entry.base, entry.epoch)).or_insert((entry, vec![]));
+    pub(super) fn appended(&mut self, partition: PartitionId, batch: &Batch) {
+        let (entry, at) = (Entry::of(batch), self.time.now());
+        let appended = &mut self.histories.entry(partition).or_default().appended;
+        let Appended { entry: first, .. } =
+            appended.entry((entry.base, entry.epoch)).or_insert_with(|| Appended {
+                entry,
+                batch: batch.clone(),
+                records: OnceCell::new(),
+                at,
+                keepers: vec![],
+            });
         assert!(
             *first == entry,
             "{partition} has two leaders in one epoch: {first:?} and {entry:?}"
         );
         if let Some(fate) = self.fates.get_mut(&entry.fingerprint) {
             assert!(fate.chances > 0, "{entry:?} was appended after being refused as not written");
-            fate.appended = true;
+            fate.places.push((partition, entry.base));
+            fate.places.dedup();
+            let is_restamped = fate.timestamp != entry.contents.max_timestamp;
+            let may_be = self.policies(partition.topic).any(|(policy, _)| policy.stamps_records);
+            assert!(!is_restamped || may_be, "{entry:?} lost the timestamps that it was sent with");
         } else {
             let is_a_clients = entry.contents.producer.is_some_and(|it| it.sequence.is_some());
             assert!(!is_a_clients, "no client sent {entry:?}");
@@ -165,12 +208,11 @@ impl Checks {
             return assert!(*known == entry, "{partition} committed both {known:?} and {entry:?}");
         }
         history.committed.insert(entry.base, entry);
-        history.follow_producers();
         self.check_durable(partition, &entry);
-        if let Some(fate) = self.fates.get_mut(&entry.fingerprint)
-            && let Some(earlier) = fate.committed_at.replace(entry.base)
-        {
-            panic!("{entry:?} of {partition} had already committed at {earlier}");
+        while let Some(next) = self.histories.entry(partition).or_default().close_gap() {
+            let fate = self.fates.get_mut(&next.fingerprint);
+            let earlier = fate.and_then(|fate| fate.committed_at.replace(next.base));
+            self.follow_producer(partition, &next, earlier);
         }
         self.coverage.count("log: batch committed");
         let is_marker = matches!(entry.contents.kind, Kind::Marker { .. });

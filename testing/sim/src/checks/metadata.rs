@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use hawser_model::metadata::{Change, Cluster, Member, Partition, Position, Record, Standing};
 use hawser_model::{Incarnation, Map, NodeId, Offset, PartitionId, Set};
+use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
 use tracing::info;
 
@@ -23,13 +24,13 @@ pub struct Metadata {
     /// The cluster after each change, by index.
     states: BTreeMap<u64, Cluster>,
     applied: Map<Incarnation, Position>,
-    /// The least `min_in_sync` that each partition has had.
-    minimums: Map<PartitionId, u8>,
+    /// The fewest replicas that each partition's writes have ever needed.
+    minimums: Map<PartitionId, usize>,
     /// The latest for each partition.
     proposals: Map<PartitionId, Proposal>,
-    /// Deleted ones too, since a broker that has not heard of the deletion goes on compacting.
-    pub compacted: Set<hawser_model::TopicId>,
     deleted_names: Vec<String>,
+    /// Those whose removal an operator has asked for.
+    brokers_given_up: Vec<NodeId>,
     removed_brokers: Vec<NodeId>,
     /// Only a story sets this, having destroyed most of the controllers' disks.
     has_lost_decisions: bool,
@@ -37,7 +38,7 @@ pub struct Metadata {
 
 impl Metadata {
     pub fn least_required(&self, partition: PartitionId) -> usize {
-        self.minimums[&partition].into()
+        self.minimums[&partition]
     }
 }
 
@@ -50,6 +51,15 @@ impl Checks {
     /// The next state that is published may have doubtful holders that a lost decision had let go.
     pub fn expect_lost_decisions(&mut self) {
         self.metadata.has_lost_decisions = true;
+    }
+
+    pub(crate) fn operator_asked(&mut self, request: &Request) {
+        let Request::Operate { operations, .. } = request else { return };
+        for operation in operations {
+            if let Operation::RemoveBroker(broker) = operation {
+                self.metadata.brokers_given_up.push(*broker);
+            }
+        }
     }
 
     pub fn was_removed(&self, broker: NodeId) -> bool {
@@ -77,6 +87,9 @@ impl Checks {
                 latest.clone_from(proposal);
             }
         }
+        let applied = metadata.cluster.brokers().map(|it| metadata.applied.get(&it.incarnation));
+        let least = applied.map(|position| position.map_or(0, |it| it.index)).min();
+        self.end_policies_replaced_by(least.unwrap_or_default());
     }
 
     pub(super) fn changes_published(&mut self, mut after: u64, changes: &[Arc<Change>]) {
@@ -96,7 +109,7 @@ impl Checks {
                 // A broker that registers again within the same change is never seen to be gone.
                 for record in &change.records {
                     if let Record::RemoveBroker(broker) = record {
-                        self.metadata.removed_brokers.push(*broker);
+                        self.note_removal(*broker);
                     }
                 }
             }
@@ -123,23 +136,28 @@ impl Checks {
             before.lineage().is_none_or(|it| Some(it) == next.lineage()),
             "a new lineage began"
         );
-        self.coverage.count_if(next.position.term > before.position.term, "metadata: new term");
+        if next.position.term > before.position.term {
+            self.coverage.count("metadata: new term");
+            self.controller_became_active();
+        }
+        self.count_right_clocks();
+        self.note_policies();
         for topic in before.topics().filter(|topic| next.topic(topic.id).is_none()) {
             self.coverage.count("metadata: topic deleted");
             self.metadata.deleted_names.push(topic.name.clone());
         }
-        let compacted = next.topics().filter(|topic| topic.settings.cleanup.compact);
-        self.metadata.compacted.extend(compacted.map(|topic| topic.id));
         for broker in before.brokers().filter(|broker| next.broker(broker.id).is_none()) {
             self.coverage.count("metadata: broker removed");
-            self.metadata.removed_brokers.push(broker.id);
+            self.note_removal(broker.id);
         }
         for (id, partition) in next.partitions() {
-            let minimum = self.metadata.minimums.entry(id).or_insert(partition.min_in_sync);
-            *minimum = partition.min_in_sync.min(*minimum);
+            let due = self.min_in_sync_due(id, partition);
+            let minimum = self.metadata.minimums.entry(id).or_insert(due);
+            *minimum = due.min(*minimum);
             let Some(before) = before.partition(id) else { continue };
             let is_monotonic = partition.start >= before.start || self.metadata.has_lost_decisions;
             assert!(is_monotonic, "{id} went back from {before:?} to {partition:?}");
+            self.start_claimed(id, partition.start.offset);
             // The log start offset changes without a new version.
             if *partition != (Partition { start: partition.start, ..before.clone() }) {
                 self.check_partition(id, before, partition);
@@ -147,6 +165,22 @@ impl Checks {
             }
         }
         self.metadata.has_lost_decisions = false;
+    }
+
+    /// `min.insync.replicas`, or all the replicas if the partition has, or is moving to, fewer.
+    fn min_in_sync_due(&self, id: PartitionId, partition: &Partition) -> usize {
+        let (policy, _) = self.policies(id.topic).last().expect("the topic has been noted");
+        let moving = partition.moving.as_ref().map(|it| it.original.len().min(it.target.len()));
+        policy.min_in_sync.min(moving.unwrap_or(partition.members.len()))
+    }
+
+    fn note_removal(&mut self, broker: NodeId) {
+        let was_asked = self.metadata.brokers_given_up.contains(&broker);
+        assert!(
+            was_asked || self.metadata.has_lost_decisions,
+            "broker {broker} was removed unasked"
+        );
+        self.metadata.removed_brokers.push(broker);
     }
 
     fn check_partition(&self, id: PartitionId, before: &Partition, after: &Partition) {

@@ -4,6 +4,7 @@
 //!
 //! All witnesses agree, so no transaction is torn and no aborted record is read. One commits only
 //! if its producer asked for that before it was known to be fenced. In the end none is left open.
+//! A transactional id is forgotten only once it has truly been unused for `transactional_id_expiry`.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,7 @@ use hawser_protocol::batch::{Kind, Outcome};
 use hawser_protocol::kafka::StrBytes;
 
 use super::{Checks, Fingerprint};
+use crate::agenda::Time;
 
 /// Counts the transactions begun. It is also the offset that one commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,8 +23,10 @@ pub struct TransactionId(pub i64);
 pub struct Transactions {
     all: Vec<Transaction>,
     batches: Map<Fingerprint, TransactionId>,
-    /// By group, those whose offset has been accepted.
-    staged: BTreeMap<StrBytes, Vec<TransactionId>>,
+    /// By group, those whose offset has been accepted, and when that was sent.
+    staged: BTreeMap<StrBytes, Vec<(TransactionId, Time)>>,
+    /// By transactional id, each producer id that it has had, and when it was last surely in use.
+    uses: BTreeMap<StrBytes, BTreeMap<ProducerId, Time>>,
     /// The latest epoch that InitProducerId has been seen to grant.
     fences: Map<ProducerId, ProducerEpoch>,
 }
@@ -49,8 +53,8 @@ impl Transactions {
         self.batches.insert(batch, id);
     }
 
-    pub fn offset_staged(&mut self, group: StrBytes, id: TransactionId) {
-        self.staged.entry(group).or_default().push(id);
+    pub fn offset_staged(&mut self, group: StrBytes, id: TransactionId, sent_at: Time) {
+        self.staged.entry(group).or_default().push((id, sent_at));
     }
 
     pub fn asked(&mut self, id: TransactionId, by: ProducerIdentity, outcome: Outcome) {
@@ -63,18 +67,8 @@ impl Transactions {
     }
 
     /// To be taken before a read of a stable offset is sent.
-    pub fn staged(&self, group: &StrBytes) -> Vec<TransactionId> {
+    pub fn staged(&self, group: &StrBytes) -> Vec<(TransactionId, Time)> {
         self.staged.get(group).cloned().unwrap_or_default()
-    }
-
-    /// A stable offset shows that its own transaction committed, and that no later one has.
-    pub fn offset_read(&mut self, offset: i64, staged: &[TransactionId]) {
-        if offset >= 0 {
-            self.witness(TransactionId(offset), Outcome::Commit, "its group");
-        }
-        for id in staged.iter().filter(|id| id.0 > offset) {
-            self.witness(*id, Outcome::Abort, "its group");
-        }
     }
 
     fn witness(&mut self, id: TransactionId, outcome: Outcome, witness: &'static str) {
@@ -90,6 +84,47 @@ impl Transactions {
 }
 
 impl Checks {
+    /// A stable offset shows that its own transaction committed, and that no later one has.
+    /// That there is none shows nothing about those whose offsets may have expired.
+    pub fn stable_offset_read(&mut self, offset: i64, staged: &[(TransactionId, Time)]) {
+        if offset >= 0 {
+            self.transactions.witness(TransactionId(offset), Outcome::Commit, "its group");
+        }
+        for &(id, sent_at) in staged.iter().filter(|(id, _)| id.0 > offset) {
+            if offset >= 0 || !self.offset_may_have_expired(sent_at) {
+                self.transactions.witness(id, Outcome::Abort, "its group");
+            }
+        }
+    }
+
+    /// A coordinator has granted `producer` in answer to a request that was first sent at `sent_at`.
+    pub fn transactional_id_used(&mut self, name: &StrBytes, producer: ProducerId, sent_at: Time) {
+        let uses = self.transactions.uses.entry(name.clone()).or_default();
+        if let Some(used_at) = uses.get_mut(&producer) {
+            return *used_at = sent_at.max(*used_at);
+        }
+        // One of the two has expired. It may be this one, if its answer was long on the way.
+        let other = uses.values().max().copied();
+        uses.insert(producer, sent_at);
+        if let Some(used_at) = other {
+            self.check_expiry_of(name, used_at.min(sent_at));
+        }
+    }
+
+    /// A coordinator has answered INVALID_PRODUCER_ID_MAPPING.
+    pub fn transactional_id_unknown(&mut self, name: &StrBytes, producer: ProducerId) {
+        self.check_expiry_of(name, self.transactions.uses[name][&producer]);
+    }
+
+    fn check_expiry_of(&mut self, name: &StrBytes, used_at: Time) {
+        let expiry = self.setup.broker.coordinator.transactional_id_expiry;
+        assert!(
+            self.time.has_passed(expiry, used_at),
+            "{name} was used at {used_at:?}, and is gone"
+        );
+        self.coverage.count("expiry: a transactional id was forgotten");
+    }
+
     pub fn transaction_ended(&mut self, id: TransactionId, outcome: Outcome) {
         self.coverage.count(match outcome {
             Outcome::Commit => "transaction: committed",

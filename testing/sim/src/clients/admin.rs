@@ -1,8 +1,9 @@
-//! Creates the workload's topics, and then keeps creating, growing and deleting others.
+//! Creates the workload's topics, changes what they keep, and keeps creating, growing and deleting others.
 //!
 //! # Invariant
 //!
-//! What a broker says was done shows in the metadata, and a topic goes only when asked to.
+//! What a broker says was done shows in the metadata, and a topic goes only when asked to. What
+//! a topic is set to keep, which the checks read from the metadata, is what this client asked for.
 
 use std::time::Duration;
 
@@ -12,15 +13,22 @@ use hawser_protocol::kafka::messages::create_partitions_request::CreatePartition
 use hawser_protocol::kafka::messages::create_topics_request::{
     CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
 };
+use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
 use hawser_protocol::kafka::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, DeleteTopicsRequest, TopicName,
+    CreatePartitionsRequest, CreateTopicsRequest, DeleteTopicsRequest,
+    IncrementalAlterConfigsRequest, TopicName,
 };
 
+use super::operator::MINIMUMS;
 use super::{Client, Port};
 use crate::agenda::{millis, seconds};
+use crate::plan::{TOPIC_SETTINGS, draw_topic_setting};
 use crate::world::{CallId, Reply, Sim};
 
 const TIMEOUT_MS: i32 = 3000;
+const TOPIC_RESOURCE: i8 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct TopicPlan {
@@ -63,7 +71,12 @@ pub struct Admin {
     lasting: Vec<TopicPlan>,
     /// Whether it also makes short-lived topics, in the likeness of the first.
     churns: bool,
+    reconfigures: bool,
+    /// Each change to a setting that it has asked for, by topic.
+    changes: Vec<(String, (&'static str, String))>,
     passing_made: u32,
+    /// The topics whose deletion it has asked for.
+    given_up: Vec<String>,
     asking: Option<(CallId, Errand)>,
 }
 
@@ -71,11 +84,20 @@ enum Errand {
     Create(String),
     Delete(String),
     Grow,
+    Reconfigure,
 }
 
 impl Admin {
-    pub fn new(lasting: Vec<TopicPlan>, churns: bool) -> Self {
-        Self { lasting, churns, passing_made: 0, asking: None }
+    pub fn new(lasting: Vec<TopicPlan>, churns: bool, reconfigures: bool) -> Self {
+        Self {
+            lasting,
+            churns,
+            reconfigures,
+            changes: Vec::new(),
+            given_up: Vec::new(),
+            passing_made: 0,
+            asking: None,
+        }
     }
 
     fn missing(&self, sim: &Sim) -> Option<&TopicPlan> {
@@ -88,9 +110,48 @@ impl Admin {
         (port.call(node, &plan.request(), version), Errand::Create(plan.name.clone()))
     }
 
+    fn reconfigure(&mut self, port: &mut Port) -> (CallId, Errand) {
+        let topic = port.sim.dice.pick(&self.lasting).expect("there is a topic").name.clone();
+        let (name, value) = draw_topic_setting(&mut port.sim.dice);
+        let config = AlterableConfig::default()
+            .with_name(name.into())
+            .with_value(Some(value.clone().into()));
+        let resource = AlterConfigsResource::default()
+            .with_resource_type(TOPIC_RESOURCE)
+            .with_resource_name(topic.clone().into())
+            .with_configs(vec![config]);
+        self.changes.push((topic, (name, value)));
+        let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
+        let node = port.any_broker();
+        (port.call(node, &request, 1), Errand::Reconfigure)
+    }
+
+    fn check_settings(&self, sim: &Sim) {
+        for plan in &self.lasting {
+            let Some(topic) = sim.cluster().topic_named(&plan.name) else { continue };
+            let changes = self.changes.iter().filter(|(topic, _)| *topic == plan.name);
+            let asked = plan.settings.iter().chain(changes.map(|(_, change)| change));
+            let overrides = &topic.settings.overrides;
+            let is_read_by_checks = |name: &str| {
+                name == "min.insync.replicas" || TOPIC_SETTINGS.iter().any(|(it, _)| *it == name)
+            };
+            for (name, value) in overrides.iter().filter(|(name, _)| is_read_by_checks(name)) {
+                let is_operators = name == "min.insync.replicas" && MINIMUMS.contains(&&**value);
+                let was_asked =
+                    is_operators || asked.clone().any(|it| it.0 == name && it.1 == *value);
+                assert!(was_asked, "nobody asked for {name}={value} on {}", plan.name);
+            }
+            let lost = plan.settings.iter().find(|(name, _)| !overrides.contains_key(*name));
+            assert!(lost.is_none(), "{} has lost its setting {lost:?}", plan.name);
+        }
+    }
+
     fn churn(&mut self, port: &mut Port) -> (CallId, Errand) {
         let passing = port.sim.cluster().topics().find(|topic| topic.name.starts_with("passing"));
         let Some((topic, count)) = passing.map(|it| (it.name.clone(), it.partitions.len())) else {
+            let last = format!("passing-{}", self.passing_made);
+            let is_unasked = port.sim.checks.was_deleted(&last) && !self.given_up.contains(&last);
+            assert!(!is_unasked, "{last} was deleted unasked");
             self.passing_made += 1;
             let name = format!("passing-{}", self.passing_made);
             return Self::create(
@@ -107,6 +168,7 @@ impl Admin {
                 .with_timeout_ms(TIMEOUT_MS);
             return (port.call(node, &request, 3), Errand::Grow);
         }
+        self.given_up.push(topic.clone());
         let request = DeleteTopicsRequest::default().with_topic_names(vec![name(&topic)]);
         (port.call(node, &request.with_timeout_ms(TIMEOUT_MS), 5), Errand::Delete(topic))
     }
@@ -120,8 +182,13 @@ impl Client for Admin {
             }
             return millis(50);
         }
-        if self.asking.is_none() && self.churns && !port.is_finishing() {
-            self.asking = Some(self.churn(port));
+        self.check_settings(port.sim);
+        if self.asking.is_none() && !port.is_finishing() {
+            if self.reconfigures && (!self.churns || port.sim.dice.chance(0.5)) {
+                self.asking = Some(self.reconfigure(port));
+            } else if self.churns {
+                self.asking = Some(self.churn(port));
+            }
         }
         port.sim.dice.time(millis(300)..seconds(5))
     }
@@ -143,7 +210,7 @@ impl Client for Admin {
                 let gone = sim.checks.was_deleted(&topic);
                 assert!(!done || gone, "{topic} was said to be deleted, and is still there");
             }
-            Errand::Grow => {}
+            Errand::Grow | Errand::Reconfigure => {}
         }
     }
 

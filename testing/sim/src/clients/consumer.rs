@@ -189,8 +189,7 @@ impl Consumer {
                 cursor.position = Some(position);
             }
             Some(ErrorCode::OffsetOutOfRange) => {
-                let expired = port.sim.checks.expired_end(id);
-                assert!(position < expired, "{position} of {id} was said to be out of range");
+                port.sim.checks.told_out_of_range(id, position);
                 *cursor = Cursor::default();
             }
             Some(code) => {

@@ -73,11 +73,21 @@ pub fn onlooker(group: &str, broker: NodeId, dice: &mut Dice) -> Script {
             let response = actor.attempt(&Role::Broker(broker), &request, 7).await;
             if let Some(response) = response.filter(|it| requests::offset_fetch_code(it) == 0) {
                 let read = response.topics[0].partitions[0].committed_offset;
-                actor.with(move |port| port.sim.checks.offsets.read(read, floor)).await;
+                actor.with(move |port| port.sim.checks.offset_read(read, floor)).await;
             }
             actor.rest(seconds(1)).await;
         }
     })
+}
+
+/// Asks the group's coordinator until it answers, and has the answer checked.
+pub(super) async fn read_offset(actor: &mut Actor, group: &StrBytes, target: &Target) {
+    let (name, request) = (group.clone(), requests::offset_fetch(group, target));
+    let floor = actor.with(move |port| port.sim.checks.offsets.floor(&name)).await;
+    let coordinator = Role::GroupCoordinator(group.clone());
+    let read = actor.insist(&coordinator, &request, 7, requests::offset_fetch_code).await;
+    let read = read.expect("an offset can be read").topics[0].partitions[0].committed_offset;
+    actor.with(move |port| port.sim.checks.offset_read(read, floor)).await;
 }
 
 impl Member {
@@ -195,7 +205,7 @@ impl Member {
     /// One try at a commit, and then a read. Returns whether the commit was acknowledged.
     async fn commit(&mut self) -> bool {
         let group = self.group.clone();
-        let offset = self.actor.with(|port| port.sim.checks.offsets.commit_asked(group)).await;
+        let offset = self.actor.with(|port| port.sim.checks.commit_asked(group)).await;
         let request = requests::offset_commit(&self.group, &self.target, offset)
             .with_member_id(self.id.clone())
             .with_generation_id_or_member_epoch(self.generation.expect("it has just been heard"));
@@ -205,15 +215,7 @@ impl Member {
             self.actor.with(move |port| port.sim.checks.commit_answered(offset, code)).await;
         }
 
-        let group = self.group.clone();
-        let floor = self.actor.with(move |port| port.sim.checks.offsets.floor(&group)).await;
-        let (request, version) = (requests::offset_fetch(&self.group, &self.target), 7);
-        let read = self
-            .actor
-            .insist(&self.coordinator, &request, version, requests::offset_fetch_code)
-            .await;
-        let read = read.expect("an offset can be read").topics[0].partitions[0].committed_offset;
-        self.actor.with(move |port| port.sim.checks.offsets.read(read, floor)).await;
+        read_offset(&mut self.actor, &self.group, &self.target).await;
         code == Some(0)
     }
 }

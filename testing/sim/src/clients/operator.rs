@@ -8,6 +8,9 @@ use hawser_protocol::peer::admin::{Alteration, Edit, Operation, Place, Request};
 use super::{Client, Port};
 use crate::world::{Reply, Sim};
 
+/// What it sets `min.insync.replicas` to.
+pub(super) const MINIMUMS: [&str; 3] = ["2", "2", "3"];
+
 pub struct Operator {
     /// The mean time between its commands.
     pause: Duration,
@@ -64,7 +67,7 @@ fn change_a_minimum(sim: &mut Sim) {
     let topics = sim.cluster().topics().filter(|topic| !topic.is_internal());
     let topics: Vec<TopicId> = topics.map(|topic| topic.id).collect();
     let Some(topic) = sim.dice.pick(topics) else { return };
-    let minimum = Edit::Set(sim.dice.one_of(["2", "2", "3"]).to_owned());
+    let minimum = Edit::Set(sim.dice.one_of(MINIMUMS).to_owned());
     let edits = vec![("min.insync.replicas".to_owned(), minimum)];
     let topics = vec![Alteration { topic, replace_all: false, edits }];
     ask(sim, Request::AlterTopics { topics, validate_only: false });

@@ -70,12 +70,9 @@ impl Client for Prober {
         let Some((id, offset)) = self.fetches.remove(&reply.call) else { return };
         let topics = reply.to::<FetchRequest>().map(|it| it.responses).unwrap_or_default();
         for data in topics.into_iter().flat_map(|topic| topic.partitions) {
-            let expired = port.sim.checks.expired_end(id);
-            let out_of_range = data.error_code == ErrorCode::OffsetOutOfRange.code();
-            assert!(
-                !out_of_range || offset < expired,
-                "{offset} of {id} was said to be out of range"
-            );
+            if data.error_code == ErrorCode::OffsetOutOfRange.code() {
+                port.sim.checks.told_out_of_range(id, offset);
+            }
             let batches = Batch::parse_all(data.records.unwrap_or_default()).expect("intact");
             let first = batches.first().map(|batch| batch.header.base..batch.header.end());
             assert!(

@@ -4,12 +4,13 @@
 //!
 //! An idempotent one has at most five batches of a partition unsettled, and after any failure
 //! sends them again from the oldest. So its batches are always correct, and any refusal that a
-//! stock client would not simply retry is a broken promise.
+//! stock client would not simply retry is a broken promise, unless it has been silent for so long
+//! that it may be forgotten.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_model::{NodeId, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_model::{NodeId, PartitionId, ProducerEpoch, ProducerId, Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Compression, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::produce_response::PartitionProduceResponse;
@@ -31,6 +32,12 @@ const RETRIABLE: [ErrorCode; 7] = [
     ErrorCode::UnknownTopicOrPartition,
     ErrorCode::UnknownTopicId,
 ];
+
+/// What a producer may be told by a partition that has forgotten it.
+pub(super) const FORGOTTEN: [ErrorCode; 2] =
+    [ErrorCode::OutOfOrderSequenceNumber, ErrorCode::UnknownProducerId];
+
+const YEAR_MILLIS: u64 = 365 * 24 * 3_600_000;
 
 pub struct Producer {
     habits: Habits,
@@ -56,13 +63,25 @@ struct Habits {
     bumps: f64,
     /// The chance, whenever it is idle, that another with a new id takes its place.
     retires: f64,
+    /// The chance, at each burst, that it then falls silent for some seconds.
+    naps: f64,
+    /// The chance, whenever it is idle, that it sends its last batch again, as a late retry would.
+    repeats: f64,
+    /// The share of those that have other records under the same sequence, as when a client has
+    /// lost count. They may be refused in any way, but never pass for the batch that is in the log.
+    miscounts: f64,
+    /// The chance that a batch's records are dated otherwise than when they were made.
+    misdates: f64,
 }
 
 enum Purpose {
     Identify,
     /// Each batch by its partition and serial number.
     Send(Vec<(Target, u64)>),
-    Haunt,
+    /// A batch of a fenced epoch.
+    Haunt(PartitionId, Stamp),
+    /// The checks judge the answer.
+    Repeat,
 }
 
 #[derive(Default)]
@@ -76,6 +95,7 @@ struct Queue {
     resume_at: Option<Time>,
     /// The batch that the last epoch would have sent next.
     zombie: Option<Submitted>,
+    last_settled: Option<Submitted>,
 }
 
 struct Pending {
@@ -115,6 +135,10 @@ impl Producer {
             max_value_bytes: dice.size(16..=6000),
             bumps: dice.one_of([0.0, 0.0, 0.01, 0.05]),
             retires: dice.one_of([0.0, 0.0, 0.0, 0.05, 0.9]),
+            naps: dice.one_of([0.0, 0.0, 0.02, 0.2]),
+            repeats: dice.one_of([0.0, 0.1, 0.5]),
+            miscounts: dice.one_of([0.0, 0.0, 0.0, 0.3]),
+            misdates: dice.one_of([0.0, 0.0, 0.0, 0.05, 0.5, 1.0]),
         };
         let (identity, queues, calls) = Default::default();
         Self {
@@ -129,15 +153,25 @@ impl Producer {
     }
 
     fn make_batch(&mut self, port: &mut Port, target: &Target) -> Submitted {
-        let (count, id) = (port.sim.dice.size(1..=4), target.id(port.sim));
+        let count = port.sim.dice.size(1..=4) as u32;
+        let next = &mut self.queues.entry(target.clone()).or_default().next_sequence;
+        let sequence = Some(std::mem::replace(next, next.plus(count)));
+        let stamp = self.identity.map(|(id, epoch)| Stamp { id, epoch, sequence });
+        self.make_records(port, target, stamp, count)
+    }
+
+    fn make_records(
+        &mut self,
+        port: &mut Port,
+        target: &Target,
+        stamp: Option<Stamp>,
+        count: u32,
+    ) -> Submitted {
+        let id = target.id(port.sim);
         let keys: Vec<_> = (0..count).map(|_| port.draw_key(id?)).collect();
-        let (now, dice) = (port.sim.true_wall_time(), &mut port.sim.dice);
-        let queue = self.queues.entry(target.clone()).or_default();
-        let mut builder = Builder::new();
-        if let Some((id, epoch)) = self.identity {
-            builder = builder.producer(Stamp { id, epoch, sequence: Some(queue.next_sequence) });
-            queue.next_sequence = queue.next_sequence.plus(count as u32);
-        }
+        let date = self.draw_date(port.sim);
+        let dice = &mut port.sim.dice;
+        let mut builder = stamp.map_or_else(Builder::new, |stamp| Builder::new().producer(stamp));
         if dice.chance(0.05) {
             builder = builder.compression(Compression::Snappy);
         }
@@ -145,13 +179,44 @@ impl Producer {
         for record in 0..count {
             let mut value = format!("{}-{}-{record}", port.id.0, self.batches_made).into_bytes();
             value.resize(dice.size(16..=self.habits.max_value_bytes) as usize, b'.');
-            let time = Timestamp::new(now.get() - dice.number(0..=500));
+            let time = Timestamp::new(date.map_or(-1, |date| date - dice.number(0..=500)));
             let key = keys[record as usize].as_deref();
             // The first record's value tells the batch from all others.
             let is_tombstone = key.is_some() && record > 0 && dice.chance(0.4);
             builder.push(time, key, Some(&value[..]).filter(|_| !is_tombstone));
         }
         builder.finish()
+    }
+
+    /// In milliseconds since 1970. `None` for records without timestamps.
+    fn draw_date(&self, sim: &mut Sim) -> Option<i64> {
+        let now = sim.true_wall_time().get();
+        if !sim.dice.chance(self.habits.misdates) {
+            return Some(now);
+        }
+        let error = sim.dice.size(1000..=YEAR_MILLIS) as i64;
+        let (event, date) = sim.dice.one_of([
+            ("client: sent old records", Some(now - error)),
+            ("client: sent records dated in the future", Some(now + error)),
+            ("client: sent records without timestamps", None),
+        ]);
+        sim.coverage().count(event);
+        date
+    }
+
+    /// Sends the last batch of some idle partition again.
+    fn repeat(&mut self, port: &mut Port) {
+        let idle = self.queues.iter().filter(|(_, queue)| queue.batches.is_empty());
+        let last = idle.filter_map(|(target, it)| Some((target, it.last_settled.as_ref()?)));
+        let Some((target, batch)) = port.sim.dice.pick(last) else { return };
+        let (target, mut batch) = (target.clone(), batch.clone());
+        let Some(node) = self.routes.get(&target).map(|route| route.leader) else { return };
+        if port.sim.dice.chance(self.habits.miscounts) {
+            port.sim.coverage().count("client: reused a sequence for other records");
+            batch = self.make_records(port, &target, batch.contents.producer, batch.contents.span);
+        }
+        let request = requests::produce(&[(&target, &batch)], self.habits.timeouts.1);
+        self.calls.insert(port.call(node, &request, self.habits.version), Purpose::Repeat);
     }
 
     fn make_burst(&mut self, port: &mut Port) {
@@ -216,26 +281,39 @@ impl Producer {
                 *result.current_leader.leader_id,
                 result.current_leader.leader_epoch,
             );
-            ErrorCode::try_from_code(result.error_code)
+            // Stock clients take that code for success.
+            let code = ErrorCode::try_from_code(result.error_code);
+            code.filter(|code| *code != ErrorCode::DuplicateSequenceNumber)
         });
         let pending = &mut queue.batches[place];
+        if let Some(code) = code.filter(|code| FORGOTTEN.contains(code))
+            && let (Some(id), Some(stamp)) = (target.id(port.sim), pending.batch.contents.producer)
+        {
+            port.check_forgotten(id, stamp, code);
+            return self.bump_epoch(port);
+        }
         let retries = code.is_some() && self.habits.idempotent;
         pending.state = if retries { State::Unsent } else { State::Settled };
         if let Some(code) = code {
             assert!(
-                RETRIABLE.contains(&code),
+                RETRIABLE.contains(&code)
+                    || FORGOTTEN.contains(&code) && target.id(port.sim).is_none(),
                 "a correct batch for {target:?} was refused with {code:?}: {:?}",
                 pending.batch.contents
             );
             queue.resume_at = Some(port.sim.now() + port.sim.dice.time(millis(10)..millis(200)));
             self.routes.doubt(port);
-        } else if let Some(zombie) = queue.zombie.take() {
+        } else if let Some(zombie) = queue.zombie.take()
+            && let (Some(id), Some(stamp)) = (target.id(port.sim), zombie.contents.producer)
+        {
             let request = requests::produce(&[(target, &zombie)], self.habits.timeouts.1);
             let (node, version) = (queue.node, self.habits.version);
             let node = if port.sim.dice.chance(0.7) { node } else { port.any_broker() };
-            self.calls.insert(port.call(node, &request, version), Purpose::Haunt);
+            self.calls.insert(port.call(node, &request, version), Purpose::Haunt(id, stamp));
         }
-        while queue.batches.pop_front_if(|oldest| oldest.state == State::Settled).is_some() {}
+        while let Some(oldest) = queue.batches.pop_front_if(|it| it.state == State::Settled) {
+            queue.last_settled = Some(oldest.batch).filter(|_| self.habits.idempotent);
+        }
     }
 }
 
@@ -260,9 +338,15 @@ impl Client for Producer {
             if port.sim.dice.chance(self.habits.bumps) {
                 self.bump_epoch(port);
             }
+            if port.sim.dice.chance(self.habits.repeats) {
+                self.repeat(port);
+            }
             self.make_burst(port);
         }
         self.send(port);
+        if !port.is_finishing() && port.sim.dice.chance(self.habits.naps) {
+            return port.sim.dice.time(millis(500)..seconds(8));
+        }
         port.sim.dice.time(self.habits.pause / 16..self.habits.pause * 4)
     }
 
@@ -284,10 +368,14 @@ impl Client for Producer {
                 batches.iter().for_each(|batch| self.settle(port, batch, results.next()));
                 self.send(port);
             }
-            Purpose::Haunt => {
+            Purpose::Repeat => {}
+            Purpose::Haunt(id, stamp) => {
                 let response = reply.to::<ProduceRequest>();
                 let code = response.map(|it| it.responses[0].partition_responses[0].error_code);
-                assert_ne!(code, Some(0), "a batch of a fenced epoch was acknowledged");
+                assert!(
+                    code != Some(0) || port.sim.checks.may_have_forgotten(id, stamp),
+                    "a batch of a fenced epoch was acknowledged"
+                );
             }
         }
     }

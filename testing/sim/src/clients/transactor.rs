@@ -3,8 +3,8 @@
 //!
 //! # Invariant
 //!
-//! It does nothing that a stock client would not, so the only final error it may get is that it
-//! was fenced. All that it is told goes to [`crate::checks::Transactions`].
+//! It does nothing that a stock client would not, so the only final errors it may get are that
+//! it was fenced, by a rival or after its whole timeout, or forgotten after a true silence. All that it is told goes to [`crate::checks::Transactions`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,9 +22,10 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
 
+use super::producer::FORGOTTEN;
 use super::script::{Actor, Role, Script};
-use super::{Target, requests};
-use crate::agenda::{millis, seconds};
+use super::{Port, Target, requests};
+use crate::agenda::{Time, millis, seconds};
 use crate::checks::{Fingerprint, TransactionId};
 use crate::dice::Dice;
 
@@ -37,32 +38,59 @@ struct Transactor {
     partitions: Vec<(PartitionId, Target)>,
     identity: Option<ProducerIdentity>,
     sequences: BTreeMap<PartitionId, Sequence>,
+    /// No transaction that its coordinator holds open began before this.
+    open_since: Option<Time>,
+    /// A rival's InitProducerId, or a late one of its own, may fence it at any time.
+    is_contested: bool,
+}
+
+/// Who uses a transactional id.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Claim {
+    Sole,
+    /// It has a rival.
+    Shared,
+    Rival,
 }
 
 /// Why a producer must initialise again.
 enum Stop {
     Fenced,
+    /// Its coordinator does not know it.
+    Unknown,
     Crashed,
 }
 
 /// The rival turns up now and then, and gives up when the run ends. The other must commit again.
-pub fn transactor(name: &str, is_rival: bool, dice: &mut Dice) -> Script {
+pub fn transactor(name: &str, claim: Claim, dice: &mut Dice) -> Script {
     let name = StrBytes::from_string(name.to_owned());
     Script::new("transactional producer", dice, async move |mut actor| {
         let partitions = actor.partitions().await;
         let protocol = actor.dice.one_of([Protocol::First, Protocol::Second]);
         let timeout = actor.dice.time(seconds(1)..seconds(10));
-        let (identity, sequences) = Default::default();
-        let transactor =
-            Transactor { actor, name, protocol, timeout, partitions, identity, sequences };
-        transactor.play(is_rival).await;
+        let (identity, sequences, open_since) = Default::default();
+        let is_contested = claim != Claim::Sole;
+        let transactor = Transactor {
+            actor,
+            name,
+            protocol,
+            timeout,
+            partitions,
+            identity,
+            sequences,
+            open_since,
+            is_contested,
+        };
+        transactor.play(claim == Claim::Rival).await;
     })
 }
 
-fn fenced(code: ErrorCode) -> Stop {
-    let is_fenced = matches!(code, ErrorCode::ProducerFenced | ErrorCode::InvalidProducerEpoch);
-    assert!(is_fenced, "a correct transactional producer was refused with {code:?}");
-    Stop::Fenced
+fn stopped_by(code: ErrorCode) -> Stop {
+    match code {
+        ErrorCode::ProducerFenced | ErrorCode::InvalidProducerEpoch => Stop::Fenced,
+        ErrorCode::InvalidProducerIdMapping => Stop::Unknown,
+        _ => panic!("a correct transactional producer was refused with {code:?}"),
+    }
 }
 
 impl Transactor {
@@ -80,10 +108,39 @@ impl Transactor {
                 Ok(_) => {}
                 Err(Stop::Crashed) => self.identity = None,
                 // It may only have timed out, in which case it can go on.
-                Err(Stop::Fenced) => self.identity = self.init(self.identity).await.ok(),
+                Err(Stop::Fenced) => {
+                    self.check_fencing().await;
+                    self.identity = self.init(self.identity).await.ok();
+                }
+                Err(Stop::Unknown) => {
+                    let (name, was) =
+                        (self.name.clone(), self.identity.take().expect("it had one"));
+                    self.actor
+                        .with(move |port| port.sim.checks.transactional_id_unknown(&name, was.id))
+                        .await;
+                }
             }
-            self.actor.rest(millis(400)).await;
+            let pause = if self.actor.dice.chance(0.03) { seconds(8) } else { millis(400) };
+            self.actor.rest(pause).await;
         }
+    }
+
+    async fn check_fencing(&mut self) {
+        let Some(since) = self.open_since.filter(|_| !self.is_contested) else { return };
+        let timeout = self.timeout;
+        let check = move |port: &mut Port| {
+            let is_due = port.sim.checks.time.has_passed(timeout, since);
+            assert!(is_due, "a transaction of {since:?} timed out within its {timeout:?}");
+            port.sim.coverage().count("expiry: a transaction timed out");
+        };
+        self.actor.with(check).await;
+    }
+
+    async fn note_use(&self, producer: ProducerIdentity, sent_at: Time) {
+        let name = self.name.clone();
+        self.actor
+            .with(move |port| port.sim.checks.transactional_id_used(&name, producer.id, sent_at))
+            .await;
     }
 
     fn version(&mut self, first: i16, second: i16) -> i16 {
@@ -104,12 +161,17 @@ impl Transactor {
             .with_transaction_timeout_ms(self.timeout.as_millis() as i32)
             .with_producer_id(former.map_or(-1, |it| it.id.to_wire()).into())
             .with_producer_epoch(former.map_or(-1, |it| it.epoch.to_wire()));
+        let sent_at = self.actor.now();
+        self.actor.has_stragglers = false;
         let granted = self.actor.insist(&self.coordinator(), &request, 5, |it| it.error_code).await;
-        let granted = granted.map_err(fenced)?;
+        self.is_contested |= self.actor.has_stragglers;
+        let granted = granted.map_err(stopped_by)?;
         let identity = ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch);
         let identity = identity.expect("a success names the producer");
         self.actor.with(move |port| port.sim.checks.transactions.initialised(identity)).await;
+        self.note_use(identity, sent_at).await;
         self.sequences.clear();
+        self.open_since = None;
         self.read_offset().await;
         Ok(identity)
     }
@@ -123,9 +185,7 @@ impl Transactor {
         let response = self.actor.insist(&role, &request, 7, requests::offset_fetch_code).await;
         let offset =
             response.expect("an offset can be read").topics[0].partitions[0].committed_offset;
-        self.actor
-            .with(move |port| port.sim.checks.transactions.offset_read(offset, &staged))
-            .await;
+        self.actor.with(move |port| port.sim.checks.stable_offset_read(offset, &staged)).await;
     }
 
     async fn transact(&mut self) -> Result<Outcome, Stop> {
@@ -134,6 +194,7 @@ impl Transactor {
             None => self.init(None).await?,
         };
         self.identity = Some(producer);
+        self.open_since.get_or_insert(self.actor.now());
         let id = self.actor.with(|port| port.sim.checks.transactions.begin()).await;
         for number in 0..self.actor.dice.number(1..=4) {
             if !self.write(producer, id, number).await? {
@@ -141,7 +202,7 @@ impl Transactor {
                 return self.unless_exposed(true).and(Ok(Outcome::Abort));
             }
         }
-        self.actor.has_stragglers = false;
+        let had_stragglers = std::mem::take(&mut self.actor.has_stragglers);
         if self.actor.dice.chance(0.7) {
             self.commit_offset(producer, id).await?;
         }
@@ -155,6 +216,8 @@ impl Transactor {
             _ => Outcome::Commit,
         };
         self.end(producer, id, outcome).await?;
+        // In the first protocol, a late AddPartitionsToTxn may open the next transaction early.
+        self.open_since.take_if(|_| !had_stragglers || self.protocol == Protocol::Second);
         self.unless_exposed(self.actor.has_stragglers).and(Ok(outcome))
     }
 
@@ -197,7 +260,14 @@ impl Transactor {
             return Ok(false);
         }
         let code = |it: &ProduceResponse| it.responses[0].partition_responses[0].error_code;
-        self.actor.insist(&leader, &request, version, code).await.map(|_| true).map_err(fenced)
+        match self.actor.insist(&leader, &request, version, code).await {
+            Ok(_) => Ok(true),
+            Err(code) if FORGOTTEN.contains(&code) => {
+                self.actor.with(move |port| port.check_forgotten(partition, stamp, code)).await;
+                Err(Stop::Crashed)
+            }
+            Err(code) => Err(stopped_by(code)),
+        }
     }
 
     async fn add_partition(
@@ -215,7 +285,7 @@ impl Transactor {
         let added = self.actor.insist(&role, &request, version, |it| {
             it.results_by_topic_v3_and_below[0].results_by_partition[0].partition_error_code
         });
-        added.await.map(drop).map_err(fenced)
+        added.await.map(drop).map_err(stopped_by)
     }
 
     async fn commit_offset(
@@ -233,7 +303,7 @@ impl Transactor {
             self.actor
                 .insist(&self.coordinator(), &request, 3, |it| it.error_code)
                 .await
-                .map_err(fenced)?;
+                .map_err(stopped_by)?;
         }
         let (_, target) = &self.partitions[0];
         let partition =
@@ -246,11 +316,14 @@ impl Transactor {
             .with_producer_epoch(epoch)
             .with_topics(vec![topic.with_partitions(vec![partition.with_committed_offset(id.0)])]);
         let (role, version) = (Role::GroupCoordinator(self.name.clone()), self.version(0, 5));
+        let sent_at = self.actor.now();
         let stored =
             self.actor.insist(&role, &request, version, |it| it.topics[0].partitions[0].error_code);
-        stored.await.map_err(fenced)?;
+        stored.await.map_err(stopped_by)?;
         let name = self.name.clone();
-        self.actor.with(move |port| port.sim.checks.transactions.offset_staged(name, id)).await;
+        self.actor
+            .with(move |port| port.sim.checks.transactions.offset_staged(name, id, sent_at))
+            .await;
         Ok(())
     }
 
@@ -269,12 +342,14 @@ impl Transactor {
             .with_producer_epoch(producer.epoch.to_wire())
             .with_committed(outcome == Outcome::Commit);
         let (role, version) = (self.coordinator(), self.version(0, 5));
+        let sent_at = self.actor.now();
         let ended = self
             .actor
             .insist(&role, &request, version, |it| it.error_code)
             .await
-            .map_err(fenced)?;
+            .map_err(stopped_by)?;
         self.actor.with(move |port| port.sim.checks.transaction_ended(id, outcome)).await;
+        self.note_use(producer, sent_at).await;
         if self.protocol == Protocol::Second {
             self.identity = ProducerIdentity::from_wire(*ended.producer_id, ended.producer_epoch);
             self.sequences.clear();

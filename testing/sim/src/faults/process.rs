@@ -8,9 +8,6 @@ use super::Fault;
 use crate::agenda::{millis, seconds};
 use crate::world::{Bay, Death, Sim};
 
-/// Well within the time for which producers are remembered.
-const MOST_SKEW_MILLIS: u64 = 3_600_000;
-
 /// At once or in the middle of disk work, and sometimes again while it recovers.
 pub fn kill(sim: &mut Sim, bay: Bay, fault: Fault, lasts: Duration) {
     let (death, event) = match fault {
@@ -62,10 +59,4 @@ pub fn restart(sim: &mut Sim, mut nodes: Vec<NodeId>, lasts: Duration) {
         let gap = sim.dice.time(millis(100)..seconds(1));
         sim.after(lasts + gap, move |sim| restart(sim, nodes, lasts));
     });
-}
-
-pub fn jump_clock(sim: &mut Sim, node: NodeId) {
-    sim.coverage().count("fault: clock jump");
-    let skew = sim.dice.size(1..=MOST_SKEW_MILLIS) as i64 * sim.dice.one_of([-1, 1]);
-    sim.skew_clock(node, skew);
 }

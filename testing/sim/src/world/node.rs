@@ -14,6 +14,7 @@ use super::broker::BrokerRole;
 use super::controller::ControllerRole;
 use super::{Action, Bay, Drive, Sim};
 use crate::agenda::{Time, micros, millis, seconds};
+use crate::checks::RIGHT_CLOCK_ERROR_MILLIS;
 use crate::dice::Dice;
 use crate::log;
 use crate::setup::{CLUSTER_NAME, Setup};
@@ -74,7 +75,7 @@ impl Node {
             process: None,
             life: 0,
             powered: true,
-            wall_skew_millis: dice.number(-50..=50),
+            wall_skew_millis: dice.number(-RIGHT_CLOCK_ERROR_MILLIS..=RIGHT_CLOCK_ERROR_MILLIS),
         }
     }
 
@@ -185,6 +186,12 @@ impl Sim {
     pub fn skew_clock(&mut self, id: NodeId, millis: i64) {
         info!("the clock of node {id} is now off by {millis} ms");
         self.node(id).wall_skew_millis = millis;
+        self.checks.clock_set(id, millis);
+    }
+
+    /// Moves a machine's wall clock by this much.
+    pub fn shift_clock(&mut self, id: NodeId, millis: i64) {
+        self.skew_clock(id, self.nodes[&id].wall_skew_millis + millis);
     }
 
     pub fn true_wall_time(&self) -> Timestamp {

@@ -16,6 +16,7 @@ impl Sim {
     /// Has a broker put a question to the controller. One that is down never answers.
     pub fn ask(&mut self, node: NodeId, request: admin::Request) -> u64 {
         info!("ask node {node}: {request:?}");
+        self.checks.operator_asked(&request);
         let id = self.dice.seed();
         if self.is_ready(node) {
             let tell = move |sim: &mut Self| {

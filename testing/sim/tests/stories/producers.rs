@@ -124,7 +124,7 @@ fn retention_stops_at_the_high_watermark_and_keeps_the_sequences() {
     let waiting = truck.pack("waits");
     strand(&mut sim, A, &waiting);
     sim.run_for(seconds(5));
-    assert_eq!(sim.checks.history(scans).map(|it| it.expired_end.get()), Some(1));
+    assert_eq!(sim.checks.log_start(scans).get(), 1);
 
     sim.clear_all();
     assert_eq!([sim.write(&committed), sim.write(&waiting)], [0, 1]);

@@ -1,0 +1,77 @@
+//! The order of each producer's batches in a partition, and when a producer may be forgotten there.
+//!
+//! # Invariant
+//!
+//! A producer's batches commit once and in order, and none commits after a later epoch has. The only
+//! excuse is that the producer had truly been silent in the partition for `producer_expiry`.
+
+use hawser_model::{Offset, PartitionId, ProducerEpoch, ProducerId, Sequence};
+use hawser_protocol::batch::Stamp;
+
+use super::{Checks, Entry};
+use crate::agenda::Time;
+
+/// A producer in one partition, as far as the history has no gap.
+#[derive(Clone, Default)]
+pub struct Writer {
+    epoch: ProducerEpoch,
+    due: Sequence,
+    /// When its last batch was appended.
+    seen_at: Option<Time>,
+    /// The last batch that followed a silence long enough to be forgotten in, and the highest epoch
+    /// that the producer had used by then.
+    returned: Option<(Offset, ProducerEpoch)>,
+}
+
+impl Checks {
+    /// Whether a partition may have forgotten what came before a batch with this stamp.
+    pub fn may_have_forgotten(&self, partition: PartitionId, stamp: Stamp) -> bool {
+        self.writer(partition, stamp.id).is_some_and(|writer| {
+            writer.returned.is_some_and(|(_, epoch)| epoch >= stamp.epoch)
+                || self.has_expired(writer, self.time.now())
+        })
+    }
+
+    fn writer(&self, partition: PartitionId, id: ProducerId) -> Option<&Writer> {
+        self.history(partition)?.writers.get(&id)
+    }
+
+    fn has_expired(&self, writer: &Writer, at: Time) -> bool {
+        let expiry = self.setup.broker.producer_expiry;
+        writer.seen_at.is_some_and(|since| self.time.had_passed(expiry, since, at))
+    }
+
+    /// Takes in the next batch of a history. `earlier` is where the same records are already.
+    pub(super) fn follow_producer(
+        &mut self,
+        id: PartitionId,
+        entry: &Entry,
+        earlier: Option<Offset>,
+    ) {
+        let Some(stamp) = entry.contents.producer else {
+            return assert!(earlier.is_none(), "{entry:?} of {id} had committed at {earlier:?}");
+        };
+        let appended_at = self.histories[&id].appended_at(entry);
+        let has_expired =
+            self.writer(id, stamp.id).is_some_and(|it| self.has_expired(it, appended_at));
+        let writer = self.histories.entry(id).or_default().writers.entry(stamp.id).or_default();
+        let Writer { epoch, due, .. } = *writer;
+        let due = if stamp.epoch == epoch { due } else { Sequence::ZERO };
+        if has_expired {
+            let highest = writer.returned.map_or(epoch, |(_, highest)| highest.max(epoch));
+            writer.returned = Some((entry.base, highest.max(stamp.epoch)));
+        } else {
+            assert!(stamp.epoch >= epoch, "{entry:?} committed after epoch {epoch} had fenced it");
+            let is_due = stamp.sequence.is_none_or(|sequence| sequence == due);
+            assert!(is_due, "{entry:?} committed where sequence {due} was due");
+        }
+        if let Some(earlier) = earlier {
+            let is_excused = writer.returned.is_some_and(|(returned, _)| returned > earlier);
+            assert!(is_excused, "{entry:?} of {id} had already committed at {earlier}");
+            self.coverage.count("expiry: a producer was forgotten");
+        }
+        writer.epoch = stamp.epoch;
+        writer.due = stamp.sequence.map_or(due, |sequence| sequence.plus(entry.contents.span));
+        writer.seen_at = Some(appended_at);
+    }
+}

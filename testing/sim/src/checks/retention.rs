@@ -1,0 +1,86 @@
+//! How far a log's start may have moved.
+//!
+//! # Invariant
+//!
+//! No start is published, given to a disk or told to a client that passes a record unless a client asked for
+//! its deletion, it is truly older than `retention.ms`, or at least `retention.bytes` follow it.
+//! What a disk or a broker says has expired counts for nothing.
+
+use std::time::Duration;
+
+use hawser_model::{Offset, PartitionId};
+
+use super::policy::Policy;
+use super::{Checks, Entry, History};
+use crate::agenda::{Time, seconds};
+use crate::world::FIRST_WALL_MILLIS;
+
+/// A record that is dated later than this after its append counts as dated then.
+const MOST_TIMESTAMP_LEAD: Duration = seconds(3600);
+
+impl Checks {
+    /// This start has been published, given to a disk, or told to a client.
+    pub(super) fn start_claimed(&mut self, id: PartitionId, start: Offset) {
+        self.histories.entry(id).or_default();
+        let history = &self.histories[&id];
+        let mut next = history.start.max(history.deleted_end);
+        let mut reasons = Vec::new();
+        while next < start {
+            let entry = history.from(next).next().filter(|entry| entry.base <= next);
+            let entry = entry.unwrap_or_else(|| panic!("{id} starts at {start}, beyond its end"));
+            reasons.push(self.reason_to_drop(id, history, entry).unwrap_or_else(|| {
+                let (appended_at, now) = (history.appended_at(entry), self.time.now());
+                let policies: Vec<_> = self.policies(id.topic).collect();
+                let wrong: Vec<_> = self.time.nodes_with_wrong_clocks().collect();
+                panic!(
+                    "{id} starts at {start} too soon: at {now:?} it must keep what was appended at \
+                     {appended_at:?}, {entry:?}, by {policies:?}. Wrong clocks: {wrong:?}"
+                )
+            }));
+            next = entry.end();
+        }
+        reasons.into_iter().for_each(|reason| self.coverage.count(reason));
+        let history = self.histories.entry(id).or_default();
+        history.start = history.start.max(start);
+    }
+
+    /// Why retention may drop a batch, by its name in the coverage.
+    fn reason_to_drop(
+        &self,
+        id: PartitionId,
+        history: &History,
+        entry: &Entry,
+    ) -> Option<&'static str> {
+        let mut policies = self.policies(id.topic).filter(|(policy, _)| policy.deletes);
+        policies.find_map(|(policy, until)| {
+            if self.is_too_old(history, entry, policy, until) {
+                Some("retention: a batch went by time")
+            } else if is_surplus(history, entry, policy, until) {
+                Some("retention: a batch went by size")
+            } else {
+                self.may_lack_whole(id, entry).then_some("retention: a batch went that was dead")
+            }
+        })
+    }
+
+    fn is_too_old(&self, history: &History, entry: &Entry, policy: Policy, at: Time) -> bool {
+        let wall = |time: Duration| i128::from(FIRST_WALL_MILLIS) + time.as_millis() as i128;
+        let appended_at = history.appended_at(entry);
+        // A timestamp that a broker gave is only as right as that broker's clock.
+        let sent = self.fates.get(&entry.fingerprint).map(|fate| fate.timestamp);
+        let dated = match sent.filter(|sent| *sent == entry.contents.max_timestamp) {
+            Some(sent) if sent.get() >= 0 => {
+                wall(appended_at + MOST_TIMESTAMP_LEAD).min(sent.get().into())
+            }
+            _ => wall(appended_at),
+        };
+        let age = wall(at + self.time.leeway()) - dated;
+        appended_at <= at && policy.retention.is_some_and(|limit| age >= limit.as_millis() as i128)
+    }
+}
+
+fn is_surplus(history: &History, entry: &Entry, policy: Policy, at: Time) -> bool {
+    let later = history.from(entry.end()).take_while(|it| history.appended_at(it) <= at);
+    let sizes = later.map(|it| history.written(it).size() as u64);
+    policy.retention_bytes.is_some_and(|limit| sizes.sum::<u64>() >= limit)
+}
