@@ -65,6 +65,13 @@ of keys, because compaction was running in too few.
 Two of the four that were switched off had not been reported. A fresh record without a timestamp expired with the old records in its segment.
 And the padding of a segment counted as records, so retention by size kept less than it was asked to.
 
+## What it finds on the mended code
+
+**A late marker could end the wrong transaction** (seed 2017, with a `producer_expiry` of 516 ms). A partition takes no marker twice because
+it remembers each producer's last one, and it forgot that with the producer. A repeated marker arrived a second late, and aborted the
+transaction that the producer had just begun. The list of expired producers now keeps their last markers.
+Test: `a_marker_that_straggles_until_its_producer_has_expired_does_not_end_the_next_transaction`.
+
 ## Planted bugs
 
 Each was switched on in a build of the mended code, and seeds were run in order from 0.

@@ -3,28 +3,37 @@
 //! # Invariant
 //!
 //! A producer that has expired here is never taken for one that has not. Until there are too many,
-//! each is listed with the epoch and the sequence at which it stopped. So one producer's expiry
-//! changes nothing for any other, and one that comes back goes on exactly where it left off.
+//! each is listed with the epoch, the sequence and the transaction at which it stopped. So one
+//! producer's expiry changes nothing for any other, and one that comes back goes on exactly where
+//! it left off.
 
 use std::collections::BTreeMap;
 
-use hawser_model::{ProducerEpoch, ProducerId, Sequence};
+use hawser_model::{ProducerEpoch, ProducerId, Sequence, TransactionSerial};
 use hawser_protocol::batch::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::bloom_filter::BloomFilter;
 use super::{Producer, Verdict};
 
-/// About half a megabyte of memory. Short-lived producers would otherwise pile up for ever.
+/// Under a megabyte of memory. Short-lived producers would otherwise pile up for ever.
 const MOST_LISTED: usize = 16_384;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Expired {
-    Listed(BTreeMap<ProducerId, (ProducerEpoch, Sequence)>),
+    Listed(BTreeMap<ProducerId, Stop>),
     /// Too many to list.
     Filtered(BloomFilter),
     /// Any producer may have had state here.
     Unknown,
+}
+
+/// Where an expired producer stopped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stop {
+    epoch: ProducerEpoch,
+    next_sequence: Sequence,
+    last_marker: Option<TransactionSerial>,
 }
 
 impl Default for Expired {
@@ -35,16 +44,24 @@ impl Default for Expired {
 
 impl Expired {
     pub fn add(&mut self, producer: &Producer) {
+        let Producer { id, epoch, next_sequence, .. } = *producer;
+        let last_marker = producer.last_marker().or(self.last_marker(id));
         match self {
             Self::Listed(stopped_at) => {
-                stopped_at.insert(producer.id, (producer.epoch, producer.next_sequence));
+                stopped_at.insert(id, Stop { epoch, next_sequence, last_marker });
                 if stopped_at.len() > MOST_LISTED {
                     *self = Self::Filtered(BloomFilter::of(stopped_at.keys().copied()));
                 }
             }
-            Self::Filtered(filter) => filter.insert(producer.id),
+            Self::Filtered(filter) => filter.insert(id),
             Self::Unknown => {}
         }
+    }
+
+    /// The last transaction that a producer had ended here when it expired, if that is still known.
+    pub fn last_marker(&self, id: ProducerId) -> Option<TransactionSerial> {
+        let Self::Listed(stopped_at) = self else { return None };
+        stopped_at.get(&id)?.last_marker
     }
 
     /// For a producer that has no state in this partition.
@@ -56,7 +73,7 @@ impl Expired {
             _ if sequence == Sequence::ZERO => None,
             Self::Filtered(_) | Self::Unknown => return Verdict::Unverifiable,
         };
-        match stopped_at {
+        match stopped_at.map(|stop| (stop.epoch, stop.next_sequence)) {
             Some((epoch, _)) if stamp.epoch < epoch => Verdict::Fenced,
             Some((epoch, next)) if stamp.epoch == epoch && next == sequence => Verdict::Next,
             // A retry from before the expiry, or a client that has restarted its sequence.

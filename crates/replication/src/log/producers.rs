@@ -59,7 +59,9 @@ impl Log {
 
     /// Whether the marker of this transaction is still to come, going by the whole log.
     pub fn awaits_marker(&self, id: ProducerId, serial: TransactionSerial) -> bool {
-        self.producer(id).and_then(Producer::last_marker).is_none_or(|last| serial.is_after(last))
+        let last = self.producer(id).and_then(Producer::last_marker);
+        last.or_else(|| self.ledger.expired.last_marker(id))
+            .is_none_or(|last| serial.is_after(last))
     }
 
     pub fn ledger(&self) -> &Ledger {

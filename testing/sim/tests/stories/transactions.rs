@@ -39,7 +39,11 @@ fn truck(protocol: Protocol) -> (Sim, Truck) {
 }
 
 fn truck_with(protocol: Protocol, settings: &[(&'static str, &str)]) -> (Sim, Truck) {
-    let mut sim = Sim::with(setup());
+    truck_in(setup(), protocol, settings)
+}
+
+fn truck_in(setup: Setup, protocol: Protocol, settings: &[(&'static str, &str)]) -> (Sim, Truck) {
+    let mut sim = Sim::with(setup);
     let log = coordinate(&mut sim, Topic::TRANSACTIONS);
     let brokers = if sim.leader(log) == Some(A) { [B, C, A] } else { [A, B, C] };
     let scans = sim.create_partition_with(brokers, settings);
@@ -175,6 +179,30 @@ fn a_straggling_marker_does_not_end_the_next_transaction() {
     sim.deliver(straggler);
 
     assert_eq!(truck.bounds(&mut sim), [2, 3]);
+}
+
+#[test]
+fn a_marker_that_straggles_until_its_producer_has_expired_does_not_end_the_next_transaction() {
+    let mut setup = setup();
+    setup.broker.producer_expiry = seconds(1);
+    let (mut sim, mut truck) = truck_in(setup, Protocol::First, &[]);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "first").unwrap();
+    let delayed = sim.hold(is_marker);
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(millis(50));
+    let straggler = sim.take_held(delayed).remove(0);
+
+    // Other writes move the log's time on, so that the silent producer expires.
+    for number in 0..3 {
+        sim.run_for(seconds(1));
+        sim.write(&Parcel::plain(truck.scans, &format!("other {number}")));
+    }
+    truck.begin(&mut sim);
+    assert_eq!(truck.write(&mut sim, "second"), Ok(5));
+    sim.deliver(straggler);
+
+    assert_eq!(truck.bounds(&mut sim), [5, 6]);
 }
 
 #[test]
