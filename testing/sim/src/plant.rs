@@ -66,7 +66,8 @@ impl Bug {
     }
 }
 
-/// Builds the scratch copy and runs it. Returns the lowest seed that fails, and why.
+/// Builds the scratch copy and runs it. Returns the lowest seed that fails and why, or else a story
+/// that fails.
 fn first_failure(scratch: &Path, seeds: u64) -> Result<Option<String>> {
     let output = Command::new("cargo")
         .current_dir(scratch)
@@ -76,7 +77,25 @@ fn first_failure(scratch: &Path, seeds: u64) -> Result<Option<String>> {
         .output()?;
     let report = String::from_utf8(output.stdout)?;
     ensure!(report.contains("seeds passed"), "{}", String::from_utf8_lossy(&output.stderr));
-    Ok(report.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
+    match report.lines().find(|line| line.starts_with("seed ")) {
+        Some(failure) => Ok(Some(failure.to_owned())),
+        None => first_failing_story(scratch),
+    }
+}
+
+fn first_failing_story(scratch: &Path) -> Result<Option<String>> {
+    let output = Command::new("cargo")
+        .current_dir(scratch)
+        .env("CARGO_TARGET_DIR", scratch.join("target"))
+        .args(["test", "--release", "-p", "hawser-sim", "--test", "stories"])
+        .output()?;
+    let report = String::from_utf8(output.stdout)?;
+    ensure!(report.contains("test result"), "{}", String::from_utf8_lossy(&output.stderr));
+    let failed = |line: &str| {
+        let name = line.strip_prefix("test ")?.strip_suffix(" ... FAILED")?;
+        Some(format!("no seed fails, but the story {name} does"))
+    };
+    Ok(report.lines().find_map(failed))
 }
 
 /// False if a bug went uncaught.

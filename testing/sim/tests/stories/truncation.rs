@@ -160,8 +160,8 @@ fn a_deposed_leader_gives_no_stale_end_offset() {
     assert_ne!(sim.fetch_at(A, scans, 2), Err(ErrorCode::OffsetOutOfRange));
 }
 
-/// One question to the controller serves all who wait. The last of them is not yet out of time
-/// when it goes unanswered.
+/// One question to the controller serves all who wait. Only a request that came just as it was
+/// put is not yet out of time when it goes unanswered, which random runs hardly ever arrange.
 #[test]
 fn a_deposed_leader_does_not_take_the_controllers_silence_for_confirmation() {
     let (mut sim, scans, mut truck) = three_copies();
@@ -172,10 +172,10 @@ fn a_deposed_leader_does_not_take_the_controllers_silence_for_confirmation() {
 
     let request = requests::list_offset(&sim.target(scans), LATEST);
     let mut ask = || {
-        sim.run_for(millis(100));
+        sim.run_for(millis(3));
         sim.begin(A, &request, 7)
     };
-    for pending in Vec::from_iter((0..50).map(|_| ask())) {
+    for pending in Vec::from_iter((0..100).map(|_| ask())) {
         let response = sim.finish::<ListOffsetsRequest>(&pending).unwrap();
         assert_ne!(response.topics[0].partitions[0].error_code, 0);
     }
