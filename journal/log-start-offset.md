@@ -39,7 +39,7 @@ the kept verdict, and a full follower's trimming by itself. Neither other option
 ## The price
 
 - Nothing is deleted while the controllers have no quorum. Compaction goes on, but purges no tombstones.
-- If most controllers share a full file system with brokers and have used up their ballast, retention cannot make room on it.
+- The controllers must be able to commit on a full file system. At first [they could not](bugs-hunt-deletion.md).
 - Each advance is one small metadata record. A broker has one request open at a time, which carries all of its proposals.
 - A full replica of a partition that has no leader frees nothing by retention.
 

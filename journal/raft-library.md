@@ -80,4 +80,5 @@ did not keep the log that would prove this rule the cause. It now hands over onl
 wrote promptly (once in five minutes), or that has been ahead for 5 s.
 
 At first a full disk retired the controller, just when it was needed to move leaders and delete topics.
-The store now keeps 1 MiB of ballast, and waits for room when that is spent (`store/room.rs`).
+The store then kept 1 MiB of ballast, which lasted for 258 writes. It now takes turns between two files of full size, and needs no
+free space (`store/files.rs`, and [why](bugs-hunt-deletion.md)).

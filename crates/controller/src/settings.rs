@@ -82,7 +82,7 @@ impl Default for Settings {
             moves_per_disk: 2,
             moves_per_broker: 8,
             copyset_peers: 14,
-            snapshot_bytes: 4 << 20,
+            snapshot_bytes: 1 << 20,
             accept_loss: None,
         }
     }

@@ -8,8 +8,9 @@
 //!
 //! The file begins with its owner's label and a snapshot. Each write is padded to a whole block,
 //! so a torn one cannot damage those before it. A new snapshot replaces the file by a rename.
+//! Zeros follow the last write: see [`files`].
 
-mod room;
+mod files;
 
 use std::io;
 use std::sync::Arc;
@@ -17,15 +18,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_model::NodeId;
 use hawser_model::metadata::Position;
-use hawser_storage::fs::{Access, BLOCK_BYTES, Claim, File, FileSystem};
+use hawser_storage::fs::{Access, BLOCK_BYTES, Claim, File, FileSystem, is_full};
 use hawser_storage::{OpenError, Owner};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use self::room::Room;
+use self::files::Files;
 
-const LOG: &str = "metadata.log";
-const NEXT_LOG: &str = "metadata.next";
 /// The last file that was found rotted, kept for whoever wants to salvage it.
 const ROTTED_LOG: &str = "metadata.rotted";
 const FORMAT: u32 = 1;
@@ -34,11 +33,11 @@ const FRAME_HEADER_BYTES: usize = 8;
 
 /// Blocking.
 pub struct Store {
-    fs: Arc<dyn FileSystem>,
+    files: Files,
     label: Label,
     file: Arc<dyn File>,
     end: u64,
-    room: Room,
+    pause: Option<fn()>,
     _claim: Claim,
 }
 
@@ -85,13 +84,15 @@ struct Label {
 
 impl Store {
     pub fn open(fs: Arc<dyn FileSystem>, owner: &Owner) -> Result<(Self, Stored), OpenError> {
-        Self::open_with(fs, owner, None)
+        Self::open_with(fs, owner, 0, None)
     }
 
+    /// Sets space aside for a log that grows by `snapshot_bytes` between snapshots.
     /// With `pause`, a write that finds the disk full calls it and tries again, instead of failing.
     pub fn open_with(
         fs: Arc<dyn FileSystem>,
         owner: &Owner,
+        snapshot_bytes: u64,
         pause: Option<fn()>,
     ) -> Result<(Self, Stored), OpenError> {
         let claim = fs.lock().map_err(|error| match error.kind() {
@@ -101,21 +102,22 @@ impl Store {
         let label = Label { format: FORMAT, cluster: owner.cluster.clone(), node: owner.node };
         let stored = recover(&*fs, &label)?;
         // A killed process may have left bytes that can be read but were never synced.
-        let (mut room, everything) = (Room::new(fs.clone(), pause), stored.clone().into());
+        let (files, everything) = (Files { fs, snapshot_bytes }, stored.clone().into());
         let (file, end) =
-            room.make_for(|| replace_file(&*fs, &label, &everything)).map_err(failed)?;
-        Ok((Self { fs, label, file, end, room, _claim: claim }, stored))
+            until_it_fits(pause, || replace_file(&files, &label, &everything)).map_err(failed)?;
+        Ok((Self { files, label, file, end, pause, _claim: claim }, stored))
     }
 
     pub fn persist(&mut self, write: Write) -> io::Result<()> {
         if write.snapshot.is_some() {
             (self.file, self.end) =
-                self.room.make_for(|| replace_file(&*self.fs, &self.label, &write))?;
+                until_it_fits(self.pause, || replace_file(&self.files, &self.label, &write))?;
             return Ok(());
         }
         let frame = frame(&write);
-        self.room
-            .make_for(|| self.file.write_at(self.end, &frame).and_then(|()| self.file.sync()))?;
+        until_it_fits(self.pause, || {
+            self.file.write_at(self.end, &frame).and_then(|()| self.file.sync())
+        })?;
         self.end += frame.len() as u64;
         Ok(())
     }
@@ -174,10 +176,8 @@ fn recover(fs: &dyn FileSystem, expected: &Label) -> Result<Stored, OpenError> {
         )));
     }
     let mut stored = Stored::default();
-    if !names.iter().any(|name| name == LOG) {
-        return Ok(stored);
-    }
-    let bytes = fs.read(LOG).map_err(failed)?;
+    let Some(log) = files::current(&names) else { return Ok(stored) };
+    let bytes = fs.read(log).map_err(failed)?;
     let mut rest = &bytes[..];
     let mut writes = 0;
     if let Some(label) = take_frame::<Label>(&mut rest) {
@@ -210,16 +210,33 @@ fn check_label(found: &Label, expected: &Label) -> Result<(), OpenError> {
     }))
 }
 
+/// Tries `write` until it fits, if there is a way to `pause`. Each try must write all of its bytes
+/// afresh, since a failed fsync may have dropped those of the last.
+fn until_it_fits<T>(
+    pause: Option<fn()>,
+    mut write: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let mut has_warned = false;
+    loop {
+        match (write(), pause) {
+            (Err(error), Some(pause)) if is_full(&error) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::error!("the controller's disk is full; it waits for free space");
+                }
+                pause();
+            }
+            (outcome, _) => return outcome,
+        }
+    }
+}
+
 fn replace_file(
-    fs: &dyn FileSystem,
+    files: &Files,
     label: &Label,
     everything: &Write,
 ) -> io::Result<(Arc<dyn File>, u64)> {
     let bytes = [frame(label), frame(everything)].concat();
-    write_file(fs, NEXT_LOG, &bytes)?;
-    fs.rename(NEXT_LOG, LOG)?;
-    fs.sync_folder()?;
-    Ok((fs.open(LOG, Access::Buffered)?, bytes.len() as u64))
+    Ok((files.replace(&bytes)?, bytes.len() as u64))
 }
 
 fn write_file(fs: &dyn FileSystem, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -257,6 +274,7 @@ fn take_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 mod tests {
     use hawser_storage::fs::MemoryFileSystem;
 
+    use super::files::LOG;
     use super::*;
 
     fn open(fs: &MemoryFileSystem, node: u32) -> Result<(Store, Stored), OpenError> {
@@ -266,6 +284,11 @@ mod tests {
     fn append(term: u64, index: u64) -> Write {
         let entry = Item { position: Position { term, index }, data: vec![7; 5000].into() };
         Write { snapshot: None, ballot: Ballot { term, vote: 1, commit: 0 }, entries: vec![entry] }
+    }
+
+    fn snapshot(index: u64) -> Write {
+        let snapshot = Item { position: Position { term: 1, index }, data: vec![9; 5000].into() };
+        Write { snapshot: Some(snapshot), ..Write::default() }
     }
 
     fn disk_with(writes: impl IntoIterator<Item = Write>) -> MemoryFileSystem {
@@ -322,13 +345,28 @@ mod tests {
     }
 
     #[test]
-    fn a_full_disk_takes_many_more_writes_and_then_waits_for_room() {
+    fn a_full_disk_takes_appends_snapshots_and_restarts_without_end() {
+        let fs = disk_with([]);
+        fs.set_capacity(Some(0));
+
+        for restart in 0..5 {
+            let (mut store, stored) = open(&fs, 1).unwrap();
+            assert_eq!(stored.entries.len(), if restart == 0 { 0 } else { 20 });
+            for _ in 0..3 {
+                store.persist(snapshot(0)).unwrap();
+                (1..=20).for_each(|index| store.persist(append(1, index)).unwrap());
+            }
+        }
+    }
+
+    #[test]
+    fn a_log_that_outgrows_its_file_on_a_full_disk_waits_for_space() {
         thread_local!(static DISK: MemoryFileSystem = MemoryFileSystem::new());
         let fs = DISK.with(Clone::clone);
         let make_room = || DISK.with(|fs| fs.set_capacity(None));
         let owner = Owner { cluster: "c".into(), node: NodeId::new(1) };
         let (mut store, _) =
-            Store::open_with(Arc::new(fs.clone()), &owner, Some(make_room)).unwrap();
+            Store::open_with(Arc::new(fs.clone()), &owner, 1 << 20, Some(make_room)).unwrap();
         let capacity = fs.used_bytes();
         fs.set_capacity(Some(capacity));
 
@@ -338,6 +376,27 @@ mod tests {
 
         drop(store);
         assert_eq!(terms(&fs).len(), 200);
+    }
+
+    #[test]
+    fn a_crash_and_a_power_loss_amid_snapshots_bring_back_no_older_log() {
+        let last_index = |it: &Stored| it.snapshot.position.index + it.entries.len() as u64;
+        for (first, second, seed) in (0..2500).map(|it| (it % 50, it / 50, it)) {
+            let (fs, mut acknowledged) = (disk_with([]), 0);
+            for steps in [first, second] {
+                fs.crash();
+                fs.die_after(steps);
+                let Ok((mut store, stored)) = open(&fs, 1) else { continue };
+                let mut next = last_index(&stored) + 1;
+                let write = |index| if index % 2 == 0 { snapshot(index) } else { append(1, index) };
+                while store.persist(write(next)).is_ok() {
+                    (acknowledged, next) = (next, next + 1);
+                }
+            }
+            fs.power_loss(seed);
+            assert!(last_index(&open(&fs, 1).unwrap().1) >= acknowledged, "seed {seed}");
+            assert!(!kept_a_rotted_file(&fs), "seed {seed}");
+        }
     }
 
     #[test]

@@ -49,16 +49,18 @@ impl ControllerLoop {
         let (writes, to_persist) = mpsc::channel();
         let (failed, failure) = oneshot::channel();
         let (owner, events) = (self.owner.clone(), self.events.clone());
+        let snapshot_bytes = self.settings.snapshot_bytes;
         let keep_store = move || {
             let folder = folders.vetted(folders.controller().expect("a controller has a folder"));
             let wait = |error: &io::Error| shortage::wait("use the controller's disk", error);
             let folder = Arc::new(RetryingFileSystem::new(folder, wait));
             let pause = || std::thread::sleep(FULL_DISK_RETRY);
-            let outcome =
-                Store::open_with(folder, &owner, Some(pause)).and_then(|(store, stored)| {
+            let outcome = Store::open_with(folder, &owner, snapshot_bytes, Some(pause)).and_then(
+                |(store, stored)| {
                     let _ = opened.send(stored);
                     persist(store, &to_persist, &events)
-                });
+                },
+            );
             outcome.err().map(|error| failed.send(error));
         };
         threads::spawn_when_possible("store", keep_store);

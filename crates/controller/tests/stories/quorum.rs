@@ -6,7 +6,7 @@ use hawser_controller::{Event, Settings};
 use hawser_model::NodeId;
 use hawser_model::metadata::BrokerState;
 use hawser_protocol::peer::admin::{Layout, Reply, Request};
-use hawser_storage::fs::Image;
+use hawser_storage::fs::{FileSystem, Image};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -350,7 +350,12 @@ fn spoil_disk(world: &mut World, victim: NodeId, old_image: Option<&Image>) {
     match old_image {
         Some(image) => disk.restore(image),
         None if world.rng.random() => disk.wipe(),
-        None => drop(disk.flip_random_bit("metadata.log", world.rng.random())),
+        None => {
+            // Zeros follow the last write, and a flipped bit there would do no harm.
+            let log = disk.read("metadata.log").unwrap_or_default();
+            let written = log.iter().rposition(|byte| *byte != 0).map_or(1, |last| last + 1);
+            disk.flip_bit("metadata.log", world.rng.random_range(0..8 * written as u64));
+        }
     }
     world.start(victim);
 }

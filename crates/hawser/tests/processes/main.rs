@@ -8,6 +8,7 @@ mod demo;
 mod disks;
 mod duplicate_id;
 mod escapes;
+mod full_file_system;
 mod local_cluster;
 mod moves;
 mod node;

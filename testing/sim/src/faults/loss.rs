@@ -105,7 +105,7 @@ impl Losses {
         for _ in 0..sim.dice.size(1..=4) {
             let kinds = ["", "", ".segment", ".index", ".state", ".journal", ".checkpoint"];
             let kind = sim.dice.one_of(kinds);
-            // Most of a controller's bytes are ballast, which is never read.
+            // A controller's spare file is never read.
             let is_any_of_a_store = kind.is_empty() && matches!(bay, Bay::Store(_));
             sim.rot(bay, if is_any_of_a_store { ".log" } else { kind });
         }

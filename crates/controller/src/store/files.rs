@@ -1,0 +1,78 @@
+//! The store's two files, which take turns at holding the log so that it needs no free space.
+//!
+//! Brokers may share the file system. When they fill it the controller is needed most: to move
+//! their leaders, and to commit the log start offsets and topic deletions that will free space.
+//!
+//! # Invariant
+//!
+//! Each file is filled with zeros to the size that the log can reach before its next snapshot, and
+//! is then only overwritten. After any crash [`current`] names a complete log: the last one that
+//! [`Files::replace`] returned, or the one that it was writing.
+
+use std::io;
+use std::sync::Arc;
+
+use hawser_storage::fs::{Access, File, FileSystem, if_found, is_full};
+
+pub const LOG: &str = "metadata.log";
+/// The next log is written here.
+const SPARE: &str = "metadata.spare";
+/// The name of the old log for the moment in which the two files change places.
+const OUTGOING: &str = "metadata.outgoing";
+/// For the writes that are under way when a snapshot becomes due.
+const SLACK_BYTES: u64 = 256 << 10;
+
+pub struct Files {
+    pub fs: Arc<dyn FileSystem>,
+    /// The least that the log grows between two snapshots.
+    pub snapshot_bytes: u64,
+}
+
+/// The file that holds the log, if there is one.
+pub fn current(names: &[String]) -> Option<&'static str> {
+    [LOG, OUTGOING].into_iter().find(|wanted| names.iter().any(|name| name == wanted))
+}
+
+impl Files {
+    /// Makes `contents` the whole log, durably. It may be called again after an error.
+    pub fn replace(&self, contents: &[u8]) -> io::Result<Arc<dyn File>> {
+        // The log grows by as much as its snapshot, and the next snapshot may be twice as large.
+        let size = 3 * contents.len() as u64 + self.snapshot_bytes + SLACK_BYTES;
+        if current(&self.fs.list()?) == Some(LOG) {
+            self.recycle_outgoing()?;
+        }
+        let next = self.spare()?;
+        let mut bytes = contents.to_vec();
+        bytes.resize(contents.len().max(next.size()?.min(size) as usize), 0);
+        next.write_at(0, &bytes)?;
+        next.resize(bytes.len() as u64)?;
+        reserve(&*next, size)?;
+        next.sync()?;
+
+        if_found(self.fs.rename(LOG, OUTGOING))?;
+        self.fs.rename(SPARE, LOG)?;
+        self.recycle_outgoing()?;
+        reserve(&*self.spare()?, size)?;
+        Ok(next)
+    }
+
+    /// The old log may be overwritten only once the new one's name is durable.
+    fn recycle_outgoing(&self) -> io::Result<()> {
+        self.fs.sync_folder()?;
+        if_found(self.fs.rename(OUTGOING, SPARE)).map(drop)
+    }
+
+    fn spare(&self) -> io::Result<Arc<dyn File>> {
+        let found = if_found(self.fs.open(SPARE, Access::Buffered))?;
+        found.map_or_else(|| self.fs.create(SPARE, Access::Buffered), Ok)
+    }
+}
+
+/// Appends zeros up to `size`, or as many as the file system has space for.
+fn reserve(file: &dyn File, size: u64) -> io::Result<()> {
+    let end = file.size()?;
+    match file.write_at(end, &vec![0; size.saturating_sub(end) as usize]) {
+        Err(error) if is_full(&error) => Ok(()),
+        outcome => outcome,
+    }
+}

@@ -1,0 +1,59 @@
+//! Controllers and brokers that share one file system, which fills up and stays full.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use hawser_harness::{
+    Cluster, Mishap, PATIENCE, Refused, Sandbox, Volumes, retry_for, skip, wait_until,
+};
+
+use crate::shell::{command, feed, say};
+
+const TOPIC_BYTES: u64 = 16 << 20;
+/// More than a controller writes between two snapshots.
+const METADATA_CHANGES: u32 = 400;
+
+fn free_bytes(path: &Path) -> u64 {
+    rustix::fs::statvfs(path).map_or(0, |space| space.f_bavail * space.f_frsize)
+}
+
+/// `frees_space` is the command that is given once every node has been restarted.
+fn once_it_is_full(frees_space: &str) -> Result<()> {
+    Sandbox::install_tools()?;
+    hawser_harness::binary()?;
+    let folder = tempfile::tempdir()?;
+    let shared = folder.path().join("shared");
+    let volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![shared.clone()])) {
+        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+        mounted => mounted?,
+    };
+    let mut cluster = Cluster::builder().disks(1).dir(shared.join("cluster")).start()?;
+    say(&cluster, "topic create scans --partitions 1 --set segment.bytes=1048576")?;
+    let line = format!("{}\n", "x".repeat(1023));
+    feed(&mut command(&cluster, "produce scans"), line.repeat(TOPIC_BYTES as usize / 1024))?;
+
+    volumes.suffer(&shared, Mishap::Fill)?;
+    for change in 0..METADATA_CHANGES {
+        let change = format!("topic settings scans --set max.message.bytes={}", 2000 + change);
+        retry_for(Duration::from_secs(10), || say(&cluster, &change))?;
+    }
+    let ids: Vec<_> = cluster.nodes().iter().map(|node| node.id).collect();
+    cluster.kill_together(&ids)?;
+    ids.iter().try_for_each(|&id| cluster.spawn(id))?;
+
+    let free_before = free_bytes(&shared);
+    retry_for(PATIENCE, || say(&cluster, frees_space))?;
+    wait_until("the records to go", || free_bytes(&shared) > free_before + 2 * TOPIC_BYTES)?;
+    cluster.finish()
+}
+
+#[test]
+fn retention_frees_space_however_long_it_has_been_full() -> Result<()> {
+    once_it_is_full("topic settings scans --set retention.ms=1000")
+}
+
+#[test]
+fn a_topic_can_be_deleted_however_long_it_has_been_full() -> Result<()> {
+    once_it_is_full("topic delete scans")
+}
