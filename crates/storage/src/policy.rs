@@ -52,7 +52,7 @@ impl SegmentLimits {
     /// Whether a segment may take all that the next one holds.
     pub fn allow_joining(self, first: &Segment, next: &Segment) -> bool {
         first.size() + next.size() <= self.bytes
-            && next.last_appended_at - first.first_appended_at < self.age
+            && next.last_appended_at.distance(first.first_appended_at) < self.age
     }
 
     /// How many of these batches a segment may take. A new or empty one takes at least the first.
@@ -66,7 +66,9 @@ impl SegmentLimits {
         let is_admitted = |batch: &&Batch| {
             let (is_first, appended_at) = (bytes == 0, batch.header.appended_at);
             bytes += batch.size() as u64;
-            let is_young = appended_at - *begun_at.get_or_insert(appended_at) < self.age;
+            // Time runs backwards when clocks that were all ahead are set right. A segment that was
+            // begun meanwhile must end too, or nothing in it would expire until that time had come.
+            let is_young = appended_at.distance(*begun_at.get_or_insert(appended_at)) < self.age;
             is_first || is_young && bytes <= self.bytes
         };
         batches.into_iter().take_while(is_admitted).count()

@@ -144,7 +144,10 @@ fn judge_dirt(
         let is_open = !matches!(segment.origin, Origin::Fill | Origin::Compaction)
             && extents.peek().is_none();
         let ends_at = if is_open { after(segment.first_appended_at, segment_age) } else { AT_ONCE };
-        let may_begin_at = ends_at.max(after(segment.last_appended_at, compaction.min_age));
+        // Without a lag no time is asked for, so that a stamp from a wrong clock holds nothing up.
+        let lag = Some(compaction.min_age).filter(|lag| !lag.is_zero());
+        let may_begin_at =
+            ends_at.max(lag.map_or(AT_ONCE, |it| after(segment.last_appended_at, it)));
         clean_bytes = clean_bytes.saturating_sub(segment.size());
         if extent.start > before && ripe_at.is_none() {
             break;

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use hawser_model::{Offset, Retention, Timestamp};
+use hawser_model::{Compaction, Offset, Retention, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, Lane, Priority, ReadError, ReadId, SavedState};
 
 use crate::rig::{COPY, Rig, batch, batches, offsets};
 
 const SECOND: Duration = Duration::from_secs(1);
+const TEN_DAYS_MS: i64 = 864_000_000;
 const FOR_EVER: Retention =
     Retention { age: None, bytes: None, segment_age: Duration::MAX, segment_bytes: u64::MAX };
 
@@ -44,6 +45,32 @@ fn segments_expire_oldest_first_by_their_greatest_record_time_even_the_last() {
     assert_eq!(expired_within(&mut rig, 15 * SECOND), None);
     assert_eq!(expired_within(&mut rig, SECOND), Some(3));
     assert_eq!(expired_within(&mut rig, 4 * SECOND), Some(4));
+}
+
+#[test]
+fn a_segment_that_was_begun_while_all_clocks_were_ahead_still_ends_and_expires() {
+    let mut rig = retaining(Retention { age: Some(10 * SECOND), segment_age: SECOND, ..FOR_EVER });
+    append_at(&mut rig, 0, 0, TEN_DAYS_MS);
+    append_at(&mut rig, 1, 5000, 5000);
+
+    assert_eq!(expired_within(&mut rig, 12 * SECOND), Some(1));
+}
+
+#[test]
+fn nor_does_such_a_segment_hold_up_compaction() {
+    let (min_age, max_age) = (Duration::ZERO, Duration::MAX);
+    let compaction = Compaction { min_age, max_age, tombstone_age: SECOND, dirty_thousandths: 1 };
+    let (mut rig, retention) = (Rig::new(), Retention { segment_age: SECOND, ..FOR_EVER });
+    rig.submit(Command::Retain { copy: COPY, retention, compaction: Some(compaction) });
+    rig.run();
+    append_at(&mut rig, 0, 0, TEN_DAYS_MS);
+    append_at(&mut rig, 1, 5000, 5000);
+    rig.checkpoint();
+    rig.pass(10 * SECOND);
+
+    let is_whole_log =
+        |it: &_| matches!(it, Completion::Compactable { before, .. } if before.get() == 2);
+    assert!(rig.heard.iter().any(is_whole_log));
 }
 
 #[test]
