@@ -26,6 +26,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Bounding what one request can cost](bounded-requests.md)
 - [The simulator](simulator.md)
 - [The simulator works out for itself what may be gone](what-may-be-gone.md)
+- [The torture checker's own account of what may be gone](torture-lifetimes.md)
 
 ## Moves
 

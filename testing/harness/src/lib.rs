@@ -18,6 +18,7 @@
 mod authority;
 mod binary;
 mod builder;
+mod clocks;
 mod cluster;
 mod kafka;
 mod metrics;
@@ -33,6 +34,7 @@ mod wait;
 pub use authority::Authority;
 pub use binary::binary;
 pub use builder::Builder;
+pub use clocks::Clocks;
 pub use cluster::Cluster;
 pub use hawser_stock::run;
 pub use kafka::{Kafka, KafkaShape};

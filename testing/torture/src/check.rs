@@ -8,7 +8,10 @@
 mod answers;
 mod copies;
 mod facts;
+mod lifetimes;
+mod policy;
 mod readers;
+mod starts;
 mod summary;
 mod tables;
 mod transactions;
@@ -27,6 +30,8 @@ const EVIDENCE_SHOWN: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     AcknowledgedWritesSurvive,
+    NothingIsDeletedEarly,
+    StartOffsetsNeverGoBack,
     EachWriteLandsOnceAndInOrder,
     NothingAppearsThatWasNotWritten,
     FencedWritersAreRefused,
@@ -46,8 +51,10 @@ pub enum Promise {
 /// Returns the evidence against a promise.
 type Check = fn(&Facts) -> Vec<String>;
 
-const CHECKS: [(Promise, Check); 15] = [
+const CHECKS: [(Promise, Check); 17] = [
     (Promise::AcknowledgedWritesSurvive, writes::lost),
+    (Promise::NothingIsDeletedEarly, starts::early),
+    (Promise::StartOffsetsNeverGoBack, starts::receding),
     (Promise::EachWriteLandsOnceAndInOrder, writes::doubled_or_reordered),
     (Promise::NothingAppearsThatWasNotWritten, writes::invented),
     (Promise::FencedWritersAreRefused, writes::by_zombies),

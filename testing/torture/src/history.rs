@@ -9,9 +9,11 @@
 mod log;
 mod names;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -33,7 +35,22 @@ pub enum Event {
     Topic {
         name: String,
         number: u32,
-        cleanup: Cleanup,
+        configs: Configs,
+    },
+    /// Noted before the request. It names all of the topic's configs that have a bearing on cleanup.
+    ConfigsSent {
+        topic: String,
+        configs: Configs,
+    },
+    /// Every broker has described later configs than these. The topic was created with number 0.
+    ConfigsReplaced {
+        topic: String,
+        serial: usize,
+    },
+    /// What the brokers were set to, if not to a day and a week.
+    Expiries {
+        producer: Duration,
+        offset: Duration,
     },
     /// It was served for the last time before this.
     Deleted {
@@ -47,6 +64,9 @@ pub enum Event {
         key: Option<String>,
         digest: Option<u32>,
         transaction: Option<Tag>,
+        /// Of its key and value. The stock clients write to no topic with a limit, and leave it out.
+        #[serde(default)]
+        bytes: u64,
     },
     /// Noted again each time that a batch is deliberately repeated.
     Acked {
@@ -65,6 +85,20 @@ pub enum Event {
     /// From now on a newer epoch of this writer is in force.
     Fenced {
         writer: String,
+    },
+    /// The epoch that fenced this writer sent its last batch no earlier than `since`.
+    FellSilent {
+        writer: String,
+        since: Moment,
+    },
+    /// Noted before a DeleteRecords request.
+    DeletionSent {
+        partition: Partition,
+        before: i64,
+    },
+    DeletionAcked {
+        partition: Partition,
+        before: i64,
     },
     TransactionEnded {
         transaction: Tag,
@@ -106,6 +140,12 @@ pub enum Event {
         group: String,
     },
 
+    StartOffset {
+        asked: Moment,
+        broker: i32,
+        partition: Partition,
+        offset: i64,
+    },
     EndOffset {
         asked: Moment,
         broker: i32,
@@ -150,6 +190,10 @@ pub enum Event {
     Outage {
         since: Moment,
     },
+    /// From `since` until now, a majority of the nodes had wrong clocks.
+    MostClocksWrong {
+        since: Moment,
+    },
     /// Something that should have happened by itself did not.
     Stuck {
         waiting_for: String,
@@ -176,13 +220,8 @@ pub enum Event {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Cleanup {
-    KeepAll,
-    Expire,
-    Compact,
-}
+/// A topic's configs, by Kafka's names. Those that it leaves out have their defaults.
+pub type Configs = BTreeMap<String, String>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

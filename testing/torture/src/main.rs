@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use hawser_torture::check::{Summary, check};
-use hawser_torture::history::{self, Moment};
+use hawser_torture::history::{self, Entry, Moment};
 use hawser_torture::nemesis::operator::{Desk, Operator};
 use hawser_torture::record::{Clients, Load, Pen, Recorder, copies, history_path};
 use hawser_torture::trial::{self, Variety};
@@ -68,7 +68,7 @@ struct Soak {
         long,
         value_enum,
         value_delimiter = ',',
-        default_value = "usual,sorting,deferring,crowded,compacting,changing,secure"
+        default_value = "usual,sorting,deferring,crowded,compacting,changing,secure,expiring"
     )]
     varieties: Vec<Variety>,
     /// Clusters at once, if there are three cores for each
@@ -178,8 +178,10 @@ impl Record {
 
 fn dump(cluster: &str, broker: u32, disks: &[PathBuf], out: &Path) -> Result<()> {
     let pen = Pen::create(out)?;
+    // This machine's clock is not the recorder's. All that is known is that the dump came last.
+    let date = |event| Entry { at: Moment(u64::MAX), event };
     for disk in disks {
-        copies::read(disk, cluster, broker)?.into_iter().for_each(|copy| pen.write(copy));
+        copies::read(disk, cluster, broker)?.into_iter().for_each(|copy| pen.copy(date(copy)));
     }
     pen.flush()
 }

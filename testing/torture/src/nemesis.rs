@@ -10,15 +10,18 @@ mod fault;
 mod folder;
 mod network;
 pub mod operator;
+pub mod oversized;
 pub mod plan;
 mod pointers;
+mod shortages;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 pub use hawser_harness::Mishap;
-use hawser_harness::{Builder, Cluster, Node, Sandbox, Volumes, wait_until};
+use hawser_harness::{Builder, Clocks, Cluster, Node, Sandbox, Volumes, wait_until};
 
 pub use fault::{Cut, DiskAt, Fault, FileKind, Misbehaviour};
 use network::Network;
@@ -43,6 +46,9 @@ pub struct Nemesis {
     /// Dropped after the cluster, whose processes use them.
     volumes: Option<Volumes>,
     network: Option<Network>,
+    clocks: Clocks,
+    /// The silent connections to each node.
+    floods: BTreeMap<u32, Vec<TcpStream>>,
     /// The nodes that are meant not to be running.
     stopped: BTreeSet<u32>,
     rots: usize,
@@ -73,11 +79,21 @@ impl Nemesis {
         let mut cluster = shape.set("testing.fault_injection", true).start()?;
         cluster.hide_logs();
         let network = sandbox.map(|sandbox| Network::new(sandbox, cluster.nodes()));
-        let mut nemesis =
-            Self { cluster, volumes, network, stopped: BTreeSet::new(), rots: 0, login };
-        // The network tells nodes apart by a mark that they get when we start them.
+        let (clocks, floods) = (Clocks::compile(dir)?, BTreeMap::new());
+        let mut nemesis = Self {
+            cluster,
+            volumes,
+            network,
+            clocks,
+            floods,
+            stopped: BTreeSet::new(),
+            rots: 0,
+            login,
+        };
+        // Nodes get their clocks, and the marks by which the network tells them apart, when we start them.
         nemesis.cluster.down()?;
         let ids: Vec<u32> = nemesis.cluster.nodes().iter().map(|node| node.id).collect();
+        ids.iter().try_for_each(|&id| nemesis.clocks.shift(id, 0))?;
         ids.iter().try_for_each(|&id| nemesis.start_node(id))?;
         ids.iter().try_for_each(|&id| nemesis.cluster.wait_until_ready(id))?;
         Ok(nemesis)
@@ -104,6 +120,9 @@ impl Nemesis {
             Fault::Terminate(id) => self.terminate(id),
             Fault::Pause(id) => self.cluster.pause(id),
             Fault::Cut(cut) => self.network()?.cut(cut),
+            Fault::WrongClock { node, ahead_seconds } => self.clocks.shift(node, ahead_seconds),
+            Fault::FewOpenFiles { node, most } => self.limit_open_files(node, Some(most)),
+            Fault::Flood(id) => self.flood(id),
             Fault::Misbehave(disk, how) => self.command_disk(disk, &how.arguments()),
             Fault::Mishap(disk, mishap) => self.volumes()?.suffer(&self.path(disk), mishap),
             Fault::DeadAtStart(disk) => self.start_with_dead(disk),
@@ -146,6 +165,9 @@ impl Nemesis {
             Fault::WipeDisk(disk) | Fault::RotWhileDown { disk, .. } => self.start_node(disk.node),
             Fault::Pause(id) => self.cluster.resume(id),
             Fault::Cut(cut) => self.network()?.mend(cut),
+            Fault::WrongClock { node, .. } => self.clocks.shift(node, 0),
+            Fault::FewOpenFiles { node, .. } => self.limit_open_files(node, None),
+            Fault::Flood(id) => self.floods.remove(&id).map(drop).context("there is no flood"),
             Fault::Misbehave(disk, Misbehaviour::Eio) => self.reopen(disk),
             Fault::Misbehave(disk, how) if how.retires_the_disk() => {
                 self.service(disk.node, |_| Ok(()))
@@ -192,6 +214,7 @@ impl Nemesis {
     fn start_node(&mut self, id: u32) -> Result<()> {
         self.stopped.remove(&id);
         self.cluster.spawn_with(id, |command| {
+            self.clocks.fit(id, command);
             self.network.iter().for_each(|network| network.mark(id, command));
         })
     }

@@ -11,12 +11,14 @@ mod gambler;
 mod health;
 mod intruder;
 mod layout;
+mod napper;
 mod offsets;
 mod pen;
 mod produce;
 mod producer;
 mod resident;
 mod served;
+mod steward;
 mod stock;
 mod tenant;
 mod topics;
@@ -35,6 +37,7 @@ pub use health::Health;
 pub use pen::Pen;
 pub use stock::Clients;
 use stock::StockClient;
+pub use topics::{SCANS, TOPIC_RESOURCE};
 
 use crate::history::{Event, Moment, Partition};
 use crate::wire::Survey;
@@ -42,6 +45,8 @@ use crate::wire::Survey;
 /// Long enough for an overloaded machine: running out of it means stuck, not slow.
 const PATIENCE: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Between two rounds of the producer that each partition of a drawn topic has.
+const DRAWN_PAUSE: Duration = Duration::from_millis(100);
 /// How long a client waits before it tries again.
 const BACKOFF: Duration = Duration::from_millis(50);
 
@@ -74,6 +79,12 @@ pub struct Load {
     /// Some groups never change, and some transactions are left to time out
     #[arg(long)]
     pub idles: bool,
+    /// Adds topics whose configs this seed draws and changes, and whose records are deleted on request
+    #[arg(long, value_name = "SEED")]
+    pub topic_seed: Option<u64>,
+    /// Leaves out every client that retries, since the brokers forget producers within seconds.
+    #[arg(skip)]
+    pub never_retries: bool,
     /// The compacted topic keeps everything until [`Recorder::begin_compaction`].
     #[arg(skip)]
     pub compacts_late: bool,
@@ -91,6 +102,8 @@ impl Default for Load {
             keeps_tables: false,
             churns: false,
             idles: false,
+            topic_seed: None,
+            never_retries: false,
             compacts_late: false,
         }
     }
@@ -135,7 +148,9 @@ impl Recorder {
         runtime.block_on(topics::create(&site))?;
         let mut recorder = Self { site, runtime, writers: Vec::new(), stock: Vec::new() };
         recorder.start_own_clients(load)?;
-        recorder.stock = clients.start(recorder.survey(), load, &recorder.site.pen, dir)?;
+        if !load.never_retries {
+            recorder.stock = clients.start(recorder.survey(), load, &recorder.site.pen, dir)?;
+        }
         if load.idles {
             recorder.start_residents()?;
         }
@@ -161,12 +176,19 @@ impl Recorder {
         let usual = topics::without_transactions().cycle().take(load.producers);
         let others =
             topics::all(load).filter(|it| load.retries_everywhere && topics::has_transactions(it));
-        for (number, partition) in usual.chain(others).enumerate() {
+        let drawn = topics::all(load).filter(topics::is_drawn).map(|it| (it, DRAWN_PAUSE));
+        let producers = usual.chain(others).map(|it| (it, pause)).chain(drawn);
+        for (number, (partition, pause)) in producers.enumerate().filter(|_| !load.never_retries) {
             let producer = producer::run(site.clone(), number, partition, pause);
             self.writers.push(self.runtime.spawn(producer));
         }
-        self.writers
-            .extend(topics::all(load).map(|it| self.runtime.spawn(gambler::run(site.clone(), it))));
+        // A gambler's keys are never overwritten, so compaction could never empty a stretch of log.
+        let gambled = topics::all(load).filter(|it| !topics::is_drawn(it));
+        self.writers.extend(gambled.map(|it| self.runtime.spawn(gambler::run(site.clone(), it))));
+        let naps = topics::kept_whole().filter(|_| load.topic_seed.is_some() || load.never_retries);
+        self.writers.extend(naps.map(|it| self.runtime.spawn(napper::run(site.clone(), it))));
+        let stewards = topics::stewards(load);
+        self.writers.extend(stewards.map(|it| self.runtime.spawn(it.run(site.clone()))));
         self.writers.extend(
             offsets::groups().map(|it| self.runtime.spawn(offsets::commit(site.clone(), it))),
         );
@@ -204,6 +226,15 @@ impl Recorder {
             |it: &Partition| !self.site.pen.progress(|progress| progress.has_written(it, since));
         let stalled = topics::all(&self.site.load).find(is_stalled)?;
         Some(format!("{stalled} has not: {:?}", self.survey().placement(&stalled)))
+    }
+
+    /// Where the acknowledged records end in the partitions that keep them for only seconds.
+    pub fn ends_of_expiring(&self) -> Vec<(Partition, i64)> {
+        let with_end = |it: Partition| {
+            let end = self.site.pen.progress(|progress| progress.acked_end(&it));
+            (it, end)
+        };
+        topics::usual().filter(|it| it.topic == topics::RECENT).map(with_end).collect()
     }
 
     /// Tries to create a topic that nobody uses, and says why that failed.

@@ -25,8 +25,9 @@ pub use variety::Variety;
 
 use crate::history::{Event, Moment, Partition};
 use crate::nemesis::operator::{Desk, Operator};
+use crate::nemesis::oversized::Oversized;
 use crate::nemesis::plan::{Scope, Step};
-use crate::nemesis::{DiskAt, Disks, Fault, Nemesis};
+use crate::nemesis::{DISKS_PER_BROKER, DiskAt, Disks, Fault, Nemesis};
 use crate::record::{Clients, Health, Pen, Recorder, copies};
 use crate::wire::Survey;
 
@@ -65,12 +66,17 @@ impl Trial {
         let brokers: Vec<_> =
             nemesis.cluster().brokers().filter_map(|it| it.kafka.clone()).collect();
         pen.note(format!("the load starts at {:?} since 1970", std::time::UNIX_EPOCH.elapsed()?));
+        setup.variety.expiries().into_iter().for_each(|expiries| pen.write(expiries));
         let recorder =
             Recorder::start(Survey::of(&brokers, login), &setup.load, clients, pen.clone(), dir)?;
         let desk = Desk::default();
         if let Some(seed) = setup.moves {
             let operator = Operator::new(recorder.survey().clone(), pen.clone(), seed);
             recorder.runtime().spawn(operator.work(desk.clone()));
+        }
+        if let Some(seed) = setup.oversized {
+            let client = Oversized::new(recorder.survey().clone(), pen.clone(), seed);
+            recorder.runtime().spawn(client.work(desk.clone()));
         }
         let trial =
             Self { recorder, nemesis, pen: pen.clone(), scope, desk, locks, rotten: Vec::new() };
@@ -136,6 +142,45 @@ impl Trial {
         self.sleep(time)?;
         self.pen.write(Event::Outage { since });
         Ok(())
+    }
+
+    /// The cluster's time may gain a little on the true time meanwhile, and the checks are told so.
+    pub fn with_most_clocks_wrong(&mut self, faults: &[Fault], time: Duration) -> Result<()> {
+        let since = Moment::now();
+        faults.iter().try_for_each(|fault| self.inject(fault))?;
+        self.sleep(time)?;
+        faults.iter().try_for_each(|fault| self.lift(fault))?;
+        self.pen.write(Event::MostClocksWrong { since });
+        Ok(())
+    }
+
+    /// `hawser status` and a controller's log must name the node, and the metrics must count it.
+    pub fn alarm_about_the_clock_of(&self, node: u32) -> Result<()> {
+        let names_it = |text: String| {
+            text.lines()
+                .any(|line| line.contains("clock") && line.contains(&format!("node {node} ")))
+        };
+        let counts_it = |it: Metrics| it.sum("hawser_cluster_wrong_clocks") == Some(1.0);
+        self.wait("an alarm about the wrong clock", || {
+            let controllers = || self.nemesis.cluster().controllers();
+            let alarms = [
+                ("status", self.status().is_ok_and(names_it)),
+                ("metrics", controllers().any(|it| self.metrics(it).is_ok_and(counts_it))),
+                ("logs", controllers().any(|it| names_it(it.log_text()))),
+            ];
+            let (place, _) = alarms.into_iter().find(|(_, is_raised)| !is_raised)?;
+            Some(format!("there is none in the {place}"))
+        })
+    }
+
+    /// Retention must delete all that the topic with a short retention holds now.
+    pub fn expiry(&self) -> Result<()> {
+        let ends = self.recorder.ends_of_expiring();
+        self.wait("old records to expire", || {
+            let start = |partition| self.pen.progress(|progress| progress.start(partition));
+            let (partition, end) = ends.iter().find(|(partition, end)| start(partition) < *end)?;
+            Some(format!("{partition} still starts before {end}"))
+        })
     }
 
     /// The controllers must be able to make a change.
@@ -248,8 +293,9 @@ impl Trial {
     /// alone, which would look like rest.
     fn every_disk_online(&self) -> Result<()> {
         self.wait("every disk to be online", || {
-            let is_online =
-                |metrics: Metrics| metrics.series("hawser_disk_online").all(|it| it.1 == 1.0);
+            let is_online = |metrics: Metrics| {
+                metrics.sum("hawser_disk_online") == Some(DISKS_PER_BROKER as f64)
+            };
             let mut brokers = self.nemesis.cluster().brokers();
             let ailing = brokers.find(|broker| !self.metrics(broker).is_ok_and(is_online));
             ailing.map(|broker| format!("broker {} has one that is not", broker.id))
@@ -288,10 +334,15 @@ impl Trial {
 
     /// Asks the cluster what it is waiting for, while it can still be asked.
     fn keep_status(&self, dir: &Path) -> Result<()> {
+        Ok(fs::write(dir.join("status.txt"), self.status()?)?)
+    }
+
+    /// All that `hawser status` prints, whatever its exit code.
+    fn status(&self) -> Result<String> {
         let cluster = self.nemesis.cluster();
         let mut status = Command::new(hawser_harness::binary()?);
         status.args(self.locks.iter().flat_map(Locks::arguments));
         let said = status.args(["status", "--bootstrap", cluster.bootstrap()]).output()?;
-        Ok(fs::write(dir.join("status.txt"), [said.stdout, said.stderr].concat())?)
+        Ok(String::from_utf8_lossy(&[said.stdout, said.stderr].concat()).into_owned())
     }
 }

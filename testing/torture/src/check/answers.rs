@@ -9,16 +9,16 @@ use crate::history::{Content, Event, Moment};
 
 /// The greatest value that had been seen by each moment.
 #[derive(Default)]
-struct Rising(Vec<(Moment, i64)>);
+pub struct Rising(Vec<(Moment, i64)>);
 
 impl Rising {
-    fn see(&mut self, at: Moment, value: i64) {
+    pub fn see(&mut self, at: Moment, value: i64) {
         if self.0.last().is_none_or(|&(_, greatest)| greatest < value) {
             self.0.push((at, value));
         }
     }
 
-    fn before(&self, moment: Moment) -> Option<i64> {
+    pub fn before(&self, moment: Moment) -> Option<i64> {
         self.0[..self.0.partition_point(|&(at, _)| at < moment)].last().map(|&(_, value)| value)
     }
 }
@@ -67,14 +67,14 @@ pub fn wrong_end_offsets(facts: &Facts) -> Vec<String> {
 }
 
 /// An attempt that got no answer may take effect at any later time. One that was acknowledged
-/// must never be seen again once a later one has been.
+/// must never be seen again once a later one has been. None may expire before its time.
 pub fn wrong_group_offsets(facts: &Facts) -> Vec<String> {
-    let (mut sent, mut unanswered) = (HashSet::new(), HashSet::new());
+    let (mut sent, mut unanswered) = (HashMap::new(), HashSet::new());
     let mut acked = HashMap::<_, Rising>::new();
     facts.evidence(|at, event| {
         match event {
             Event::OffsetSent { group, offset } => {
-                sent.insert((group, *offset));
+                sent.insert((group, *offset), at);
                 unanswered.insert((group, *offset));
             }
             Event::OffsetAcked { group, offset } => {
@@ -83,10 +83,17 @@ pub fn wrong_group_offsets(facts: &Facts) -> Vec<String> {
             }
             Event::OffsetFetched { asked, broker, group, offset } => {
                 let least = acked.get(group).and_then(|acked| acked.before(*asked));
-                let is_in = |set: &HashSet<_>| offset.is_some_and(|it| set.contains(&(group, it)));
-                let is_stale = *offset < least && !is_in(&unanswered);
-                let is_invented = offset.is_some() && !is_in(&sent);
-                return (is_stale || is_invented).then(|| {
+                let is_wrong = match *offset {
+                    Some(offset) => {
+                        let is_stale =
+                            Some(offset) < least && !unanswered.contains(&(group, offset));
+                        is_stale || !sent.contains_key(&(group, offset))
+                    }
+                    None => least.is_some_and(|least| {
+                        at < facts.may_seem_to_pass(sent[&(group, least)], facts.offset_retention)
+                    }),
+                };
+                return is_wrong.then(|| {
                     format!(
                         "broker {broker} put {group} at {offset:?}, after a commit of {least:?}"
                     )

@@ -1,7 +1,9 @@
 //! Compares the copies on the stopped brokers' disks with what their leaders last served.
 
-use super::facts::{Copy, Facts};
-use crate::history::{Cleanup, Log, Stored};
+use std::collections::HashMap;
+
+use super::facts::{Copy, Facts, FinalLog};
+use crate::history::{Content, Log, Stored};
 
 const COPIES: usize = 3;
 
@@ -13,8 +15,8 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
     }
     let mut evidence: Vec<_> =
         facts.other_copies.values().flat_map(|copies| unlike(copies)).collect();
-    for (name, partition, log) in facts.logs() {
-        let faults = log.damage.iter().cloned().chain(misshapen(facts.cleanup(partition), log));
+    for FinalLog { name, partition, log, .. } in facts.logs() {
+        let faults = log.damage.iter().cloned().chain(misshapen(facts.may_compact(partition), log));
         evidence.extend(faults.map(|fault| format!("{name}: {fault}")));
     }
     for (&partition, served) in &facts.served {
@@ -33,7 +35,11 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
             evidence.push(format!("{partition} is assigned to {named:?}, and lies on {found:?}"));
         }
         for copy in copies {
-            let fault = difference(facts.cleanup(partition), served.log, copy.log);
+            let mut lifetimes = facts.lifetimes.get(partition).into_iter().flatten();
+            let may_delete = lifetimes.any(|it| it.deletable.is_some_and(|at| at <= copy.read))
+                || facts.may_compact(partition)
+                    && facts.policies(partition).iter().any(|it| it.deletes);
+            let fault = difference(may_delete, served.log, copy.log);
             evidence.extend(fault.map(|fault| format!("{}: {fault}", copy.name())));
         }
     }
@@ -45,7 +51,8 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
 fn unlike(copies: &[Copy]) -> Vec<String> {
     let judge = |copy: &Copy| {
         let shared = copy.log.within(0..copy.committed.min(copies[0].committed));
-        let fault = copy.log.damage.first().cloned().or_else(|| conflict(copies[0].log, shared))?;
+        let fault = copy.log.damage.first().cloned().or_else(|| conflict(copies[0].log, shared));
+        let fault = fault.or_else(|| copies.iter().find_map(|other| lacking(copy.log, other)))?;
         Some(format!("{}, beside broker {}'s: {fault}", copy.name(), copies[0].broker))
     };
     let too_few =
@@ -53,8 +60,30 @@ fn unlike(copies: &[Copy]) -> Vec<String> {
     copies.iter().filter_map(judge).chain(too_few).collect()
 }
 
+/// The coordinators' topics are only compacted. So a log starts at 0, and as far as it reaches it has
+/// each key's last committed value from any other replica, or a later record of that key.
+fn lacking(log: &Log, other: &Copy) -> Option<String> {
+    if log.start > 0 {
+        return Some(format!("it starts at {}", log.start));
+    }
+    let (ours, theirs) = (last_of_each_key(log), last_of_each_key(other.log));
+    let is_due = |stored: &Stored| {
+        stored.offset < other.committed.min(log.end)
+            && matches!(stored.content, Content::Data { digest: Some(_), .. })
+    };
+    let (_, missing) = theirs.into_iter().find(|(key, theirs)| {
+        let is_replaced = ours.get(key).is_some_and(|ours| ours.offset > theirs.offset);
+        is_due(theirs) && log.at(theirs.offset).is_none() && !is_replaced
+    })?;
+    Some(format!("it lacks {missing:?}, which broker {} has", other.broker))
+}
+
+fn last_of_each_key(log: &Log) -> HashMap<Option<&str>, &Stored> {
+    log.visible().into_iter().map(|stored| (stored.key(), stored)).collect()
+}
+
 /// Offsets rise, and only compaction leaves gaps in them. Leader epochs never fall.
-fn misshapen(cleanup: Cleanup, log: &Log) -> Option<String> {
+fn misshapen(may_compact: bool, log: &Log) -> Option<String> {
     let is_disordered = |pair: &&[Stored]| {
         pair[0].offset >= pair[1].offset || pair[0].leader_epoch > pair[1].leader_epoch
     };
@@ -62,14 +91,14 @@ fn misshapen(cleanup: Cleanup, log: &Log) -> Option<String> {
         return Some(format!("{:?} is followed by {:?}", pair[0], pair[1]));
     }
     let gap = (log.start..log.end).find(|&offset| log.at(offset).is_none());
-    gap.filter(|_| cleanup != Cleanup::Compact).map(|offset| format!("offset {offset} is missing"))
+    gap.filter(|_| !may_compact).map(|offset| format!("offset {offset} is missing"))
 }
 
-fn difference(cleanup: Cleanup, served: &Log, copy: &Log) -> Option<String> {
+fn difference(may_delete: bool, served: &Log, copy: &Log) -> Option<String> {
     if copy.end != served.end {
         return Some(format!("it ends at {}, and the other at {}", copy.end, served.end));
     }
-    if cleanup != Cleanup::Expire && copy.start != served.start {
+    if !may_delete && copy.start != served.start {
         return Some(format!("it starts at {}, and the other at {}", copy.start, served.start));
     }
     conflict(served, &copy.records)

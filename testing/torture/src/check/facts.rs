@@ -1,8 +1,20 @@
 //! A history, indexed for the checks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use crate::history::{Cleanup, Entry, Event, Log, Moment, PASSING, Partition, Stored, Tag};
+use super::lifetimes::{self, Lifetime};
+use super::policy::Policy;
+use crate::history::{Entry, Event, Log, Moment, PASSING, Partition, Stored, Tag};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// Timestamps are rounded, and nodes take a moment to compare their clocks.
+const CLOCK_PRECISION: Duration = Duration::from_millis(50);
+/// While most clocks are wrong, the cluster's time may gain one part in so many.
+const GAIN_RATIO: u32 = 64;
+/// Disks that are read on other machines cannot be dated. They count as read this long after the
+/// last log was served.
+const LATEST_DUMP: Duration = Duration::from_secs(60 * 60);
 
 #[derive(Default)]
 pub struct Facts<'a> {
@@ -14,9 +26,14 @@ pub struct Facts<'a> {
     /// Those of other topics, such as the coordinators' own, by partition.
     pub other_copies: BTreeMap<Partition, Vec<Copy<'a>>>,
     pub deleted_topics: BTreeSet<&'a str>,
+    pub lifetimes: BTreeMap<&'a Partition, Vec<Lifetime<'a>>>,
+    pub producer_expiry: Duration,
+    pub offset_retention: Duration,
+    /// How far the cluster's time may have run ahead of the true time.
+    clock_gain: Duration,
     /// The transactions of which something is visible where nothing is compacted.
     committed: BTreeSet<&'a Tag>,
-    cleanups: BTreeMap<&'a str, Cleanup>,
+    policies: BTreeMap<&'a str, Vec<Policy>>,
     topics: BTreeMap<u32, &'a str>,
 }
 
@@ -25,6 +42,7 @@ pub struct Write<'a> {
     pub partition: &'a Partition,
     pub key: &'a Option<String>,
     pub digest: Option<u32>,
+    pub bytes: u64,
     pub transaction: Option<&'a Tag>,
     pub acks: Vec<(Moment, i64)>,
     pub is_acked_as_duplicate: bool,
@@ -32,11 +50,13 @@ pub struct Write<'a> {
 }
 
 pub struct Served<'a> {
+    pub read: Moment,
     pub brokers: &'a [i32],
     pub log: &'a Log,
 }
 
 pub struct Copy<'a> {
+    pub read: Moment,
     pub partition: Partition,
     pub broker: i32,
     pub disk: &'a str,
@@ -44,17 +64,32 @@ pub struct Copy<'a> {
     pub log: &'a Log,
 }
 
+/// A log as it was served at the end, or as it lay on a disk.
+pub struct FinalLog<'a> {
+    pub name: String,
+    pub partition: &'a Partition,
+    pub read: Moment,
+    pub log: &'a Log,
+}
+
 impl<'a> Facts<'a> {
     pub fn gather(entries: &'a [Entry]) -> Self {
-        let mut facts = Self { entries, ..Self::default() };
+        let mut facts = Self {
+            entries,
+            producer_expiry: DAY,
+            offset_retention: 7 * DAY,
+            clock_gain: CLOCK_PRECISION,
+            ..Self::default()
+        };
         entries.iter().for_each(|entry| facts.note_premise(entry));
         entries.iter().for_each(|entry| facts.note_result(entry));
         facts.committed = facts.committed_transactions();
+        facts.lifetimes = lifetimes::of(&facts);
         facts
     }
 
     fn committed_transactions(&self) -> BTreeSet<&'a Tag> {
-        let whole = self.served.iter().filter(|(at, _)| self.cleanup(at) != Cleanup::Compact);
+        let whole = self.served.iter().filter(|(at, _)| !self.may_compact(at));
         let visible = whole.flat_map(|(_, served)| served.log.visible()).filter_map(Stored::tag);
         visible.filter_map(|record| self.writes.get(record)?.transaction).collect()
     }
@@ -71,19 +106,32 @@ impl<'a> Facts<'a> {
 
     fn note_premise(&mut self, entry: &'a Entry) {
         match &entry.event {
-            Event::Topic { name, number, cleanup } => {
-                self.cleanups.insert(name, *cleanup);
+            Event::Topic { name, number, configs } => {
+                self.policies.insert(name, vec![Policy::new(configs, entry.at)]);
                 self.topics.insert(*number, name);
+            }
+            Event::ConfigsSent { topic, configs } => {
+                self.policies.entry(topic).or_default().push(Policy::new(configs, entry.at));
+            }
+            Event::ConfigsReplaced { topic, serial } => {
+                self.policies.entry(topic).or_default()[*serial].replaced = Some(entry.at);
+            }
+            Event::Expiries { producer, offset } => {
+                (self.producer_expiry, self.offset_retention) = (*producer, *offset);
+            }
+            Event::MostClocksWrong { since } => {
+                self.clock_gain += entry.at.since(*since) / GAIN_RATIO;
             }
             Event::Deleted { topic } => {
                 self.deleted_topics.insert(topic);
             }
-            Event::Sent { record, partition, key, digest, transaction } => {
+            Event::Sent { record, partition, key, digest, transaction, bytes } => {
                 let write = Write {
                     sent: entry.at,
                     partition,
                     key,
                     digest: *digest,
+                    bytes: *bytes,
                     transaction: transaction.as_ref(),
                     acks: Vec::new(),
                     is_acked_as_duplicate: false,
@@ -101,16 +149,25 @@ impl<'a> Facts<'a> {
             Event::AckedAsDuplicate { record } => self.write(record).is_acked_as_duplicate = true,
             Event::Refused { record, error } => self.write(record).refusal = Some(error),
             Event::Served { partition, brokers, log } => {
-                self.served.insert(partition, Served { brokers, log });
+                self.served.insert(partition, Served { read: entry.at, brokers, log });
             }
             Event::Copy { topic, index, broker, disk, committed, log } => {
+                let served = self.served.values().map(|served| served.read).max();
+                let read = served.map_or(entry.at, |served| entry.at.min(served + LATEST_DUMP));
                 let name = self.topics.get(topic);
                 let partition = Partition::new(name.unwrap_or(&&*format!("topic-{topic}")), *index);
                 let copies = match name {
                     Some(_) => &mut self.copies,
                     None => self.other_copies.entry(partition.clone()).or_default(),
                 };
-                copies.push(Copy { partition, broker: *broker, disk, committed: *committed, log });
+                copies.push(Copy {
+                    read,
+                    partition,
+                    broker: *broker,
+                    disk,
+                    committed: *committed,
+                    log,
+                });
             }
             _ => {}
         }
@@ -120,14 +177,30 @@ impl<'a> Facts<'a> {
         self.writes.get_mut(record).expect("a client notes a write before its outcome")
     }
 
-    pub fn cleanup(&self, partition: &Partition) -> Cleanup {
-        self.cleanups[partition.topic.as_str()]
+    /// Every set of configs that a client gave its topic, or tried to.
+    pub fn policies(&self, partition: &Partition) -> &[Policy] {
+        &self.policies[partition.topic.as_str()]
     }
 
-    /// Every log that was read at the end, served or on a disk, with a name for it.
-    pub fn logs(&self) -> impl Iterator<Item = (String, &Partition, &'a Log)> {
-        let served = self.served.iter().map(|(at, served)| (at.to_string(), *at, served.log));
-        served.chain(self.copies.iter().map(|copy| (copy.name(), &copy.partition, copy.log)))
+    pub fn may_compact(&self, partition: &Partition) -> bool {
+        self.policies(partition).iter().any(|policy| policy.compacts)
+    }
+
+    /// The first moment at which the cluster may hold that `time` has passed since `from`.
+    pub fn may_seem_to_pass(&self, from: Moment, time: Duration) -> Moment {
+        from + time.saturating_sub(self.clock_gain)
+    }
+
+    pub fn logs(&self) -> impl Iterator<Item = FinalLog<'_>> {
+        let served = self.served.iter().map(|(&partition, &Served { read, log, .. })| FinalLog {
+            name: partition.to_string(),
+            partition,
+            read,
+            log,
+        });
+        served.chain(self.copies.iter().map(|copy @ &Copy { ref partition, read, log, .. }| {
+            FinalLog { name: copy.name(), partition, read, log }
+        }))
     }
 
     /// Goes through the history, and dates whatever `judge` has to say.

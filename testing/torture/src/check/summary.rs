@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use super::facts::Facts;
-use crate::history::{Cleanup, Event, Outcome};
+use super::facts::{Facts, Served};
+use crate::history::{Event, Outcome};
 
 #[derive(Debug, Default)]
 pub struct Summary {
@@ -26,13 +26,10 @@ impl Summary {
         let repeats = facts.writes.values().map(|write| write.acks.len().saturating_sub(1) as u64);
         summary.counts.insert("repeats", repeats.sum());
         summary.counts.insert("copies", facts.copies.len() as u64);
-        for (partition, served) in &facts.served {
-            let gone = (served.log.end as u64).saturating_sub(served.log.records.len() as u64);
-            let name = match facts.cleanup(partition) {
-                Cleanup::Compact => "compacted",
-                Cleanup::Expire | Cleanup::KeepAll => "expired",
-            };
-            *summary.counts.entry(name).or_default() += gone;
+        for Served { log, .. } in facts.served.values() {
+            let holes = log.end - log.start - log.records.len() as i64;
+            *summary.counts.entry("compacted").or_default() += holes.max(0) as u64;
+            *summary.counts.entry("expired").or_default() += log.start as u64;
         }
         summary
     }
@@ -59,12 +56,18 @@ fn name_of(event: &Event) -> Option<&'static str> {
             "deserted transactions"
         }
         Event::Assigned { .. } => "assignments",
+        Event::StartOffset { .. } => "start offsets",
+        Event::DeletionAcked { .. } => "deletions",
+        Event::ConfigsReplaced { .. } => "replaced configs",
+        Event::FellSilent { .. } => "silent producers",
         Event::EndOffset { .. } => "end offsets",
         Event::OffsetFetched { .. } => "group offsets",
         Event::Leader { .. } => "leaderships",
         Event::TransactionEnded { outcome: Outcome::Committed, .. } => "commits",
         Event::TransactionEnded { .. } => "other transactions",
         Event::Note { text } if text.starts_with("lift   WipeControllers") => "salvages",
+        Event::Note { text } if text.starts_with("inject WrongClock") => "wrong clocks",
+        Event::Note { text } if text.starts_with("oversized") => "oversized requests",
         Event::Note { text } if text.starts_with("inject") => "faults",
         Event::Note { text } if text.ends_with("is removed") => "removals",
         Event::Note { text } if text.starts_with("operator") => "moves",

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use super::facts::{Facts, Write};
-use crate::history::{Cleanup, Event, Partition, Row, Stored, Tag};
+use super::facts::{Facts, FinalLog, Write};
+use crate::history::{Event, Partition, Row, Stored, Tag};
 
 /// By key, the committed write with the highest offset, of those sent so far.
 type Newest<'a> = BTreeMap<&'a Option<String>, (i64, &'a Tag)>;
@@ -32,6 +32,7 @@ pub fn changed(facts: &Facts) -> Vec<String> {
         _ => None,
     });
     evidence.extend(wrong_markers(facts));
+    evidence.extend(facts.logs().filter_map(missing_last_record));
     evidence
 }
 
@@ -57,10 +58,16 @@ fn missing_row(facts: &Facts, newest: &Newest, end: i64, rows: &[Row]) -> Option
     Some(format!("was not given {record} at {offset}, the last of its key"))
 }
 
+/// Some clients read until they are given the offset before the end, so that record must stay.
+fn missing_last_record(FinalLog { name, log, .. }: FinalLog) -> Option<String> {
+    let is_missing = log.start < log.end && log.at(log.end - 1).is_none();
+    is_missing.then(|| format!("{name} lacks its last record, at {}", log.end - 1))
+}
+
 /// A marker that is dropped too soon leaves its records to share the next transaction's fate.
 fn wrong_markers(facts: &Facts) -> Vec<String> {
     let mut evidence = Vec::new();
-    for (name, _, log) in facts.logs().filter(|it| facts.cleanup(it.1) == Cleanup::Compact) {
+    for FinalLog { name, log, .. } in facts.logs().filter(|it| facts.may_compact(it.partition)) {
         let visible: HashSet<_> = log.visible().into_iter().filter_map(Stored::tag).collect();
         for (stored, record) in log.data() {
             let is_committed = facts.writes.get(record).map(|write| facts.is_committed(write));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::facts::Facts;
-use crate::history::{Cleanup, Event, Outcome, Stored, Tag};
+use crate::history::{Event, Outcome, Stored, Tag};
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -47,7 +47,7 @@ fn tally<'a>(facts: &Facts<'a>) -> BTreeMap<&'a Tag, Tally> {
     let mut tallies = BTreeMap::<_, Tally>::new();
     for (record, write) in &facts.writes {
         // What compaction may leave of one is judged with the tables.
-        let is_kept = facts.cleanup(write.partition) != Cleanup::Compact;
+        let is_kept = !facts.may_compact(write.partition);
         if let Some(transaction) = write.transaction.filter(|_| is_kept) {
             let tally = tallies.entry(transaction).or_default();
             tally.sent += 1;

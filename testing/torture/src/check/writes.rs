@@ -1,30 +1,33 @@
 //! Compares what writers sent, and were told, with what the logs hold at the end.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
-use super::facts::{Facts, Write};
-use crate::history::{Cleanup, Content, Entry, Event, Log, Partition, Stored, Tag};
+use super::facts::{Facts, FinalLog, Write};
+use super::lifetimes::Lifetime;
+use crate::history::{Content, Entry, Event, Moment, Stored, Tag};
 
-struct Acked<'a> {
-    offset: i64,
-    record: &'a Tag,
-    write: &'a Write<'a>,
-    is_committed: bool,
-}
-
-/// Every acknowledged record is at its offset, in the served log and in each copy, unless
-/// retention or compaction had the right to drop it.
+/// Every acknowledged record is at its offset, in the served log and in each copy, unless its
+/// lifetime had ended when that log was read.
 pub fn lost(facts: &Facts) -> Vec<String> {
-    let acked = acked_by_partition(facts);
-    let unread = acked.keys().filter(|partition| !facts.served.contains_key(*partition));
+    let unread = facts.lifetimes.keys().filter(|partition| !facts.served.contains_key(*partition));
     let mut evidence: Vec<_> = unread.map(|at| format!("{at} could not be read at all")).collect();
     evidence.extend(false_duplicates(facts));
-    for (name, partition, log) in facts.logs() {
-        let acked = acked.get(partition).map_or(&[][..], Vec::as_slice);
-        let droppable = droppable(facts.cleanup(partition), acked, log);
-        for Acked { offset, record, write, .. } in acked {
-            let found = log.at(*offset);
-            let is_excused = found.is_none() && *offset < log.end && droppable.contains(offset);
+    for FinalLog { name, partition, read, log } in facts.logs() {
+        let oldest_of_key: HashMap<_, _> =
+            log.visible().into_iter().rev().map(|stored| (stored.key(), stored.offset)).collect();
+        let has_come = |moment: Option<Moment>| moment.is_some_and(|moment| moment <= read);
+        for lifetime @ &Lifetime { offset, record, .. } in
+            facts.lifetimes.get(partition).into_iter().flatten()
+        {
+            let (found, write) = (log.at(offset), &facts.writes[record]);
+            // A tombstone that goes before the values under it brings one of them back to life.
+            let covers_a_value =
+                oldest_of_key.get(&write.key.as_deref()).is_some_and(|&it| it < offset);
+            let may_be_gone = match offset < log.start {
+                true => has_come(lifetime.end()),
+                false => has_come(lifetime.obsolete) || has_come(lifetime.spent) && !covers_a_value,
+            };
+            let is_excused = found.is_none() && offset < log.end && may_be_gone;
             if found.and_then(Stored::tag) != Some(record) && !is_excused {
                 let when = facts.clock(write.acks[0].0);
                 evidence.push(format!(
@@ -45,47 +48,6 @@ fn false_duplicates(facts: &Facts) -> Vec<String> {
         (!is_there).then(|| format!("{record} was called a duplicate, and is not in the log"))
     };
     facts.writes.iter().filter_map(judge).collect()
-}
-
-fn acked_by_partition<'a>(facts: &'a Facts) -> BTreeMap<&'a Partition, Vec<Acked<'a>>> {
-    let mut acked = BTreeMap::<_, Vec<_>>::new();
-    for (record, write) in &facts.writes {
-        if let Some(offset) = write.offset() {
-            let is_committed = facts.is_committed(write);
-            acked.entry(write.partition).or_default().push(Acked {
-                offset,
-                record,
-                write,
-                is_committed,
-            });
-        }
-    }
-    acked.values_mut().for_each(|acked| acked.sort_by_key(|acked| acked.offset));
-    acked
-}
-
-fn droppable(cleanup: Cleanup, acked: &[Acked], log: &Log) -> HashSet<i64> {
-    match cleanup {
-        Cleanup::KeepAll => HashSet::new(),
-        Cleanup::Expire => acked.iter().map(|it| it.offset).filter(|&at| at < log.start).collect(),
-        Cleanup::Compact => {
-            let committed = acked.iter().filter(|it| it.is_committed);
-            let latest: HashMap<_, _> = committed.map(|it| (it.write.key, it.offset)).collect();
-            let key_of = |stored| match stored {
-                &Stored { content: Content::Data { ref key, .. }, .. } => Some(key),
-                _ => None,
-            };
-            let kept: HashSet<_> = log.visible().into_iter().filter_map(key_of).collect();
-            // A tombstone that goes before the values under it brings one of them back to life.
-            let is_spent = |it: &Acked| it.write.digest.is_none() && !kept.contains(it.write.key);
-            let is_superseded = |it: &Acked| it.offset < latest[it.write.key];
-            acked
-                .iter()
-                .filter(|it| !it.is_committed || is_superseded(it) || is_spent(it))
-                .map(|it| it.offset)
-                .collect()
-        }
-    }
 }
 
 /// Each writer's records rise through a partition, and a repeat is given the original's offset.
@@ -118,7 +80,7 @@ pub fn doubled_or_reordered(facts: &Facts) -> Vec<String> {
 /// Whatever a log holds was sent, to that partition, with those bytes, and was not refused.
 pub fn invented(facts: &Facts) -> Vec<String> {
     let mut evidence = Vec::new();
-    for (name, partition, log) in facts.logs() {
+    for FinalLog { name, partition, log, .. } in facts.logs() {
         for Stored { offset, content, .. } in &log.records {
             let Content::Data { record, key, digest, .. } = content else { continue };
             let fault = match facts.writes.get(record) {
@@ -136,13 +98,21 @@ pub fn invented(facts: &Facts) -> Vec<String> {
     evidence
 }
 
-/// Nothing that a writer sends once it is fenced can ever be read.
+/// Nothing that a writer sends once it is fenced can ever be read, unless its producer had been
+/// silent for long enough to be forgotten.
 pub fn by_zombies(facts: &Facts) -> Vec<String> {
     let fence = |entry| match entry {
         &Entry { at, event: Event::Fenced { ref writer } } => Some((writer, at)),
         _ => None,
     };
     let fenced: HashMap<_, _> = facts.entries.iter().filter_map(fence).collect();
+    let silence = |entry| match entry {
+        &Entry { event: Event::FellSilent { ref writer, since }, .. } => {
+            Some((writer, facts.may_seem_to_pass(since, facts.producer_expiry)))
+        }
+        _ => None,
+    };
+    let forgettable: HashMap<_, _> = facts.entries.iter().filter_map(silence).collect();
     let logs = facts.served.values();
     let visible: HashSet<_> =
         logs.flat_map(|it| it.log.visible()).filter_map(Stored::tag).collect();
@@ -150,7 +120,11 @@ pub fn by_zombies(facts: &Facts) -> Vec<String> {
         let since = fenced.get(&record.owner).filter(|&&since| since < write.sent)?;
         // A partition may hear of a transaction's fence late, but then the write is aborted.
         let is_accepted = write.transaction.is_none() && !write.acks.is_empty();
-        (is_accepted || visible.contains(record))
+        // One that got no answer may have arrived at any time until its log was read.
+        let read = || facts.served.get(write.partition).map(|served| served.read);
+        let arrived_by = write.acks.first().map(|&(at, _)| at).or_else(read);
+        let is_excused = forgettable.get(&record.owner).is_some_and(|&at| Some(at) <= arrived_by);
+        ((is_accepted || visible.contains(record)) && !is_excused)
             .then(|| format!("{record} got in, though fenced since {}", facts.clock(*since)))
     };
     facts.writes.iter().filter_map(judge).collect()

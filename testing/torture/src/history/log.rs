@@ -70,6 +70,13 @@ impl Log {
 }
 
 impl Stored {
+    pub fn key(&self) -> Option<&str> {
+        match &self.content {
+            Content::Data { key, .. } => key.as_deref(),
+            Content::Commit | Content::Abort => None,
+        }
+    }
+
     pub fn tag(&self) -> Option<&Tag> {
         match &self.content {
             Content::Data { record, .. } => Some(record),

@@ -1,6 +1,7 @@
 //! How a history names moments, partitions and records.
 
 use std::fmt;
+use std::ops::Add;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
@@ -10,7 +11,8 @@ use serde::{Deserialize, Serialize};
 /// Topics whose names begin so are deleted and made again. Each life is written `passing-0@17`.
 pub const PASSING: &str = "passing-";
 
-/// Nanoseconds on the machine's monotonic clock, which Java and Python read too.
+/// Nanoseconds on the machine's monotonic clock, which Java and Python read too. It is the true
+/// time: no fault touches it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment(pub u64);
 
@@ -22,6 +24,14 @@ impl Moment {
 
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add<Duration> for Moment {
+    type Output = Self;
+
+    fn add(self, time: Duration) -> Self {
+        Self(self.0.saturating_add(time.as_nanos().try_into().unwrap_or(u64::MAX)))
     }
 }
 

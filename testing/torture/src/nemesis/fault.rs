@@ -9,6 +9,18 @@ pub enum Fault {
     Terminate(u32),
     Pause(u32),
     Cut(Cut),
+    /// The node's wall clock leaps, and stays wrong across restarts. A negative count is behind.
+    WrongClock {
+        node: u32,
+        ahead_seconds: i64,
+    },
+    /// The running node's limit on open files is lowered.
+    FewOpenFiles {
+        node: u32,
+        most: u64,
+    },
+    /// Connections that never send a byte are opened to each of the node's ports.
+    Flood(u32),
     /// Played by the node's own fault-injecting wrapper.
     Misbehave(DiskAt, Misbehaviour),
     /// Happens to a real file system, without the node's help.

@@ -5,6 +5,7 @@
 //! No schedule exceeds the promises. Data is destroyed on one broker at a time, only once the
 //! cluster has healed, and while no other disk is failing. All else may happen together.
 
+mod overlay;
 mod stacks;
 mod turnover;
 
@@ -69,6 +70,7 @@ pub fn draw(seed: u64, scope: Scope, rounds: u32) -> Vec<Step> {
         }
         planner.steps.extend(drain.map(Step::Lift));
     }
+    planner.overlay(rounds);
     planner.steps
 }
 
@@ -217,6 +219,21 @@ mod tests {
     }
 
     #[test]
+    fn no_two_clocks_are_wrong_at_once_and_some_stay_wrong_for_good() {
+        let is_wrong_at_the_end = |seed| {
+            draw(seed, SCOPE, 12).iter().fold(false, |is_wrong, step| match step {
+                Step::Inject(Fault::WrongClock { .. }) => {
+                    assert!(!is_wrong);
+                    true
+                }
+                Step::Lift(Fault::WrongClock { .. }) => false,
+                _ => is_wrong,
+            })
+        };
+        assert!((1..100).contains(&(0..100).filter(|&seed| is_wrong_at_the_end(seed)).count()));
+    }
+
+    #[test]
     fn the_cluster_heals_between_any_two_destructive_faults_and_every_fault_is_lifted() {
         let (mut active, mut is_damaged) = (Vec::new(), false);
         let stacked =
@@ -224,6 +241,7 @@ mod tests {
                 .concat();
         for step in draw(1, SCOPE, 2000).into_iter().chain(stacked) {
             match step {
+                Step::Inject(Fault::WrongClock { .. }) | Step::Lift(Fault::WrongClock { .. }) => {}
                 Step::Inject(fault) => {
                     assert!(!(is_damaged && fault.destroys_data()));
                     is_damaged |= fault.destroys_data();

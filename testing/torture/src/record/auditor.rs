@@ -9,12 +9,14 @@ use std::time::Duration;
 use anyhow::Result;
 use kafka_protocol::ResponseError;
 
-use super::served::{Isolation, LATEST_OFFSET, fetch, list_offsets};
+use super::served::{EARLIEST_OFFSET, Isolation, LATEST_OFFSET, fetch, list_offsets};
 use super::{Site, topics};
 use crate::history::{Event, Moment, Partition};
 use crate::wire::Connection;
 
 pub const INTERVAL: Duration = Duration::from_millis(100);
+/// Shorter than an fsync on a busy disk, so that a start that is named before it is durable is seen.
+const START_INTERVAL: Duration = Duration::from_millis(20);
 /// Short, so that the question that waits for a paused broker is never an old one.
 pub const FRESHNESS: Duration = Duration::from_millis(700);
 
@@ -47,7 +49,30 @@ pub(super) async fn question(site: Site, broker: i32, address: String) {
             tokio::time::sleep(INTERVAL).await;
         }
     };
-    tokio::join!(ends, reads);
+    let starts = async {
+        let mut connection = site.survey.connect(&address).with_patience(FRESHNESS);
+        while !site.is_stopping() {
+            let _ = ask_for_starts(&site, broker, &mut connection).await;
+            tokio::time::sleep(START_INTERVAL).await;
+        }
+    };
+    tokio::join!(starts, ends, reads);
+}
+
+/// Most answers repeat the greatest start so far. Those say nothing new, and are left out.
+async fn ask_for_starts(site: &Site, broker: i32, connection: &mut Connection) -> Result<()> {
+    let partitions: Vec<Partition> = topics::all(&site.load).collect();
+    let asked = Moment::now();
+    let answers =
+        list_offsets(connection, &partitions, EARLIEST_OFFSET, Isolation::Uncommitted).await?;
+    for (partition, answer) in answers {
+        if let Ok(offset) = answer
+            && offset != site.pen.progress(|progress| progress.start(&partition))
+        {
+            site.pen.write(Event::StartOffset { asked, broker, partition, offset });
+        }
+    }
+    Ok(())
 }
 
 async fn ask_for_ends(site: &Site, broker: i32, connection: &mut Connection) -> Result<()> {

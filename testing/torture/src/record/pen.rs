@@ -19,6 +19,7 @@ pub struct Progress {
     /// When the latest write to be acknowledged had been sent.
     written: HashMap<Partition, Moment>,
     acked_ends: HashMap<Partition, i64>,
+    starts: HashMap<Partition, i64>,
     team_of: HashMap<String, String>,
     team_topics: BTreeSet<(String, String)>,
     furthest_read: HashMap<(String, Partition), i64>,
@@ -69,6 +70,12 @@ impl Progress {
                 raise(self.written.entry(partition.clone()).or_default(), sent);
                 raise(self.acked_ends.entry(partition).or_default(), offset + 1);
             }
+            Event::StartOffset { partition, offset, .. } => {
+                raise(self.starts.entry(partition).or_default(), offset);
+            }
+            Event::DeletionAcked { partition, before } => {
+                raise(self.starts.entry(partition).or_default(), before);
+            }
             Event::Reader { reader, team, topic } => {
                 self.team_of.insert(reader, team.clone());
                 self.team_topics.insert((team, topic));
@@ -84,6 +91,11 @@ impl Progress {
 
     pub fn has_written(&self, partition: &Partition, since: Moment) -> bool {
         self.written.get(partition).is_some_and(|&sent| sent > since)
+    }
+
+    /// The greatest that any broker has named.
+    pub fn start(&self, partition: &Partition) -> i64 {
+        self.starts.get(partition).copied().unwrap_or(0)
     }
 
     pub fn acked_end(&self, partition: &Partition) -> i64 {

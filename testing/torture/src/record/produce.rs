@@ -18,6 +18,10 @@ const PRODUCE_VERSION: i16 = 9;
 const PRODUCE_BY_ID_VERSION: i16 = 13;
 const BROKER_TIMEOUT_MS: i32 = 1_500;
 const KEYS: f64 = 500.0;
+/// Some partitions begin with keys that are never written again, and then have only a few others.
+/// Compaction leaves long empty stretches between the two.
+const COLD_KEYS: u64 = 30;
+const HOT_KEYS: u32 = 4;
 /// How often a write goes to any broker, as from a client with old metadata.
 const STRAY_CHANCE: f64 = 0.1;
 
@@ -71,6 +75,8 @@ impl Channel {
                 key: key.clone(),
                 digest: records::digest(value.as_ref()),
                 transaction: None,
+                bytes: (key.as_ref().map_or(0, String::len) + value.as_ref().map_or(0, Bytes::len))
+                    as u64,
             });
         }
         let codec = codecs::ALL.choose(&mut rand::rng()).filter(|_| self.site.load.compresses);
@@ -91,8 +97,13 @@ impl Channel {
         let tag = Tag::new(writer, self.records_made);
         // A write that is never retried may land unseen, and so must not replace another's value.
         let is_retried = stamp.producer != Stamp::NONE.producer;
-        let key =
-            if is_retried { format!("key-{}", skewed_key(&mut rng)) } else { tag.to_string() };
+        let key = match (is_retried, topics::has_hot_keys(&self.partition)) {
+            (true, false) => format!("key-{}", skewed_key(&mut rng)),
+            (true, true) if self.records_made > COLD_KEYS => {
+                format!("key-{}", rng.random_range(0..HOT_KEYS))
+            }
+            _ => tag.to_string(),
+        };
         Payload {
             tag,
             key: is_keyed.then_some(key),

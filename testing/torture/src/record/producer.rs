@@ -17,7 +17,7 @@ use crate::history::{Event, Partition};
 use crate::wire::records::Stamp;
 
 const INIT_PRODUCER_ID_VERSION: i16 = 4;
-const ALL_IN_SYNC: i16 = -1;
+pub const ALL_IN_SYNC: i16 = -1;
 /// How many batches a broker must remember of each producer.
 const WINDOW: usize = 5;
 /// Java's client retries this far back when a silent old leader holds some of its batches and a
@@ -48,7 +48,7 @@ pub(super) async fn run(site: Site, number: usize, partition: Partition, mut pau
 }
 
 /// False if the run is ending.
-async fn rest(site: &Site, mean: Duration) -> bool {
+pub(super) async fn rest(site: &Site, mean: Duration) -> bool {
     const NAP: Duration = Duration::from_millis(500);
     let mut left = mean.mul_f64(rand::random_range(0.0..2.0));
     while !left.is_zero() && !site.is_stopping() {

@@ -14,7 +14,7 @@ use crate::history::{Event, Log, Partition};
 use crate::wire::{Connection, records, topic_name};
 
 pub const LATEST_OFFSET: i64 = -1;
-const EARLIEST_OFFSET: i64 = -2;
+pub const EARLIEST_OFFSET: i64 = -2;
 const LIST_OFFSETS_VERSION: i16 = 6;
 const FETCH_VERSION: i16 = 12;
 const FETCH_BYTES: i32 = 1 << 20;

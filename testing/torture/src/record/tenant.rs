@@ -14,7 +14,7 @@ use uuid::Uuid;
 
 use super::producer::{self, Producer};
 use super::{BACKOFF, Site, served, topics};
-use crate::history::{Cleanup, Event, PASSING, Partition};
+use crate::history::{Configs, Event, PASSING, Partition};
 use crate::wire::records::Stamp;
 use crate::wire::{View, life_name, topic_name, topic_number};
 
@@ -59,7 +59,7 @@ impl Life {
         let id = *View::ask(connection).await?.topic_ids.get(name).context("it is not listed")?;
         ensure!(!past.contains(&id), "this broker has not heard of the deletion");
         let (name, number) = (life_name(name, id), topic_number(id));
-        site.pen.write(Event::Topic { name: name.clone(), number, cleanup: Cleanup::KeepAll });
+        site.pen.write(Event::Topic { name: name.clone(), number, configs: Configs::new() });
         Ok(Self { site: site.clone(), name, id })
     }
 

@@ -10,46 +10,61 @@ use kafka_protocol::messages::incremental_alter_configs_request::{
 };
 use kafka_protocol::messages::{CreateTopicsRequest, IncrementalAlterConfigsRequest};
 
+use super::steward::Steward;
 use super::{BACKOFF, Load, PATIENCE, Site};
-use crate::history::{Cleanup, Event, Moment, Partition};
+use crate::history::{Configs, Event, Moment, Partition};
 use crate::wire::{Connection, View, text, topic_name, topic_number};
 
 /// Kept whole, and used by every kind of client.
 pub const SCANS: &str = "scans";
 /// Written in transactions.
 pub const LEDGER: &str = "ledger";
+/// Kept for seconds.
+pub const RECENT: &str = "recent";
 /// Compacted.
 pub const LATEST: &str = "latest";
 /// Compacted, and written in transactions. Only some loads have it.
 pub const BALANCES: &str = "balances";
+/// A seed draws their configs. Only some loads have them.
+const DRAWN: [&str; 6] = ["drawn-0", "drawn-1", "drawn-2", "drawn-3", "drawn-4", "drawn-5"];
+pub const DRAWN_PARTITIONS: i32 = 2;
 
 const COPIES: i16 = 3;
 const CREATE_TOPICS_VERSION: i16 = 5;
 const ALTER_CONFIGS_VERSION: i16 = 1;
-const TOPIC_RESOURCE: i8 = 2;
+pub const TOPIC_RESOURCE: i8 = 2;
 const COMPACT: (&str, &str) = ("cleanup.policy", "compact");
 
+const WHOLE: &[(&str, &str)] = &[("segment.ms", "5000")];
+const EXPIRING: &[(&str, &str)] = &[("segment.ms", "1000"), ("retention.ms", "3000")];
+const COMPACTED: &[(&str, &str)] = &[
+    ("segment.ms", "1000"),
+    COMPACT,
+    ("delete.retention.ms", "1000"),
+    ("min.cleanable.dirty.ratio", "0.1"),
+];
+
+#[derive(Clone, Copy)]
 struct Topic {
     name: &'static str,
     partitions: i32,
-    cleanup: Cleanup,
+    configs: &'static [(&'static str, &'static str)],
 }
 
-const TOPICS: &[Topic] = &[
-    Topic { name: SCANS, partitions: 12, cleanup: Cleanup::KeepAll },
-    Topic { name: LEDGER, partitions: 4, cleanup: Cleanup::KeepAll },
-    Topic { name: "recent", partitions: 3, cleanup: Cleanup::Expire },
-    Topic { name: LATEST, partitions: 3, cleanup: Cleanup::Compact },
-    Topic { name: BALANCES, partitions: 2, cleanup: Cleanup::Compact },
+const USUAL: [Topic; 4] = [
+    Topic { name: SCANS, partitions: 12, configs: WHOLE },
+    Topic { name: LEDGER, partitions: 4, configs: WHOLE },
+    Topic { name: RECENT, partitions: 3, configs: EXPIRING },
+    Topic { name: LATEST, partitions: 3, configs: COMPACTED },
 ];
 
 pub fn all(load: &Load) -> impl Iterator<Item = Partition> + Clone + use<> {
-    partitions(load.keeps_tables)
+    topics(load).flat_map(Topic::partitions)
 }
 
 /// Those that every load has.
 pub fn usual() -> impl Iterator<Item = Partition> + Clone {
-    partitions(false)
+    USUAL.into_iter().flat_map(Topic::partitions)
 }
 
 pub fn without_transactions() -> impl Iterator<Item = Partition> + Clone {
@@ -65,45 +80,64 @@ pub fn has_transactions(partition: &Partition) -> bool {
 }
 
 pub fn has_keys(partition: &Partition) -> bool {
-    [LATEST, BALANCES].contains(&partition.topic.as_str())
+    [LATEST, BALANCES].contains(&partition.topic.as_str()) || is_drawn(partition)
 }
 
-fn topics(with_balances: bool) -> impl Iterator<Item = &'static Topic> + Clone {
-    TOPICS.iter().filter(move |topic| with_balances || topic.name != BALANCES)
+pub fn has_hot_keys(partition: &Partition) -> bool {
+    is_drawn(partition) && partition.index == 0
 }
 
-fn partitions(with_balances: bool) -> impl Iterator<Item = Partition> + Clone {
-    topics(with_balances)
-        .flat_map(|topic| (0..topic.partitions).map(|index| Partition::new(topic.name, index)))
+pub fn is_drawn(partition: &Partition) -> bool {
+    DRAWN.contains(&partition.topic.as_str())
+}
+
+/// One for each drawn topic, if the load has those.
+pub fn stewards(load: &Load) -> impl Iterator<Item = Steward> + use<> {
+    load.topic_seed.into_iter().flat_map(|seed| DRAWN.map(|topic| Steward::new(topic, seed)))
+}
+
+fn topics(load: &Load) -> impl Iterator<Item = Topic> + Clone + use<> {
+    let balances = Topic { name: BALANCES, partitions: 2, configs: COMPACTED };
+    let drawn = DRAWN.map(|name| Topic { name, partitions: DRAWN_PARTITIONS, configs: &[] });
+    let drawn = load.topic_seed.map(|_| drawn).into_iter().flatten();
+    USUAL.into_iter().chain(load.keeps_tables.then_some(balances)).chain(drawn)
 }
 
 pub(super) async fn create(site: &Site) -> Result<()> {
     let start = Instant::now();
-    for topic in topics(site.load.keeps_tables) {
+    for topic in topics(&site.load) {
+        let configs = topic.first_configs(&site.load);
         let number = loop {
-            match topic.create(site).await {
+            match topic.create(site, &configs).await {
                 Ok(number) => break number,
                 Err(error) if start.elapsed() > PATIENCE => return Err(error),
                 Err(_) => tokio::time::sleep(BACKOFF).await,
             }
         };
-        site.pen.write(Event::Topic { name: topic.name.into(), number, cleanup: topic.cleanup });
+        site.pen.write(Event::Topic { name: topic.name.into(), number, configs });
     }
     Ok(())
 }
 
 pub(super) async fn begin_compaction(site: &Site) -> Result<()> {
-    let (name, value) = COMPACT;
-    let config = AlterableConfig::default().with_name(text(name)).with_value(Some(text(value)));
+    reconfigure(site, LATEST, &owned(COMPACTED)).await
+}
+
+/// One attempt.
+pub(super) async fn reconfigure(site: &Site, name: &str, configs: &Configs) -> Result<()> {
+    site.pen.write(Event::ConfigsSent { topic: name.into(), configs: configs.clone() });
+    let config = |(name, value): (&String, &String)| {
+        AlterableConfig::default().with_name(text(name)).with_value(Some(text(value)))
+    };
     let topic = AlterConfigsResource::default()
         .with_resource_type(TOPIC_RESOURCE)
-        .with_resource_name(text(LATEST))
-        .with_configs(vec![config]);
+        .with_resource_name(text(name))
+        .with_configs(configs.iter().map(config).collect());
     let request = IncrementalAlterConfigsRequest::default().with_resources(vec![topic]);
     let mut connection = site.survey.connect_to_any();
     let response = connection.call(ALTER_CONFIGS_VERSION, request).await?;
     let result = response.responses.first().context("the answer names no topic")?;
-    ensure!(result.error_code == 0, "cannot alter {LATEST}: {:?}", result.error_message);
+    ensure!(result.error_code == 0, "cannot alter {name}: {:?}", result.error_message);
     Ok(())
 }
 
@@ -136,19 +170,21 @@ async fn create_one(connection: &mut Connection, topic: CreatableTopic) -> Resul
 }
 
 impl Topic {
-    async fn create(&self, site: &Site) -> Result<u32> {
+    fn partitions(self) -> impl Iterator<Item = Partition> + Clone {
+        (0..self.partitions).map(move |index| Partition::new(self.name, index))
+    }
+
+    async fn create(&self, site: &Site, configs: &Configs) -> Result<u32> {
         let address = site.survey.any_address();
-        let compacts_late = site.load.compacts_late && self.name == LATEST;
-        let settings = self.settings().iter().filter(|&&it| it != COMPACT || !compacts_late);
         let mut connection = site.survey.connect(address).with_patience(Duration::from_secs(10));
-        let config = |&(name, value): &(&str, &str)| {
+        let config = |(name, value): (&String, &String)| {
             CreatableTopicConfig::default().with_name(text(name)).with_value(Some(text(value)))
         };
         let topic = CreatableTopic::default()
             .with_name(topic_name(self.name))
             .with_num_partitions(self.partitions)
             .with_replication_factor(COPIES)
-            .with_configs(settings.map(config).collect());
+            .with_configs(configs.iter().map(config).collect());
         create_one(&mut connection, topic).await?;
         let view = View::ask(&mut connection).await?;
         view.topic_ids
@@ -158,16 +194,16 @@ impl Topic {
             .context("the new topic is not listed")
     }
 
-    fn settings(&self) -> &'static [(&'static str, &'static str)] {
-        match self.cleanup {
-            Cleanup::KeepAll => &[("segment.ms", "5000")],
-            Cleanup::Expire => &[("segment.ms", "1000"), ("retention.ms", "3000")],
-            Cleanup::Compact => &[
-                ("segment.ms", "1000"),
-                COMPACT,
-                ("delete.retention.ms", "1000"),
-                ("min.cleanable.dirty.ratio", "0.1"),
-            ],
+    /// Those that it is created with.
+    fn first_configs(&self, load: &Load) -> Configs {
+        if let Some(steward) = stewards(load).find(|steward| steward.topic == self.name) {
+            return steward.configs;
         }
+        let compacts_late = load.compacts_late && self.name == LATEST;
+        owned(self.configs.iter().filter(|&&it| it != COMPACT || !compacts_late))
     }
+}
+
+fn owned<'a>(configs: impl IntoIterator<Item = &'a (&'a str, &'a str)>) -> Configs {
+    configs.into_iter().map(|&(name, value)| (name.to_owned(), value.to_owned())).collect()
 }

@@ -31,6 +31,9 @@ const CRAMPED: &[(&str, &str)] = &[
     ("controller.repair_grace", "3s"),
 ];
 
+/// A replica is rebuilt here in a fraction of a second. Retention must still get to look at it meanwhile.
+const QUICK_TICK: (&str, &str) = ("storage.tick", "20ms");
+
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub brokers: u32,
@@ -41,6 +44,8 @@ pub struct Setup {
     pub root: Root,
     /// The seed of an operator who keeps moving copies.
     pub moves: Option<u64>,
+    /// The seed of a client that sends oversized requests.
+    pub oversized: Option<u64>,
     pub load: Load,
     pub variety: Variety,
 }
@@ -65,6 +70,7 @@ impl Default for Setup {
             disks: Disks::Folders,
             root: Root::Needless,
             moves: None,
+            oversized: None,
             load,
             variety: Variety::Usual,
         }
@@ -80,12 +86,17 @@ impl Setup {
                 [seed as usize % 4],
             root: Root::Preferred,
             moves: Some(seed),
+            oversized: Some(seed).filter(|seed| seed % 7 < 3),
+            load: Load { topic_seed: Some(seed), ..Load::default() },
             ..Self::default()
         }
     }
 
     pub fn varied(self, variety: Variety) -> Self {
-        let varied = Self { variety, load: variety.load(), ..self };
+        let load = variety.load();
+        // Each partition of a drawn topic has a producer that retries.
+        let topic_seed = self.load.topic_seed.filter(|_| !load.never_retries);
+        let varied = Self { variety, load: Load { topic_seed, ..load }, ..self };
         match variety {
             Variety::Heavy => {
                 Self { brokers: 3, cramped: false, disks: Disks::RoomyExt4, ..varied }
@@ -104,7 +115,10 @@ impl Setup {
 
     pub(super) fn shape(&self, dir: &Path) -> io::Result<Builder> {
         let settings = ALWAYS.iter().chain(if self.cramped { CRAMPED } else { &[] });
-        let settings = settings.copied().chain(self.variety.settings());
+        // A disk counts ticks to decide on deferring, so those varieties keep the usual one.
+        let tick = self.load.topic_seed.filter(|_| self.cramped && !self.variety.defers());
+        let settings = settings.copied().chain(tick.map(|_| QUICK_TICK));
+        let settings = settings.chain(self.variety.settings());
         let shape = settings.fold(Cluster::builder(), |shape, (key, value)| shape.set(key, value));
         if self.variety != Variety::Crowded {
             return Ok(shape);

@@ -1,5 +1,8 @@
 //! Kinds of run that reach what the usual settings and load never do.
 
+use std::time::Duration;
+
+use crate::history::Event;
 use crate::record::Load;
 
 /// Any load makes a disk busy, and most rounds strain it.
@@ -20,6 +23,10 @@ const CROWDED: &[(&str, &str)] = &[
     ("clients.max_requests_in_flight", "3"),
     ("clients.write_queue_time", "5ms"),
 ];
+const EXPIRING: &[(&str, &str)] =
+    &[("broker.producer_expiry", "3s"), ("broker.coordinator.offset_retention", "2s")];
+const EXPIRIES: Event =
+    Event::Expiries { producer: Duration::from_secs(3), offset: Duration::from_secs(2) };
 const QUOTAS: &[&str] = &["producer_byte_rate=500000", "consumer_byte_rate=3000000"];
 
 /// In all but the usual, seeds also stack faults, groups mix protocols, and compaction begins late.
@@ -39,6 +46,8 @@ pub enum Variety {
     Changing,
     /// TLS on every link, and clients that need a password and ACLs
     Secure,
+    /// Producers and group offsets expire within seconds. No client retries
+    Expiring,
     /// Default settings, and enough bytes that a slow disk defers by itself. Takes gigabytes
     Heavy,
 }
@@ -50,7 +59,13 @@ impl Variety {
             Self::Sorting | Self::Changing => [EAGER_TO_DEFER, SORTING].concat(),
             Self::Deferring => [EAGER_TO_DEFER, DEFERRING].concat(),
             Self::Crowded => CROWDED.to_vec(),
+            Self::Expiring => EXPIRING.to_vec(),
         }
+    }
+
+    /// What the checks must know of those settings.
+    pub(super) fn expiries(self) -> Option<Event> {
+        (self == Self::Expiring).then_some(EXPIRIES)
     }
 
     pub(super) fn quotas(self) -> &'static [&'static str] {
@@ -76,6 +91,7 @@ impl Variety {
             Self::Compacting => Load { compresses: true, idles: true, keeps_tables: true, ..load },
             Self::Changing => Load { compresses: true, idles: true, churns: true, ..load },
             Self::Secure => Load { compresses: true, idles: true, ..load },
+            Self::Expiring => Load { never_retries: true, ..load },
             _ => load,
         }
     }

@@ -1,5 +1,6 @@
 //! Shows that each check can fail: a sound history passes, and each lie told in it is caught.
 
+mod lifetimes;
 mod story;
 mod tables;
 
@@ -73,20 +74,30 @@ fn a_record_that_is_called_a_duplicate_must_be_there() {
 #[test]
 fn retention_may_drop_only_what_lies_before_the_start() {
     let expire = |story: &mut Story, topic: usize| {
+        story.wait(AGE_SECONDS);
         story.logs[topic].records.remove(0);
         story.logs[topic].start = 1;
     };
     allows(|story| expire(story, RECENT));
     catches(AcknowledgedWritesSurvive, |story| expire(story, SCANS));
-    catches(AcknowledgedWritesSurvive, |story| drop(story.logs[RECENT].records.remove(0)));
+    catches(AcknowledgedWritesSurvive, |story| {
+        story.wait(AGE_SECONDS);
+        story.logs[RECENT].records.remove(0);
+    });
 }
 
 #[test]
 fn compaction_may_drop_neither_the_latest_value_nor_a_tombstone_that_still_covers_one() {
-    allows(|story| drop(story.logs[LATEST].records.remove(0)));
-    allows(|story| drop(story.logs[LATEST].records.drain(..2)));
-    catches(AcknowledgedWritesSurvive, |story| drop(story.logs[LATEST].records.remove(1)));
-    catches(AcknowledgedWritesSurvive, |story| drop(story.logs[LATEST].records.remove(2)));
+    let compact = |offsets| {
+        move |story: &mut Story| {
+            story.wait(AGE_SECONDS);
+            story.logs[LATEST].records.drain(offsets);
+        }
+    };
+    allows(compact(0..1));
+    allows(compact(0..2));
+    catches(AcknowledgedWritesSurvive, compact(1..2));
+    catches(AcknowledgedWritesSurvive, compact(2..3));
 }
 
 #[test]

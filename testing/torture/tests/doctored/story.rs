@@ -1,23 +1,28 @@
 //! A small, sound history, and the ways to go on with it.
 
+use std::time::Duration;
+
 use hawser_torture::check::{Promise, check};
 use hawser_torture::history::{
-    Cleanup, Content, Entry, Event, Log, Moment, Outcome, Partition, Stored, Tag,
+    Configs, Content, Entry, Event, Log, Moment, Outcome, Partition, Stored, Tag,
 };
 
-const TOPICS: [(&str, Cleanup); 4] = [
-    ("scans", Cleanup::KeepAll),
-    ("ledger", Cleanup::KeepAll),
-    ("recent", Cleanup::Expire),
-    ("latest", Cleanup::Compact),
+const TOPICS: [(&str, &[(&str, &str)]); 4] = [
+    ("scans", &[]),
+    ("ledger", &[]),
+    ("recent", &[("retention.ms", "1000000")]),
+    ("latest", &[("cleanup.policy", "compact"), ("delete.retention.ms", "1000000")]),
 ];
+/// For how long `recent` keeps records, and `latest` keeps tombstones.
+pub const AGE_SECONDS: u64 = 1_000;
+pub const RECORD_BYTES: u64 = 1_000;
 pub const SCANS: usize = 0;
 pub const LEDGER: usize = 1;
 pub const RECENT: usize = 2;
 pub const LATEST: usize = 3;
 pub const DIGEST: Option<u32> = Some(7);
 
-/// A history in the making. Each topic has one partition.
+/// A history in the making. Each topic has one partition, and each event takes a second.
 #[derive(Default)]
 pub struct Story {
     pub events: Vec<Event>,
@@ -32,11 +37,19 @@ pub fn partition(topic: usize) -> Partition {
     Partition::new(TOPICS[topic].0, 0)
 }
 
+fn owned(configs: &[(&str, &str)]) -> Configs {
+    configs.iter().map(|&(name, value)| (name.into(), value.into())).collect()
+}
+
+fn second(count: u64) -> Moment {
+    Moment(0) + Duration::from_secs(count)
+}
+
 impl Story {
     pub fn sound() -> Self {
         let mut story = Self::default();
-        for (number, (name, cleanup)) in (0..).zip(TOPICS) {
-            story.say(Event::Topic { name: name.into(), number, cleanup });
+        for (number, (name, configs)) in (0..).zip(TOPICS) {
+            story.say(Event::Topic { name: name.into(), number, configs: owned(configs) });
         }
         for (reader, topic) in [("biller", "scans"), ("banker", "ledger")] {
             story.say(Event::Reader {
@@ -72,7 +85,15 @@ impl Story {
 
     /// The moment of the next event.
     pub fn now(&self) -> Moment {
-        Moment(self.events.len() as u64)
+        second(self.events.len() as u64)
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        (0..seconds).for_each(|_| self.say(Event::Note { text: "a second passes".into() }));
+    }
+
+    pub fn configure(&mut self, topic: usize, configs: &[(&str, &str)]) {
+        self.say(Event::ConfigsSent { topic: TOPICS[topic].0.into(), configs: owned(configs) });
     }
 
     pub fn send(
@@ -87,7 +108,8 @@ impl Story {
         let transactional = transaction.is_some();
         let content =
             Content::Data { record: record.clone(), key: key.clone(), digest, transactional };
-        self.say(Event::Sent { record, partition: partition(topic), key, digest, transaction });
+        let (partition, bytes) = (partition(topic), RECORD_BYTES);
+        self.say(Event::Sent { record, partition, key, digest, transaction, bytes });
         content
     }
 
@@ -141,6 +163,11 @@ impl Story {
         self.say(Event::Read { reader, partition, offset, record: tag(record), digest: DIGEST });
     }
 
+    pub fn start_offset(&mut self, topic: usize, offset: i64) {
+        let (asked, partition) = (self.now(), partition(topic));
+        self.say(Event::StartOffset { asked, broker: 1, partition, offset });
+    }
+
     pub fn end_offset(&mut self, asked: Moment, offset: i64) {
         self.say(Event::EndOffset { asked, broker: 1, partition: partition(SCANS), offset });
     }
@@ -178,7 +205,7 @@ impl Story {
     pub fn broken(self, ending: Vec<Event>) -> Vec<Promise> {
         let events = self.events.into_iter().chain(ending);
         let entries: Vec<_> =
-            (0..).zip(events).map(|(at, event)| Entry { at: Moment(at), event }).collect();
+            (0..).zip(events).map(|(at, event)| Entry { at: second(at), event }).collect();
         check(&entries).broken.into_iter().map(|(promise, _)| promise).collect()
     }
 }

@@ -40,7 +40,11 @@ fn reading(outcome: Outcome, rows: &[(i64, &str)]) -> impl FnOnce(&mut Story) + 
 #[test]
 fn only_a_committed_value_replaces_another() {
     allows(without(Outcome::Committed, &[2]));
-    allows(without(Outcome::Aborted, &[3, 4]));
+    allows(|story| {
+        without(Outcome::Aborted, &[3, 4])(story);
+        // A partition's last record must stay, so the marker can go only once another follows it.
+        story.write(LATEST, "bike#3", Some("c"), DIGEST, None);
+    });
     catches(AcknowledgedWritesSurvive, without(Outcome::Aborted, &[2]));
     catches(AcknowledgedWritesSurvive, without(Outcome::Committed, &[3]));
 }

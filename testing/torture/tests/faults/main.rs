@@ -2,6 +2,7 @@
 //!
 //! A story only breaks things and says what must hold meanwhile. Every promise is checked after it.
 
+mod clocks;
 mod controllers;
 mod deferral;
 mod disks;

@@ -77,3 +77,20 @@ fn thousands_of_producers_retry_and_none_is_wrongly_rejected() -> Result<()> {
         })
     })
 }
+
+/// Nothing is restarted, so each node must recover from the shortage by itself.
+#[test]
+fn every_node_runs_out_of_file_descriptors_while_replicas_move_and_is_then_flooded() -> Result<()> {
+    let nodes = || (1..=3).chain(CONTROLLERS);
+    let shortages: Vec<_> = nodes().map(|node| Fault::FewOpenFiles { node, most: 0 }).collect();
+    tell(Setup { moves: Some(1), oversized: Some(1), ..Setup::default() }, |trial| {
+        shortages.iter().try_for_each(|fault| trial.inject(fault))?;
+        trial.sleep(seconds(3))?;
+        shortages.iter().try_for_each(|fault| trial.lift(fault))?;
+        nodes().map(Fault::Flood).try_for_each(|flood| {
+            trial.inject(&flood)?;
+            trial.progress()?;
+            trial.lift(&flood)
+        })
+    })
+}

@@ -47,6 +47,7 @@ impl Scene {
         let scene = Self(shape.start()?);
         scene.hawser("topic create scans --partitions=1")?;
         scene.write(SHARED)?;
+        retry_for(PATIENCE, || scene.hawser("verify"))?;
         scene.0.kill(SURVIVOR)?;
         scene.write(MISSED)?;
         Ok(scene)
@@ -69,6 +70,8 @@ impl Scene {
         let kept = self.read()?;
         let lost: Vec<u64> = (0..=end).filter(|it| kept.binary_search(it).is_err()).collect();
         assert!(end <= acknowledged && kept.last() == Some(&end), "{told}");
+        // Saying that they are lost does not excuse losing records that the survivor had.
+        assert!(kept.iter().copied().take(SHARED.count()).eq(SHARED), "{told}");
         assert!(lost.iter().all(|offset| gaps.contains(offset)), "{told}");
         assert_eq!(lost.len() as u64, lost_in_gaps, "{told}");
         retry_for(PATIENCE, || self.hawser("verify"))?;

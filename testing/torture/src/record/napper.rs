@@ -1,0 +1,53 @@
+//! A producer that writes once and falls silent, and whose older epoch then tries to write.
+//!
+//! A partition that still has the producer's state refuses that write. So one that takes it has
+//! forgotten the producer, and the history shows after how long a silence.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError::InvalidProducerEpoch;
+
+use super::Site;
+use super::produce::{Answer, Channel};
+use super::producer::{ALL_IN_SYNC, first_stamp, rest};
+use crate::history::{Event, Moment, Partition};
+use crate::wire::records::Stamp;
+
+const MEAN_NAP: Duration = Duration::from_secs(4);
+
+pub(super) async fn run(site: Site, partition: Partition) {
+    let mut channel = Channel::new(site.clone(), partition.clone(), ALL_IN_SYNC);
+    for life in 0.. {
+        let old = first_stamp(&site).await;
+        let [old_self, new_self] = [0, 1].map(|it| format!("napper-{partition}-{life}.{it}"));
+        let since = Moment::now();
+        let is_fenced = write(&mut channel, &new_self, Stamp { epoch: old.epoch + 1, ..old }).await;
+        if is_fenced {
+            site.pen.write(Event::Fenced { writer: old_self.clone() });
+            site.pen.write(Event::FellSilent { writer: old_self.clone(), since });
+        }
+        if !rest(&site, MEAN_NAP).await {
+            return;
+        }
+        if is_fenced {
+            write(&mut channel, &old_self, old).await;
+        }
+    }
+}
+
+/// It never retries, since a retry that comes after the producer's expiry may be stored twice.
+async fn write(channel: &mut Channel, writer: &str, stamp: Stamp) -> bool {
+    let batch = channel.make_batch(writer, stamp);
+    let answer = channel.send(std::slice::from_ref(&batch)).await[0];
+    let pen = &channel.site.pen;
+    match answer {
+        Answer::Written { base } => batch.note_acked(pen, base),
+        Answer::MaybeWritten => {}
+        Answer::Refused(error) => batch.note_refused(pen, error),
+        Answer::Rejected(error @ InvalidProducerEpoch) if writer.ends_with(".0") => {
+            batch.note_refused(pen, error);
+        }
+        Answer::Rejected(error) => batch.note_rejected(pen, error),
+    }
+    matches!(answer, Answer::Written { .. })
+}
