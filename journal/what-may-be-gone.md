@@ -41,6 +41,7 @@ What is still believed:
 - **Ages may be 102 ms too great**, since right clocks are off by up to 50 ms each. Without a majority of right clocks that grows by
   what [the cluster time](cluster-time.md) may gain: 1/64 of the interval, and up to five minutes for each change of active controller
   within it. Such a change comes in about one run in twelve, and the checks of age then see little for the rest of that run.
+  A cluster that has yet to commit anything may believe a wrong majority in full.
 
 ## What it finds on the old code
 
@@ -72,6 +73,10 @@ it remembers each producer's last one, and it forgot that with the producer. A r
 transaction that the producer had just begun. The list of expired producers now keeps their last markers.
 Test: `a_marker_that_straggles_until_its_producer_has_expired_does_not_end_the_next_transaction`.
 
+**A broker that joined while all clocks were ahead made the cluster time leap** (seed 1001955), by five months, and fresh records expired.
+A greater number of agreeing clocks than had ever vouched for the time overruled it, in a cluster of any age. It now does so only backwards.
+Test: `a_broker_that_joins_while_every_clock_is_ahead_does_not_make_the_time_leap`.
+
 ## Planted bugs
 
 Each was switched on in a build of the mended code, and seeds were run in order from 0.
@@ -90,3 +95,5 @@ Each was switched on in a build of the mended code, and seeds were run in order 
 - We looked for a batch that was called a duplicate at the first place where any leader had appended it. That place may have been
   truncated since (seed 283 of an early version).
 - We allowed each batch 128 bytes of framing towards `retention.bytes`. Storage now counts batches alone, so the allowance is gone.
+- We took a transaction to begin no sooner than the last one had ended cleanly. In the first protocol, an AddPartitionsToTxn from any earlier
+  transaction of the epoch can arrive late and open one (seed 1000474).

@@ -38,7 +38,8 @@ const REPORTED_GAP: Duration = Duration::from_secs(60);
 pub struct SteadyTime {
     time: Timestamp,
     /// The most clocks that have agreed with it at once. Only a greater number can overrule it.
-    /// That is how a new cluster sets it, and corrects it if its first nodes were wrong.
+    /// That is how a new cluster sets it, and corrects it if its first nodes were ahead. It is never
+    /// overruled forwards, or a broker that joined during a leap of all clocks would expire records.
     vouchers: usize,
 }
 
@@ -131,10 +132,14 @@ impl Timekeeper {
         let SteadyTime { time, vouchers } = self.steady;
         let is_short_outage = std::mem::take(&mut self.is_inherited)
             && majority.distance(time) <= LONGEST_BELIEVED_OUTAGE;
-        if is_short_outage || self.review.agreeing > vouchers {
+        let is_overruled = self.review.agreeing > vouchers && (vouchers == 0 || majority <= time);
+        if is_short_outage || is_overruled {
             return self.trust_clocks();
         }
         let has_gap = majority.distance(time) > AGREEMENT;
+        if !has_gap {
+            self.steady.vouchers = vouchers.max(self.review.agreeing);
+        }
         self.gap_age = if has_gap { self.gap_age + elapsed } else { Duration::ZERO };
         let doublings = self.gap_age.div_duration_f64(CORRECTION_DOUBLES_AFTER) as u32;
         let most =

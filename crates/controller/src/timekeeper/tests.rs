@@ -141,3 +141,13 @@ fn the_first_nodes_of_a_new_cluster_are_overruled_by_a_greater_number() {
 
     assert_eq!(cluster.errors_told(), (Some(0), 0));
 }
+
+#[test]
+fn a_broker_that_joins_while_every_clock_is_ahead_does_not_make_the_time_leap() {
+    let mut cluster = Cluster::founded_with([Some(0), Some(0), None, Some(0)]);
+    cluster.run_for(HOUR);
+    cluster.errors = [Some(10 * DAY_MS); 4];
+    cluster.run_for(SECOND);
+
+    assert!(cluster.errors_told().0.unwrap() <= 1000);
+}

@@ -88,8 +88,10 @@ impl Checks {
             }
         }
         let applied = metadata.cluster.brokers().map(|it| metadata.applied.get(&it.incarnation));
-        let least = applied.map(|position| position.map_or(0, |it| it.index)).min();
-        self.end_policies_replaced_by(least.unwrap_or_default());
+        let applied: Vec<Position> = applied.map(|it| it.copied().unwrap_or_default()).collect();
+        let reached = applied.iter().filter(|it| it.term == metadata.cluster.position.term).count();
+        self.follow_handover(2 * reached > applied.len());
+        self.end_policies_replaced_by(applied.iter().map(|it| it.index).min().unwrap_or_default());
     }
 
     pub(super) fn changes_published(&mut self, mut after: u64, changes: &[Arc<Change>]) {

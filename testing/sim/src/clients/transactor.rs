@@ -40,6 +40,8 @@ struct Transactor {
     sequences: BTreeMap<PartitionId, Sequence>,
     /// No transaction that its coordinator holds open began before this.
     open_since: Option<Time>,
+    /// In the first protocol, a late AddPartitionsToTxn of this epoch may open one at any time.
+    has_late_adds: bool,
     /// A rival's InitProducerId, or a late one of its own, may fence it at any time.
     is_contested: bool,
 }
@@ -68,7 +70,7 @@ pub fn transactor(name: &str, claim: Claim, dice: &mut Dice) -> Script {
         let partitions = actor.partitions().await;
         let protocol = actor.dice.one_of([Protocol::First, Protocol::Second]);
         let timeout = actor.dice.time(seconds(1)..seconds(10));
-        let (identity, sequences, open_since) = Default::default();
+        let (identity, sequences, open_since, has_late_adds) = Default::default();
         let is_contested = claim != Claim::Sole;
         let transactor = Transactor {
             actor,
@@ -79,6 +81,7 @@ pub fn transactor(name: &str, claim: Claim, dice: &mut Dice) -> Script {
             identity,
             sequences,
             open_since,
+            has_late_adds,
             is_contested,
         };
         transactor.play(claim == Claim::Rival).await;
@@ -171,7 +174,7 @@ impl Transactor {
         self.actor.with(move |port| port.sim.checks.transactions.initialised(identity)).await;
         self.note_use(identity, sent_at).await;
         self.sequences.clear();
-        self.open_since = None;
+        (self.open_since, self.has_late_adds) = (None, false);
         self.read_offset().await;
         Ok(identity)
     }
@@ -203,6 +206,7 @@ impl Transactor {
             }
         }
         let had_stragglers = std::mem::take(&mut self.actor.has_stragglers);
+        self.has_late_adds |= had_stragglers && self.protocol == Protocol::First;
         if self.actor.dice.chance(0.7) {
             self.commit_offset(producer, id).await?;
         }
@@ -216,8 +220,7 @@ impl Transactor {
             _ => Outcome::Commit,
         };
         self.end(producer, id, outcome).await?;
-        // In the first protocol, a late AddPartitionsToTxn may open the next transaction early.
-        self.open_since.take_if(|_| !had_stragglers || self.protocol == Protocol::Second);
+        self.open_since.take_if(|_| !self.has_late_adds);
         self.unless_exposed(self.actor.has_stragglers).and(Ok(outcome))
     }
 
