@@ -40,7 +40,7 @@ What is still believed:
 - **A topic's old settings hold until every broker has reported newer ones.** A broker that is cut off cannot know of a change.
 - **Ages may be 102 ms too great**, since right clocks are off by up to 50 ms each. Without a majority of right clocks that grows by
   what [the cluster time](cluster-time.md) may gain: 1/64 of the interval, and up to five minutes for each change of active controller
-  within it. Such a change comes in about one run in twelve, and the checks of age then see little for the rest of that run.
+  within it. Such a change comes in about one run in eight, and the checks of age may then see little for the rest of that run.
   A cluster that has yet to commit anything may believe a wrong majority in full.
 
 ## What it finds on the old code
@@ -77,6 +77,10 @@ Test: `a_marker_that_straggles_until_its_producer_has_expired_does_not_end_the_n
 A greater number of agreeing clocks than had ever vouched for the time overruled it, in a cluster of any age. It now does so only backwards.
 Test: `a_broker_that_joins_while_every_clock_is_ahead_does_not_make_the_time_leap`.
 
+**A disk that failed as it was being closed left no word of what was committed** (seed 1002535). The stopping broker had already let go
+of its replicas. The only other holder was then restored from an older image, and led without two committed records. The broker now keeps
+their committed positions until the disk is closed. Test: `a_broker_whose_disk_fails_as_it_is_being_closed_still_tells_what_was_committed`.
+
 ## Planted bugs
 
 Each was switched on in a build of the mended code, and seeds were run in order from 0.
@@ -89,6 +93,11 @@ Each was switched on in a build of the mended code, and seeds were run in order 
 | expire-by-own-clock | 8 | a start that passed a young record |
 | expire-offsets-early | 15 | a group that lacked the offset of a committed transaction |
 | expire-producers-early | 268 | a producer's batches out of order after too short a silence |
+
+## What it costs
+
+About one seed in a thousand now takes minutes, and two were stopped unfinished after ten. Their time goes to the simulated file system,
+which walks all of a disk's files to create one or to measure free space. We did not find out why those runs have so many.
 
 ## Wrong guesses
 

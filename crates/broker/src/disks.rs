@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::{self, Cluster, DiskState, Witness};
-use hawser_model::{ClusterNow, DiskId, Instant, Nonce};
+use hawser_model::{ClusterNow, CopyId, DiskId, Instant, Nonce};
 use hawser_protocol::peer::control::{Arrival, DiskReport, LastWord};
 use hawser_storage::{Change, Command};
 
@@ -53,6 +53,8 @@ struct Disk {
     health: Health,
     /// When it last had to wait for a file descriptor or for memory, if that was lately.
     last_shortage: Option<Instant>,
+    /// What its replicas knew to be committed when they were let go, in case it fails.
+    last_words: Vec<LastWord>,
     is_full: bool,
     position: u64,
     total_bytes: u64,
@@ -205,6 +207,7 @@ impl Disks {
             writes: Writes::default(),
             health: Health::default(),
             last_shortage: None,
+            last_words: Vec::new(),
             is_full: false,
             position: 0,
             total_bytes: 0,
@@ -293,14 +296,19 @@ impl Broker {
         disk.stage = Stage::Failed { was_attached: disk.is_working() };
         disk.writes = Writes::default();
         self.controller.note_news();
-        let mut words = Vec::new();
         for (_, copy) in self.copies.on_disk(slot) {
-            let committed = self.copies.get(copy).map(|it| it.replica.log.committed_position());
-            words.extend(committed.map(|committed| LastWord { copy, committed }));
-            self.drop_copy(copy);
+            self.drop_with_last_word(slot, copy);
         }
+        let words = std::mem::take(&mut self.disks.disk_mut(slot).last_words);
         self.disks.last_words.keep(self.disks.opening_of(slot), words);
         self.abandon_reads(slot);
+    }
+
+    fn drop_with_last_word(&mut self, slot: DiskSlot, copy: CopyId) {
+        let committed = self.copies.get(copy).map(|it| it.replica.log.committed_position());
+        let word = committed.map(|committed| LastWord { copy, committed });
+        self.disks.disk_mut(slot).last_words.extend(word);
+        self.drop_copy(copy);
     }
 
     /// Lets go of every copy, and marks each working disk as cleanly closed.
@@ -313,7 +321,7 @@ impl Broker {
                     held.replica.log.note_commit();
                     self.disks.stage_changes_of(slot, copy, &mut held.replica.log);
                 }
-                self.drop_copy(copy);
+                self.drop_with_last_word(slot, copy);
             }
             self.disks.stage(slot, Change::Close { incarnation });
         }

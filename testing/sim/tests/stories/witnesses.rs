@@ -151,3 +151,29 @@ fn a_copy_that_may_not_lead_still_shows_up_an_old_one() {
 
     assert_eq!([A, C].map(|node| sim.standing(scans, node)), [Some(Doubtful), Some(Behind)]);
 }
+
+#[test]
+fn a_broker_whose_disk_fails_as_it_is_being_closed_still_tells_what_was_committed() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([A, B]);
+    let mut truck = sim.sender(scans);
+    sim.write(&truck.pack("first"));
+    let backup = back_up_unnoticed(&mut sim, scans, B);
+    sim.write(&truck.pack("second"));
+    sim.kill(B, PowerLoss);
+
+    // By now A has nothing left to write but the mark of a clean stop.
+    let disk = sim.disk_holding(scans, A);
+    sim.stop(A);
+    sim.run_for(millis(280));
+    sim.break_disk(disk, Fault::Eio);
+    sim.run_until(|sim| !sim.is_running(A));
+    put_back(&mut sim, scans, B, &backup);
+    sim.start(A);
+    sim.run_for(seconds(60));
+
+    assert_eq!(sim.leader(scans), None);
+    sim.heal_disk(disk);
+    sim.reopen(disk);
+    assert_eq!(sim.consume(scans), ["first", "second"]);
+}
