@@ -39,15 +39,15 @@ impl ProducerId {
     /// Each run of each broker owns a range of ids, so issuing one needs no controller.
     pub const fn issued_by(incarnation: Incarnation, last: Recreation, serial: u32) -> Self {
         let range = incarnation.get() % Self::RANGES;
-        let high = range * Self::RECREATIONS + last.get() % Self::RECREATIONS;
+        let last = if last.get() < Self::RECREATIONS { last.get() } else { Self::RECREATIONS - 1 };
+        let high = range * Self::RECREATIONS + last;
         Self(Self::ISSUED_HERE | (high as u64) << 32 | serial as u64)
     }
 
-    /// How many topics have been re-created since this id was issued, modulo 1,024. `None` for an
-    /// id that no broker of ours issued.
-    pub fn recreations_since(self, last: Recreation) -> Option<u32> {
-        let since = last.get().wrapping_sub((self.0 >> 32) as u32) % Self::RECREATIONS;
-        (self.0 >= Self::ISSUED_HERE).then_some(since)
+    /// Whether this id may have been issued before that re-creation. An id has room to count only
+    /// 1,023 of them, so every id may be older than any later one.
+    pub fn may_predate(self, topic: Recreation) -> bool {
+        self.0 < Self::ISSUED_HERE || (self.0 >> 32) as u32 % Self::RECREATIONS < topic.get()
     }
 }
 

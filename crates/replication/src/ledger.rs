@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use epochs::Epochs;
 use expired::Expired;
-use overtaken::Overtaken;
+use overtaken::{Overtaken, OvertakenBatch};
 pub use producer::{Producer, Verdict};
 use producer_table::ProducerTable;
 pub use rebuild::Rebuild;
@@ -67,7 +67,8 @@ pub struct Ledger {
     saved_bytes: Option<(usize, usize)>,
 }
 
-/// A full state, or a delta: in a delta, `producers` and `aborted` add to what came before.
+/// A full state, or a delta: in a delta, `producers`, `aborted` and `overtaken` add to what came
+/// before.
 #[derive(Serialize, Deserialize)]
 struct Saved<P> {
     version: u8,
@@ -77,7 +78,7 @@ struct Saved<P> {
     aborted: Vec<Aborted>,
     /// Only in a full state, or its last piece, since a producer's expiry is followed by one.
     expired: Option<Expired>,
-    overtaken: Overtaken,
+    overtaken: Vec<OvertakenBatch>,
     remembers_from: Offset,
 }
 
@@ -90,10 +91,11 @@ impl Ledger {
     pub fn apply(&mut self, batch: &BatchHeader) {
         self.log_time = batch.appended_at;
         self.epochs.apply(batch);
-        if let Some((base, fingerprint)) = self.producers.apply(batch)
+        if let Some((base, fingerprint)) = self.producers.apply(batch, &self.expired)
             && self.epochs.began_after(base)
         {
-            self.overtaken.add(base, fingerprint);
+            let overtaken = OvertakenBatch { base, fingerprint, by: batch.base };
+            self.overtaken.add(overtaken, self.producers.count());
         }
         self.transactions.apply(batch);
     }
@@ -135,8 +137,9 @@ impl Ledger {
     /// have outgrown it. So saving costs in proportion to the changes.
     pub fn save(&mut self, since: Offset) -> SavedState {
         let changed = self.producers.take_changed();
-        let delta =
-            self.encode(changed.iter().collect(), self.transactions.aborted_from(since), None);
+        let (aborted, overtaken) =
+            (self.transactions.aborted_from(since), self.overtaken.since(since));
+        let delta = self.encode(changed.iter().collect(), aborted, overtaken, None);
         // Deltas that bring new producers repeat nothing, so a full state would be no shorter.
         let least = self.producers.count() * LEAST_PRODUCER_BYTES;
         if let Some((full, total)) = &mut self.saved_bytes
@@ -157,13 +160,15 @@ impl Ledger {
 
     pub fn snapshot(&self) -> Bytes {
         let all = self.producers.all().collect();
-        self.encode(all, self.transactions.aborted_from(Offset::ZERO), Some(&self.expired))
+        let aborted = self.transactions.aborted_from(Offset::ZERO);
+        self.encode(all, aborted, self.overtaken.since(Offset::ZERO), Some(&self.expired))
     }
 
     fn encode(
         &self,
         producers: Vec<&Producer>,
         aborted: &[Aborted],
+        overtaken: Vec<OvertakenBatch>,
         expired: Option<&Expired>,
     ) -> Bytes {
         let size = producers.len() * USUAL_PRODUCER_BYTES;
@@ -174,7 +179,7 @@ impl Ledger {
             open: self.transactions.open().collect(),
             aborted: aborted.to_vec(),
             expired: expired.cloned(),
-            overtaken: self.overtaken.clone(),
+            overtaken,
             remembers_from: self.remembers_from,
         };
         postcard::to_extend(&saved, Vec::with_capacity(size)).expect("plain data encodes").into()
@@ -204,7 +209,9 @@ impl Ledger {
         if let Some(expired) = saved.expired {
             self.expired = expired;
         }
-        self.overtaken = saved.overtaken;
+        for batch in saved.overtaken {
+            self.overtaken.add(batch, self.producers.count());
+        }
         self.remembers_from = self.remembers_from.max(saved.remembers_from);
         Some(is_whole)
     }

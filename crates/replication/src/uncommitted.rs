@@ -31,7 +31,8 @@ impl Uncommitted {
         self.folded = batch.end();
         let Some(stamp) = batch.contents.producer else { return };
         let writer = self.writers.entry(stamp.id).or_insert_with(|| Writer {
-            producer: ledger.producers.get(stamp.id).copied().unwrap_or(Producer::new(stamp)),
+            producer: (ledger.producers.get(stamp.id).copied())
+                .unwrap_or_else(|| ledger.expired.first_state(stamp)),
             in_transaction: ledger.transactions.open_since(stamp.id).is_some(),
             last_batch: batch.base,
         });

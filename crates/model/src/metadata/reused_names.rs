@@ -6,21 +6,23 @@
 //! # Invariant
 //!
 //! Each re-creation gets the next number, and each producer id carries the last number that its
-//! broker had seen. So a partition can tell whether a producer is older than its topic.
+//! broker had seen. So a producer that is older than a topic is never taken for a newer one.
+//! Where memory runs out, the error is the other way, which at worst costs a producer one retry.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ProducerId, Recreation};
+use crate::Recreation;
 
-/// A name that is used again after this many other topics were deleted counts as new.
 const MOST_REMEMBERED: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReusedNames {
     /// Oldest first.
     deleted: VecDeque<String>,
+    /// Once a name has been dropped from `deleted`, no name is known to be new.
+    has_forgotten: bool,
     last: Recreation,
 }
 
@@ -29,22 +31,56 @@ impl ReusedNames {
         self.last
     }
 
-    /// Whether a producer may have written to an earlier topic under the name of this one.
-    pub fn may_predate(&self, producer: ProducerId, topic: Recreation) -> bool {
-        producer.recreations_since(self.last).is_none_or(|age| age > self.last.get() - topic.get())
-    }
-
     pub(super) fn deleted(&mut self, name: String) {
         if self.deleted.len() == MOST_REMEMBERED {
             self.deleted.pop_front();
+            self.has_forgotten = true;
         }
         self.deleted.push_back(name);
     }
 
     /// `None` if the name is new.
     pub(super) fn created(&mut self, name: &str) -> Option<Recreation> {
-        self.deleted.remove(self.deleted.iter().position(|it| it == name)?);
+        match self.deleted.iter().position(|it| it == name) {
+            Some(place) => drop(self.deleted.remove(place)),
+            None if self.has_forgotten => {}
+            None => return None,
+        }
         self.last = Recreation::new(self.last.get() + 1);
         Some(self.last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Incarnation, ProducerId};
+
+    fn new_producer(names: &ReusedNames) -> ProducerId {
+        ProducerId::issued_by(Incarnation::new(3), names.last(), 7)
+    }
+
+    fn recreate(names: &mut ReusedNames, name: &str) -> Recreation {
+        names.deleted(name.to_owned());
+        names.created(name).unwrap()
+    }
+
+    #[test]
+    fn a_producer_predates_a_re_created_topic_however_many_are_re_created_in_its_life() {
+        let mut names = ReusedNames::default();
+        let producer = new_producer(&names);
+        let scans = recreate(&mut names, "scans");
+        for _ in 0..3000 {
+            let other = recreate(&mut names, "other");
+            assert!(producer.may_predate(scans) && producer.may_predate(other));
+        }
+    }
+
+    #[test]
+    fn a_name_that_may_have_been_forgotten_counts_as_reused() {
+        let mut names = ReusedNames::default();
+        assert_eq!(names.created("new"), None);
+        (0..5000).for_each(|number| names.deleted(number.to_string()));
+        assert!((0..5000).all(|number| names.created(&number.to_string()).is_some()));
     }
 }

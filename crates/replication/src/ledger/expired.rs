@@ -3,17 +3,17 @@
 //! # Invariant
 //!
 //! A producer that has expired here is never taken for one that has not. Until there are too many,
-//! each is listed with the epoch, the sequence and the transaction at which it stopped. So one
-//! producer's expiry changes nothing for any other, and one that comes back goes on exactly where
-//! it left off.
+//! each is listed with its epoch, its sequence and its last marker. So one producer's expiry changes
+//! nothing for any other, and one that comes back goes on exactly where it left off.
 
 use std::collections::BTreeMap;
 
-use hawser_model::{ProducerEpoch, ProducerId, Sequence, TransactionSerial};
+use hawser_model::ProducerId;
 use hawser_protocol::batch::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::bloom_filter::BloomFilter;
+use super::producer::Stop;
 use super::{Producer, Verdict};
 
 /// Under a megabyte of memory. Short-lived producers would otherwise pile up for ever.
@@ -28,14 +28,6 @@ pub enum Expired {
     Unknown,
 }
 
-/// Where an expired producer stopped.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Stop {
-    epoch: ProducerEpoch,
-    next_sequence: Sequence,
-    last_marker: Option<TransactionSerial>,
-}
-
 impl Default for Expired {
     fn default() -> Self {
         Self::Listed(BTreeMap::new())
@@ -44,51 +36,56 @@ impl Default for Expired {
 
 impl Expired {
     pub fn add(&mut self, producer: &Producer) {
-        let Producer { id, epoch, next_sequence, .. } = *producer;
-        let last_marker = producer.last_marker().or(self.last_marker(id));
         match self {
             Self::Listed(stopped_at) => {
-                stopped_at.insert(id, Stop { epoch, next_sequence, last_marker });
+                stopped_at.insert(producer.id, producer.stop());
                 if stopped_at.len() > MOST_LISTED {
                     *self = Self::Filtered(BloomFilter::of(stopped_at.keys().copied()));
                 }
             }
-            Self::Filtered(filter) => filter.insert(id),
+            Self::Filtered(filter) => filter.insert(producer.id),
             Self::Unknown => {}
         }
     }
 
-    /// The last transaction that a producer had ended here when it expired, if that is still known.
-    pub fn last_marker(&self, id: ProducerId) -> Option<TransactionSerial> {
+    /// The state that a producer had when it expired, but for its last five batches.
+    pub fn recall(&self, id: ProducerId) -> Option<Producer> {
         let Self::Listed(stopped_at) = self else { return None };
-        stopped_at.get(&id)?.last_marker
+        Some(Producer::resuming(id, *stopped_at.get(&id)?))
+    }
+
+    /// What a batch is applied to, if its producer has no state in this partition.
+    pub fn first_state(&self, stamp: Stamp) -> Producer {
+        self.recall(stamp.id).unwrap_or_else(|| Producer::new(stamp))
     }
 
     /// For a producer that has no state in this partition.
     pub fn judge(&self, stamp: Stamp) -> Verdict {
-        let Some(sequence) = stamp.sequence else { return Verdict::Next };
-        let stopped_at = match self {
-            Self::Listed(stopped_at) => stopped_at.get(&stamp.id).copied(),
-            Self::Filtered(filter) if !filter.may_contain(stamp.id) => None,
-            _ if sequence == Sequence::ZERO => None,
-            Self::Filtered(_) | Self::Unknown => return Verdict::Unverifiable,
-        };
-        match stopped_at.map(|stop| (stop.epoch, stop.next_sequence)) {
-            Some((epoch, _)) if stamp.epoch < epoch => Verdict::Fenced,
-            Some((epoch, next)) if stamp.epoch == epoch && next == sequence => Verdict::Next,
+        let producer = self.first_state(stamp);
+        let is_behind = stamp.sequence.is_some_and(|it| producer.next_sequence.is_after(it));
+        match producer.judge(stamp) {
             // A retry from before the expiry, or a client that has restarted its sequence.
-            Some((epoch, next)) if stamp.epoch == epoch && next.is_after(sequence) => {
+            Verdict::OutOfOrder if stamp.epoch == producer.epoch && is_behind => {
                 Verdict::Unverifiable
             }
-            _ if sequence == Sequence::ZERO => Verdict::Next,
-            Some(_) => Verdict::OutOfOrder,
-            None => Verdict::UnknownProducer,
+            verdict => verdict,
+        }
+    }
+
+    /// Whether the producer may have expired here without being listed.
+    pub fn may_have_forgotten(&self, id: ProducerId) -> bool {
+        match self {
+            Self::Listed(_) => false,
+            Self::Filtered(filter) => filter.may_contain(id),
+            Self::Unknown => true,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use hawser_model::{ProducerEpoch, Sequence};
+
     use super::*;
 
     fn stamp(id: usize, sequence: u32) -> Stamp {
@@ -102,7 +99,7 @@ mod tests {
         let mut expired = Expired::default();
         (0..EXPIRED).for_each(|id| expired.add(&Producer::new(stamp(id, 0))));
 
-        let is_in_doubt = |id: &usize| expired.judge(stamp(*id, 9)) == Verdict::Unverifiable;
+        let is_in_doubt = |id: &usize| expired.may_have_forgotten(stamp(*id, 9).id);
         assert_eq!((0..EXPIRED).filter(is_in_doubt).count(), EXPIRED);
         let mistaken = (EXPIRED..2 * EXPIRED).filter(is_in_doubt).count();
         assert!(mistaken < EXPIRED / 50, "{mistaken} newcomers were taken for expired producers");

@@ -8,27 +8,46 @@
 //! These are the latest batches, by offset, that a batch of a later leader epoch has pushed out of
 //! their producer's last five.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use hawser_model::Offset;
 use hawser_protocol::batch::{Fingerprint, Fingerprints};
 use serde::{Deserialize, Serialize};
 
-/// Enough for a hundred producers that each left five batches behind. All are in every save.
-const MOST_KEPT: usize = 512;
+/// Every producer may leave five batches behind, with each of two leaders in a row.
+const KEPT_PER_PRODUCER: usize = 10;
+const LEAST_KEPT: usize = 512;
+/// 384 KiB of memory.
+const MOST_KEPT: usize = 16_384;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Overtaken(BTreeMap<Offset, Fingerprint>);
+/// By ascending base.
+#[derive(Debug, Default)]
+pub struct Overtaken(VecDeque<OvertakenBatch>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OvertakenBatch {
+    pub base: Offset,
+    pub fingerprint: Fingerprint,
+    /// The batch that pushed it out.
+    pub by: Offset,
+}
 
 impl Overtaken {
-    pub fn add(&mut self, base: Offset, fingerprint: Fingerprint) {
-        self.0.insert(base, fingerprint);
-        if self.0.len() > MOST_KEPT {
-            self.0.pop_first();
+    /// `producers` is how many the partition has.
+    pub fn add(&mut self, batch: OvertakenBatch, producers: usize) {
+        if let Err(place) = self.0.binary_search_by_key(&batch.base, |it| it.base) {
+            self.0.insert(place, batch);
         }
+        let kept = (producers * KEPT_PER_PRODUCER).clamp(LEAST_KEPT, MOST_KEPT);
+        self.0.drain(..self.0.len().saturating_sub(kept));
+    }
+
+    /// Those that a batch from `offset` on has pushed out.
+    pub fn since(&self, offset: Offset) -> Vec<OvertakenBatch> {
+        self.0.iter().filter(|it| it.by >= offset).copied().collect()
     }
 
     pub fn find(&self, batch: Fingerprints) -> Option<Offset> {
-        self.0.iter().rev().find(|(_, it)| batch.matches(**it)).map(|(base, _)| *base)
+        self.0.iter().rev().find(|it| batch.matches(it.fingerprint)).map(|it| it.base)
     }
 }

@@ -24,19 +24,30 @@ pub struct Producer {
     pub id: ProducerId,
     pub epoch: ProducerEpoch,
     pub next_sequence: Sequence,
+    /// Not if only a marker has been seen, which says nothing of the sequence in its epoch.
+    is_sequence_known: bool,
     /// In cluster time, not by the records' timestamps: a scan may be a day old when it is sent.
     pub last_seen: Timestamp,
     /// Of the latest transaction that has ended here, in any epoch. 0 if none has.
     last_marker: TransactionSerial,
     /// How many sequences before the next are in the log with no hole and no marker among them.
     unbroken: u32,
-    /// How many places of `bases` and `fingerprints` are in use. They are newest first.
-    remembered: u8,
+    /// Newest first.
     bases: [Offset; REMEMBERED],
+    /// In the same order. A place that is not in use has the default.
     fingerprints: [Fingerprint; REMEMBERED],
 }
 
 const _: () = assert!(size_of::<Producer>() <= 96, "a broker holds tens of millions of these");
+
+/// Where an expired producer stopped: all that decides what it may write next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stop {
+    epoch: ProducerEpoch,
+    next_sequence: Sequence,
+    is_sequence_known: bool,
+    last_marker: TransactionSerial,
+}
 
 /// What a leader makes of a batch's stamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,13 +75,24 @@ impl Producer {
             id: stamp.id,
             epoch: stamp.epoch,
             next_sequence: Sequence::ZERO,
+            is_sequence_known: false,
             last_seen: Timestamp::default(),
             last_marker: TransactionSerial::default(),
             unbroken: 0,
-            remembered: 0,
             bases: [Offset::ZERO; REMEMBERED],
             fingerprints: Default::default(),
         }
+    }
+
+    pub fn stop(&self) -> Stop {
+        let Self { epoch, next_sequence, is_sequence_known, last_marker, .. } = *self;
+        Stop { epoch, next_sequence, is_sequence_known, last_marker }
+    }
+
+    pub fn resuming(id: ProducerId, stop: Stop) -> Self {
+        let Stop { epoch, next_sequence, is_sequence_known, last_marker } = stop;
+        let blank = Self::new(Stamp { id, epoch, sequence: None });
+        Self { next_sequence, is_sequence_known, last_marker, ..blank }
     }
 
     pub fn last_marker(&self) -> Option<TransactionSerial> {
@@ -78,7 +100,7 @@ impl Producer {
     }
 
     pub fn latest_batch(&self) -> Option<Offset> {
-        (self.remembered > 0).then_some(self.bases[0])
+        (self.unbroken > 0).then_some(self.bases[0])
     }
 
     /// Going by the sequence alone, so a retry's is used too.
@@ -87,6 +109,7 @@ impl Producer {
             (Ordering::Less, _) => Verdict::Fenced,
             (_, None) | (Ordering::Greater, Some(Sequence::ZERO)) => Verdict::Next,
             (Ordering::Equal, Some(sequence)) if sequence == self.next_sequence => Verdict::Next,
+            (Ordering::Equal, _) if !self.is_sequence_known => Verdict::UnknownProducer,
             (Ordering::Equal, Some(sequence)) if self.has_used(sequence) => Verdict::SequenceUsed,
             _ => Verdict::OutOfOrder,
         }
@@ -99,15 +122,15 @@ impl Producer {
 
     /// The offset of the remembered batch that has these records.
     pub fn find(&self, batch: Fingerprints) -> Option<Offset> {
-        let remembered = &self.fingerprints[..self.remembered.into()];
-        remembered.iter().position(|it| batch.matches(*it)).map(|place| self.bases[place])
+        self.fingerprints.iter().position(|it| batch.matches(*it)).map(|place| self.bases[place])
     }
 
     /// Takes in a batch of the log. It judges nothing: the leader did. Returns the batch that is
     /// no longer among the last five.
     pub fn apply(&mut self, stamp: Stamp, batch: &BatchHeader) -> Option<(Offset, Fingerprint)> {
         if stamp.epoch > self.epoch {
-            *self = Self { last_marker: self.last_marker, ..Self::new(stamp) };
+            let last_marker = self.last_marker;
+            *self = Self { is_sequence_known: true, last_marker, ..Self::new(stamp) };
         }
         if let Kind::Marker { serial, .. } = batch.contents.kind {
             self.last_marker = serial;
@@ -115,17 +138,16 @@ impl Producer {
         self.last_seen = batch.appended_at;
         let is_marker = matches!(batch.contents.kind, Kind::Marker { .. });
         if is_marker || stamp.sequence.is_some_and(|sequence| sequence != self.next_sequence) {
-            (self.remembered, self.unbroken) = (0, 0);
+            (self.fingerprints, self.unbroken) = Default::default();
         }
         self.next_sequence = stamp.sequence?.plus(batch.contents.span);
+        self.is_sequence_known = true;
         self.unbroken = self.unbroken.saturating_add(batch.contents.span).min(LONGEST_UNBROKEN);
 
         self.bases.rotate_right(1);
         self.fingerprints.rotate_right(1);
         let oldest = (self.bases[0], self.fingerprints[0]);
         (self.bases[0], self.fingerprints[0]) = (batch.base, batch.fingerprint);
-        let was_full = usize::from(self.remembered) == REMEMBERED;
-        self.remembered += u8::from(!was_full);
-        was_full.then_some(oldest)
+        (oldest.1 != Fingerprint::default()).then_some(oldest)
     }
 }

@@ -19,6 +19,7 @@ use hawser_protocol::batch::{BatchHeader, Fingerprint};
 use rustc_hash::FxBuildHasher;
 
 use super::Producer;
+use super::expired::Expired;
 use super::paged::Paged;
 
 /// Ends a chain.
@@ -98,9 +99,14 @@ impl ProducerTable {
     }
 
     /// Returns the batch that is no longer among its producer's last five.
-    pub fn apply(&mut self, batch: &BatchHeader) -> Option<(Offset, Fingerprint)> {
+    pub fn apply(
+        &mut self,
+        batch: &BatchHeader,
+        expired: &Expired,
+    ) -> Option<(Offset, Fingerprint)> {
         let stamp = batch.contents.producer?;
-        let place = self.place_of(stamp.id).unwrap_or_else(|| self.push(Producer::new(stamp)));
+        let place =
+            self.place_of(stamp.id).unwrap_or_else(|| self.push(expired.first_state(stamp)));
         self.note_change(place);
         self.entries[place].apply(stamp, batch)
     }

@@ -92,7 +92,8 @@ impl Transfer {
 
         let is_last = self.cursor == table.count() && self.changed.is_empty() && later.is_empty();
         let expired = (is_last && self.since.is_none()).then_some(&ledger.expired);
-        let bytes = ledger.encode(producers, aborted, expired);
+        let overtaken = is_last.then(|| ledger.overtaken.since(self.since.unwrap_or_default()));
+        let bytes = ledger.encode(producers, aborted, overtaken.unwrap_or_default(), expired);
         match self.since {
             Some(since) => (LedgerState::Since(since, bytes), is_last),
             None => (LedgerState::Whole(bytes), is_last),

@@ -20,6 +20,12 @@ impl Log {
             Some(producer) => producer.judge(stamp),
             None => self.ledger.expired.judge(stamp),
         };
+        let verdict = match verdict {
+            Verdict::UnknownProducer if self.ledger.expired.may_have_forgotten(stamp.id) => {
+                Verdict::Unverifiable
+            }
+            verdict => verdict,
+        };
         // No retry crosses a marker, and a producer expires only after its transaction's marker.
         let may_be_retry = verdict == Verdict::SequenceUsed
             || verdict == Verdict::Unverifiable && batch.contents.kind == Kind::Plain;
@@ -59,9 +65,8 @@ impl Log {
 
     /// Whether the marker of this transaction is still to come, going by the whole log.
     pub fn awaits_marker(&self, id: ProducerId, serial: TransactionSerial) -> bool {
-        let last = self.producer(id).and_then(Producer::last_marker);
-        last.or_else(|| self.ledger.expired.last_marker(id))
-            .is_none_or(|last| serial.is_after(last))
+        let producer = self.producer(id).copied().or_else(|| self.ledger.expired.recall(id));
+        producer.and_then(|it| it.last_marker()).is_none_or(|last| serial.is_after(last))
     }
 
     pub fn ledger(&self) -> &Ledger {

@@ -30,7 +30,8 @@ scripts! {
     ];
     log::idempotence [
         ("a first batch that does not start at 0", ""),
-        ("a retry of the sixth last", ""),
+        ("a retry of the sixth last", "error_code"),
+        ("a retry of the sixth last", "base_offset"),
         ("", "log_start_offset"),
         ("", "log_append_time_ms"),
     ];

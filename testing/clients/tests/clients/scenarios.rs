@@ -8,7 +8,9 @@ use hawser_harness::wait_for;
 use hawser_protocol::batch::Compression;
 
 pub use crate::sequences::{
-    transactions_go_on_in_a_re_created_topic, writes_on_in_a_re_created_topic,
+    transactions_go_on_after_it_has_expired, transactions_go_on_in_a_re_created_topic,
+    writes_on_after_an_unclean_election, writes_on_after_it_has_expired,
+    writes_on_in_a_re_created_topic,
 };
 
 pub const TOPIC: &str = "scans";

@@ -1,13 +1,16 @@
-//! Stock producers whose sequence numbers start again, are taken by another, or outlive their topic.
+//! Stock producers whose sequence numbers start again, are taken by another, or outlive their topic
+//! or their producer state.
 
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use hawser_clients::*;
+use hawser_harness::{Cluster, retry_for};
 use hawser_model::{Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Stamp};
 use hawser_protocol::kafka::client::produce_request;
-use hawser_protocol::kafka::messages::InitProducerIdRequest;
+use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
+use hawser_protocol::kafka::messages::{DescribeProducersRequest, InitProducerIdRequest};
 
 use crate::requests::FIRST_TIME;
 use crate::scenarios::{TOPIC, lines};
@@ -125,4 +128,72 @@ fn through_re_creations(
     }
     producer.finish()?;
     cluster.finish()
+}
+
+/// The topic's only replica is lost, and an operator starts it again empty.
+pub fn writes_on_after_an_unclean_election(client: Client) -> Result<()> {
+    let nodes = Cluster::builder().disks(1).set("topic.min.insync.replicas", 1).start()?;
+    let bootstrap = format!("--bootstrap={}", nodes.bootstrap());
+    nodes.hawser(&["topic", "create", TOPIC, "--partitions=1", "--copies=1", &bootstrap])?;
+    let mut cluster = Subject::Hawser(Box::new(nodes));
+    let admin = cluster.admin();
+    let mut producer = client.producer(&cluster, TOPIC, &["none"])?;
+    producer.write(&lines(0..100))?;
+    retry(|| Ledger::read(&cluster, TOPIC)?.check_holds_exactly(0..100))?;
+
+    cluster.replace_disk(admin.leader(TOPIC, 0)?)?;
+    let Subject::Hawser(nodes) = &cluster else { unreachable!("it was started so") };
+    let elect = ["elect-unclean", TOPIC, "0", "--accept-loss", &bootstrap];
+    retry_for(PATIENCE, || nodes.hawser(&elect))?;
+
+    producer.write(&lines(100..200))?;
+    producer.finish()?;
+    Ledger::read(&cluster, TOPIC)?.check_holds_exactly(100..200)?;
+    cluster.finish()
+}
+
+pub fn writes_on_after_it_has_expired(client: Client) -> Result<()> {
+    through_expiries(client, &["none"], |scans| scans)
+}
+
+pub fn transactions_go_on_after_it_has_expired(client: Client) -> Result<()> {
+    through_expiries(client, &["none", "truck"], |scans| format!("begin\n{scans}commit\n"))
+}
+
+fn through_expiries(client: Client, options: &[&str], wrap: fn(String) -> String) -> Result<()> {
+    let nodes = Cluster::builder().set("broker.producer_expiry", "2s").start()?;
+    let cluster = Subject::Hawser(Box::new(nodes));
+    let admin = cluster.admin();
+    admin.create_topic(TOPIC, 1)?;
+    let mut producer = client.producer(&cluster, TOPIC, options)?;
+    let mut next = 0;
+    for _ in 0..2 {
+        producer.write(&wrap(lines(next..next + 100)))?;
+        next += 100;
+        retry(|| Ledger::read(&cluster, TOPIC)?.check_holds_exactly(0..next))?;
+        next = write_until_all_producers_have_expired(&admin, next)?;
+    }
+    producer.write(&wrap(lines(next..next + 100)))?;
+    producer.finish()?;
+    Ledger::read(&cluster, TOPIC)?.check_holds_exactly(0..next + 100)?;
+    cluster.finish()
+}
+
+/// A partition forgets producers only while it is written to. Returns the next scan's number.
+fn write_until_all_producers_have_expired(admin: &Admin, mut next: usize) -> Result<usize> {
+    let mut leader = admin.connect(admin.leader(TOPIC, 0)?)?;
+    let topic = TopicRequest::default().with_name(name(TOPIC)).with_partition_indexes(vec![0]);
+    let describe = DescribeProducersRequest::default().with_topics(vec![topic]);
+    retry(|| {
+        let (time, value) = (Timestamp::new(*FIRST_TIME), scan(next));
+        let batch = Builder::new().record(time, None, Some(value.as_bytes())).finish();
+        leader.call(9, &produce_request(TOPIC, [(0, &batch)]))?;
+        next += 1;
+        let described = leader.call(0, &describe)?.topics.remove(0).partitions.remove(0);
+        ensure!(
+            described.error_code == 0 && described.active_producers.is_empty(),
+            "{described:?}"
+        );
+        Ok(next)
+    })
 }

@@ -54,6 +54,34 @@ fn batches_left_with_an_old_leader_are_known_after_many_more_went_to_the_new_one
 }
 
 #[test]
+fn batches_that_hundreds_of_producers_left_with_an_old_leader_are_all_known() {
+    let (mut sim, scans, _) = three_copies_in(short_memory(3));
+    let mut fleet: Vec<_> = (0..300).map(|_| sim.sender(scans)).collect();
+    let mut write_five_each = |sim: &mut Sim, round: &str| {
+        let mut written = Vec::new();
+        for number in 0..5 * fleet.len() {
+            let scan = fleet[number / 5].pack(&format!("{round} {number}"));
+            written.push((sim.write(&scan), scan));
+        }
+        written
+    };
+    let left = write_five_each(&mut sim, "left");
+    lose_follower(&mut sim, scans, A);
+    sim.run_until_led_by_another_than(scans, A);
+    write_five_each(&mut sim, "overtaking");
+    sim.run_for(seconds(30));
+    sim.kill(B, Blackout);
+    start_all(&mut sim);
+    sim.run_until_settled();
+
+    // This leader has loaded the producer state from its disk, and the next was sent it.
+    assert_ne!(sim.leader(scans), Some(A));
+    left.iter().for_each(|(offset, scan)| assert_eq!(sim.write(scan), *offset));
+    lead_again(&mut sim, scans, A);
+    left.iter().for_each(|(offset, scan)| assert_eq!(sim.write(scan), *offset));
+}
+
+#[test]
 fn a_producer_that_never_wrote_here_starts_at_zero_whoever_has_expired() {
     let (mut sim, _, mut truck, _) = with_expired_producers(30);
     let (first, second) = (truck.pack("first"), truck.pack("second"));

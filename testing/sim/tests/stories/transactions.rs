@@ -182,6 +182,41 @@ fn a_straggling_marker_does_not_end_the_next_transaction() {
 }
 
 #[test]
+fn an_expired_producer_keeps_its_sequence_through_a_transaction_that_wrote_nothing() {
+    let mut setup = setup();
+    setup.broker.producer_expiry = seconds(8);
+    let (mut sim, mut truck) = truck_in(setup, Protocol::First, &[]);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "first").unwrap();
+    truck.end(&mut sim, Commit).unwrap();
+    for second in 0..20 {
+        sim.write(&Parcel::plain(truck.scans, &format!("second {second}")));
+        sim.run_for(seconds(1));
+    }
+    truck.begin(&mut sim);
+    truck.end(&mut sim, Abort).unwrap();
+
+    truck.begin(&mut sim);
+    assert_eq!(truck.write(&mut sim, "second"), Ok(23));
+}
+
+#[test]
+fn a_producer_keeps_its_sequence_when_a_marker_is_the_first_entry_of_a_re_created_topic() {
+    let (mut sim, mut truck) = truck(Protocol::First);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "first").unwrap();
+    truck.end(&mut sim, Commit).unwrap();
+    truck.scans = sim.recreate_partition(truck.scans, [A, B, C]);
+    truck.begin(&mut sim);
+    truck.end(&mut sim, Abort).unwrap();
+
+    truck.begin(&mut sim);
+    let first_try = Truck { ..truck }.write(&mut sim, "second");
+    assert_eq!(first_try, Err(ErrorCode::NotLeaderOrFollower));
+    assert_eq!(truck.write(&mut sim, "second"), Ok(1));
+}
+
+#[test]
 fn a_marker_that_straggles_until_its_producer_has_expired_does_not_end_the_next_transaction() {
     let mut setup = setup();
     setup.broker.producer_expiry = seconds(1);

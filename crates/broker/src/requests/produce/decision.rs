@@ -47,7 +47,7 @@ pub fn decide(
     let leading = broker.leading(named.partition)?;
     let (copy, partition, timestamps) = (leading.copy, named.id, named.topic.settings.timestamps);
     let verdict = match leading.log.judge(batch) {
-        Verdict::UnknownProducer if may_predate(broker, reply, named) => Verdict::Unverifiable,
+        Verdict::UnknownProducer if may_have_lost_past(reply, named) => Verdict::Unverifiable,
         verdict => verdict,
     };
     if matches!(verdict, Verdict::OutOfOrder | Verdict::UnknownProducer)
@@ -85,14 +85,11 @@ pub fn decide(
     })
 }
 
-/// Whether the producer may have begun its sequence in a deleted topic of the same name.
-fn may_predate(broker: &Broker, reply: &Reply, named: Named) -> bool {
-    let names = broker.cluster.reused_names();
-    named
-        .topic
-        .recreation
-        .zip(reply.stamp)
-        .is_some_and(|(it, stamp)| names.may_predate(stamp.id, it))
+/// Whether the producer may have begun its sequence in records that are gone with their producer
+/// state: in a deleted topic of the same name, or among those that an unclean election gave up.
+fn may_have_lost_past(reply: &Reply, Named { topic, partition, .. }: Named) -> bool {
+    partition.written_off.is_some()
+        || topic.recreation.zip(reply.stamp).is_some_and(|(it, stamp)| stamp.id.may_predate(it))
 }
 
 /// Whether the batches before this one may still be on their way back from an earlier leader.
