@@ -77,6 +77,7 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)
 - [Bugs found by reading the code](bugs-review.md)
 - [A second look at everything that deletes or forgets](bugs-hunt-deletion.md)
+- [A second look at unclean elections, replica counts and node ids](bugs-hunt-unclean.md)
 - [Bugs that the simulator found](bugs-simulator.md)
 - [What stock clients and real Kafka showed](bugs-stock-clients.md)
 - [Bugs found by storage's own tests](bugs-storage-tests.md)

@@ -9,6 +9,9 @@ pub trait Machine: Default {
     /// Applies the next entry of the log.
     fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable>;
 
+    /// The entries that followed those replayed so far were lost in an unclean election.
+    fn replay_truncation(&mut self) {}
+
     /// Starts the clocks, once the whole log is replayed.
     fn resume(&mut self, context: &mut Context);
 

@@ -12,7 +12,7 @@ mod state;
 
 pub use admin::Filter;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::{Instant, PartitionId, ProducerIdentity, Timestamp};
@@ -36,6 +36,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 pub struct Transactions {
     ids: BTreeMap<Name, Transaction>,
+    /// While loading: the ids whose latest state may have been lost in an unclean election.
+    stale: BTreeSet<Name>,
     alarms: Alarms,
     room: Room,
 }
@@ -265,19 +267,28 @@ impl Machine for Transactions {
     fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable> {
         let Entry::Records(records) = entry else { return Err(Unreadable) };
         for record in records {
-            match record.read()? {
-                (Key::Transaction(id), Some(Value::Transaction(state))) => {
-                    self.ids.insert(id, Transaction::new(state))
-                }
-                (Key::Transaction(id), None) => self.ids.remove(&id),
+            let (Key::Transaction(id), value) = record.read()?;
+            self.stale.remove(&id);
+            match value {
+                Some(Value::Transaction(state)) => self.ids.insert(id, Transaction::new(state)),
+                None => self.ids.remove(&id),
             };
         }
         Ok(())
     }
 
+    fn replay_truncation(&mut self) {
+        self.stale = self.ids.keys().cloned().collect();
+    }
+
     fn resume(&mut self, context: &mut Context) {
         for id in self.ids.keys().cloned().collect::<Vec<_>>() {
-            self.schedule(context, &id);
+            if self.stale.remove(&id) {
+                self.ids.get_mut(&id).expect("it was just listed").state.start_afresh(context);
+                self.save(context, &id);
+            } else {
+                self.schedule(context, &id);
+            }
         }
     }
 

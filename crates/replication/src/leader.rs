@@ -171,8 +171,7 @@ impl Leader {
     /// open here may have ended long ago, with an outcome that nobody remembers. Left open, it would
     /// hold the last stable offset for good, or be committed along with its producer's next one.
     pub fn abort_truncated_transactions(&self, log: &mut Log, now: Timestamp) {
-        let truncated_at = self.confirmed.written_off.as_ref().and_then(|it| it.truncated_at);
-        if truncated_at != Some(log.end()) {
+        if self.confirmed.truncation().is_none_or(|it| it.at != log.end()) {
             return;
         }
         for producer in log.producers_in_transaction() {

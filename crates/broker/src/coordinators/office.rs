@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hawser_coordinator::{Entry, Reply, Ticket, Unreadable};
 use hawser_model::{CopyId, Instant, LeaderEpoch, Offset};
-use hawser_protocol::batch::{Batch, up_to_bytes};
+use hawser_protocol::batch::{Batch, Outcome, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::Priority;
@@ -139,9 +139,14 @@ impl Broker {
 
     /// Replays the log from `next` on, a chunk at a time, and then opens the office.
     fn load<M: Kind>(&mut self, tenure: Tenure, next: Offset) {
-        let Some(_) = self.office::<M>(tenure) else { return };
+        let cut = self.truncated_at::<M>(tenure.index);
+        let Some(office) = self.office::<M>(tenure) else { return };
+        if cut == Some(next) {
+            office.machine.replay_truncation();
+        }
         let Leading { leader, log, .. } = self.as_leading(tenure.copy).expect("an office has one");
-        let rest = next.max(log.start())..log.end();
+        let next = next.max(log.start());
+        let rest = next..cut.filter(|&cut| cut > next).map_or(log.end(), |cut| cut.min(log.end()));
         let first_chunk = |batches| up_to_bytes(batches, LOAD_CHUNK_BYTES as usize);
         if !leader.has_taken_over(log) {
             self.load_after::<M>(RETRY_PAUSE, tenure, next);
@@ -156,6 +161,11 @@ impl Broker {
         } else {
             self.load_from_disk::<M>(tenure, rest);
         }
+    }
+
+    fn truncated_at<M: Kind>(&self, index: u32) -> Option<Offset> {
+        let partition = self.cluster.topic_named(M::TOPIC)?.partitions.get(index as usize)?;
+        Some(partition.truncation()?.at)
     }
 
     fn load_from_disk<M: Kind>(&mut self, tenure: Tenure, rest: Range<Offset>) {
@@ -176,9 +186,23 @@ impl Broker {
 
     /// False if the load cannot go on.
     fn replay<M: Kind>(&mut self, tenure: Tenure, batches: &[Batch]) -> bool {
-        let Some(office) = self.office::<M>(tenure) else { return false };
-        let mut replay =
-            |batch| -> Result<(), Unreadable> { office.machine.replay(&Entry::from_batch(batch)?) };
+        let Some(_) = self.office::<M>(tenure) else { return false };
+        let log = &self.copies.get(tenure.copy).expect("an office has one").replica.log;
+        let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);
+        let machine = &mut office.expect("it was just found").machine;
+        let mut replay = |batch: &Batch| -> Result<(), Unreadable> {
+            // The producer state knows how a transaction ended even if its marker was given up.
+            match Entry::from_batch(batch)? {
+                Entry::Transactional(producer, records) => {
+                    match log.ledger().transactions.outcome_at(producer.id, batch.header.base) {
+                        Some(Outcome::Commit) => machine.replay(&Entry::Records(records)),
+                        Some(Outcome::Abort) => Ok(()),
+                        None => machine.replay(&Entry::Transactional(producer, records)),
+                    }
+                }
+                entry => machine.replay(&entry),
+            }
+        };
         batches.iter().all(|batch| {
             let (topic, index, offset) = (M::TOPIC, tenure.index, batch.header.base);
             let complain =

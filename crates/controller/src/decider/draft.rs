@@ -176,6 +176,13 @@ impl Draft {
         }
     }
 
+    /// Notes that an operator has chosen a disk for a partition, which says nothing about racks.
+    pub fn pin_disks(&mut self, partition: PartitionId) {
+        if !self.notes.is_pinned(partition) {
+            self.note(Note::Pinned { partition, in_one_rack: 1 });
+        }
+    }
+
     pub fn record(&mut self, record: Record) {
         let undo = self.undo.is_some().then(|| self.undo_for(&record));
         self.undo.iter_mut().zip(undo).for_each(|(list, undo)| list.push(undo));

@@ -121,6 +121,7 @@ impl Decider {
             return reject(ErrorCode::KafkaStorageError, why);
         }
         places[slot] = to;
+        mover.draft.pin_disks(id);
         Ok(request_move(&mut mover, id, &places))
     }
 
@@ -208,6 +209,7 @@ fn reassign(
         None => disk_for_new_copy(mover, id, broker),
     };
     let places = brokers.iter().map(disk).collect::<Outcome<Vec<_>>>()?;
+    mover.draft.pin(id, brokers);
     Ok(request_move(mover, id, &places))
 }
 
@@ -231,7 +233,6 @@ fn disk_for_new_copy(mover: &Mover, id: PartitionId, broker: NodeId) -> Outcome<
 fn request_move(mover: &mut Mover, id: PartitionId, places: &[Place]) -> Plan {
     let before = mover.draft.partition(id).members.clone();
     mover.start(id, places, MoveReason::Requested);
-    mover.draft.pin(id, &Vec::from_iter(places.iter().map(|place| place.broker)));
     let mut plan = plan_of(mover.draft, &[id]);
     let after = mover.draft.partition(id);
     let dropped = before.iter().filter(|member| after.member(member.copy).is_none());

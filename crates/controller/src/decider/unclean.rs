@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use hawser_model::metadata::{Member, Partition, Standing, WriteOff};
+use hawser_model::metadata::{Member, Partition, Standing, Truncation, WriteOff};
 use hawser_model::{CopyId, LogPosition, Offset, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
@@ -48,9 +48,13 @@ impl Decider {
         let survivor = choose_survivor(&candidates);
         let (home, written_off, loss) = match &survivor {
             Some((candidate, member)) => {
-                let written_off = self.cost_of_electing(id, candidate);
-                let loss = describe_loss(candidate, &written_off);
-                (place(member), written_off, loss)
+                let truncation = self.truncation_by_electing(id, candidate, member);
+                let earlier = self.draft.partition(id).written_off.as_deref();
+                let written_off = WriteOff {
+                    gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
+                    truncation: truncation.or(self.draft.partition(id).truncation()),
+                };
+                (place(member), written_off, describe_loss(candidate, truncation))
             }
             None => {
                 let loss = "ALL of its records are lost".to_owned();
@@ -82,13 +86,20 @@ impl Decider {
         members.filter(|it| view.fitness(it) >= Fitness::Ailing).map(candidate).collect()
     }
 
-    fn cost_of_electing(&self, id: PartitionId, survivor: &Candidate) -> WriteOff {
+    /// `None` if the survivor was given every committed batch, and nothing shows it to have lost any
+    /// from its end.
+    fn truncation_by_electing(
+        &self,
+        id: PartitionId,
+        survivor: &Candidate,
+        member: &Member,
+    ) -> Option<Truncation> {
         let vacancy = &self.draft.vacancies[&id];
         let known = vacancy.reports.values().map(|(_, it)| it.committed);
-        let is_up_to_date = vacancy.up_to_date.contains(&survivor.copy)
+        let was_holder = member.standing.is_holder() || vacancy.up_to_date.contains(&member.copy);
+        let is_up_to_date = was_holder
             && survivor.position >= known.fold(self.draft.partition(id).floor, LogPosition::max);
-        let truncated_at = (!is_up_to_date).then_some(survivor.position.end);
-        WriteOff { gaps: survivor.gaps.clone(), truncated_at }
+        (!is_up_to_date).then_some(Truncation { at: survivor.position.end, epoch: vacancy.epoch })
     }
 
     /// The offsets that the leader has asked its followers for in vain, and that every running
@@ -124,7 +135,8 @@ impl Decider {
         let replacements: Vec<_> = away.map(|member| member.copy).zip(fresh).collect();
         self.draft.revise(id, |partition, _| {
             replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
-            partition.written_off.get_or_insert_default().gaps = gaps;
+            let written_off = partition.written_off.get_or_insert_default();
+            written_off.gaps = with_earlier_gaps(&gaps, Some(written_off), Offset::MAX);
         });
         Ok(format!("{} keeps its leader, and {loss}", self.draft.name(id)))
     }
@@ -156,12 +168,12 @@ fn choose_survivor(candidates: &[(Candidate, Member)]) -> Option<(Candidate, Mem
     others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).cloned()
 }
 
-fn describe_loss(survivor: &Candidate, written_off: &WriteOff) -> String {
+fn describe_loss(survivor: &Candidate, truncation: Option<Truncation>) -> String {
     let mut losses = Vec::new();
     losses.extend((!survivor.gaps.is_empty()).then(|| describe_gaps(&survivor.gaps)));
     let end = survivor.position.end;
     losses.push(format!("any acknowledged records from offset {end} on are lost"));
-    if written_off.truncated_at.is_some() {
+    if truncation.is_some() {
         losses.push("any transaction that is open at that offset is aborted".to_owned());
     }
     if let ProducerState::Rebuilt { hidden_transactions } = survivor.producer_state {
@@ -198,6 +210,25 @@ fn intersection(these: &[Range<Offset>], those: &[Range<Offset>]) -> Vec<Range<O
         overlapping.map(|that| this.start.max(that.start)..this.end.min(that.end))
     });
     overlaps.collect()
+}
+
+/// What was given up stays so, except from `end` on, where new records will take the offsets.
+fn with_earlier_gaps(
+    gaps: &[Range<Offset>],
+    earlier: Option<&WriteOff>,
+    end: Offset,
+) -> Vec<Range<Offset>> {
+    let earlier = earlier.map_or(&[][..], |it| &it.gaps);
+    let mut all = [gaps, &intersection(earlier, &[Offset::ZERO..end])].concat();
+    all.sort_by_key(|gap| gap.start);
+    all.dedup_by(|next, kept| {
+        let touches = next.start <= kept.end;
+        if touches {
+            kept.end = kept.end.max(next.end);
+        }
+        touches
+    });
+    all
 }
 
 /// Puts an empty replica in the place of another.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hawser_controller::Settings;
 use hawser_model::{NodeId, PartitionId};
-use hawser_protocol::peer::admin::Operation;
+use hawser_protocol::peer::admin::{Operation, Place};
 
 use crate::world::*;
 
@@ -97,6 +97,22 @@ fn replicas_that_an_operator_put_in_one_rack_stay_there() {
     assert_eq!(world.nodes(scans), [A, B, E]);
     let totals = world.status().totals;
     assert_eq!((totals.poorly_spread, totals.poorly_spread_on_request), (0, 1));
+}
+
+#[test]
+fn a_move_between_disks_does_not_ask_for_poor_spread() {
+    let mut world = three_racks(Settings::default());
+    [C, F].into_iter().for_each(|id| world.kill(id));
+    let partition = world.create_topic("scans", 1)[0];
+    let from = world.partition(partition).members[0];
+    let mut disks = world.cluster().broker(from.node).unwrap().disks.keys().copied();
+    let to = Place { broker: from.node, disk: disks.find(|&disk| disk != from.disk).unwrap() };
+    world.operate(Operation::MoveToDisk { partition, to }).unwrap();
+
+    [C, F].into_iter().for_each(|id| world.start(id));
+    world.run_for(seconds(100));
+
+    assert_eq!(in_fewer_racks_than(3, &world), 0);
 }
 
 #[test]

@@ -6,9 +6,10 @@
 //! Whatever ends a transaction behind its producer's back also raises the epoch, so the producer
 //! cannot carry on as if its earlier writes still counted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hawser_model::metadata::{Cluster, Truncation};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity, Timestamp, TransactionSerial};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
@@ -30,6 +31,8 @@ pub struct State {
     pub timeout: Duration,
     /// Of the open or latest transaction.
     serial: TransactionSerial,
+    /// What unclean elections had cut from that transaction's partitions before it listed them.
+    earlier_truncations: BTreeMap<PartitionId, Truncation>,
     pub phase: Phase,
     pub updated_at: Timestamp,
 }
@@ -58,6 +61,7 @@ impl State {
             former: None,
             timeout,
             serial: TransactionSerial::default(),
+            earlier_truncations: BTreeMap::new(),
             phase: Phase::Idle { last: None },
             updated_at: context.now.latest,
         }
@@ -91,9 +95,7 @@ impl State {
     pub fn decide(&mut self, context: &mut Context, call: &Call) -> Result<Verdict, ErrorCode> {
         match call {
             Call::Init { timeout, former } => self.init(context, *timeout, *former),
-            Call::Add { producer, partitions } => {
-                self.add(context.now.latest, *producer, partitions)
-            }
+            Call::Add { producer, partitions } => self.add(context, *producer, partitions),
             Call::Verify { producer, partitions } => self.verify(*producer, partitions),
             Call::End { producer, outcome, protocol } => {
                 self.end(context, *producer, *outcome, *protocol)
@@ -130,7 +132,7 @@ impl State {
 
     fn add(
         &mut self,
-        now: Timestamp,
+        context: &Context,
         producer: ProducerIdentity,
         more: &[PartitionId],
     ) -> Result<Verdict, ErrorCode> {
@@ -139,13 +141,17 @@ impl State {
             Phase::Ending { .. } => Ok(Verdict::Busy),
             Phase::Open { partitions, .. } => {
                 let before = partitions.len();
+                let new = more.iter().filter(|id| !partitions.contains(id));
+                self.earlier_truncations.extend(truncations(context.cluster, new));
                 partitions.extend(more);
                 Ok(if partitions.len() > before { Verdict::Changed } else { Verdict::Unchanged })
             }
             Phase::Idle { .. } => {
                 self.former = None;
                 self.serial = self.serial.next();
-                self.phase = Phase::Open { since: now, partitions: more.iter().copied().collect() };
+                self.earlier_truncations = truncations(context.cluster, more).collect();
+                let partitions = more.iter().copied().collect();
+                self.phase = Phase::Open { since: context.now.latest, partitions };
                 Ok(Verdict::Changed)
             }
         }
@@ -177,6 +183,10 @@ impl State {
             return Ok(Verdict::Unchanged);
         }
         self.admit(producer)?;
+        if outcome == Outcome::Commit && self.may_have_lost_writes(context.cluster) {
+            self.time_out(context);
+            return Ok(Verdict::Aborting);
+        }
         match (protocol, &self.phase) {
             (Protocol::First, Phase::Open { .. }) => self.close(outcome, producer),
             (Protocol::First, _) if is_repeat => return Ok(Verdict::Unchanged),
@@ -193,6 +203,24 @@ impl State {
             _ => return Err(ErrorCode::InvalidTxnState),
         }
         Ok(Verdict::Changed)
+    }
+
+    /// Whether an unclean election has cut one of the open transaction's partitions short since it
+    /// was listed. The new leader has then aborted what was left of it there.
+    fn may_have_lost_writes(&self, cluster: &Cluster) -> bool {
+        let Phase::Open { partitions, .. } = &self.phase else { return false };
+        truncations(cluster, partitions)
+            .any(|(id, it)| self.earlier_truncations.get(&id) != Some(&it))
+    }
+
+    /// For an id whose later states were lost. Partitions may know its producer by a higher epoch
+    /// and serial, and would refuse it. Or they may have a transaction of its open that nobody here
+    /// knows of, which its next marker would decide. So it gets another producer id.
+    pub fn start_afresh(&mut self, context: &mut Context) {
+        if matches!(self.phase, Phase::Open { .. }) {
+            self.close(Outcome::Abort, next_epoch(self.producer));
+        }
+        (self.producer, self.former) = (new_identity(context), None);
     }
 
     /// The producer was only slow, not replaced, so it may claim the new epoch and go on.
@@ -251,6 +279,13 @@ impl State {
         self.producer = if next.epoch < LAST_EPOCH { next } else { new_identity(context) };
         self.former = former;
     }
+}
+
+fn truncations<'a>(
+    cluster: &Cluster,
+    partitions: impl IntoIterator<Item = &'a PartitionId>,
+) -> impl Iterator<Item = (PartitionId, Truncation)> {
+    partitions.into_iter().filter_map(|&id| Some((id, cluster.partition(id)?.truncation()?)))
 }
 
 fn next_epoch(producer: ProducerIdentity) -> ProducerIdentity {

@@ -30,7 +30,7 @@ pub struct Partition {
     pub floor: LogPosition,
     /// The log start offset. No replica deletes a record before it has been committed here.
     pub start: LogStart,
-    /// What the latest unclean election gave up, if there has been one.
+    /// What unclean elections have given up, if there has been one.
     pub written_off: Option<Box<WriteOff>>,
     pub moving: Option<Box<Move>>,
 }
@@ -49,9 +49,17 @@ pub struct LogStart {
 pub struct WriteOff {
     /// Offsets that no replica has, ascending. A leader that lacks them fills them with nothing.
     pub gaps: Vec<Range<Offset>>,
-    /// Where the elected replica's log ended, if later batches may have been lost. Their markers
-    /// will never be sent again, so the leader aborts the transactions that are open there.
-    pub truncated_at: Option<Offset>,
+    /// The latest election of a replica that may have lacked the log's last batches.
+    pub truncation: Option<Truncation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Truncation {
+    /// Where the elected replica's log ended. Later markers will never be sent again, so the leader
+    /// aborts the transactions that are open there.
+    pub at: Offset,
+    /// The epoch without a leader that the election ended. It tells one truncation from another.
+    pub epoch: LeaderEpoch,
 }
 
 /// One copy of a partition: where it lies, and what it is known to hold.
@@ -114,6 +122,16 @@ impl Partition {
 
     pub fn leading_member(&self) -> Option<&Member> {
         self.member(self.leader?)
+    }
+
+    /// Whether an unclean election has given up the record at this offset.
+    pub fn has_written_off(&self, offset: Offset) -> bool {
+        let gaps = self.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
+        gaps.get(gaps.partition_point(|gap| gap.end <= offset)).is_some_and(|it| it.start <= offset)
+    }
+
+    pub fn truncation(&self) -> Option<Truncation> {
+        self.written_off.as_ref()?.truncation
     }
 
     pub fn in_sync(&self) -> impl Iterator<Item = &Member> + Clone {

@@ -100,6 +100,15 @@ impl Transactions {
         (next == producer && first <= offset).then_some(marker)
     }
 
+    /// How the transaction that the producer's committed batch at `offset` belongs to has ended.
+    pub fn outcome_at(&self, producer: ProducerId, offset: Offset) -> Option<Outcome> {
+        match self.abort_marker_of(producer, offset) {
+            Some(_) => Some(Outcome::Abort),
+            None if self.open_since(producer).is_some_and(|first| first <= offset) => None,
+            None => Some(Outcome::Commit),
+        }
+    }
+
     /// The aborted transactions that reach into `range`, ascending by first offset.
     pub fn aborted_within(&self, range: Range<Offset>) -> Vec<Aborted> {
         let mut found = Vec::new();

@@ -86,7 +86,10 @@ impl Transfer {
             self.cursor += 1;
         }
         let unsent = ledger.transactions.aborted_from(self.next_aborted);
-        let (aborted, later) = unsent.split_at(most.min(unsent.len()));
+        // Transactions that a rebuild has hidden may share the offset of their lost marker.
+        let last_marker = unsent.get(most - 1).map_or(Offset::MAX, |it| it.marker);
+        let (aborted, later) =
+            unsent.split_at(unsent.partition_point(|it| it.marker <= last_marker));
         self.next_aborted = aborted.last().map_or(self.next_aborted, |last| last.marker + 1);
         self.entries_sent += producers.len() + aborted.len();
 
@@ -112,5 +115,34 @@ impl Incoming {
         let (LedgerState::Whole(bytes) | LedgerState::Since(_, bytes)) = piece;
         self.pieces.push(bytes);
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{LeaderEpoch, ProducerEpoch, ProducerId, Sequence, Timestamp};
+    use hawser_protocol::batch::{Builder, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn transactions_that_are_hidden_at_one_offset_all_reach_the_follower() {
+        let (mut ledger, time) = (Ledger::default(), Timestamp::default());
+        let writes = [0, 1].map(|number| (ProducerId::new(number), Offset::new(number)));
+        for (id, offset) in writes {
+            let stamp = Stamp { id, epoch: ProducerEpoch::new(0), sequence: Some(Sequence::ZERO) };
+            let batch = Builder::new().transactional(stamp).record(time, None, None).finish();
+            ledger.apply(&batch.place(offset, LeaderEpoch::new(1), time).header);
+            ledger.transactions.hide_before(id, Offset::new(2), None);
+        }
+
+        let (mut transfer, mut incoming) = (ledger.begin_transfer(None, 1), Incoming::default());
+        for _ in writes {
+            incoming.add(transfer.next_piece(&ledger).0).unwrap();
+        }
+
+        for (id, offset) in writes {
+            assert!(incoming.whole.transactions.abort_marker_of(id, offset).is_some());
+        }
     }
 }

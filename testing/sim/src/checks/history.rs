@@ -160,6 +160,18 @@ impl Checks {
         (history.start, history.deleted_end, history.given_up) = (offset, offset, Some(offset));
     }
 
+    /// For a story in which an operator elects a replica whose log ends at `offset`. No producer
+    /// with a sequence may have written from there on.
+    pub fn expect_loss_from(&mut self, partition: PartitionId, offset: Offset) {
+        let history = self.histories.entry(partition).or_default();
+        history.committed.split_off(&offset);
+        history.given_up.get_or_insert_default();
+        let History { gapless_end, told_end, start, told_start, deleted_end, .. } = history;
+        for bound in [gapless_end, told_end, start, told_start, deleted_end] {
+            *bound = offset.min(*bound);
+        }
+    }
+
     /// For a story in which each producer goes on in `new` with the sequence that was due in `old`.
     pub(crate) fn expect_sequences_to_carry_over(&mut self, old: PartitionId, new: PartitionId) {
         let producers = self.histories.entry(old).or_default().writers.clone();

@@ -159,7 +159,9 @@ impl Checks {
             let Some(before) = before.partition(id) else { continue };
             let is_monotonic = partition.start >= before.start || self.metadata.has_lost_decisions;
             assert!(is_monotonic, "{id} went back from {before:?} to {partition:?}");
-            self.start_claimed(id, partition.start.offset);
+            if partition.start != before.start {
+                self.start_claimed(id, partition.start.offset);
+            }
             // The log start offset changes without a new version.
             if *partition != (Partition { start: partition.start, ..before.clone() }) {
                 self.check_partition(id, before, partition);

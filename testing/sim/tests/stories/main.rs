@@ -21,6 +21,7 @@ mod transactions;
 mod truncation;
 mod unclean;
 mod witnesses;
+mod write_offs;
 
 use std::fs;
 use std::path::Path;

@@ -104,6 +104,19 @@ impl Truck {
         sim.receipt(&pending)
     }
 
+    /// Commits an offset of the partition that it writes to, as part of its transaction.
+    pub fn commit_offset(&self, sim: &mut Sim, offsets: PartitionId, offset: i64) {
+        let partition = TxnOffsetCommitRequestPartition::default().with_committed_offset(offset);
+        let topic = TxnOffsetCommitRequestTopic::default().with_name(sim.target(self.scans).topic);
+        let request = TxnOffsetCommitRequest::default()
+            .with_transactional_id(self.name())
+            .with_group_id(GROUP.into())
+            .with_producer_id(self.identity.id.to_wire().into())
+            .with_producer_epoch(self.identity.epoch.to_wire())
+            .with_topics(vec![topic.with_partitions(vec![partition])]);
+        assert_eq!(at_leader(sim, offsets, &request, 5).topics[0].partitions[0].error_code, 0);
+    }
+
     pub fn end(&mut self, sim: &mut Sim, outcome: Outcome) -> Result<(), ErrorCode> {
         let request = EndTxnRequest::default()
             .with_transactional_id(self.name())
@@ -295,15 +308,7 @@ fn a_commit_that_was_answered_completes_though_its_coordinator_dies_with_the_mar
 fn an_offset_is_visible_by_the_time_the_next_transaction_can_write() {
     let (mut sim, mut truck) = truck(Protocol::Second);
     let offsets = coordinate(&mut sim, Topic::GROUPS);
-    let partition = TxnOffsetCommitRequestPartition::default().with_committed_offset(17);
-    let topic = TxnOffsetCommitRequestTopic::default().with_name(sim.target(truck.scans).topic);
-    let request = TxnOffsetCommitRequest::default()
-        .with_transactional_id(truck.name())
-        .with_group_id(GROUP.into())
-        .with_producer_id(truck.identity.id.to_wire().into())
-        .with_producer_epoch(truck.identity.epoch.to_wire())
-        .with_topics(vec![topic.with_partitions(vec![partition])]);
-    assert_eq!(at_leader(&mut sim, offsets, &request, 5).topics[0].partitions[0].error_code, 0);
+    truck.commit_offset(&mut sim, offsets, 17);
     let coordinator = sim.leader(offsets).unwrap();
     assert_eq!(
         fetch_offset(&mut sim, coordinator, truck.scans),

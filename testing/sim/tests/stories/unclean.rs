@@ -25,7 +25,7 @@ fn leave_only_a_copy_with_a_gap(sim: &mut Sim, partition: PartitionId) {
 }
 
 /// Returns what the operator is told.
-fn elect_unclean(sim: &mut Sim, partition: PartitionId) -> String {
+pub fn elect_unclean(sim: &mut Sim, partition: PartitionId) -> String {
     let operations = vec![Operation::ElectUnclean(partition)];
     let id = sim.ask(C, Request::Operate { operations, dry_run: false });
     sim.run_until(|sim| sim.answer_to(id).is_some());

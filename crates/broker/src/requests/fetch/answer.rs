@@ -217,9 +217,8 @@ impl Reply {
 /// A consumer moves past an offset only by being given a batch that reaches it. So where a read has
 /// found nothing but offsets that an unclean election gave up, an empty batch stands for them.
 fn way_past_write_off(broker: &Broker, records: &Records, end: Offset) -> Option<Batch> {
-    let written_off = broker.cluster.partition(records.partition)?.written_off.as_ref()?;
-    written_off.gaps.iter().find(|gap| gap.start < end && end <= gap.end)?;
-    let last = Offset::new(end.get() - 1);
+    let last = Offset::new(end.get().checked_sub(1)?);
+    broker.cluster.partition(records.partition).filter(|it| it.has_written_off(last))?;
     let epoch = broker.copies.get(records.copy)?.replica.log.epochs().at(last);
     Some(Batch::empty_at(last, epoch.unwrap_or_default()))
 }

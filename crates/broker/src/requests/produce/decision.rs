@@ -48,6 +48,7 @@ pub fn decide(
     let (copy, partition, timestamps) = (leading.copy, named.id, named.topic.settings.timestamps);
     let verdict = match leading.log.judge(batch) {
         Verdict::UnknownProducer if may_have_lost_past(reply, named) => Verdict::Unverifiable,
+        Verdict::Duplicate(base) if named.partition.has_written_off(base) => Verdict::SequenceUsed,
         verdict => verdict,
     };
     if matches!(verdict, Verdict::OutOfOrder | Verdict::UnknownProducer)

@@ -1,0 +1,36 @@
+# A second look at unclean elections, replica counts and node ids
+
+Date: 2027-01-04. Status: current.
+
+The code was read by someone who had not written it. Each defect was shown by a test before it was fixed. Unless another is named,
+the tests are `cargo test -p hawser-sim --test stories write_offs`.
+
+## Found
+
+| what went wrong | cure |
+|---|---|
+| The retry of a batch that had been given up was answered as stored. | A duplicate at a written-off offset is refused as out of order. |
+| A second write-off replaced the first in the metadata. If the first was the log's last batch, readers could not get past it. | Write-offs add up. |
+| An election aborted an open transaction, and its producer was then told that it had committed. | The coordinator aborts a transaction if one of its partitions was cut short after being listed. |
+| The survivor had been in sync and had merely crashed, and its open transactions were aborted although it lacked nothing. | A holder that reaches every known commit counts as up to date. |
+| After `__transaction_state` was cut short, an id's serial and epoch were behind what its partitions knew, and they refused its writes. | Ids that were last saved before the cut get a new producer id. |
+| An illegible marker in `__consumer_offsets` left its offsets pending for good. | A loading coordinator takes each transaction's outcome from the producer state. |
+| Moving a replica between disks while a rack was away counted as asking for two replicas in one rack (`racks.rs` in the controller's stories). | Only a choice of brokers does. |
+| Two hidden transactions may share their marker's offset. If a piece of a snapshot ended between them, the follower never heard of the second (`transfer.rs`). | A piece takes all that share an offset. |
+
+For the ids of a coordinator that was cut short, raising the serial was the other option. It would let running producers go on, but their
+next marker would commit whatever the forgotten transaction had written. A new producer id leaves that transaction open for an operator.
+
+A wrong guess: the first cure for the third row compared positions in the metadata log. The active controller's pending image does not
+advance its position, so it compares leader epochs now.
+
+## Found sound
+
+- On real processes, a default topic is refused with one or two of three brokers, by command and by auto-creation, and then gets three replicas.
+- With 4, 6 and 9 brokers in three racks, all 60 partitions of uneven size were back in three racks two seconds after the rack's return,
+  also with its disks emptied.
+- A second process with a live broker's id, restarted 2,400 times while controllers were killed one by one and all together, never displaced it.
+- Two disks emptied and one bit flipped on the third, 18 times, under load and at rest: each time one batch was lost.
+- A log start offset beyond the survivor's end deletes none of the new records. A partition with one replica has the same way back.
+- By reading only: `remove-broker`, reassignment and config changes lower neither replicas nor min ISR unasked, and a snapshot in
+  pieces starts again after a change of leader, a reconnection or an expiry.

@@ -1,0 +1,217 @@
+//! What an unclean election gives up is gone for producers, readers and coordinators alike, and
+//! nothing else is.
+
+use hawser_model::Offset;
+use hawser_model::metadata::Topic;
+use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::clients::requests;
+use hawser_storage::fs::FileSystem;
+
+use crate::groups::{coordinate, fetch_offset};
+use crate::stage::*;
+use crate::transactions::Truck;
+use crate::unclean::elect_unclean;
+
+/// Every batch goes to a segment, and a transaction outlasts an unclean election.
+fn stage() -> Sim {
+    let mut setup = crate::groups::setup();
+    setup.storage.defer_bytes = 0;
+    Sim::with(setup)
+}
+
+/// Flips one bit in each of the bytes that lie this far before the batch's body.
+fn corrupt(sim: &mut Sim, id: PartitionId, node: NodeId, batch: &Batch, before_body: &[usize]) {
+    let disk = sim.disk_holding(id, node);
+    let files = sim.drive(disk).files.clone();
+    let segments = files.files().into_iter().filter(|(name, _)| name.ends_with(".segment"));
+    let mut found = segments.filter_map(|(name, _)| {
+        let bytes = files.read(&name).unwrap();
+        Some((bytes.windows(batch.body.len()).position(|it| it == batch.body)?, name))
+    });
+    let (position, name) = found.next().expect("a segment has the batch");
+    before_body.iter().for_each(|back| sim.flip_bit(disk, &name, position - back));
+}
+
+/// The batch is corrupt in every replica, and the operator gives it up.
+fn give_up(sim: &mut Sim, id: PartitionId, batch: &Batch, before_body: &[usize]) {
+    sim.run_for(seconds(5));
+    let end = sim.on_disk(id, sim.leader(id).unwrap());
+    sim.checks.expect_loss_before(id, Offset::new(end));
+    for node in brokers_of(sim, id) {
+        corrupt(sim, id, node, batch, before_body);
+    }
+    sim.run_for(seconds(8));
+    let told = elect_unclean(sim, id);
+    let (from, to) = (batch.header.base, batch.header.end());
+    assert!(told.contains(&format!("1 records between offsets {from} and {to} ")), "{told}");
+    sim.run_for(seconds(3));
+}
+
+/// [`C`], which has been down for a while, is all that is left of the partition.
+fn elect_the_stale_replica(sim: &mut Sim, id: PartitionId) {
+    let disks = [A, B].map(|node| sim.disk_holding(id, node));
+    [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    disks.into_iter().for_each(|disk| sim.wipe(disk));
+    start_all(sim);
+    sim.run_for(seconds(3));
+    let partitions = sim.cluster().partitions();
+    let offline = Vec::from_iter(partitions.filter(|it| it.1.leader.is_none()).map(|it| it.0));
+    assert!(offline.contains(&id));
+    for id in offline {
+        let end = sim.on_disk(id, C);
+        sim.checks.expect_loss_from(id, Offset::new(end));
+        elect_unclean(sim, id);
+    }
+    sim.run_for(seconds(3));
+}
+
+#[test]
+fn the_retry_of_a_batch_that_was_given_up_is_not_told_that_it_is_stored() {
+    let mut sim = stage();
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = sim.sender(scans);
+    let [first, kept, second] = ["first", "kept", "second"].map(|value| truck.pack(value));
+    [&first, &kept, &second].into_iter().for_each(|parcel| _ = sim.write(parcel));
+    let batches = sim.consume_batches(scans);
+
+    give_up(&mut sim, scans, &batches[0], &[0]);
+    give_up(&mut sim, scans, &batches[2], &[0]);
+
+    let refused = Err(ErrorCode::OutOfOrderSequenceNumber);
+    assert_eq!([first, kept, second].map(|it| sim.write_at(A, &it)), [refused, Ok(1), refused]);
+}
+
+#[test]
+fn a_reader_gets_past_a_last_batch_that_was_given_up_even_after_another_is() {
+    let mut sim = stage();
+    let (lone, scans) = (sim.create_partition([C]), sim.create_partition([A, B, C]));
+    for id in [lone, scans] {
+        for value in ["first", "kept", "last"] {
+            sim.write(&Parcel::plain(id, &format!("{value} of {id}")));
+        }
+        let batches = sim.consume_batches(id);
+
+        give_up(&mut sim, id, &batches[2], &[0]);
+        give_up(&mut sim, id, &batches[0], &[0]);
+
+        let leader = sim.leader(id).unwrap();
+        let read = [0, 2].map(|from| sim.fetch_at(leader, id, from).unwrap());
+        assert_eq!(read[0][0], batches[1]);
+        assert_eq!(read[1].last().map(|it| it.header.end().get()), Some(3));
+    }
+}
+
+#[test]
+fn offsets_are_decided_as_their_transaction_was_though_its_marker_is_illegible() {
+    for (outcome, due) in [(Commit, 17), (Abort, 3)] {
+        let mut sim = stage();
+        let scans = sim.create_partition([A, B, C]);
+        let offsets = coordinate(&mut sim, Topic::GROUPS);
+        let mut truck = Truck::new(&mut sim, "truck", Protocol::Second, scans);
+        for (offset, outcome) in [(3, Commit), (17, outcome)] {
+            truck.commit_offset(&mut sim, offsets, offset);
+            truck.end(&mut sim, outcome).unwrap();
+            sim.run_for(millis(100));
+        }
+        let marker = sim.consume_batches(offsets).pop().unwrap();
+
+        give_up(&mut sim, offsets, &marker, &[1, 2]);
+        let old = sim.leader(offsets).unwrap();
+        sim.kill(old, Crash);
+        let new = sim.run_until_led_by_another_than(offsets, old);
+        sim.run_for(seconds(3));
+
+        assert_eq!(fetch_offset(&mut sim, new, scans), Ok(due));
+    }
+}
+
+#[test]
+fn a_producer_is_not_told_that_a_transaction_committed_which_an_unclean_election_aborted() {
+    for protocol in [Protocol::First, Protocol::Second] {
+        let mut sim = stage();
+        let scans = sim.create_partition([A, B, C]);
+        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
+        truck.begin(&mut sim);
+        truck.write(&mut sim, "open").unwrap();
+        lose_follower(&mut sim, scans, C);
+        elect_the_stale_replica(&mut sim, scans);
+
+        assert_eq!(truck.bounds(&mut sim), [2, 2]);
+        assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
+
+        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
+        truck.begin(&mut sim);
+        truck.write(&mut sim, "again").unwrap();
+        truck.end(&mut sim, Commit).unwrap();
+    }
+}
+
+#[test]
+fn a_transaction_stays_open_on_a_survivor_that_was_in_sync_when_it_crashed() {
+    let mut sim = stage();
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::Second, scans);
+    truck.write(&mut sim, "open").unwrap();
+    [A, B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.start(C);
+    sim.run_for(seconds(3));
+
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    elect_unclean(&mut sim, scans);
+    start_all(&mut sim);
+    sim.run_for(seconds(3));
+
+    assert_eq!(truck.bounds(&mut sim), [0, 1]);
+    truck.end(&mut sim, Commit).unwrap();
+}
+
+#[test]
+fn a_transactional_id_works_again_after_its_coordinator_has_lost_its_latest_state() {
+    for protocol in [Protocol::First, Protocol::Second] {
+        let mut setup = crate::groups::setup();
+        setup.brokers = 6;
+        let mut sim = Sim::with(setup);
+        let log = coordinate(&mut sim, Topic::TRANSACTIONS);
+        reassign(&mut sim, log, [A, B, C]);
+        let scans = sim.create_partition([D, E, NodeId::new(6)]);
+        sim.run_until_settled();
+        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
+        lose_follower(&mut sim, log, C);
+        for number in 0..5 {
+            truck.begin(&mut sim);
+            truck.write(&mut sim, &format!("before {number}")).unwrap();
+            truck.end(&mut sim, Commit).unwrap();
+        }
+        sim.run_for(seconds(1));
+        elect_the_stale_replica(&mut sim, log);
+
+        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
+        truck.begin(&mut sim);
+        assert_eq!(truck.write(&mut sim, "after"), Ok(10));
+        truck.end(&mut sim, Commit).unwrap();
+        assert_eq!(truck.bounds(&mut sim), [12, 12]);
+    }
+}
+
+#[test]
+fn a_log_start_offset_beyond_the_survivors_end_deletes_none_of_the_records_that_follow() {
+    let mut sim = stage();
+    let scans = sim.create_partition([A, B, C]);
+    let write = |sim: &mut Sim, value: &str| sim.write(&Parcel::plain(scans, value));
+    write(&mut sim, "deleted");
+    sim.run_for(seconds(2));
+    lose_follower(&mut sim, scans, C);
+    (0..5).for_each(|number| _ = write(&mut sim, &format!("lost {number}")));
+    sim.request(A, &requests::delete_records(&sim.target(scans), Offset::new(5)), 2).unwrap();
+    elect_the_stale_replica(&mut sim, scans);
+
+    assert_eq!(write(&mut sim, "new"), 1);
+    for node in [C, A, B] {
+        sim.kill(node, PowerLoss);
+        sim.start(node);
+        sim.run_until_settled();
+        assert_eq!(sim.consume(scans), ["new"]);
+    }
+}
