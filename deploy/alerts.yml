@@ -3,19 +3,19 @@
 groups:
   - name: hawser-availability
     rules:
-      - alert: HawserPartitionsLeaderless
-        expr: max by (job) (hawser_cluster_partitions_leaderless) > 0
+      - alert: HawserPartitionsOffline
+        expr: max by (job) (hawser_cluster_partitions_offline) > 0
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} partitions can be neither read nor written"
           action: "`hawser status` says which broker or disk each waits for."
-      - alert: HawserPartitionsUnwritable
-        expr: max by (job) (hawser_cluster_partitions_unwritable) > 0
+      - alert: HawserPartitionsUnderMinIsr
+        expr: max by (job) (hawser_cluster_partitions_under_min_isr) > 0
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} partitions refuse writes, having too few copies in sync"
+          summary: "{{ $value }} partitions refuse writes, having too few replicas in sync"
           action: "`hawser status` says which broker or disk each waits for."
       - alert: HawserNoActiveController
         expr: sum by (job) (hawser_active_controller) == 0
@@ -48,13 +48,13 @@ groups:
 
   - name: hawser-redundancy
     rules:
-      - alert: HawserPartitionsEndangered
-        expr: max by (job) (hawser_cluster_partitions_endangered) > 0
+      - alert: HawserPartitionsUnderReplicated
+        expr: max by (job) (hawser_cluster_partitions_under_replicated) > 0
         for: 30m
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} partitions are short of a copy, and some have been for half an hour"
-          action: Lost copies are rebuilt unasked. `hawser status` says what holds that up.
+          summary: "{{ $value }} partitions are short of a replica, and some have been for half an hour"
+          action: Lost replicas are rebuilt unasked. `hawser status` says what holds that up.
       - alert: HawserPartitionsPoorlySpread
         expr: max by (job) (hawser_cluster_partitions_poorly_spread) > 0
         for: 30m

@@ -1,10 +1,11 @@
-//! Fetches the history that copies here lack.
+//! Fetches the history that replicas here lack.
 //!
-//! A new copy, one that was away, and one with rot all come by their missing ranges this way.
+//! A new replica, one that was away, and one with corruption all come by their missing ranges this
+//! way.
 //!
 //! # Invariant
 //!
-//! Each copy has at most one chunk being stored and one being fetched, and each disk a few, so
+//! Each replica has at most one chunk being stored and one being fetched, and each disk a few, so
 //! memory does not grow with what is missing. The disk's own list of gaps is the only state that
 //! must survive a crash.
 
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hawser_model::metadata::Partition;
-use hawser_model::{CopyId, Instant, NodeId};
+use hawser_model::{Instant, NodeId, ReplicaId};
 use hawser_protocol::peer::backfill::{RangeReply, RangeRequest};
 use hawser_protocol::peer::control::BackfillReport;
 use hawser_replication::{Backfill, Log};
@@ -33,10 +34,10 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Backfills {
     pub pacer: Pacer,
     meters: Meters,
-    jobs: BTreeMap<CopyId, Job>,
+    jobs: BTreeMap<ReplicaId, Job>,
     /// The jobs that are ready for their next chunk, in turn.
-    queue: VecDeque<CopyId>,
-    /// What other copies have asked of us.
+    queue: VecDeque<ReplicaId>,
+    /// What other replicas have asked of us.
     requests: VecDeque<(NodeId, RangeRequest, Instant)>,
     reading: usize,
     may_proceed: bool,
@@ -71,8 +72,8 @@ enum Stage {
 
 impl Backfills {
     /// True if the job is a new one.
-    pub fn want(&mut self, copy: CopyId, slot: DiskSlot) -> bool {
-        if self.jobs.contains_key(&copy) {
+    pub fn want(&mut self, replica_id: ReplicaId, slot: DiskSlot) -> bool {
+        if self.jobs.contains_key(&replica_id) {
             return false;
         }
         let plan = Backfill::default();
@@ -84,17 +85,22 @@ impl Backfills {
             lacks_source: false,
             reported_bytes: 0,
         };
-        self.jobs.insert(copy, job);
-        self.enqueue(copy);
+        self.jobs.insert(replica_id, job);
+        self.enqueue(replica_id);
         true
     }
 
-    pub fn forget(&mut self, copy: CopyId) {
-        self.jobs.remove(&copy);
+    pub fn forget(&mut self, replica_id: ReplicaId) {
+        self.jobs.remove(&replica_id);
     }
 
-    pub fn report(&mut self, copy: CopyId, log: &Log, elapsed: Duration) -> Option<BackfillReport> {
-        let job = self.jobs.get_mut(&copy)?;
+    pub fn report(
+        &mut self,
+        replica_id: ReplicaId,
+        log: &Log,
+        elapsed: Duration,
+    ) -> Option<BackfillReport> {
+        let job = self.jobs.get_mut(&replica_id)?;
         let done_bytes = job.plan.done_bytes();
         let lately = done_bytes - std::mem::replace(&mut job.reported_bytes, done_bytes);
         Some(BackfillReport {
@@ -105,10 +111,10 @@ impl Backfills {
         })
     }
 
-    fn enqueue(&mut self, copy: CopyId) {
-        if let Some(job) = self.jobs.get_mut(&copy) {
+    fn enqueue(&mut self, replica_id: ReplicaId) {
+        if let Some(job) = self.jobs.get_mut(&replica_id) {
             job.stage = Stage::Queued;
-            self.queue.push_back(copy);
+            self.queue.push_back(replica_id);
             self.may_proceed = true;
         }
     }
@@ -130,19 +136,19 @@ impl Broker {
         self.backfills.pacer.tick(now);
         self.backfills.may_proceed = true;
         let mut ready = Vec::new();
-        for (&copy, job) in &mut self.backfills.jobs {
+        for (&replica_id, job) in &mut self.backfills.jobs {
             match &job.stage {
-                Stage::Resting { until } if *until <= now => ready.push(copy),
+                Stage::Resting { until } if *until <= now => ready.push(replica_id),
                 Stage::Asked { node, request, at }
                     if now - *at > REPLY_TIMEOUT || !self.cluster.is_up(*node) =>
                 {
                     job.plan.failed_by(request.source);
-                    ready.push(copy);
+                    ready.push(replica_id);
                 }
                 _ => {}
             }
         }
-        ready.into_iter().for_each(|copy| self.backfills.enqueue(copy));
+        ready.into_iter().for_each(|replica_id| self.backfills.enqueue(replica_id));
     }
 
     pub(crate) fn settle_backfills(&mut self) {
@@ -152,16 +158,19 @@ impl Broker {
         self.serve_ranges();
         let mut under_way = self.backfills.chunks_under_way();
         let mut passed_over = VecDeque::new();
-        while let Some(copy) = self.backfills.queue.pop_front() {
-            let job =
-                self.backfills.jobs.get(&copy).filter(|job| matches!(job.stage, Stage::Queued));
+        while let Some(replica_id) = self.backfills.queue.pop_front() {
+            let job = self
+                .backfills
+                .jobs
+                .get(&replica_id)
+                .filter(|job| matches!(job.stage, Stage::Queued));
             let Some(on_its_disk) = job.map(|job| under_way.entry(job.slot).or_default()) else {
                 continue;
             };
             if *on_its_disk < CHUNKS_PER_DISK && self.is_turn_for(Way::Fetching) {
-                *on_its_disk += usize::from(self.ask_for_chunk(copy));
+                *on_its_disk += usize::from(self.ask_for_chunk(replica_id));
             } else {
-                passed_over.push_back(copy);
+                passed_over.push_back(replica_id);
             }
         }
         self.backfills.queue = passed_over;
@@ -179,10 +188,10 @@ impl Broker {
         is_turn
     }
 
-    fn note_urgency_of(&mut self, copy: CopyId) {
-        let held = self.copies.get(copy);
-        if held
-            .and_then(|held| self.cluster.partition(held.replica.partition))
+    fn note_urgency_of(&mut self, replica_id: ReplicaId) {
+        let hosted = self.replicas.get(replica_id);
+        if hosted
+            .and_then(|hosted| self.cluster.partition(hosted.replica.partition))
             .is_some_and(is_short)
         {
             self.backfills.pacer.note_urgency(self.clock.now());
@@ -190,8 +199,8 @@ impl Broker {
     }
 }
 
-/// Whether it has fewer copies in sync than it had before any move that is under way.
+/// Whether it has fewer replicas in sync than it had before any move that is under way.
 fn is_short(partition: &Partition) -> bool {
-    let usual = partition.moving.as_ref().map_or(partition.members.len(), |it| it.original.len());
+    let usual = partition.moving.as_ref().map_or(partition.replicas.len(), |it| it.original.len());
     partition.in_sync().count() < usual
 }

@@ -3,8 +3,8 @@
 //! # Invariant
 //!
 //! A step has two halves. First the events are taken in; each only edits state and *touches* the
-//! copies that it concerns. Then everything touched is *settled*, and what that produced leaves as
-//! one write for each disk and one message for each peer. So a step costs in proportion to what
+//! replicas that it concerns. Then everything touched is *settled*, and what that produced leaves
+//! as one write for each disk and one message for each peer. So a step costs in proportion to what
 //! changed, and batches grow by themselves as the load does.
 
 use std::collections::VecDeque;
@@ -20,12 +20,12 @@ use crate::confirmation::Confirmations;
 use crate::connections::Connections;
 use crate::controller_link::ControllerLink;
 use crate::coordinators::Coordinators;
-use crate::copies::Copies;
 use crate::disks::Disks;
 use crate::jury::Jury;
 use crate::lifecycle::Phase;
 use crate::log_start::StartProposals;
 use crate::producer_ids::ProducerIds;
+use crate::replicas::Replicas;
 use crate::requests::{Fetches, MetadataCache, Probation};
 use crate::stream::{Feeds, Pulls};
 use crate::tail_budget::TailBudget;
@@ -46,7 +46,7 @@ pub struct Broker {
 
     pub(crate) disks: Disks,
     pub(crate) jury: Jury,
-    pub(crate) copies: Copies,
+    pub(crate) replicas: Replicas,
     pub(crate) tails: TailBudget,
     pub(crate) feeds: Feeds,
     pub(crate) pulls: Pulls,
@@ -62,7 +62,7 @@ pub struct Broker {
     pub(crate) probation: Probation,
     pub(crate) coordinators: Coordinators,
 
-    /// Messages between two copies on this broker, as in a move from disk to disk.
+    /// Messages between two replicas on this broker, as in a move from disk to disk.
     loopback: VecDeque<Message>,
     pub(crate) effects: Vec<Effect>,
 }
@@ -78,7 +78,7 @@ impl Broker {
             tally: Tally::default(),
             disks: Disks::default(),
             jury: Jury::default(),
-            copies: Copies::default(),
+            replicas: Replicas::default(),
             tails: TailBudget::default(),
             feeds: Feeds::default(),
             pulls: Pulls::default(),
@@ -155,7 +155,7 @@ impl Broker {
     }
 
     fn tick(&mut self) {
-        self.tick_copies();
+        self.tick_replicas();
         self.tick_disks();
         self.tell_of_strain();
         self.tick_streams();
@@ -169,12 +169,12 @@ impl Broker {
     /// Works out what follows from the events, until nothing more does.
     fn settle(&mut self) {
         loop {
-            self.settle_copies();
+            self.settle_replicas();
             self.settle_confirmations();
             self.settle_fetches();
             self.settle_backfills();
             self.settle_coordinators();
-            if self.copies.any_touched() || !self.are_confirmations_settled() {
+            if self.replicas.any_touched() || !self.are_confirmations_settled() {
                 continue;
             }
             self.send_start_proposals();

@@ -7,32 +7,33 @@
 //! still acknowledge its last writes. Any other end is "in doubt", never "not written".
 //!
 //! What waits is bounded by the memory that the shell allows requests. A request that times out
-//! gives that back while its batch stays, so its copy then takes no more until the batch is gone.
+//! gives that back while its batch stays, so its replica then takes no more until the batch is
+//! gone.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hawser_model::{CopyId, Instant, LeaderEpoch, Offset};
+use hawser_model::{Instant, LeaderEpoch, Offset, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_replication::{Log, Replica, Role};
+use hawser_replication::{LocalReplica, Log, Role};
 
 use crate::Broker;
 use crate::broker::Then;
 
-/// How long waits go on once their copy takes no more writes.
+/// How long waits go on once their replica takes no more writes.
 const GRACE: Duration = Duration::from_millis(250);
 
 /// The write may or may not commit. These are the two codes that every client reads that way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InDoubt {
-    TooFewInSync,
+    UnderMinIsr,
     Unknown,
 }
 
 impl InDoubt {
     pub fn code(self) -> ErrorCode {
         match self {
-            Self::TooFewInSync => ErrorCode::NotEnoughReplicasAfterAppend,
+            Self::UnderMinIsr => ErrorCode::NotEnoughReplicasAfterAppend,
             Self::Unknown => ErrorCode::RequestTimedOut,
         }
     }
@@ -55,7 +56,7 @@ pub struct CommitWaits {
     waits: VecDeque<Wait>,
     /// No wait's deadline is earlier.
     first_deadline: Option<Instant>,
-    unwritable_since: Option<Instant>,
+    under_min_isr_since: Option<Instant>,
     /// The last offset of the latest batch that outlasted its wait.
     overdue: Option<(Offset, Option<LeaderEpoch>)>,
 }
@@ -83,7 +84,7 @@ impl CommitWaits {
 
     fn push(&mut self, wait: Wait) {
         if self.is_empty() {
-            (self.first_deadline, self.unwritable_since) = (None, None);
+            (self.first_deadline, self.under_min_isr_since) = (None, None);
         }
         self.first_deadline = self.first_deadline.into_iter().chain([wait.deadline]).min();
         match self.waits.back() {
@@ -94,7 +95,7 @@ impl CommitWaits {
         }
     }
 
-    fn take_finished(&mut self, replica: &Replica, now: Instant) -> Vec<(Wait, Outcome)> {
+    fn take_finished(&mut self, replica: &LocalReplica, now: Instant) -> Vec<(Wait, Outcome)> {
         let log = &replica.log;
         let mut finished = Vec::new();
         while let Some(wait) = self.waits.pop_front_if(|wait| wait.last < log.committed()) {
@@ -103,13 +104,13 @@ impl CommitWaits {
         }
 
         let doubt = match &replica.role {
-            Role::Leader(leader) if !leader.has_enough_in_sync() => Some(InDoubt::TooFewInSync),
+            Role::Leader(leader) if !leader.meets_min_isr() => Some(InDoubt::UnderMinIsr),
             Role::Leader(leader) if !leader.is_cut_off() => None,
             _ => Some(InDoubt::Unknown),
         };
-        self.unwritable_since = doubt.map(|_| self.unwritable_since.unwrap_or(now));
+        self.under_min_isr_since = doubt.map(|_| self.under_min_isr_since.unwrap_or(now));
         let grace = if matches!(replica.role, Role::Idle) { Duration::ZERO } else { GRACE };
-        let give_up = self.unwritable_since.is_some_and(|since| now - since >= grace);
+        let give_up = self.under_min_isr_since.is_some_and(|since| now - since >= grace);
         if doubt.is_some() || self.first_deadline.is_some_and(|first| first <= now) {
             let is_lost = |wait: &Wait| give_up || wait.deadline <= now || !wait.is_in(log);
             let (lost, kept): (VecDeque<_>, _) = self.waits.drain(..).partition(is_lost);
@@ -125,12 +126,12 @@ impl CommitWaits {
 }
 
 impl Broker {
-    /// Whether a leader's copy has the room and the time for another batch.
-    pub(crate) fn takes_records(&self, copy: CopyId) -> Result<(), ErrorCode> {
-        let held = self.copies.get(copy).expect("it was just seen to lead");
-        if self.disks.is_full(held.slot) {
+    /// Whether a leader's replica has the room and the time for another batch.
+    pub(crate) fn takes_records(&self, replica_id: ReplicaId) -> Result<(), ErrorCode> {
+        let hosted = self.replicas.get(replica_id).expect("it was just seen to lead");
+        if self.disks.is_full(hosted.slot) {
             Err(ErrorCode::KafkaStorageError)
-        } else if held.waits.has_overdue_batch(&held.replica.log) {
+        } else if hosted.waits.has_overdue_batch(&hosted.replica.log) {
             // Clients retry this one after a pause, and take it for "not written".
             Err(ErrorCode::NotEnoughReplicas)
         } else {
@@ -138,28 +139,29 @@ impl Broker {
         }
     }
 
-    /// Waits for the batch that ends with offset `last`, which `copy` must hold.
+    /// Waits for the batch that ends with offset `last`, which `replica` must hold.
     pub(crate) fn when_committed(
         &mut self,
-        copy: CopyId,
+        replica_id: ReplicaId,
         last: Offset,
         patience: Duration,
         then: impl FnOnce(&mut Self, Outcome) + Send + 'static,
     ) {
         let now = self.clock.now();
-        let held = self.copies.edit(copy).expect("the batch was just found in this copy");
-        if last < held.replica.log.committed() {
+        let hosted =
+            self.replicas.edit(replica_id).expect("the batch was just found in this replica");
+        if last < hosted.replica.log.committed() {
             return then(self, Ok(()));
         }
-        let epoch = held.replica.log.epochs().at(last);
+        let epoch = hosted.replica.log.epochs().at(last);
         let then = Box::new(then);
-        held.waits.push(Wait { last, epoch, since: now, deadline: now + patience, then });
+        hosted.waits.push(Wait { last, epoch, since: now, deadline: now + patience, then });
     }
 
-    pub(crate) fn settle_commit_waits(&mut self, copy: CopyId) {
+    pub(crate) fn settle_commit_waits(&mut self, replica_id: ReplicaId) {
         let now = self.clock.now();
-        let Some(held) = self.copies.get_mut(copy) else { return };
-        for (wait, outcome) in held.waits.take_finished(&held.replica, now) {
+        let Some(hosted) = self.replicas.get_mut(replica_id) else { return };
+        for (wait, outcome) in hosted.waits.take_finished(&hosted.replica, now) {
             self.backfills.pacer.observe(now - wait.since);
             self.tally.commit_waits.observe(now - wait.since);
             (wait.then)(self, outcome);

@@ -55,14 +55,14 @@ pub struct Settings {
     pub auto_create_topics: bool,
     pub heartbeat_interval: Duration,
     /// The least time by which a follower must trail its leader's own disk to be dropped.
-    pub follower_timeout: Duration,
+    pub replica_lag_time: Duration,
     /// The least time for which a disk must finish nothing to count as stalled.
     pub disk_timeout: Duration,
     /// How much committed data is kept in memory for followers and consumers.
     pub tail_bytes: usize,
     /// How long a silent producer's sequence is remembered.
     pub producer_expiry: Duration,
-    /// How much a copy may log before its state is saved again. This bounds recovery.
+    /// How much a replica may log before its state is saved again. This bounds recovery.
     pub replay_bytes: u64,
     /// The most that one backfill request fetches.
     pub backfill_chunk_bytes: u32,
@@ -86,7 +86,7 @@ impl Default for Settings {
         Self {
             auto_create_topics: true,
             heartbeat_interval: Duration::from_millis(200),
-            follower_timeout: Duration::from_millis(1200),
+            replica_lag_time: Duration::from_millis(1200),
             disk_timeout: Duration::from_millis(1200),
             tail_bytes: 64 << 20,
             producer_expiry: Duration::from_secs(24 * 3600),

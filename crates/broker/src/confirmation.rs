@@ -3,13 +3,13 @@
 //! # Invariant
 //!
 //! A confirmation means that no later epoch had a leader when it was asked for. Any successor
-//! would be one of the electable copies, so it is enough that each of those is still following
+//! would be one of the electable replicas, so it is enough that each of those is still following
 //! *afterwards*. If one of them is silent, the controller is asked instead. No clock is trusted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::{CopyId, Instant, LeaderEpoch};
+use hawser_model::{Instant, LeaderEpoch, ReplicaId};
 use hawser_protocol::peer::admin;
 use hawser_replication::{Leader, Peer};
 
@@ -29,10 +29,10 @@ pub struct Confirmations {
 }
 
 struct Waiter {
-    copy: CopyId,
+    replica_id: ReplicaId,
     epoch: LeaderEpoch,
     since: Instant,
-    /// One to each electable copy's broker. `None` if some copy is not following.
+    /// One to each electable replica's broker. `None` if some replica is not following.
     probes: Option<Vec<Probe>>,
     /// The controller has since shown that our metadata is up to date.
     is_vouched_for: bool,
@@ -50,19 +50,20 @@ fn electable(leader: &Leader) -> impl Iterator<Item = &Peer> {
 }
 
 impl Broker {
-    /// `then` gets true only if `copy` leads, and has done so since before this call.
+    /// `then` gets true only if `replica` leads, and has done so since before this call.
     pub(crate) fn when_confirmed(
         &mut self,
-        copy: CopyId,
+        replica_id: ReplicaId,
         then: impl FnOnce(&mut Self, bool) + Send + 'static,
     ) {
-        let Some(leader) = self.copies.get(copy).and_then(|held| held.replica.leader()) else {
+        let Some(leader) = self.replicas.get(replica_id).and_then(|hosted| hosted.replica.leader())
+        else {
             return then(self, false);
         };
         let probe =
-            |peer: &Peer| self.feeds.probe(peer.member.node).filter(|_| peer.is_following());
+            |peer: &Peer| self.feeds.probe(peer.replica.node).filter(|_| peer.is_following());
         let waiter = Waiter {
-            copy,
+            replica_id,
             epoch: leader.epoch(),
             since: self.clock.now(),
             probes: electable(leader).map(probe).collect(),
@@ -95,7 +96,8 @@ impl Broker {
     }
 
     fn decide(&self, waiter: &Waiter) -> Option<bool> {
-        let leader = self.copies.get(waiter.copy).and_then(|held| held.replica.leader());
+        let leader =
+            self.replicas.get(waiter.replica_id).and_then(|hosted| hosted.replica.leader());
         let Some(leader) = leader.filter(|it| it.epoch() == waiter.epoch && !it.is_deposed())
         else {
             return Some(false);

@@ -11,7 +11,7 @@ mod figures;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::{CopyId, Incarnation, Instant, NodeId};
+use hawser_model::{BrokerEpoch, Instant, NodeId, ReplicaId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{
     Candidate, FromBroker, FromController, Heartbeat, Proposal, Registration, Testimony,
@@ -35,9 +35,9 @@ pub struct ControllerLink {
     last_heard: Instant,
     /// As the log last said.
     was_out_of_touch: bool,
-    /// The incarnation that the controller told us to name in our registration.
-    replaces: Option<Incarnation>,
-    incarnation: Option<Incarnation>,
+    /// The broker epoch that the controller told us to name in our registration.
+    replaces: Option<BrokerEpoch>,
+    broker_epoch: Option<BrokerEpoch>,
     serial: u64,
     /// The controllers' term, as the last periodic heartbeat knew it.
     term: u64,
@@ -49,8 +49,8 @@ pub struct ControllerLink {
 }
 
 impl ControllerLink {
-    pub fn incarnation(&self) -> Option<Incarnation> {
-        self.incarnation
+    pub fn broker_epoch(&self) -> Option<BrokerEpoch> {
+        self.broker_epoch
     }
 
     pub fn is_out_of_touch(&self, now: Instant) -> bool {
@@ -71,7 +71,7 @@ impl ControllerLink {
     pub fn tick(&mut self, now: Instant) {
         let is_out_of_touch = self.is_out_of_touch(now);
         match (std::mem::replace(&mut self.was_out_of_touch, is_out_of_touch), is_out_of_touch) {
-            (false, true) if self.incarnation.is_none() => {
+            (false, true) if self.broker_epoch.is_none() => {
                 tracing::warn!("waiting for an active controller, without which no broker starts");
             }
             (false, true) => tracing::warn!("no controller answers; serving on, with no failover"),
@@ -122,22 +122,22 @@ impl Broker {
     fn turn_to_controller(&mut self, active: NodeId) {
         if self.controller.active.replace(active) != Some(active) {
             self.controller.periodic = Every::default();
-            self.controller.figures.all_changed(self.copies.ids());
+            self.controller.figures.all_changed(self.replicas.ids());
             self.repeat_asks();
         }
     }
 
     /// Whether the metadata shows this process as registered. Exits if it has been displaced.
     pub(crate) fn check_registration(&mut self) -> bool {
-        let shown = self.registered().map(|own| own.incarnation);
-        match (self.controller.incarnation, shown) {
-            (None, Some(incarnation)) => {
-                tracing::info!(%incarnation, "registered with the controller");
-                self.controller.incarnation = shown;
+        let shown = self.registered().map(|own| own.broker_epoch);
+        match (self.controller.broker_epoch, shown) {
+            (None, Some(broker_epoch)) => {
+                tracing::info!(%broker_epoch, "registered with the controller");
+                self.controller.broker_epoch = shown;
                 self.controller.last_heard = self.clock.now();
                 self.controller.note_news();
             }
-            (Some(_), _) if self.controller.incarnation != shown => {
+            (Some(_), _) if self.controller.broker_epoch != shown => {
                 let id = self.config.id;
                 self.exit(Err(format!(
                     "broker {id} was removed from the cluster, or another process registered with \
@@ -150,7 +150,7 @@ impl Broker {
     }
 
     pub(crate) fn report_to_controller(&mut self) {
-        let period = match self.controller.incarnation {
+        let period = match self.controller.broker_epoch {
             Some(_) => self.config.settings.heartbeat_interval,
             None => TICK,
         };
@@ -162,7 +162,7 @@ impl Broker {
         if !(is_periodic || has_news) || self.phase == Phase::Stopped {
             return;
         }
-        let message = match self.controller.incarnation {
+        let message = match self.controller.broker_epoch {
             Some(own) => FromBroker::Heartbeat(Box::new(self.heartbeat(own, is_periodic))),
             None => FromBroker::Register(Box::new(self.registration())),
         };
@@ -192,14 +192,14 @@ impl Broker {
         }
     }
 
-    fn heartbeat(&mut self, incarnation: Incarnation, is_periodic: bool) -> Heartbeat {
+    fn heartbeat(&mut self, broker_epoch: BrokerEpoch, is_periodic: bool) -> Heartbeat {
         let mut proposals = std::mem::take(&mut self.controller.new_proposals);
         if is_periodic {
-            proposals = self.copies.open_proposals().cloned().collect();
+            proposals = self.replicas.open_proposals().cloned().collect();
         }
         self.controller.serial += 1;
         Heartbeat {
-            incarnation,
+            broker_epoch,
             serial: self.controller.serial,
             applied: self.cluster.position,
             unanswered_for: self.clock.now() - self.controller.last_heard,
@@ -211,31 +211,35 @@ impl Broker {
             unreadable: self.disks.unreadable(),
             last_words: self.disks.last_words.still_due(self.cluster.broker(self.config.id)),
             proposals,
-            candidates: self.copies.leaderless().filter_map(|copy| self.candidate(copy)).collect(),
-            copies: self.take_figures(),
+            candidates: self
+                .replicas
+                .offline()
+                .filter_map(|replica_id| self.candidate(replica_id))
+                .collect(),
+            replicas: self.take_figures(),
         }
     }
 
     fn testimony(&self) -> Testimony {
         // Once registered, the broker has metadata that is later than any on its disks.
-        if self.controller.incarnation.is_none() && self.disks.any_opening() {
+        if self.controller.broker_epoch.is_none() && self.disks.any_opening() {
             return Testimony::NotYet;
         }
         let seen = self.disks.witnesses().chain(self.cluster.witness());
         Testimony::Seen(seen.max_by_key(|witness| witness.position))
     }
 
-    fn candidate(&self, copy: CopyId) -> Option<Candidate> {
-        let replica = &self.copies.get(copy)?.replica;
+    fn candidate(&self, replica_id: ReplicaId) -> Option<Candidate> {
+        let replica = &self.replicas.get(replica_id)?.replica;
         Some(Candidate {
             partition: replica.partition,
-            copy,
+            replica_id,
             epoch: self.cluster.partition(replica.partition)?.epoch,
             position: replica.log.position(),
             committed: replica.log.committed_position(),
             complete: replica.log.is_complete(),
             gaps: reported_gaps(&replica.log),
-            producer_state: replica.log.producer_state(),
+            producer_state_condition: replica.log.producer_state_condition(),
         })
     }
 }

@@ -177,13 +177,13 @@ impl Broker {
         act: impl FnOnce(&mut M, &mut Context) -> T,
     ) -> (T, Output) {
         let mut out = Output::default();
-        let incarnation = self.controller.incarnation().expect("only a registered broker leads");
+        let broker_epoch = self.controller.broker_epoch().expect("only a registered broker leads");
         let mut context = Context {
             now: self.clock.cluster_now(),
             epoch: tenure.epoch,
             settings: &self.config.settings.coordinator,
             cluster: &self.cluster,
-            new_producer_id: &mut || self.producer_ids.issue(incarnation, &self.cluster),
+            new_producer_id: &mut || self.producer_ids.issue(broker_epoch, &self.cluster),
             out: &mut out,
         };
         let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);
@@ -200,7 +200,7 @@ impl Broker {
         then: Option<Then<Result<(), ErrorCode>>>,
     ) {
         for entry in &entries {
-            self.append_entry(tenure.copy, entry);
+            self.append_entry(tenure.replica_id, entry);
         }
         if replies.is_empty() && deliveries.is_empty() && then.is_none() {
             return;
@@ -227,18 +227,20 @@ impl Broker {
         has_written: bool,
         then: impl FnOnce(&mut Self, Result<(), ErrorCode>) + Send + 'static,
     ) {
-        let end = self.as_leading(tenure.copy).expect("the office is open").log.end();
+        let end = self.as_leading(tenure.replica_id).expect("the office is open").log.end();
         let await_commit = move |broker: &mut Self, leads: bool| match end {
             _ if !leads => then(broker, Err(ErrorCode::NotCoordinator)),
             Offset::ZERO => then(broker, Ok(())),
-            _ => broker.when_committed(tenure.copy, last(end), PATIENCE, |broker, outcome| {
-                then(broker, outcome.or(Err(ErrorCode::CoordinatorNotAvailable)));
-            }),
+            _ => {
+                broker.when_committed(tenure.replica_id, last(end), PATIENCE, |broker, outcome| {
+                    then(broker, outcome.or(Err(ErrorCode::CoordinatorNotAvailable)));
+                })
+            }
         };
         if has_written {
             await_commit(self, true);
         } else {
-            self.when_confirmed(tenure.copy, await_commit);
+            self.when_confirmed(tenure.replica_id, await_commit);
         }
     }
 

@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! Nothing is written to a disk, and none of its copies is used, until the metadata shows this
+//! Nothing is written to a disk, and none of its replicas is used, until the metadata shows this
 //! very opening of it as attached: by then the controller has weighed how far it can be trusted.
-//! A failed disk takes its own copies with it, and nothing else.
+//! A failed disk takes its own replicas with it, and nothing else.
 
 mod completions;
 mod found;
@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::{self, Cluster, DiskState, Witness};
-use hawser_model::{ClusterNow, CopyId, DiskId, Instant, Nonce};
+use hawser_model::{ClusterNow, DiskId, Instant, Nonce, ReplicaId};
 use hawser_protocol::peer::control::{Arrival, DiskReport, LastWord};
 use hawser_storage::{Change, Command};
 
@@ -237,14 +237,14 @@ impl Broker {
 
     fn take_opened(&mut self, slot: DiskSlot, found: Box<Found>) {
         let disk = self.disks.disk_mut(slot);
-        let Found { closed_by, lossy, ref damaged, ref replicas, .. } = *found;
-        let (path, copies, damaged) = (&disk.path, replicas.len(), damaged.len());
-        if lossy || damaged > 0 {
-            tracing::warn!(path, copies, damaged, "opened a disk that has lost writes");
-        } else if closed_by.is_none() && copies > 0 {
-            tracing::info!(path, copies, "opened a disk that was not closed cleanly");
+        let Found { closed_by, lossy, ref corrupt, ref replicas, .. } = *found;
+        let (path, replicas, corrupt) = (&disk.path, replicas.len(), corrupt.len());
+        if lossy || corrupt > 0 {
+            tracing::warn!(path, replicas, corrupt, "opened a disk that has lost writes");
+        } else if closed_by.is_none() && replicas > 0 {
+            tracing::info!(path, replicas, "opened a disk that was not closed cleanly");
         } else {
-            tracing::info!(path, copies, "opened a disk");
+            tracing::info!(path, replicas, "opened a disk");
         }
         (disk.id, disk.position) = (Some(found.disk), found.position);
         disk.stage = Stage::Arriving(found);
@@ -254,7 +254,7 @@ impl Broker {
 
     /// Puts to work the disks that the metadata now shows as attached.
     pub(crate) fn attach_disks(&mut self) {
-        let Some(own) = self.registered().filter(|_| self.phase.holds_copies()) else { return };
+        let Some(own) = self.registered().filter(|_| self.phase.holds_replicas()) else { return };
         let mut attached = Vec::new();
         for (&slot, disk) in &self.disks.disks {
             let Some(found) = disk.found() else { continue };
@@ -276,8 +276,8 @@ impl Broker {
             let stage = std::mem::replace(&mut self.disks.disk_mut(slot).stage, Stage::Working);
             let Stage::Arriving(found) = stage else { unreachable!("it was just seen") };
             for (replica, bytes) in found.replicas {
-                self.controller.figures.changed(replica.copy);
-                self.copies.add(replica, slot, bytes);
+                self.controller.figures.changed(replica.id);
+                self.replicas.add(replica, slot, bytes);
             }
         }
         attached.into_iter().for_each(|slot| self.reconcile_disk(slot));
@@ -285,8 +285,8 @@ impl Broker {
     }
 
     fn reconcile_disk(&mut self, slot: DiskSlot) {
-        for (partition, copy) in self.copies.on_disk(slot) {
-            self.reconcile(partition, copy);
+        for (partition, replica_id) in self.replicas.on_disk(slot) {
+            self.reconcile(partition, replica_id);
         }
     }
 
@@ -296,34 +296,34 @@ impl Broker {
         disk.stage = Stage::Failed { was_attached: disk.is_working() };
         disk.writes = Writes::default();
         self.controller.note_news();
-        for (_, copy) in self.copies.on_disk(slot) {
-            self.drop_with_last_word(slot, copy);
+        for (_, replica_id) in self.replicas.on_disk(slot) {
+            self.drop_with_last_word(slot, replica_id);
         }
         let words = std::mem::take(&mut self.disks.disk_mut(slot).last_words);
         self.disks.last_words.keep(self.disks.opening_of(slot), words);
         self.abandon_reads(slot);
     }
 
-    fn drop_with_last_word(&mut self, slot: DiskSlot, copy: CopyId) {
-        let committed = self.copies.get(copy).map(|it| it.replica.log.committed_position());
-        let word = committed.map(|committed| LastWord { copy, committed });
+    fn drop_with_last_word(&mut self, slot: DiskSlot, replica_id: ReplicaId) {
+        let committed = self.replicas.get(replica_id).map(|it| it.replica.log.committed_position());
+        let word = committed.map(|committed| LastWord { replica_id, committed });
         self.disks.disk_mut(slot).last_words.extend(word);
-        self.drop_copy(copy);
+        self.drop_replica(replica_id);
     }
 
-    /// Lets go of every copy, and marks each working disk as cleanly closed.
+    /// Lets go of every replica, and marks each working disk as cleanly closed.
     pub(crate) fn close_disks(&mut self) {
-        let Some(incarnation) = self.controller.incarnation() else { return };
+        let Some(broker_epoch) = self.controller.broker_epoch() else { return };
         let working = self.disks.disks.iter().filter(|(_, disk)| disk.is_working());
         for slot in working.map(|(&slot, _)| slot).collect::<Vec<_>>() {
-            for (_, copy) in self.copies.on_disk(slot) {
-                if let Some(held) = self.copies.get_mut(copy) {
-                    held.replica.log.note_commit();
-                    self.disks.stage_changes_of(slot, copy, &mut held.replica.log);
+            for (_, replica_id) in self.replicas.on_disk(slot) {
+                if let Some(hosted) = self.replicas.get_mut(replica_id) {
+                    hosted.replica.log.note_commit();
+                    self.disks.stage_changes_of(slot, replica_id, &mut hosted.replica.log);
                 }
-                self.drop_with_last_word(slot, copy);
+                self.drop_with_last_word(slot, replica_id);
             }
-            self.disks.stage(slot, Change::Close { incarnation });
+            self.disks.stage(slot, Change::Close { broker_epoch });
         }
     }
 }

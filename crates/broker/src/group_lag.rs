@@ -25,13 +25,13 @@ struct ReadTopic {
 }
 
 impl Broker {
-    /// Copies the offsets of every group here, so it is for when someone asks. All else is left
+    /// Replicas the offsets of every group here, so it is for when someone asks. All else is left
     /// to [`Readers`], and so to another thread.
     pub fn readers(&self) -> Readers {
         let groups: Vec<_> = self.coordinators.groups().flat_map(Groups::progress).collect();
         let ids: BTreeSet<_> = groups.iter().flat_map(by_topic).map(|it| it[0].0.topic).collect();
         let topics = ids.into_iter().filter_map(|id| self.cluster.topic(id)).map(|topic| {
-            let leaders = topic.partitions.iter().map(|it| Some(it.leading_member()?.node));
+            let leaders = topic.partitions.iter().map(|it| Some(it.leading_replica()?.node));
             (topic.id, ReadTopic { name: topic.name.clone(), leaders: leaders.collect() })
         });
         Readers { topics: topics.collect(), groups }

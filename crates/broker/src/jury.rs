@@ -2,10 +2,10 @@
 //!
 //! # Invariant
 //!
-//! Giving up on a copy helps only if the others are doing better, and under overload it adds work.
-//! So a disk is judged by a clock that slows as the disks of other brokers do. And it is judged
-//! only by its own broker, which sees each sync: a leader excuses a follower for as long as that
-//! broker says that it is working through a backlog. A broker that keeps up says nothing.
+//! Giving up on a replica helps only if the others are doing better, and under overload it adds
+//! work. So a disk is judged by a clock that slows as the disks of other brokers do. And it is
+//! judged only by its own broker, which sees each sync: a leader excuses a follower for as long as
+//! that broker says that it is working through a backlog. A broker that keeps up says nothing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,7 +54,7 @@ impl Jury {
         timeout.mul_f64(self.slowness.max(1.0) / FINISHES_PER_TIMEOUT)
     }
 
-    /// When a broker last gave a good reason for its copies to be late.
+    /// When a broker last gave a good reason for its replicas to be late.
     pub fn excused_at(&self, node: NodeId) -> Instant {
         self.excused_at.get(&node).copied().unwrap_or_default()
     }
@@ -97,7 +97,7 @@ impl Broker {
         let now = self.clock.now();
         self.jury.rounds.insert(from, (strain.round, now));
         // A backlog does not explain why it has not even received what it was sent.
-        if self.feeds.unanswered_for(from, now) < self.config.settings.follower_timeout / 4 {
+        if self.feeds.unanswered_for(from, now) < self.config.settings.replica_lag_time / 4 {
             self.jury.excused_at.insert(from, now);
         }
     }

@@ -1,4 +1,5 @@
-//! A broker: serves Kafka clients from the copies that it holds, and keeps those copies in step.
+//! A broker: serves Kafka clients from the replicas that it holds, and keeps those replicas in
+//! step.
 //!
 //! It is one state machine, [`Broker::step`], and does no I/O. Each module here keeps one piece
 //! of its state, and adds the methods that work on that piece. A request that has to wait leaves
@@ -9,7 +10,7 @@
 //! | the step | `broker`, `event`, `clock`, `lifecycle` |
 //! | clients | `requests`, `connections`, `authorization`, `lookup`, `coordinators` |
 //! | waiting | `commit_waits`, `confirmation`, `timers`, `gather` |
-//! | copies | `copies`, `disks`, `compaction`, `tail_budget`, `ration` |
+//! | replicas | `replicas`, `disks`, `compaction`, `tail_budget`, `ration` |
 //! | other brokers | `stream`, `backfills`, `jury` |
 //! | the controller | `controller_link`, `metadata` |
 //! | onlookers | `vitals`, `group_lag` |
@@ -26,7 +27,6 @@ mod confirmation;
 mod connections;
 mod controller_link;
 mod coordinators;
-mod copies;
 mod disks;
 mod event;
 mod gather;
@@ -38,6 +38,7 @@ mod lookup;
 mod metadata;
 mod producer_ids;
 mod ration;
+mod replicas;
 mod requests;
 mod stream;
 mod tail_budget;

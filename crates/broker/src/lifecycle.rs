@@ -33,7 +33,7 @@ impl Phase {
         !matches!(self, Self::Starting | Self::Serving)
     }
 
-    pub fn holds_copies(self) -> bool {
+    pub fn holds_replicas(self) -> bool {
         !matches!(self, Self::Closing { .. } | Self::Stopped)
     }
 }

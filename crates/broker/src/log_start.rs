@@ -4,12 +4,13 @@
 //!
 //! Nothing is deleted here. A proposal names its leader epoch and its reason, and the controller
 //! refuses it if either is out of date. A refused or unanswered proposal is forgotten: retention
-//! judges the log afresh, and a client asks again. Records go when the metadata shows the new start.
+//! judges the log afresh, and a client asks again. Records go when the metadata shows the new
+//! start.
 
 use std::time::Duration;
 
 use hawser_model::metadata::LogStart;
-use hawser_model::{CopyId, Offset};
+use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::peer::admin::{DeletionReason, Request, StartProposal};
 
 use crate::Broker;
@@ -25,19 +26,19 @@ pub struct StartProposals {
 }
 
 impl Broker {
-    /// Proposes to delete the committed records before `offset`, if `copy` leads. When `then` is
+    /// Proposes to delete the committed records before `offset`, if `replica` leads. When `then` is
     /// called, the log's start shows whether that has been granted.
     pub(crate) fn propose_log_start(
         &mut self,
-        copy: CopyId,
+        replica_id: ReplicaId,
         offset: Offset,
         reason: DeletionReason,
         then: impl FnOnce(&mut Self) + Send + 'static,
     ) {
-        let proposal = self.copies.get(copy).and_then(|held| {
-            let (epoch, log) = (held.replica.leader()?.epoch(), &held.replica.log);
+        let proposal = self.replicas.get(replica_id).and_then(|hosted| {
+            let (epoch, log) = (hosted.replica.leader()?.epoch(), &hosted.replica.log);
             let start = LogStart { epoch, offset: offset.min(log.committed()) };
-            let partition = held.replica.partition;
+            let partition = hosted.replica.partition;
             (start.offset > log.start()).then_some(StartProposal { partition, start, reason })
         });
         let Some(proposal) = proposal else { return then(self) };

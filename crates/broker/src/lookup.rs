@@ -1,8 +1,8 @@
-//! From the way a client names a partition to the copy that may answer for it.
+//! From the way a client names a partition to the replica that may answer for it.
 
 use hawser_access::{Operation, Rights};
 use hawser_model::metadata::{Partition, Topic};
-use hawser_model::{CopyId, LeaderEpoch, PartitionId};
+use hawser_model::{LeaderEpoch, PartitionId, ReplicaId};
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
 use hawser_replication::{Leader, Log};
 
@@ -16,9 +16,9 @@ pub struct Named<'a> {
     pub partition: &'a Partition,
 }
 
-/// A copy that leads, as far as this broker knows.
+/// A replica that leads, as far as this broker knows.
 pub struct Leading<'a> {
-    pub copy: CopyId,
+    pub replica_id: ReplicaId,
     pub leader: &'a Leader,
     pub log: &'a Log,
 }
@@ -68,16 +68,16 @@ impl Broker {
     }
 
     pub(crate) fn leading(&self, partition: &Partition) -> Result<Leading<'_>, ErrorCode> {
-        let member = partition.leading_member().filter(|leader| leader.node == self.config.id);
-        let copy = member.ok_or(ErrorCode::NotLeaderOrFollower)?.copy;
-        self.copies.get(copy).ok_or(ErrorCode::KafkaStorageError)?;
-        self.as_leading(copy).ok_or(ErrorCode::NotLeaderOrFollower)
+        let replica = partition.leading_replica().filter(|leader| leader.node == self.config.id);
+        let replica_id = replica.ok_or(ErrorCode::NotLeaderOrFollower)?.id;
+        self.replicas.get(replica_id).ok_or(ErrorCode::KafkaStorageError)?;
+        self.as_leading(replica_id).ok_or(ErrorCode::NotLeaderOrFollower)
     }
 
-    pub(crate) fn as_leading(&self, copy: CopyId) -> Option<Leading<'_>> {
-        let held = self.copies.get(copy)?;
-        let leader = held.replica.leader().filter(|leader| !leader.is_deposed())?;
-        Some(Leading { copy, leader, log: &held.replica.log })
+    pub(crate) fn as_leading(&self, replica_id: ReplicaId) -> Option<Leading<'_>> {
+        let hosted = self.replicas.get(replica_id)?;
+        let leader = hosted.replica.leader().filter(|leader| !leader.is_deposed())?;
+        Some(Leading { replica_id, leader, log: &hosted.replica.log })
     }
 
     /// The leader of a partition, for a client that may see it and agrees on its epoch.
@@ -95,7 +95,7 @@ impl Broker {
 
     /// Where a client that was refused with `code` should go instead.
     pub(crate) fn hint(&self, partition: &Partition, code: ErrorCode) -> Option<Box<LeaderHint>> {
-        let leader = self.cluster.broker(partition.leading_member()?.node)?;
+        let leader = self.cluster.broker(partition.leading_replica()?.node)?;
         let is_news = match code {
             ErrorCode::NotLeaderOrFollower => leader.id != self.config.id,
             code => code == ErrorCode::FencedLeaderEpoch,

@@ -1,4 +1,4 @@
-//! Takes in the controller's decisions, and finds the copies here that they concern.
+//! Takes in the controller's decisions, and finds the replicas here that they concern.
 //!
 //! # Invariant
 //!
@@ -8,14 +8,14 @@
 use std::sync::Arc;
 
 use hawser_model::metadata::{self, Change, Cluster, Partition, Record};
-use hawser_model::{CopyId, NodeId, PartitionId};
+use hawser_model::{NodeId, PartitionId, ReplicaId};
 
 use crate::{Broker, Effect};
 
 /// What some metadata has changed for this broker.
 #[derive(Default)]
 struct Affected {
-    copies: Vec<(PartitionId, CopyId)>,
+    replicas: Vec<(PartitionId, ReplicaId)>,
     brokers: Vec<NodeId>,
     quotas: bool,
 }
@@ -27,8 +27,8 @@ impl Affected {
         partitions: impl IntoIterator<Item = (PartitionId, &'a Partition)>,
     ) {
         for (id, partition) in partitions {
-            let here = partition.members.iter().filter(|member| member.node == own);
-            self.copies.extend(here.map(|member| (id, member.copy)));
+            let here = partition.replicas.iter().filter(|replica| replica.node == own);
+            self.replicas.extend(here.map(|replica| (id, replica.id)));
         }
     }
 }
@@ -40,7 +40,10 @@ impl Broker {
     }
 
     pub(crate) fn take_snapshot(&mut self, snapshot: Arc<Cluster>) {
-        let is_ours = self.cluster.lineage().is_none_or(|own| snapshot.lineage() == Some(own));
+        let is_ours = self
+            .cluster
+            .metadata_log_id()
+            .is_none_or(|own| snapshot.metadata_log_id() == Some(own));
         if !is_ours || snapshot.position.index <= self.cluster.position.index {
             return;
         }
@@ -99,26 +102,26 @@ impl Broker {
             }
             self.reconsider_followers_on(node);
         }
-        if !self.check_registration() || !self.phase.holds_copies() {
+        if !self.check_registration() || !self.phase.holds_replicas() {
             return;
         }
         self.attach_disks();
-        affected.copies.sort_unstable();
-        affected.copies.dedup();
-        for (partition, copy) in affected.copies {
-            self.reconcile(partition, copy);
+        affected.replicas.sort_unstable();
+        affected.replicas.dedup();
+        for (partition, replica_id) in affected.replicas {
+            self.reconcile(partition, replica_id);
         }
         self.retry_parked_follows();
         self.confirmations.look_again();
         self.release_answers();
     }
 
-    /// Reconciles every copy that the metadata places on this broker.
+    /// Reconciles every replica that the metadata places on this broker.
     pub(crate) fn reconcile_all(&mut self) {
         let mut affected = Affected::default();
         affected.add(self.config.id, self.cluster.partitions());
-        for (partition, copy) in affected.copies {
-            self.reconcile(partition, copy);
+        for (partition, replica_id) in affected.replicas {
+            self.reconcile(partition, replica_id);
         }
     }
 }

@@ -11,7 +11,7 @@
 use std::fmt;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Incarnation, ProducerId};
+use hawser_model::{BrokerEpoch, ProducerId};
 use siphasher::sip::SipHasher;
 
 /// The end of a run's range is kept for transactional ids whose epochs run out, which cannot be
@@ -41,12 +41,16 @@ impl ProducerIds {
         Self { hasher: SipHasher::new_with_key(&key.0), issued: 0 }
     }
 
-    pub fn issue(&mut self, incarnation: Incarnation, cluster: &Cluster) -> ProducerId {
+    pub fn issue(&mut self, broker_epoch: BrokerEpoch, cluster: &Cluster) -> ProducerId {
         self.issued += 1;
-        ProducerId::issued_by(incarnation, cluster.reused_names().last(), self.permute(self.issued))
+        ProducerId::issued_by(
+            broker_epoch,
+            cluster.reused_names().last(),
+            self.permute(self.issued),
+        )
     }
 
-    pub fn has_room(&self) -> bool {
+    pub fn has_free_space(&self) -> bool {
         self.issued < u32::MAX - RESERVED_IDS
     }
 
@@ -72,7 +76,7 @@ mod tests {
     fn no_id_comes_twice_and_none_is_as_small_as_kafkas() {
         let (mut ids, cluster) = (ProducerIds::new(ProducerIdKey([7; 16])), Cluster::default());
         let issued: Set<_> =
-            (0..300_000).map(|_| ids.issue(Incarnation::new(0), &cluster).to_wire()).collect();
+            (0..300_000).map(|_| ids.issue(BrokerEpoch::new(0), &cluster).to_wire()).collect();
         assert_eq!(issued.len(), 300_000);
         assert!(issued.iter().all(|id| *id >= 1 << 62));
     }

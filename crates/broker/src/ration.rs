@@ -1,4 +1,4 @@
-//! Spreads out work that comes due for all copies at once, and would stall the broker if done so.
+//! Spreads out work that comes due for all replicas at once, and would stall the broker if done so.
 //!
 //! # Invariant
 //!

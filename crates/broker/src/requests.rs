@@ -1,4 +1,4 @@
-//! Kafka's requests, a file to each or to a close family. They translate; the copies, the
+//! Kafka's requests, a file to each or to a close family. They translate; the replicas, the
 //! coordinators and the controller decide.
 //!
 //! Each checks the rights of whoever sent it, before it looks at anything else.

@@ -1,4 +1,4 @@
-//! Bounds the memory that committed batches take, over all copies.
+//! Bounds the memory that committed batches take, over all replicas.
 //!
 //! # Invariant
 //!
@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hawser_model::{CopyId, Instant, Offset};
+use hawser_model::{Instant, Offset, ReplicaId};
 
 use crate::Broker;
 
@@ -22,15 +22,15 @@ pub struct TailBudget {
 }
 
 struct Charge {
-    copy: CopyId,
+    replica_id: ReplicaId,
     end: Offset,
     bytes: u64,
     at: Instant,
 }
 
 impl TailBudget {
-    pub fn charge(&mut self, copy: CopyId, end: Offset, bytes: u64, at: Instant) {
-        self.charges.push_back(Charge { copy, end, bytes, at });
+    pub fn charge(&mut self, replica_id: ReplicaId, end: Offset, bytes: u64, at: Instant) {
+        self.charges.push_back(Charge { replica_id, end, bytes, at });
         self.total_bytes += bytes;
     }
 
@@ -49,8 +49,8 @@ impl Broker {
     pub(crate) fn enforce_tail_budget(&mut self) {
         let limit_bytes = self.config.settings.tail_bytes as u64;
         while let Some(excess) = self.tails.pop_excess(limit_bytes, self.clock.now()) {
-            if let Some(held) = self.copies.get_mut(excess.copy) {
-                held.replica.log.forget_before(excess.end);
+            if let Some(hosted) = self.replicas.get_mut(excess.replica_id) {
+                hosted.replica.log.forget_before(excess.end);
             }
         }
     }

@@ -15,16 +15,16 @@ use crate::Broker;
 #[derive(Clone, Debug, Default)]
 pub struct Vitals {
     pub tally: Tally,
-    pub copies: u64,
-    /// Copies that lack some of their history, and are fetching it.
+    pub replicas: u64,
+    /// Replicas that lack some of their history, and are fetching it.
     pub backfilling: u64,
-    /// Copies whose partition has no leader.
-    pub leaderless: u64,
+    /// Replicas whose partition has no leader.
+    pub offline: u64,
     pub leading: u64,
-    /// Of those that it leads: with fewer in sync than they are meant to have copies.
+    /// Of those that it leads: with fewer in sync than they are meant to have replicas.
     pub under_replicated: u64,
     /// Of those that it leads: with too few in sync to take writes.
-    pub unwritable: u64,
+    pub under_min_isr: u64,
     /// Of those that it leads: being moved.
     pub moving: u64,
     pub disks: Vec<DiskVitals>,
@@ -57,28 +57,29 @@ pub struct Tally {
 impl Vitals {
     fn count_led(&mut self, partition: &Partition) {
         self.leading += 1;
-        self.under_replicated += u64::from(partition.in_sync().count() < partition.wanted_copies());
-        self.unwritable += u64::from(!partition.has_enough_in_sync());
+        self.under_replicated +=
+            u64::from(partition.in_sync().count() < partition.replication_factor());
+        self.under_min_isr += u64::from(!partition.meets_min_isr());
         self.moving += u64::from(partition.moving.is_some());
     }
 }
 
 impl Broker {
-    /// Leaves out the counts of copies and partitions, and so costs next to nothing.
+    /// Leaves out the counts of replicas and partitions, and so costs next to nothing.
     pub fn traffic(&self) -> Vitals {
         let disks = self.disks.vitals(self.clock.now());
         Vitals { tally: self.tally.clone(), disks, ..Vitals::default() }
     }
 
-    /// Walks this broker's copies, so it is for when someone asks.
+    /// Walks this broker's replicas, so it is for when someone asks.
     pub fn vitals(&self) -> Vitals {
         let mut vitals = self.traffic();
-        for replica in self.copies.ids().filter_map(|id| Some(&self.copies.get(id)?.replica)) {
-            vitals.copies += 1;
+        for replica in self.replicas.ids().filter_map(|id| Some(&self.replicas.get(id)?.replica)) {
+            vitals.replicas += 1;
             vitals.backfilling += u64::from(!replica.log.is_complete());
             match self.cluster.partition(replica.partition) {
                 Some(partition) if replica.leader().is_some() => vitals.count_led(partition),
-                Some(partition) if partition.leader.is_none() => vitals.leaderless += 1,
+                Some(partition) if partition.leader.is_none() => vitals.offline += 1,
                 _ => {}
             }
         }

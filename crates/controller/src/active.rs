@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_model::{Instant, Lineage, NodeId, Nonce, Now, TopicId};
+use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{Reply, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
 use hawser_protocol::peer::control::{Registration, Testimony, TimeReply};
@@ -53,13 +53,13 @@ struct Held {
 }
 
 impl Active {
-    /// `lineage` is used if the log is new.
+    /// `metadata_log_id` is used if the log is new.
     pub fn take_over(
         id: NodeId,
         draft: Draft,
         ledger: &Ledger,
         settings: &Settings,
-        lineage: Lineage,
+        metadata_log_id: MetadataLogId,
         out: &mut Vec<Effect>,
     ) -> Self {
         for broker in ledger.cluster.brokers() {
@@ -67,7 +67,7 @@ impl Active {
             out.push(alive(broker.id, ledger, None));
         }
         let (term, since) = (ledger.applied.term, draft.now);
-        let mut decider = Decider::new(id, draft, ledger, settings.clone(), lineage);
+        let mut decider = Decider::new(id, draft, ledger, settings.clone(), metadata_log_id);
         if ledger.resumed().is_some_and(|resumed| resumed.index + 1 == ledger.applied.index) {
             decider.mention(News::metadata_salvaged());
         }

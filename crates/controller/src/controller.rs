@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, Lineage, NodeId, Now, TopicId};
+use hawser_model::{Instant, MetadataLogId, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController, Testimony};
 use hawser_protocol::peer::survey::{Overview, PartitionView};
@@ -151,14 +151,14 @@ impl Controller {
             FromBroker::Recalled(cluster) => return self.quorum.take_recalled(cluster.clone()),
         };
         if let (FromBroker::Heartbeat(beat), Testimony::Seen(Some(seen))) = (&said, testimony) {
-            self.quorum.note_memory(now, from, seen.lineage, beat.applied);
+            self.quorum.note_memory(now, from, seen.metadata_log_id, beat.applied);
         }
         let mut has_seen_more = false;
         if let Testimony::Seen(seen) = testimony {
             self.quorum.testify(now, from, seen);
             let ledger = self.quorum.ledger();
             has_seen_more = seen.is_some_and(|seen| {
-                ledger.cluster.lineage().is_none_or(|ours| ours == seen.lineage)
+                ledger.cluster.metadata_log_id().is_none_or(|ours| ours == seen.metadata_log_id)
                     && seen.position > ledger.applied
             });
         }
@@ -186,8 +186,10 @@ impl Controller {
         let draft = (self.spare_draft.take().and_then(|draft| draft.follow(now, ledger)))
             .unwrap_or_else(|| Draft::new(now, ledger, self.settings.comparison_wait));
         if self.quorum.leading_term().is_some() && ledger.applied == self.quorum.last() {
-            let (settings, lineage) = (&self.settings, Lineage::new(self.rng.random()));
-            let mut active = Active::take_over(self.id, draft, ledger, settings, lineage, out);
+            let (settings, metadata_log_id) =
+                (&self.settings, MetadataLogId::new(self.rng.random()));
+            let mut active =
+                Active::take_over(self.id, draft, ledger, settings, metadata_log_id, out);
             for (node, at) in std::mem::take(&mut self.ended) {
                 if now - at < ENDS_REMEMBERED {
                     active.peer_down(now, node);

@@ -10,7 +10,6 @@ mod balance;
 mod brokers;
 mod ceilings;
 mod chronicle;
-mod copies;
 mod disks;
 mod draft;
 mod drain;
@@ -26,6 +25,7 @@ mod placement;
 mod racks;
 mod relief;
 mod repair;
+mod replicas;
 mod spread;
 mod status;
 mod time;
@@ -36,10 +36,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::{Position, Record};
-use hawser_model::{CopyId, Instant, Lineage, Map, NodeId, Now, TopicSettings};
+use hawser_model::{Instant, Map, MetadataLogId, NodeId, Now, ReplicaId, TopicSettings};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{ClockStatus, Place, Rejection, Reply, Request};
-use hawser_protocol::peer::control::{AskId, CopyReport};
+use hawser_protocol::peer::control::{AskId, ReplicaReport};
 
 use self::balance::Balancer;
 pub use self::brokers::Admission;
@@ -59,7 +59,7 @@ const TIME_INTERVAL: Duration = Duration::from_secs(60);
 const REPAIR_INTERVAL: Duration = Duration::from_millis(200);
 const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(250);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
-/// By then every running broker has told a new controller the size of its copies and disks.
+/// By then every running broker has told a new controller the size of its replicas and disks.
 const FIGURES_WAIT: Duration = Duration::from_millis(1500);
 /// A longer answer is not worth a place in the log.
 const LONGEST_REMEMBERED_ANSWER_BYTES: usize = 16 << 10;
@@ -75,8 +75,8 @@ pub struct Decider {
     contacts: Map<NodeId, Contact>,
     /// Disk positions that have been reported and not yet noted.
     positions: BTreeMap<Place, u64>,
-    /// The copies that are backfilling or in conflict.
-    progress: BTreeMap<CopyId, CopyReport>,
+    /// The replicas that are backfilling or in conflict.
+    progress: BTreeMap<ReplicaId, ReplicaReport>,
     liveness_check: Chore,
     position_noting: Chore,
     time_noting: Chore,
@@ -98,17 +98,17 @@ struct Chore {
 }
 
 impl Decider {
-    /// `lineage` is used if the log is new.
+    /// `metadata_log_id` is used if the log is new.
     pub fn new(
         id: NodeId,
         mut draft: Draft,
         ledger: &Ledger,
         settings: Settings,
-        lineage: Lineage,
+        metadata_log_id: MetadataLogId,
     ) -> Self {
         draft.take_over(ledger);
         let now = draft.now;
-        let contact = |id| (id, Contact::new(now, settings.broker_timeout));
+        let contact = |id| (id, Contact::new(now, settings.broker_session_timeout));
         let mut decider = Self {
             topic_defaults: settings.default_topic_settings().expect("the settings were checked"),
             draft,
@@ -129,8 +129,8 @@ impl Decider {
             reported_clocks: ClockStatus::default(),
             settings,
         };
-        if ledger.cluster.lineage().is_none() {
-            decider.draft.record(Record::Genesis(lineage));
+        if ledger.cluster.metadata_log_id().is_none() {
+            decider.draft.record(Record::Genesis(metadata_log_id));
         }
         decider.refresh_defaults();
         decider.survey_racks();
@@ -145,7 +145,7 @@ impl Decider {
         }
         if self.position_noting.is_due(now) {
             self.note_positions();
-            self.forget_dropped_copies();
+            self.forget_dropped_replicas();
         }
         self.note_time(now);
         if self.repair_round.is_due(now) {

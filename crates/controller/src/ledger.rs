@@ -119,7 +119,7 @@ impl Ledger {
     /// Whether what a broker has seen is a part of this history, and not of some other.
     pub fn accounts_for(&self, witness: Witness) -> bool {
         let was_salvaged = self.salvage.is_some_and(|it| it.accounts_for(witness));
-        self.cluster.lineage() == Some(witness.lineage)
+        self.cluster.metadata_log_id() == Some(witness.metadata_log_id)
             && (self.contains(witness.position) || was_salvaged)
     }
 

@@ -210,7 +210,7 @@ impl Quorum {
     }
 
     fn may_lead(&self) -> bool {
-        self.guard.may_lead(self.ledger.cluster.lineage(), self.last())
+        self.guard.may_lead(self.ledger.cluster.metadata_log_id(), self.last())
     }
 
     fn may_campaign(&self) -> bool {
@@ -238,7 +238,7 @@ impl Quorum {
     }
 
     fn tick_as_standby(&mut self, now: Instant, out: &mut Vec<Effect>) {
-        if self.timer.leaderless_for(now) > RECONSIDER_AFTER {
+        if self.timer.offline_for(now) > RECONSIDER_AFTER {
             self.guard.reconsider(self.last());
             self.hold_inquest(now, out);
             self.warn_of_waiting(now);
@@ -264,7 +264,7 @@ impl Quorum {
         self.next_warning = now + WARNING_INTERVAL;
         let last = self.last();
         let missing: Vec<_> = self.missing(now).into_iter().map(NodeId::get).collect();
-        match self.guard.proof(self.ledger.cluster.lineage()) {
+        match self.guard.proof(self.ledger.cluster.metadata_log_id()) {
             Some(proof) if proof.position > last => tracing::error!(
                 ?last, seen = ?proof.position, ?missing,
                 "this controller's metadata is older than what others have seen; \
@@ -277,7 +277,7 @@ impl Quorum {
 
     fn report(&self) -> Report {
         let own = self.ledger.cluster.witness();
-        let proofs = own.into_iter().chain(self.guard.proof(self.ledger.cluster.lineage()));
+        let proofs = own.into_iter().chain(self.guard.proof(self.ledger.cluster.metadata_log_id()));
         Report {
             term: self.node.raft.term,
             last: self.last(),
@@ -298,7 +298,7 @@ impl Quorum {
     }
 
     fn seal(&self, to: NodeId, body: Body) -> Effect {
-        let bytes = self.links[&to].seal(self.ledger.cluster.lineage(), body);
+        let bytes = self.links[&to].seal(self.ledger.cluster.metadata_log_id(), body);
         Effect::Send { to, message: Message::Quorum(bytes) }
     }
 }

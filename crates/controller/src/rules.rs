@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! These functions keep the invariant of [`Partition`]: a member becomes a holder only on its
+//! These functions keep the invariant of [`Partition`]: a replica becomes a holder only on its
 //! leader's word, and stops being one only on its leader's word, on proof that it lost data, or by
 //! leaving while enough others are in sync. They raise the epoch whenever the leader changes.
 //! Whoever calls them raises the version if anything changed.
@@ -13,14 +13,14 @@ mod election;
 mod moves;
 mod proposal;
 
-use hawser_model::metadata::{Member, Partition};
-use hawser_model::{CopyId, LogPosition};
+use hawser_model::metadata::{Partition, Replica};
+use hawser_model::{LogPosition, ReplicaId};
 
 pub use election::{Comparison, Reopening, compare, raise_floor, reopen, review};
 pub use moves::{advance_move, brokers_in_sync, retarget, target};
 pub use proposal::grant;
 
-/// What the controller knows of the broker and disk under a member, worst first.
+/// What the controller knows of the broker and disk under a replica, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Fitness {
     /// Its disk has failed or been replaced, or its broker removed. Nobody waits for it.
@@ -34,28 +34,28 @@ pub enum Fitness {
 
 /// What the rules need to know beyond the partition itself.
 pub trait Surroundings {
-    fn fitness(&self, member: &Member) -> Fitness;
+    fn fitness(&self, replica: &Replica) -> Fitness;
 
-    /// The member's position, if it has reported one since the partition lost its leader.
-    fn report(&self, member: &Member) -> Option<Report>;
+    /// The replica's position, if it has reported one since the partition lost its leader.
+    fn report(&self, replica: &Replica) -> Option<Report>;
 
     /// Whether the partition has been without a leader for so long that two reports suffice.
     fn is_out_of_patience(&self) -> bool;
 
-    /// Among members with an equal claim to lead, the least burdened is chosen.
-    fn burden(&self, member: &Member) -> u32;
+    /// Among replicas with an equal claim to lead, the least burdened is chosen.
+    fn burden(&self, replica: &Replica) -> u32;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Report {
     pub position: LogPosition,
-    /// As far as this copy knows.
+    /// As far as this replica knows.
     pub committed: LogPosition,
     pub complete: bool,
 }
 
 /// Changes the leader, in a new epoch.
-pub fn set_leader(partition: &mut Partition, leader: Option<CopyId>) {
+pub fn set_leader(partition: &mut Partition, leader: Option<ReplicaId>) {
     if partition.leader != leader {
         partition.leader = leader;
         partition.epoch = partition.epoch.next();

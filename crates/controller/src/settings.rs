@@ -12,8 +12,8 @@ const SHORTEST_TIMEOUT: Duration = Duration::from_millis(20);
 pub struct Settings {
     /// The partitions of a topic that does not say.
     pub default_partitions: u32,
-    /// The copies of a topic that does not say. Until there are brokers for them, it is refused.
-    pub default_copies: u16,
+    /// The replicas of a topic that does not say. Until there are brokers for them, it is refused.
+    pub default_replication_factor: u16,
     /// This is the only controller and a broker too, and no replication was configured. A topic
     /// then starts on the brokers that there are, and gains replicas as others join.
     pub is_standalone: bool,
@@ -22,32 +22,32 @@ pub struct Settings {
     pub topic_defaults: BTreeMap<String, String>,
     /// No topic is created beyond this many.
     pub max_topics: usize,
-    /// No partition is created beyond this many copies in all, since every node knows of each.
-    pub max_copies: usize,
+    /// No partition is created beyond this many replicas in all, since every node knows of each.
+    pub max_replicas: usize,
     /// Nor beyond this many for each broker that there is.
-    pub max_copies_per_broker: usize,
+    pub max_replicas_per_broker: usize,
     /// No topic config, ACL, user, quota or throttle is added beyond this many bytes of them all.
     pub max_config_bytes: usize,
     /// The least silence after which a broker is fenced. One that is often late is given longer.
-    pub broker_timeout: Duration,
+    pub broker_session_timeout: Duration,
     /// The least silence after which the controllers replace their active one.
     pub election_timeout: Duration,
-    /// How long doubtful copies wait for every holder to be compared, before two suffice.
+    /// How long doubtful replicas wait for every holder to be compared, before two suffice.
     pub comparison_wait: Duration,
-    /// Whether lost copies are rebuilt without being asked for.
+    /// Whether lost replicas are rebuilt without being asked for.
     pub self_heal: bool,
-    /// How long a broker may be away, or a disk stalled, before its copies are rebuilt elsewhere.
+    /// How long a broker may be away, or a disk stalled, before its replicas are rebuilt elsewhere.
     pub repair_grace: Duration,
-    /// Whether copies are moved to fill new brokers and to relieve disks that are filling up.
+    /// Whether replicas are moved to fill new brokers and to relieve disks that are filling up.
     pub auto_balance: bool,
     /// How long the brokers and disks must have been unchanged before the balancer acts.
     pub balance_delay: Duration,
-    /// Whether leadership goes back to each partition's preferred copy.
+    /// Whether leadership goes back to each partition's preferred replica.
     pub return_leadership: bool,
-    /// How long a preferred copy must have been in sync before it is given leadership again.
+    /// How long a preferred replica must have been in sync before it is given leadership again.
     pub leadership_return_delay: Duration,
-    /// The most copies that repair, draining and balancing fill on one disk at a time. Small
-    /// copies count for a fraction of one.
+    /// The most replicas that repair, draining and balancing fill on one disk at a time. Small
+    /// replicas count for a fraction of one.
     pub moves_per_disk: u32,
     /// The same for one broker.
     pub moves_per_broker: u32,
@@ -63,14 +63,14 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             default_partitions: 1,
-            default_copies: 3,
+            default_replication_factor: 3,
             is_standalone: false,
             topic_defaults: BTreeMap::new(),
             max_topics: 100_000,
             max_config_bytes: 64 << 20,
-            max_copies: 1_000_000,
-            max_copies_per_broker: 50_000,
-            broker_timeout: Duration::from_millis(1200),
+            max_replicas: 1_000_000,
+            max_replicas_per_broker: 50_000,
+            broker_session_timeout: Duration::from_millis(1200),
             election_timeout: Duration::from_millis(400),
             comparison_wait: Duration::from_secs(30),
             self_heal: true,
@@ -91,21 +91,25 @@ impl Default for Settings {
 impl Settings {
     /// Says what is wrong with these settings, if anything, and how to mend it.
     pub fn check(&self) -> Result<(), String> {
-        if self.default_partitions == 0 || self.default_copies == 0 {
-            return Err("default_partitions and default_copies must be at least 1".to_owned());
+        if self.default_partitions == 0 || self.default_replication_factor == 0 {
+            return Err(
+                "default_partitions and default_replication_factor must be at least 1".to_owned()
+            );
         }
         if self.moves_per_disk == 0 || self.moves_per_broker == 0 {
             return Err("moves_per_disk and moves_per_broker must be at least 1".to_owned());
         }
-        if self.broker_timeout.min(self.election_timeout) < SHORTEST_TIMEOUT {
+        if self.broker_session_timeout.min(self.election_timeout) < SHORTEST_TIMEOUT {
             return Err(format!(
-                "broker_timeout and election_timeout must be at least {SHORTEST_TIMEOUT:?}"
+                "broker_session_timeout and election_timeout must be at least {SHORTEST_TIMEOUT:?}"
             ));
         }
-        let minimum = self.default_topic_settings()?.min_in_sync;
+        let minimum = self.default_topic_settings()?.min_isr;
         let is_given = self.topic_defaults.contains_key("min.insync.replicas");
-        if is_given && u16::from(minimum) > self.default_copies {
-            return Err(format!("default_copies must be at least min.insync.replicas, {minimum}"));
+        if is_given && u16::from(minimum) > self.default_replication_factor {
+            return Err(format!(
+                "default_replication_factor must be at least min.insync.replicas, {minimum}"
+            ));
         }
         Ok(())
     }

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! What [`Store::open`] returns is a state that this disk really held: all writes up to some
-//! point. After a torn write that is every write that was acknowledged. After rot it is fewer,
+//! What [`Store::open`] returns is a state that this disk really held: all writes up to some point.
+//! After a torn write that is every write that was acknowledged. After corruption it is fewer,
 //! which makes the disk an old one, and every restart is treated as if it might be that.
 //!
 //! The file begins with its owner's label and a snapshot. Each write is padded to a whole block,
@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::files::Files;
 
 /// The last file that was found rotted, kept for whoever wants to salvage it.
-const ROTTED_LOG: &str = "metadata.rotted";
+const CORRUPTED_LOG: &str = "metadata.corrupted";
 const FORMAT: u32 = 1;
 /// A checksum, then a length.
 const FRAME_HEADER_BYTES: usize = 8;
@@ -193,7 +193,7 @@ fn recover(fs: &dyn FileSystem, expected: &Label) -> Result<Stored, OpenError> {
     if writes == 0 || (BLOCK_BYTES..rest.len()).step_by(BLOCK_BYTES).any(is_followed) {
         let offset = bytes.len() - rest.len();
         tracing::error!(offset, "the metadata log has rotted; the rest must come from the others");
-        write_file(fs, ROTTED_LOG, &bytes).map_err(failed)?;
+        write_file(fs, CORRUPTED_LOG, &bytes).map_err(failed)?;
     }
     Ok(stored)
 }
@@ -302,8 +302,8 @@ mod tests {
         open(fs, 1).unwrap().1.entries.iter().map(|entry| entry.position.term).collect()
     }
 
-    fn kept_a_rotted_file(fs: &MemoryFileSystem) -> bool {
-        fs.files().iter().any(|(name, _)| name == ROTTED_LOG)
+    fn kept_a_corrupted_file(fs: &MemoryFileSystem) -> bool {
+        fs.files().iter().any(|(name, _)| name == CORRUPTED_LOG)
     }
 
     #[test]
@@ -320,7 +320,7 @@ mod tests {
     }
 
     #[test]
-    fn power_loss_at_any_step_keeps_every_acknowledged_write_and_is_not_taken_for_rot() {
+    fn power_loss_at_any_step_keeps_every_acknowledged_write_and_is_not_taken_for_corrupt() {
         for (steps, seed) in (0..30).flat_map(|steps| (0..8).map(move |seed| (steps, seed))) {
             let fs = disk_with([append(1, 1)]);
             fs.die_after(steps);
@@ -332,16 +332,16 @@ mod tests {
             }
             fs.power_loss(seed);
             assert!(terms(&fs).len() as u64 >= acknowledged);
-            assert!(!kept_a_rotted_file(&fs));
+            assert!(!kept_a_corrupted_file(&fs));
         }
     }
 
     #[test]
-    fn rot_leaves_an_older_log_and_the_evidence() {
+    fn corrupt_leaves_an_older_log_and_the_evidence() {
         let fs = disk_with([append(1, 1), append(2, 2), append(3, 3)]);
         fs.flip_bit(LOG, 8 * (4 * BLOCK_BYTES as u64 + 100));
         assert_eq!(terms(&fs), [1]);
-        assert!(kept_a_rotted_file(&fs));
+        assert!(kept_a_corrupted_file(&fs));
     }
 
     #[test]
@@ -395,7 +395,7 @@ mod tests {
             }
             fs.power_loss(seed);
             assert!(last_index(&open(&fs, 1).unwrap().1) >= acknowledged, "seed {seed}");
-            assert!(!kept_a_rotted_file(&fs), "seed {seed}");
+            assert!(!kept_a_corrupted_file(&fs), "seed {seed}");
         }
     }
 

@@ -4,8 +4,9 @@
 //!
 //! Time that is vouched for has passed by two independent accounts. One is the wall clocks of a
 //! majority of the nodes, so no minority's clocks count. The other is the *steady time*, which goes
-//! on at the pace of the controller's monotonic clock and does not follow a leap of the wall clocks.
-//! It covers what a majority cannot: nodes that share one machine, or one faulty time server.
+//! on at the pace of the controller's monotonic clock and does not follow a leap of the wall
+//! clocks. It covers what a majority cannot: nodes that share one machine, or one faulty time
+//! server.
 //!
 //! A long outage looks exactly like a leap, so the steady time does close a gap in the end: slowly
 //! at first, and faster for each hour that the majority insists.
@@ -38,8 +39,9 @@ const REPORTED_GAP: Duration = Duration::from_secs(60);
 pub struct SteadyTime {
     time: Timestamp,
     /// The most clocks that have agreed with it at once. Only a greater number can overrule it.
-    /// That is how a new cluster sets it, and corrects it if its first nodes were ahead. It is never
-    /// overruled forwards, or a broker that joined during a leap of all clocks would expire records.
+    /// That is how a new cluster sets it, and corrects it if its first nodes were ahead. It is
+    /// never overruled forwards, or a broker that joined during a leap of all clocks would expire
+    /// records.
     vouchers: usize,
 }
 

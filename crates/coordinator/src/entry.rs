@@ -70,11 +70,16 @@ impl Entry {
             contents.producer.map(|Stamp { id, epoch, .. }| ProducerIdentity { id, epoch });
         let producer = producer.ok_or(Unreadable);
         let records = || {
-            let copy = |record: hawser_protocol::batch::Record| {
+            let replica_id = |record: hawser_protocol::batch::Record| {
                 let key = Bytes::copy_from_slice(record.key.ok_or(Unreadable)?);
                 Ok(Record { key, value: record.value.map(Bytes::copy_from_slice) })
             };
-            batch.records().map_err(|_| Unreadable)?.iter().map(copy).collect::<Result<_, _>>()
+            batch
+                .records()
+                .map_err(|_| Unreadable)?
+                .iter()
+                .map(replica_id)
+                .collect::<Result<_, _>>()
         };
         Ok(match contents.kind {
             Kind::Plain => Self::Records(records()?),

@@ -13,7 +13,7 @@ pub struct Settings {
     pub min_session_timeout: Duration,
     pub max_session_timeout: Duration,
     /// An empty classic group forms once nobody new has joined for this long.
-    pub gathering_pause: Duration,
+    pub initial_rebalance_delay: Duration,
     /// The session of a member whose partitions the broker assigns.
     pub consumer_session_timeout: Duration,
     /// How often such a member calls in while its group is settled.
@@ -35,7 +35,7 @@ impl Default for Settings {
             partitions: 16,
             min_session_timeout: Duration::from_secs(6),
             max_session_timeout: 30 * MINUTE,
-            gathering_pause: Duration::from_millis(500),
+            initial_rebalance_delay: Duration::from_millis(500),
             consumer_session_timeout: Duration::from_secs(45),
             consumer_heartbeat_interval: Duration::from_secs(3),
             offset_retention: WEEK,

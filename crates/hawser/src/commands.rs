@@ -31,7 +31,7 @@ pub enum Command {
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
-    /// Show brokers, disks, endangered partitions and moves
+    /// Show brokers, disks, under-replicated partitions and moves
     Status(status::Arguments),
     /// Create, list, describe, change or delete topics
     Topic(topic::Arguments),
@@ -45,7 +45,7 @@ pub enum Command {
     Quota(quota::Arguments),
     #[command(flatten)]
     Operate(operate::Command),
-    /// Compare the committed contents of every copy
+    /// Compare the committed contents of every replica
     Verify(verify::Arguments),
     /// Open a disk on a running broker, or dump a stopped one's
     #[command(subcommand)]

@@ -1,23 +1,23 @@
-//! How far one copy of a compacted partition has been compacted.
+//! How far one replica of a compacted partition has been compacted.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Offset, Timestamp};
 
-/// What may be absent from a copy's history, and what must be. `purged <= clean <= goal`.
+/// What may be absent from a replica's history, and what must be. `purged <= clean <= goal`.
 ///
-/// A record is *dead* if it was aborted, or a later committed record has its key. A *gravestone* is
+/// A record is *dead* if it was aborted, or a later committed record has its key. A *tombstone* is
 /// a tombstone, or the marker of a transaction whose records are all dead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CompactionMarks {
-    /// Gravestones before this may be absent.
+    /// Tombstones before this may be absent.
     pub purged: Offset,
     /// No record is left that was dead once the log had come this far.
     pub clean: Offset,
     /// Records may be absent if they were dead once the log had come this far.
     pub goal: Offset,
-    /// There may be gravestones before `clean`.
-    pub has_gravestones: bool,
-    /// Since this time, every copy has been clean up to this offset.
+    /// There may be tombstones before `clean`.
+    pub has_tombstones: bool,
+    /// Since this time, every replica has been clean up to this offset.
     pub agreed: Option<(Offset, Timestamp)>,
 }

@@ -1,9 +1,9 @@
-//! Names for nodes, disks, topics, partitions and copies.
+//! Names for nodes, disks, topics, partitions and replicas.
 //!
 //! # Invariant
 //!
-//! Only a [`NodeId`] is ever reused. A re-created topic, an emptied disk and a re-added copy each
-//! get a new id, so a late message about the old one cannot touch the new one.
+//! Only a [`NodeId`] is ever reused. A re-created topic, an emptied disk and a re-added replica
+//! each get a new id, so a late message about the old one cannot touch the new one.
 
 use std::fmt;
 
@@ -29,16 +29,16 @@ number! {
 }
 
 number! {
-    /// One copy of one partition on one disk. Counts the copies ever placed.
-    CopyId(u64), "{}"
+    /// One replica of one partition on one disk. Counts the replicas ever placed.
+    ReplicaId(u64), "{}"
 }
 
-counted!(TopicId, CopyId);
+counted!(TopicId, ReplicaId);
 
 number! {
     /// Drawn at random when the metadata log begins. Controllers that lost everything and began
     /// again have another, and brokers will not act on their word.
-    Lineage(u64), "{:016x}"
+    MetadataLogId(u64), "{:016x}"
 }
 
 number! {
@@ -68,14 +68,14 @@ mod hexadecimal {
 
 impl TopicId {
     /// The id that Kafka clients see.
-    pub fn to_uuid(self, lineage: Lineage) -> Uuid {
-        Uuid::from_u64_pair(lineage.0, u64::from(self.0))
+    pub fn to_uuid(self, metadata_log_id: MetadataLogId) -> Uuid {
+        Uuid::from_u64_pair(metadata_log_id.0, u64::from(self.0))
     }
 
     /// `None` if this cluster never issued an id of that form.
-    pub fn from_uuid(uuid: Uuid, lineage: Lineage) -> Option<Self> {
+    pub fn from_uuid(uuid: Uuid, metadata_log_id: MetadataLogId) -> Option<Self> {
         let (high, low) = uuid.as_u64_pair();
-        u32::try_from(low).ok().filter(|_| high == lineage.0).map(Self)
+        u32::try_from(low).ok().filter(|_| high == metadata_log_id.0).map(Self)
     }
 }
 

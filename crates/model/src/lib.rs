@@ -11,8 +11,8 @@ mod time;
 mod topic_settings;
 
 pub use compaction::CompactionMarks;
-pub use epoch::{Incarnation, LeaderEpoch, LogPosition, PartitionVersion};
-pub use id::{CopyId, DiskId, Lineage, NodeId, Nonce, PartitionId, TopicId};
+pub use epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
+pub use id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, TopicId};
 pub use offset::Offset;
 pub use producer::{
     ProducerEpoch, ProducerId, ProducerIdentity, Recreation, Sequence, TransactionSerial,

@@ -21,7 +21,7 @@ pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKin
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
 pub use partition::{
-    LogStart, Member, Move, MoveReason, Partition, Standing, Truncation, WriteOff, count_brokers,
+    LogStart, Move, MoveReason, Partition, Replica, Standing, Truncation, WriteOff, count_brokers,
 };
 pub use quotas::{Entity, Measure, Quota, Quotas, Rates, Whom};
 pub use record::{Change, Position, Record, Witness};

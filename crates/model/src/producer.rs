@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, number, signed_on_the_wire};
+use crate::{BrokerEpoch, number, signed_on_the_wire};
 
 number! {
     /// One session of one idempotent producer.
@@ -37,8 +37,8 @@ impl ProducerId {
     const RECREATIONS: u32 = 1 << 10;
 
     /// Each run of each broker owns a range of ids, so issuing one needs no controller.
-    pub const fn issued_by(incarnation: Incarnation, last: Recreation, serial: u32) -> Self {
-        let range = incarnation.get() % Self::RANGES;
+    pub const fn issued_by(broker_epoch: BrokerEpoch, last: Recreation, serial: u32) -> Self {
+        let range = broker_epoch.get() % Self::RANGES;
         let last = if last.get() < Self::RECREATIONS { last.get() } else { Self::RECREATIONS - 1 };
         let high = range * Self::RECREATIONS + last;
         Self(Self::ISSUED_HERE | (high as u64) << 32 | serial as u64)

@@ -14,8 +14,8 @@ pub use names::{SettingValue, TOPIC_SETTINGS, TopicSetting};
 pub struct TopicSettings {
     /// What was set on this topic itself, under Kafka's names.
     pub overrides: BTreeMap<String, String>,
-    /// Capped, for each partition, at its number of copies.
-    pub min_in_sync: u8,
+    /// Capped, for each partition, at its number of replicas.
+    pub min_isr: u8,
     pub max_batch_bytes: u32,
     pub timestamps: TimestampKind,
     pub cleanup: Cleanup,
@@ -77,7 +77,7 @@ impl Default for TopicSettings {
         const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
         Self {
             overrides: BTreeMap::new(),
-            min_in_sync: 2,
+            min_isr: 2,
             max_batch_bytes: 1_048_588,
             timestamps: TimestampKind::CreateTime,
             cleanup: Cleanup { delete: true, compact: false },

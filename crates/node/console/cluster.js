@@ -48,7 +48,7 @@ function digestBroker(broker, pulse) {
     used: disk.total_bytes ? 1 - disk.free_bytes / disk.total_bytes : 0,
     sync_micros: syncs.get(disk.id) || null,
   });
-  const disks = broker.disks.filter((disk) => disk.state !== "Replaced" || disk.copies > 0);
+  const disks = broker.disks.filter((disk) => disk.state !== "Replaced" || disk.replicas > 0);
   disks.sort((a, b) => naturally(a.path, b.path));
   return { ...broker, ...BROKER_STATES[broker.state], pulse, disks: disks.map(digestDisk) };
 }
@@ -57,8 +57,8 @@ function digestBroker(broker, pulse) {
 function judge({ totals, brokers, disks, missing_controllers }) {
   const tally = (items, state) => sum(items, (item) => item.state === state);
   const troubles = [
-    [totals.leaderless, "partition", "without a leader"],
-    [totals.unwritable, "partition", "refusing writes"],
+    [totals.offline, "partition", "without a leader"],
+    [totals.under_min_isr, "partition", "refusing writes"],
     [tally(brokers, "Fenced"), "broker", "down"],
     [tally(brokers, "Stopping"), "broker", "stopping"],
     [missing_controllers.length, "controller", "missing"],
@@ -67,17 +67,17 @@ function judge({ totals, brokers, disks, missing_controllers }) {
       "disk",
       DISK_STATES[state].words,
     ]),
-    [totals.endangered, "partition", "short of a copy"],
+    [totals.under_replicated, "partition", "short of a replica"],
     [totals.poorly_spread, "partition", "in too few racks"],
   ];
   const found = troubles.filter(([number]) => number > 0);
   const words = found.map(([number, noun, what]) => `${count(number, noun)} ${what}`).join(", ");
-  if (totals.leaderless + totals.unwritable > 0) {
+  if (totals.offline + totals.under_min_isr > 0) {
     return { tone: "bad", title: "Partly unavailable", words };
   }
   if (found.length > 0) return { tone: "warn", title: "Degraded, taking all writes", words };
   const alone = totals.unprotected
-    ? `; ${count(totals.unprotected, "partition")} with one copy`
+    ? `; ${count(totals.unprotected, "partition")} with one replica`
     : "";
-  return { tone: "good", title: "Healthy", words: `Every copy is in sync${alone}` };
+  return { tone: "good", title: "Healthy", words: `Every replica is in sync${alone}` };
 }

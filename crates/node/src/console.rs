@@ -135,7 +135,7 @@ impl Console {
         let answer = self.surveyor.ask_controllers(Question::Overview).await;
         let Some(Answer::Overview(overview)) = answer else { return false };
         let mut overview = Arc::unwrap_or_clone(overview);
-        overview.status.endangered.truncate(MOST_LISTED);
+        overview.status.under_replicated.truncate(MOST_LISTED);
         overview.status.moves.truncate(MOST_LISTED);
         overview.peers.iter().for_each(|(id, address)| self.peers.locate(*id, address));
         *self.overview.lock() = Some((clock::now().wall, Arc::new(overview)));

@@ -14,7 +14,7 @@
 //! | `decode` | requests that are too costly to check among other clients' |
 //! | `helper` | the hashing of passwords, the lookup of host names, and other rare work that blocks |
 //! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |
-//! | `journal-N`, `upkeep-N`, `reads-N` | the lanes of disk N |
+//! | `journal-N`, `maintenance-N`, `reads-N` | the lanes of disk N |
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
 
 pub mod api;

@@ -105,14 +105,14 @@ impl Pace {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::Incarnation;
+    use hawser_model::BrokerEpoch;
     use hawser_protocol::peer::Message;
     use hawser_protocol::peer::pull::{Feed, Session};
 
     use super::*;
 
     fn round_ms_after_feeding(pace: &mut Pace, peers: u32) -> u128 {
-        let session = Session { follower: Incarnation::new(1), serial: 1 };
+        let session = Session { follower: BrokerEpoch::new(1), serial: 1 };
         let feed = |peer| Effect::Send {
             to: NodeId::new(peer),
             message: Message::Feed(Feed::Reset(session)),

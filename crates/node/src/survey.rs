@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! Nothing is sent unless somebody is looking. It has a thread of its own, and borrows a state
-//! machine's only to copy figures out.
+//! machine's only to replica figures out.
 
 mod cache;
 mod recorder;

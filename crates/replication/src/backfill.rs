@@ -1,15 +1,15 @@
-//! Which part of its missing history a copy asks for next, and of whom.
+//! Which part of its missing history a replica asks for next, and of whom.
 //!
 //! # Invariant
 //!
-//! It asks only for records that it knows to be committed, which are the same on every copy.
+//! It asks only for records that it knows to be committed, which are the same on every replica.
 //! The newest window comes first, so that retention shortens the job. Within a window it goes
 //! forwards, so that the window becomes one segment.
 
 use std::ops::Range;
 
-use hawser_model::metadata::{Cluster, DiskState, Member, Partition, Standing};
-use hawser_model::{CopyId, Offset};
+use hawser_model::metadata::{Cluster, DiskState, Partition, Replica, Standing};
+use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
 
 use crate::Log;
@@ -21,10 +21,10 @@ const GUESSED_RECORD_BYTES: u64 = 1024;
 pub struct Backfill {
     /// Where the last chunk ended.
     cursor: Option<Offset>,
-    /// The copy that served the last chunk.
-    source: Option<CopyId>,
-    /// The copies that have failed us since.
-    failed: Vec<CopyId>,
+    /// The replica that served the last chunk.
+    source: Option<ReplicaId>,
+    /// The replicas that have failed us since.
+    failed: Vec<ReplicaId>,
     done_bytes: u64,
     done_offsets: u64,
 }
@@ -50,19 +50,23 @@ impl Backfill {
     /// `None` when all have failed us; the next call tries them again.
     pub fn next_source(
         &mut self,
-        own: CopyId,
+        own: ReplicaId,
         partition: &Partition,
         cluster: &Cluster,
-    ) -> Option<Member> {
-        let can_serve = |member: &&Member| {
-            cluster.is_up(member.node)
-                && matches!(cluster.disk_state(member), Some(DiskState::Online | DiskState::Full))
+    ) -> Option<Replica> {
+        let can_serve = |replica: &&Replica| {
+            cluster.is_up(replica.node)
+                && matches!(cluster.disk_state(replica), Some(DiskState::Online | DiskState::Full))
         };
-        let untried = |member: &&Member| member.copy != own && !self.failed.contains(&member.copy);
+        let untried = |replica: &&Replica| replica.id != own && !self.failed.contains(&replica.id);
         let best =
-            partition.members.iter().filter(untried).filter(can_serve).min_by_key(|member| {
-                let copy = Some(member.copy);
-                (copy != self.source, member.standing != Standing::InSync, copy == partition.leader)
+            partition.replicas.iter().filter(untried).filter(can_serve).min_by_key(|replica| {
+                let replica_id = Some(replica.id);
+                (
+                    replica_id != self.source,
+                    replica.standing != Standing::InSync,
+                    replica_id == partition.leader,
+                )
             });
         if best.is_none() {
             self.failed.clear();
@@ -70,7 +74,7 @@ impl Backfill {
         best.copied()
     }
 
-    pub fn received(&mut self, source: CopyId, chunk: &Chunk) {
+    pub fn received(&mut self, source: ReplicaId, chunk: &Chunk) {
         self.cursor = Some(chunk.range.end);
         self.source = Some(source);
         self.failed.clear();
@@ -78,7 +82,7 @@ impl Backfill {
         self.done_offsets += chunk.range.end - chunk.range.start;
     }
 
-    pub fn failed_by(&mut self, source: CopyId) {
+    pub fn failed_by(&mut self, source: ReplicaId) {
         self.failed.push(source);
     }
 

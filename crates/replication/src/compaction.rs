@@ -1,14 +1,14 @@
-//! When a copy is compacted, and whose history it may mix with its own.
+//! When a replica is compacted, and whose history it may mix with its own.
 //!
-//! The leader sets a goal, and each copy compacts itself up to there. Tombstones and spent markers
-//! are purged by a later pass, once every member has been clean past them for the topic's
+//! The leader sets a goal, and each replica compacts itself up to there. Tombstones and spent
+//! markers are purged by a later pass, once every replica has been clean past them for the topic's
 //! `delete.retention.ms`.
 //!
 //! # Invariant
 //!
-//! A copy never holds a dead record whose gravestone it lacks, so no deleted key comes back and no
-//! aborted record passes for committed. That rests on the marks alone, not on what a leader says:
-//! they reach the disk before the history that they describe, and travel with every chunk.
+//! A replica never holds a dead record whose tombstone it lacks, so no deleted key comes back and
+//! no aborted record passes for committed. That rests on the marks alone, not on what a leader
+//! says: they reach the disk before the history that they describe, and travel with every chunk.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ enum Pass {
     },
 }
 
-/// What a copy should do about compaction.
+/// What a replica should do about compaction.
 #[derive(Clone, Debug)]
 pub enum CompactionStep {
     Nothing,
@@ -58,13 +58,13 @@ pub struct TombstoneRetention {
     pub is_confirmed: bool,
 }
 
-/// Whether a chunk from another copy fits with this one's history.
+/// Whether a chunk from another replica fits with this one's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fit {
     Fits,
-    /// The chunk may hold records whose gravestones this copy has purged.
+    /// The chunk may hold records whose tombstones this replica has purged.
     SourceIsStale,
-    /// This copy may hold records, before this offset, whose gravestones the source has purged.
+    /// This replica may hold records, before this offset, whose tombstones the source has purged.
     OwnIsStaleBefore(Offset),
 }
 
@@ -77,7 +77,7 @@ impl Compaction {
         matches!(self.pass, Pass::Underway { .. } | Pass::Void)
     }
 
-    /// For a copy that is complete, and has decided every transaction before `stable`.
+    /// For a replica that is complete, and has decided every transaction before `stable`.
     /// An order does not yet list what was aborted.
     pub fn step(
         &mut self,
@@ -110,8 +110,9 @@ impl Compaction {
 
     fn purge(&mut self, retention: TombstoneRetention, now: ClusterNow) -> CompactionStep {
         let marks = &mut self.marks;
-        // A marker is spent only if its records are gone from every copy, not just from this one.
-        if !marks.has_gravestones || self.aims.horizon.min(marks.clean) < marks.goal {
+        // A marker is spent only if its records are gone from every replica, not just from this
+        // one.
+        if !marks.has_tombstones || self.aims.horizon.min(marks.clean) < marks.goal {
             return CompactionStep::Nothing;
         }
         let (purge_before, since) = *marks.agreed.get_or_insert((marks.clean, now.latest));
@@ -132,8 +133,8 @@ impl Compaction {
             (Pass::Underway { purges }, Some(done)) => {
                 marks.clean = marks.clean.max(done.before);
                 marks.goal = marks.goal.max(marks.clean);
-                marks.has_gravestones = done.has_gravestones;
-                marks.agreed.take_if(|_| purges || !done.has_gravestones);
+                marks.has_tombstones = done.has_tombstones;
+                marks.agreed.take_if(|_| purges || !done.has_tombstones);
             }
             _ => self.pass = Pass::GivenUp { at: now },
         }
@@ -150,7 +151,7 @@ impl Compaction {
         }
     }
 
-    /// Makes the marks true of this copy with the chunk in it, once what was stale is forgotten.
+    /// Makes the marks true of this replica with the chunk in it, once what was stale is forgotten.
     pub fn merge(&mut self, from: Offset, source: &CompactionMarks) {
         let marks = &mut self.marks;
         if from < source.purged {
@@ -160,7 +161,7 @@ impl Compaction {
         if from < source.goal {
             marks.goal = marks.goal.max(source.goal);
         }
-        marks.has_gravestones |= from < marks.clean;
+        marks.has_tombstones |= from < marks.clean;
         marks.agreed.take_if(|(offset, _)| *offset > marks.clean);
         if self.is_underway() {
             self.pass = Pass::Void;
@@ -188,7 +189,7 @@ mod tests {
     }
 
     #[test]
-    fn a_repair_from_a_dirtier_copy_has_to_be_compacted_again() {
+    fn a_repair_from_a_dirtier_replica_has_to_be_compacted_again() {
         let (mut own, now) = (Compaction::new(marks(0, 80)), ClusterNow::default());
         own.merge(Offset::new(10), &marks(0, 30));
 
@@ -205,7 +206,7 @@ mod tests {
         own.step(goal, TombstoneRetention::default(), now);
         own.merge(Offset::new(10), &marks(0, 0));
 
-        own.finish(Some(Compacted { before: goal, has_gravestones: false }), now.instant);
+        own.finish(Some(Compacted { before: goal, has_tombstones: false }), now.instant);
 
         assert_eq!(own.marks.clean, Offset::ZERO);
     }

@@ -1,4 +1,4 @@
-//! A copy that follows its partition's leader.
+//! A replica that follows its partition's leader.
 //!
 //! # Invariant
 //!
@@ -10,13 +10,13 @@ use hawser_model::{LeaderEpoch, NodeId, Nonce, Offset, PartitionId};
 use hawser_protocol::peer::pull::{Follow, Progress, Step};
 
 use crate::Log;
-use crate::ledger::Incoming;
+use crate::producer_state::Incoming;
 
 #[derive(Debug)]
 pub struct Follower {
     pub epoch: LeaderEpoch,
     pub leader: NodeId,
-    pub has_room: bool,
+    pub has_free_space: bool,
     state: State,
     reported: Option<Progress>,
     /// The pieces of a jump that is under way.
@@ -34,8 +34,8 @@ enum State {
 }
 
 impl Follower {
-    pub fn new(epoch: LeaderEpoch, leader: NodeId, has_room: bool) -> Self {
-        Self { epoch, leader, has_room, state: State::Asking, reported: None, incoming: None }
+    pub fn new(epoch: LeaderEpoch, leader: NodeId, has_free_space: bool) -> Self {
+        Self { epoch, leader, has_free_space, state: State::Asking, reported: None, incoming: None }
     }
 
     pub fn is_accepted(&self) -> bool {
@@ -60,8 +60,8 @@ impl Follower {
             committed: log.committed(),
             end: log.end(),
             epochs: runs[committed_runs.saturating_sub(1)..].to_vec(),
-            needs_snapshot: log.ledger_is_lost(),
-            has_room: self.has_room,
+            needs_snapshot: log.producer_state_is_lost(),
+            has_free_space: self.has_free_space,
         }
     }
 
@@ -81,8 +81,8 @@ impl Follower {
                 self.incoming = None;
                 log.discard_pieces();
             }
-            (Step::Jump { at, start, ledger }, State::Accepted { .. }) => {
-                if !log.jump(at, start, ledger, *self.incoming.take().unwrap_or_default()) {
+            (Step::Jump { at, start, producer_state }, State::Accepted { .. }) => {
+                if !log.jump(at, start, producer_state, *self.incoming.take().unwrap_or_default()) {
                     self.state = State::InConflict;
                 }
             }

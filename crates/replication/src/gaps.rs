@@ -1,4 +1,4 @@
-//! The parts of its history that a copy lacks.
+//! The parts of its history that a replica lacks.
 //!
 //! # Invariant
 //!

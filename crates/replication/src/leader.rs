@@ -1,17 +1,17 @@
-//! A copy that leads its partition, for one epoch.
+//! A replica that leads its partition, for one epoch.
 //!
 //! # Invariant
 //!
 //! A leader only appends, and commits nothing new but by [`commit::limit`]. It needs no lease: one
 //! that has been deposed without knowing it cannot commit, because its successor is among the
-//! copies that it waits for.
+//! replicas that it waits for.
 
 mod in_sync;
 mod lag;
 mod subscription;
 
-use hawser_model::metadata::{Member, Partition, Standing};
-use hawser_model::{CopyId, Incarnation, Instant, LeaderEpoch, Offset, Timestamp};
+use hawser_model::metadata::{Partition, Replica, Standing};
+use hawser_model::{BrokerEpoch, Instant, LeaderEpoch, Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Outcome, Submitted};
 use hawser_protocol::peer::control::{Joiner, Proposal};
 use hawser_protocol::peer::pull::{Follow, Progress, Step};
@@ -23,7 +23,7 @@ use subscription::Subscription;
 
 #[derive(Debug)]
 pub struct Leader {
-    copy: CopyId,
+    replica_id: ReplicaId,
     /// The partition as the controller last confirmed it.
     confirmed: Partition,
     /// The log's end at election. Earlier leaders may have committed anything up to here.
@@ -32,14 +32,15 @@ pub struct Leader {
     proposal: Option<Proposal>,
     /// A follower has told us of a later epoch.
     deposed: bool,
-    /// A copy that commit waits for is long overdue, and the controller has not relieved us of it.
+    /// A replica that commit waits for is long overdue, and the controller has not relieved us of
+    /// it.
     stuck: bool,
 }
 
-/// Another member of the partition, as its leader sees it.
+/// Another replica of the partition, as its leader sees it.
 #[derive(Debug)]
 pub struct Peer {
-    pub member: Member,
+    pub replica: Replica,
     subscription: Option<Subscription>,
     lag: Lag,
     /// Commit waits for it so that it can draw level, and on until its proposal is settled.
@@ -50,7 +51,7 @@ pub struct Peer {
 
 impl Peer {
     pub fn is_electable(&self) -> bool {
-        self.member.standing.is_holder() || self.joining
+        self.replica.standing.is_holder() || self.joining
     }
 
     pub fn is_following(&self) -> bool {
@@ -67,17 +68,17 @@ impl Peer {
     }
 
     fn is_in_sync(&self) -> bool {
-        self.member.standing == Standing::InSync
+        self.replica.standing == Standing::InSync
     }
 }
 
 impl Leader {
-    pub fn new(copy: CopyId, partition: &Partition, log: &mut Log) -> Self {
-        log.use_rebuilt_ledger();
+    pub fn new(replica_id: ReplicaId, partition: &Partition, log: &mut Log) -> Self {
+        log.use_rebuilt_producer_state();
         log.fold_uncommitted();
         log.adopt(partition.epoch);
         let mut leader = Self {
-            copy,
+            replica_id,
             confirmed: partition.clone(),
             epoch_start: log.end(),
             peers: Vec::new(),
@@ -93,22 +94,23 @@ impl Leader {
     pub fn confirm(&mut self, partition: &Partition) {
         if let Some(settled) = self.proposal.take_if(|open| open.version < partition.version) {
             for peer in &mut self.peers {
-                peer.joining &= settled.join.iter().all(|joiner| joiner.copy != peer.member.copy);
+                peer.joining &=
+                    settled.join.iter().all(|joiner| joiner.replica_id != peer.replica.id);
             }
         }
-        self.peers.retain(|peer| partition.member(peer.member.copy).is_some());
-        let is_newly_suspect = |member: &Member| {
-            member.standing.is_suspect() && self.confirmed.member(member.copy) != Some(member)
+        self.peers.retain(|peer| partition.replica(peer.replica.id).is_some());
+        let is_newly_suspect = |replica: &Replica| {
+            replica.standing.is_suspect() && self.confirmed.replica(replica.id) != Some(replica)
         };
-        if partition.members.iter().any(is_newly_suspect) {
+        if partition.replicas.iter().any(is_newly_suspect) {
             let subscriptions = self.peers.iter_mut().filter_map(|it| it.subscription.as_mut());
             subscriptions.for_each(Subscription::call_the_roll);
         }
-        for &member in partition.members.iter().filter(|member| member.copy != self.copy) {
-            match self.peers.iter_mut().find(|peer| peer.member.copy == member.copy) {
-                Some(peer) => peer.member = member,
+        for &replica in partition.replicas.iter().filter(|replica| replica.id != self.replica_id) {
+            match self.peers.iter_mut().find(|peer| peer.replica.id == replica.id) {
+                Some(peer) => peer.replica = replica,
                 None => self.peers.push(Peer {
-                    member,
+                    replica,
                     subscription: None,
                     lag: Lag::default(),
                     joining: false,
@@ -132,8 +134,8 @@ impl Leader {
         self.proposal.as_ref()
     }
 
-    pub fn has_enough_in_sync(&self) -> bool {
-        self.confirmed.has_enough_in_sync()
+    pub fn meets_min_isr(&self) -> bool {
+        self.confirmed.meets_min_isr()
     }
 
     pub fn is_deposed(&self) -> bool {
@@ -168,8 +170,9 @@ impl Leader {
     }
 
     /// After an unclean election that may have lost the log's last batches, a transaction that is
-    /// open here may have ended long ago, with an outcome that nobody remembers. Left open, it would
-    /// hold the last stable offset for good, or be committed along with its producer's next one.
+    /// open here may have ended long ago, with an outcome that nobody remembers. Left open, it
+    /// would hold the last stable offset for good, or be committed along with its producer's next
+    /// one.
     pub fn abort_truncated_transactions(&self, log: &mut Log, now: Timestamp) {
         if self.confirmed.truncation().is_none_or(|it| it.at != log.end()) {
             return;
@@ -189,8 +192,8 @@ impl Leader {
         }
     }
 
-    /// Whether every copy that may lead has taken this leader's log for its own. Until then one of
-    /// them may hold an earlier leader's last writes, and commit them if it is elected.
+    /// Whether every replica that may lead has taken this leader's log for its own. Until then one
+    /// of them may hold an earlier leader's last writes, and commit them if it is elected.
     pub fn has_taken_over(&self, log: &Log) -> bool {
         self.commit_limit(log).is_some() && self.knows_high_watermark(log)
     }
@@ -219,30 +222,31 @@ impl Leader {
 
 /// What followers say, and what they are sent.
 impl Leader {
-    /// False if `copy` is not a member, as far as this leader knows yet.
+    /// False if `replica` is not a replica, as far as this leader knows yet.
     pub fn subscribe(
         &mut self,
         log: &mut Log,
-        copy: CopyId,
-        by: Incarnation,
+        replica_id: ReplicaId,
+        by: BrokerEpoch,
         follow: &Follow,
     ) -> bool {
         assert_eq!(follow.epoch, self.epoch());
         let epoch_start = self.epoch_start;
-        let Some(peer) = self.peer_mut(copy) else { return false };
-        let identity = Joiner { copy, incarnation: by, opening: follow.opening };
+        let Some(peer) = self.peer_mut(replica_id) else { return false };
+        let identity = Joiner { replica_id, broker_epoch: by, opening: follow.opening };
         let subscription = Subscription::new(log, epoch_start, identity, follow);
         if subscription.is_accepted() {
             // An earlier leader may have committed more than it told us. The follower may need
-            // those records, or the ledger as of them, before it can help to commit any others.
+            // those records, or the producer state as of them, before it can help to commit any
+            // others.
             log.commit(log.boundary_before(follow.committed));
         }
         peer.subscription = Some(subscription);
         true
     }
 
-    pub fn unsubscribe(&mut self, copy: CopyId) {
-        if let Some(peer) = self.peer_mut(copy) {
+    pub fn unsubscribe(&mut self, replica_id: ReplicaId) {
+        if let Some(peer) = self.peer_mut(replica_id) {
             peer.subscription = None;
         }
     }
@@ -251,8 +255,9 @@ impl Leader {
         self.deposed |= epoch > self.epoch();
     }
 
-    pub fn record_progress(&mut self, copy: CopyId, progress: Progress) {
-        if let Some(subscription) = self.peer_mut(copy).and_then(|peer| peer.subscription.as_mut())
+    pub fn record_progress(&mut self, replica_id: ReplicaId, progress: Progress) {
+        if let Some(subscription) =
+            self.peer_mut(replica_id).and_then(|peer| peer.subscription.as_mut())
         {
             subscription.record(progress);
         }
@@ -265,18 +270,23 @@ impl Leader {
         })
     }
 
-    pub fn news_for<'a>(&'a self, log: &'a Log, copy: CopyId) -> Option<(&'a Peer, News)> {
-        self.news(log).find(|(peer, _)| peer.member.copy == copy)
+    pub fn news_for<'a>(&'a self, log: &'a Log, replica_id: ReplicaId) -> Option<(&'a Peer, News)> {
+        self.news(log).find(|(peer, _)| peer.replica.id == replica_id)
     }
 
     /// The next step for a follower, with about `max_bytes` of batches at most, and its size.
-    pub fn feed(&mut self, log: &mut Log, copy: CopyId, max_bytes: usize) -> Option<(Step, usize)> {
-        let peer = self.peer_mut(copy)?;
+    pub fn feed(
+        &mut self,
+        log: &mut Log,
+        replica_id: ReplicaId,
+        max_bytes: usize,
+    ) -> Option<(Step, usize)> {
+        let peer = self.peer_mut(replica_id)?;
         let electable = peer.is_electable();
         peer.subscription.as_mut()?.step(log, electable, max_bytes)
     }
 
-    fn peer_mut(&mut self, copy: CopyId) -> Option<&mut Peer> {
-        self.peers.iter_mut().find(|peer| peer.member.copy == copy)
+    fn peer_mut(&mut self, replica_id: ReplicaId) -> Option<&mut Peer> {
+        self.peers.iter_mut().find(|peer| peer.replica.id == replica_id)
     }
 }

@@ -1,7 +1,7 @@
-//! One copy of one partition: its log, and its part as leader or follower.
+//! One replica of one partition: its log, and its part as leader or follower.
 //!
-//! Nothing here does I/O or reads a clock. A [`Replica`] is told what happened, and is then asked
-//! what follows: changes for its disk, steps for its followers, progress for its leader.
+//! Nothing here does I/O or reads a clock. A [`LocalReplica`] is told what happened, and is then
+//! asked what follows: changes for its disk, steps for its followers, progress for its leader.
 
 mod backfill;
 pub mod commit;
@@ -11,8 +11,8 @@ mod exchange;
 mod follower;
 mod gaps;
 mod leader;
-mod ledger;
 mod log;
+mod producer_state;
 mod replica;
 mod tail;
 mod uncommitted;
@@ -22,6 +22,6 @@ pub use compaction::{CompactionStep, TombstoneRetention};
 pub use exchange::Exchange;
 pub use follower::Follower;
 pub use leader::{Leader, News, Peer};
-pub use ledger::{Producer, Verdict};
 pub use log::{Limits, Log};
-pub use replica::{Replica, Role};
+pub use producer_state::{Producer, Verdict};
+pub use replica::{LocalReplica, Role};

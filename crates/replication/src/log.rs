@@ -1,4 +1,4 @@
-//! A copy's log as its broker knows it, ahead of its disk.
+//! A replica's log as its broker knows it, ahead of its disk.
 //!
 //! # Invariant
 //!
@@ -18,15 +18,15 @@ mod start;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{CopyId, LeaderEpoch, LogPosition, Offset, PartitionId};
+use hawser_model::{LeaderEpoch, LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
-use hawser_storage::{Change, RecoveredCopy};
+use hawser_storage::{Change, RecoveredReplica};
 
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
-use crate::ledger::{Epochs, Ledger, Rebuild};
+use crate::producer_state::{Epochs, ProducerState, Rebuild};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
 
@@ -35,7 +35,7 @@ const BATCH_OVERHEAD_BYTES: u64 = 192;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// How much may be committed before the ledger is saved again.
+    /// How much may be committed before the producer state is saved again.
     pub replay_bytes: u64,
     pub producer_expiry: Duration,
     /// How many producers, and how many aborted transactions, go into one piece of a jump.
@@ -44,21 +44,21 @@ pub struct Limits {
 
 #[derive(Debug)]
 pub struct Log {
-    copy: CopyId,
+    replica_id: ReplicaId,
     limits: Limits,
     /// The log start offset, which the controller has committed. It survives a crash in the
     /// metadata, so nothing waits for the disk to record it.
     start: Offset,
     committed: Offset,
-    /// The last epoch in which this copy, as leader, has committed anything.
+    /// The last epoch in which this replica, as leader, has committed anything.
     committed_in: Option<LeaderEpoch>,
     adopted: Option<LeaderEpoch>,
     tail: Tail,
     gaps: Gaps,
     pub(crate) compaction: Compaction,
-    ledger: Ledger,
-    /// The saved ledger was damaged, so `ledger` is incomplete and must be neither used nor saved.
-    /// This is what would replace it if an unclean election chose this replica.
+    producer_state: ProducerState,
+    /// The saved producer state was corrupt, so `producer_state` is incomplete and must be neither
+    /// used nor saved. This is what would replace it if an unclean election chose this replica.
     rebuild: Option<Box<Rebuild>>,
     /// How far the log has been read back since it was opened, in case of an unclean election.
     scanned: Offset,
@@ -68,7 +68,7 @@ pub struct Log {
     /// The weight of all that was committed since this log was opened.
     committed_weight: u64,
     last_save: (Offset, u64),
-    /// How many pieces of an unfinished jump the disk has, in place of the saved ledger.
+    /// How many pieces of an unfinished jump the disk has, in place of the saved producer state.
     pieces_saved: usize,
     /// The commit point that the disk has been given.
     noted: Offset,
@@ -77,26 +77,29 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn create(copy: CopyId, partition: PartitionId, limits: Limits) -> Self {
-        let empty = RecoveredCopy::empty(copy, partition);
-        Self { changes: vec![Change::Create { copy, partition }], ..Self::recover(empty, limits) }
+    pub fn create(replica_id: ReplicaId, partition: PartitionId, limits: Limits) -> Self {
+        let empty = RecoveredReplica::empty(replica_id, partition);
+        Self {
+            changes: vec![Change::Create { replica_id, partition }],
+            ..Self::recover(empty, limits)
+        }
     }
 
-    pub fn recover(found: RecoveredCopy, limits: Limits) -> Self {
-        let RecoveredCopy { copy, start, committed, adopted, .. } = found;
-        let restored = found.state.as_ref().and_then(|state| Ledger::restore(&state.saved));
+    pub fn recover(found: RecoveredReplica, limits: Limits) -> Self {
+        let RecoveredReplica { replica_id, start, committed, adopted, .. } = found;
+        let restored = found.state.as_ref().and_then(|state| ProducerState::restore(&state.saved));
         let rebuild = restored.is_none().then(|| Rebuild::new(committed, found.marks).into());
-        let mut ledger = restored.unwrap_or_else(|| Ledger::amnesiac(committed));
+        let mut producer_state = restored.unwrap_or_else(|| ProducerState::amnesiac(committed));
         let replay = found.state.map(|state| state.replay).unwrap_or_default();
-        replay.iter().for_each(|batch| ledger.apply(batch));
-        ledger.trim(start);
+        replay.iter().for_each(|batch| producer_state.apply(batch));
+        producer_state.trim(start);
 
         let mut gaps = Gaps::default();
         found.missing.into_iter().for_each(|gap| gaps.add(gap));
         let mut tail = Tail::empty_at(committed);
         found.uncommitted.into_iter().for_each(|batch| tail.push(batch));
         let mut log = Self {
-            copy,
+            replica_id,
             limits,
             start,
             committed,
@@ -108,7 +111,7 @@ impl Log {
             compaction: Compaction::new(found.marks),
             epochs: Epochs::default(),
             uncommitted: Uncommitted::default(),
-            ledger,
+            producer_state,
             rebuild,
             scanned: start,
             // Whatever was replayed counts as a full share, or restarts could pile replays up.
@@ -123,7 +126,8 @@ impl Log {
     }
 
     fn refold_uncommitted(&mut self) {
-        (self.epochs, self.uncommitted) = (self.ledger.epochs.clone(), Uncommitted::default());
+        (self.epochs, self.uncommitted) =
+            (self.producer_state.epochs.clone(), Uncommitted::default());
         for batch in self.tail.within(self.committed..self.tail.end()) {
             self.epochs.apply(&batch.header);
         }
@@ -134,7 +138,7 @@ impl Log {
     pub(crate) fn fold_uncommitted(&mut self) {
         let from = self.uncommitted.folded.max(self.committed);
         for batch in self.tail.within(from..self.tail.end()) {
-            self.uncommitted.apply(&self.ledger, &batch.header);
+            self.uncommitted.apply(&self.producer_state, &batch.header);
         }
     }
 }
@@ -145,7 +149,7 @@ impl Log {
         self.start
     }
 
-    /// The high watermark, as far as this copy knows.
+    /// The high watermark, as far as this replica knows.
     pub fn committed(&self) -> Offset {
         self.committed
     }
@@ -159,7 +163,7 @@ impl Log {
     }
 
     pub fn bounds(&self) -> Bounds {
-        let first_open = self.ledger.transactions.first_open();
+        let first_open = self.producer_state.transactions.first_open();
         let last_stable = first_open.map_or(self.committed, |first| first.max(self.start));
         Bounds { start: self.start, last_stable, high_watermark: self.committed }
     }
@@ -174,9 +178,9 @@ impl Log {
         LogPosition { epoch, end: self.end() }
     }
 
-    /// A position that every holder has reached on disk, as far as this copy knows.
+    /// A position that every holder has reached on disk, as far as this replica knows.
     pub fn committed_position(&self) -> LogPosition {
-        let epoch = self.committed_in.max(self.ledger.epochs.last()).unwrap_or_default();
+        let epoch = self.committed_in.max(self.producer_state.epochs.last()).unwrap_or_default();
         LogPosition { epoch, end: self.committed }
     }
 
@@ -188,12 +192,12 @@ impl Log {
         self.gaps.ranges()
     }
 
-    pub fn ledger_is_lost(&self) -> bool {
+    pub fn producer_state_is_lost(&self) -> bool {
         self.rebuild.is_some()
     }
 
     pub fn is_complete(&self) -> bool {
-        self.gaps().is_empty() && !self.ledger_is_lost()
+        self.gaps().is_empty() && !self.producer_state_is_lost()
     }
 
     /// Rises by the memory that each batch takes, as it commits.
@@ -230,13 +234,17 @@ impl Log {
 
     fn queue_append(&mut self, batches: Vec<Batch>) {
         self.noted = self.committed;
-        self.changes.push(Change::Append { copy: self.copy, batches, committed: self.committed });
+        self.changes.push(Change::Append {
+            replica_id: self.replica_id,
+            batches,
+            committed: self.committed,
+        });
     }
 
     pub(crate) fn commit(&mut self, up_to: Offset) {
         for batch in self.tail.within(self.committed..up_to) {
             assert!(batch.header.end() <= up_to, "a batch commits whole");
-            self.ledger.apply(&batch.header);
+            self.producer_state.apply(&batch.header);
             self.uncommitted.committed(&batch.header);
             self.committed = batch.header.end();
             self.committed_weight += batch.size() as u64 + BATCH_OVERHEAD_BYTES;
@@ -260,13 +268,13 @@ impl Log {
         self.tail.truncate(end);
         self.durability.truncate(end);
         self.refold_uncommitted();
-        self.changes.push(Change::Truncate { copy: self.copy, end });
+        self.changes.push(Change::Truncate { replica_id: self.replica_id, end });
     }
 
     pub(crate) fn adopt(&mut self, epoch: LeaderEpoch) {
         if self.adopted < Some(epoch) {
             self.adopted = Some(epoch);
-            self.changes.push(Change::Adopt { copy: self.copy, epoch });
+            self.changes.push(Change::Adopt { replica_id: self.replica_id, epoch });
         }
     }
 

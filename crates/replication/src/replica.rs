@@ -5,13 +5,13 @@
 //! A role lasts for one epoch, and nothing learnt in it is carried into the next. Only the log is.
 
 use hawser_model::metadata::Partition;
-use hawser_model::{CopyId, LeaderEpoch, NodeId, PartitionId};
+use hawser_model::{LeaderEpoch, NodeId, PartitionId, ReplicaId};
 
 use crate::{Follower, Leader, Log};
 
 #[derive(Debug)]
-pub struct Replica {
-    pub copy: CopyId,
+pub struct LocalReplica {
+    pub id: ReplicaId,
     pub partition: PartitionId,
     pub log: Log,
     pub role: Role,
@@ -25,33 +25,36 @@ pub enum Role {
     Follower(Follower),
 }
 
-impl Replica {
-    pub fn new(copy: CopyId, partition: PartitionId, log: Log) -> Self {
-        Self { copy, partition, log, role: Role::Idle }
+impl LocalReplica {
+    pub fn new(replica_id: ReplicaId, partition: PartitionId, log: Log) -> Self {
+        Self { id: replica_id, partition, log, role: Role::Idle }
     }
 
     /// Takes the role and the log start offset that the partition's latest metadata calls for.
-    pub fn assign(&mut self, partition: &Partition, has_room: bool) {
-        self.take_role(partition, has_room);
+    pub fn assign(&mut self, partition: &Partition, has_free_space: bool) {
+        self.take_role(partition, has_free_space);
         let start = self.log.deleted_by(partition.start);
         if self.leader().is_some() {
-            // Only committed records are deleted, but this replica may not have heard that they were.
+            // Only committed records are deleted, but this replica may not have heard that they
+            // were.
             self.log.commit_through(start);
         }
         self.log.trim(start);
     }
 
-    fn take_role(&mut self, partition: &Partition, has_room: bool) {
+    fn take_role(&mut self, partition: &Partition, has_free_space: bool) {
         let epoch = partition.epoch;
-        self.role = match (partition.leading_member(), &mut self.role) {
+        self.role = match (partition.leading_replica(), &mut self.role) {
             (_, Role::Leader(leader)) if leader.epoch() == epoch => {
                 return leader.confirm(partition);
             }
-            (_, Role::Follower(it)) if it.epoch == epoch && it.has_room == has_room => return,
-            (Some(leader), _) if leader.copy == self.copy => {
-                Role::Leader(Box::new(Leader::new(self.copy, partition, &mut self.log)))
+            (_, Role::Follower(it)) if it.epoch == epoch && it.has_free_space == has_free_space => {
+                return;
             }
-            (Some(leader), _) => Role::Follower(Follower::new(epoch, leader.node, has_room)),
+            (Some(leader), _) if leader.id == self.id => {
+                Role::Leader(Box::new(Leader::new(self.id, partition, &mut self.log)))
+            }
+            (Some(leader), _) => Role::Follower(Follower::new(epoch, leader.node, has_free_space)),
             (None, _) => Role::Idle,
         };
     }
@@ -86,6 +89,6 @@ impl Replica {
 
     /// Whom it follows, in which epoch, and whether with room for records.
     pub fn following(&self) -> Option<(NodeId, LeaderEpoch, bool)> {
-        self.follower().map(|follower| (follower.leader, follower.epoch, follower.has_room))
+        self.follower().map(|follower| (follower.leader, follower.epoch, follower.has_free_space))
     }
 }

@@ -1,16 +1,16 @@
-//! What the batches beyond the high watermark would add to the ledger.
+//! What the batches beyond the high watermark would add to the producer state.
 //!
 //! # Invariant
 //!
-//! Laid over the ledger, this equals a fold over the log up to `folded`. Only a leader keeps that
-//! at the log's end, since only a leader judges batches. A follower folds the few batches that it
-//! has skipped when it is elected, and so recognises the retry of any batch that it holds. A
-//! truncation throws it all away.
+//! Laid over the producer state, this equals a fold over the log up to `folded`. Only a leader
+//! keeps that at the log's end, since only a leader judges batches. A follower folds the few
+//! batches that it has skipped when it is elected, and so recognises the retry of any batch that it
+//! holds. A truncation throws it all away.
 
 use hawser_model::{Map, Offset, ProducerId};
 use hawser_protocol::batch::{BatchHeader, Kind};
 
-use crate::ledger::{Ledger, Producer};
+use crate::producer_state::{Producer, ProducerState};
 
 #[derive(Debug, Default)]
 pub struct Uncommitted {
@@ -27,13 +27,13 @@ struct Writer {
 }
 
 impl Uncommitted {
-    pub fn apply(&mut self, ledger: &Ledger, batch: &BatchHeader) {
+    pub fn apply(&mut self, producer_state: &ProducerState, batch: &BatchHeader) {
         self.folded = batch.end();
         let Some(stamp) = batch.contents.producer else { return };
         let writer = self.writers.entry(stamp.id).or_insert_with(|| Writer {
-            producer: (ledger.producers.get(stamp.id).copied())
-                .unwrap_or_else(|| ledger.expired.first_state(stamp)),
-            in_transaction: ledger.transactions.open_since(stamp.id).is_some(),
+            producer: (producer_state.producers.get(stamp.id).copied())
+                .unwrap_or_else(|| producer_state.expired.first_state(stamp)),
+            in_transaction: producer_state.transactions.open_since(stamp.id).is_some(),
             last_batch: batch.base,
         });
         writer.producer.apply(stamp, batch);
@@ -43,7 +43,7 @@ impl Uncommitted {
         }
     }
 
-    /// The ledger has taken this batch in.
+    /// The producer state has taken this batch in.
     pub fn committed(&mut self, batch: &BatchHeader) {
         if let Some(stamp) = batch.contents.producer
             && self.writers.get(&stamp.id).is_some_and(|writer| writer.last_batch == batch.base)
@@ -52,18 +52,25 @@ impl Uncommitted {
         }
     }
 
-    pub fn producer<'a>(&'a self, ledger: &'a Ledger, id: ProducerId) -> Option<&'a Producer> {
-        self.writers.get(&id).map(|writer| &writer.producer).or_else(|| ledger.producers.get(id))
+    pub fn producer<'a>(
+        &'a self,
+        producer_state: &'a ProducerState,
+        id: ProducerId,
+    ) -> Option<&'a Producer> {
+        self.writers
+            .get(&id)
+            .map(|writer| &writer.producer)
+            .or_else(|| producer_state.producers.get(id))
     }
 
     pub fn writers(&self) -> impl Iterator<Item = ProducerId> {
         self.writers.keys().copied()
     }
 
-    pub fn in_transaction(&self, ledger: &Ledger, id: ProducerId) -> bool {
+    pub fn in_transaction(&self, producer_state: &ProducerState, id: ProducerId) -> bool {
         match self.writers.get(&id) {
             Some(writer) => writer.in_transaction,
-            None => ledger.transactions.open_since(id).is_some(),
+            None => producer_state.transactions.open_since(id).is_some(),
         }
     }
 }

@@ -1,16 +1,16 @@
-//! Three copies of one partition, with the test in the place of streams, disks and controller.
+//! Three replicas of one partition, with the test in the place of streams, disks and controller.
 
 use std::time::Duration;
 
-use hawser_model::metadata::{LogStart, Member, Partition, Standing};
+use hawser_model::metadata::{LogStart, Partition, Replica, Standing};
 use hawser_model::{
-    ClusterNow, CopyId, DiskId, Incarnation, Instant, LeaderEpoch, NodeId, Nonce, Offset,
-    PartitionId, PartitionVersion, ProducerEpoch, ProducerId, Sequence, Timestamp, TopicId,
+    BrokerEpoch, ClusterNow, DiskId, Instant, LeaderEpoch, NodeId, Nonce, Offset, PartitionEpoch,
+    PartitionId, ProducerEpoch, ProducerId, ReplicaId, Sequence, Timestamp, TopicId,
     TransactionSerial,
 };
 use hawser_protocol::batch::{Builder, Outcome, Stamp, Submitted};
-use hawser_replication::{Limits, Log, News, Replica, Verdict};
-use hawser_storage::{Change, RecoveredCopy, RecoveredState, SavedState, Ticket};
+use hawser_replication::{Limits, LocalReplica, Log, News, Verdict};
+use hawser_storage::{Change, RecoveredReplica, RecoveredState, SavedState, Ticket};
 use proptest::prelude::*;
 
 const A: usize = 0;
@@ -22,15 +22,15 @@ const LIMITS: Limits = Limits { replay_bytes: 1000, producer_expiry: DAY, piece_
 
 struct Trio {
     partition: Partition,
-    copies: [Replica; 3],
+    replicas: [LocalReplica; 3],
     leader: usize,
-    /// All that each copy has given to its disk.
+    /// All that each replica has given to its disk.
     written: [Vec<Change>; 3],
     wall: Timestamp,
 }
 
-fn copy(who: usize) -> CopyId {
-    CopyId::new(who as u64)
+fn replica_id(who: usize) -> ReplicaId {
+    ReplicaId::new(who as u64)
 }
 
 fn batch(producer: u64, epoch: u16, sequence: u32) -> Submitted {
@@ -53,59 +53,61 @@ impl Trio {
     }
 
     fn within(limits: Limits) -> Self {
-        let member = |who| Member {
-            copy: copy(who),
+        let replica = |who| Replica {
+            id: replica_id(who),
             node: NodeId::new(who as u32),
             disk: DiskId::new(0),
             standing: Standing::InSync,
         };
         let partition = Partition {
-            version: PartitionVersion::new(0),
+            version: PartitionEpoch::new(0),
             epoch: LeaderEpoch::new(0),
             leader: None,
-            members: [A, B, C].map(member).into(),
-            min_in_sync: 2,
+            replicas: [A, B, C].map(replica).into(),
+            min_isr: 2,
             floor: Default::default(),
             start: Default::default(),
             written_off: None,
             moving: None,
         };
-        let create = |who| Replica::new(copy(who), SCANS, Log::create(copy(who), SCANS, limits));
-        let (copies, wall) = ([A, B, C].map(create), Timestamp::new(0));
-        let mut trio = Self { partition, copies, leader: A, written: Default::default(), wall };
+        let create = |who| {
+            LocalReplica::new(replica_id(who), SCANS, Log::create(replica_id(who), SCANS, limits))
+        };
+        let (replicas, wall) = ([A, B, C].map(create), Timestamp::new(0));
+        let mut trio = Self { partition, replicas, leader: A, written: Default::default(), wall };
         trio.elect(A);
         trio
     }
 
     fn elect(&mut self, who: usize) {
         self.leader = who;
-        self.partition.leader = Some(copy(who));
+        self.partition.leader = Some(replica_id(who));
         self.partition.epoch = self.partition.epoch.next();
-        self.copies.iter_mut().for_each(|replica| replica.assign(&self.partition, true));
+        self.replicas.iter_mut().for_each(|replica| replica.assign(&self.partition, true));
         [A, B, C].into_iter().for_each(|who| self.follow(who));
     }
 
     fn follow(&mut self, who: usize) {
-        let Some((follower, log)) = self.copies[who].as_follower() else { return };
+        let Some((follower, log)) = self.replicas[who].as_follower() else { return };
         let follow = follower.ask(log, SCANS, Nonce::new(0));
-        let (leader, log) = self.copies[self.leader].as_leader().unwrap();
-        assert!(leader.subscribe(log, copy(who), Incarnation::new(1), &follow));
+        let (leader, log) = self.replicas[self.leader].as_leader().unwrap();
+        assert!(leader.subscribe(log, replica_id(who), BrokerEpoch::new(1), &follow));
     }
 
     fn set_standing(&mut self, who: usize, standing: Standing) {
-        self.partition.members[who].standing = standing;
+        self.partition.replicas[who].standing = standing;
         self.partition.version = self.partition.version.next();
-        self.copies[self.leader].assign(&self.partition, true);
+        self.replicas[self.leader].assign(&self.partition, true);
     }
 
     /// The controller commits a new log start offset, and only `who` hears of it.
     fn delete_before(&mut self, offset: u64, who: usize) {
         self.partition.start = LogStart { epoch: self.partition.epoch, offset: at(offset) };
-        self.copies[who].assign(&self.partition, true);
+        self.replicas[who].assign(&self.partition, true);
     }
 
     fn log(&self, who: usize) -> &Log {
-        &self.copies[who].log
+        &self.replicas[who].log
     }
 
     fn judge(&self, batch: &Submitted) -> Verdict {
@@ -114,15 +116,15 @@ impl Trio {
 
     fn append(&mut self, batch: Submitted) {
         assert_eq!(self.judge(&batch), Verdict::Next);
-        let (leader, log) = self.copies[self.leader].as_leader().unwrap();
+        let (leader, log) = self.replicas[self.leader].as_leader().unwrap();
         leader.append(log, batch, self.wall);
     }
 
     fn feed(&mut self, who: usize) {
         loop {
-            let (leader, log) = self.copies[self.leader].as_leader().unwrap();
-            let Some((step, _)) = leader.feed(log, copy(who), 1 << 20) else { return };
-            let (follower, log) = self.copies[who].as_follower().unwrap();
+            let (leader, log) = self.replicas[self.leader].as_leader().unwrap();
+            let Some((step, _)) = leader.feed(log, replica_id(who), 1 << 20) else { return };
+            let (follower, log) = self.replicas[who].as_follower().unwrap();
             follower.take(log, step);
         }
     }
@@ -131,16 +133,16 @@ impl Trio {
     fn sync(&mut self, some: &[usize]) {
         for &who in some {
             self.feed(who);
-            let log = &mut self.copies[who].log;
+            let log = &mut self.replicas[who].log;
             log.expire_producers(ClusterNow::exactly(Instant::default(), self.wall));
             if log.is_save_due() {
                 log.save();
             }
             log.take_changes(Ticket(1), &mut self.written[who]);
             log.synced(Ticket(1));
-            let news = self.copies[who].as_follower().and_then(|(it, log)| it.news(log));
-            let (leader, log) = self.copies[self.leader].as_leader().unwrap();
-            news.into_iter().for_each(|progress| leader.record_progress(copy(who), progress));
+            let news = self.replicas[who].as_follower().and_then(|(it, log)| it.news(log));
+            let (leader, log) = self.replicas[self.leader].as_leader().unwrap();
+            news.into_iter().for_each(|progress| leader.record_progress(replica_id(who), progress));
             leader.advance_commit(log);
         }
     }
@@ -159,7 +161,7 @@ impl Trio {
             self.sync(&[A, B]);
         }
         let committed = self.committed();
-        self.copies[A].log.forget_before(committed);
+        self.replicas[A].log.forget_before(committed);
     }
 
     /// Returns the size of what C is sent.
@@ -172,10 +174,10 @@ impl Trio {
     }
 
     fn send_c_a_piece(&mut self) -> usize {
-        let (leader, log) = self.copies[A].as_leader().unwrap();
-        assert_eq!(leader.news_for(log, copy(C)).unwrap().1, News::Jump);
-        let (step, size) = leader.feed(log, copy(C), 1 << 20).unwrap();
-        let (follower, log) = self.copies[C].as_follower().unwrap();
+        let (leader, log) = self.replicas[A].as_leader().unwrap();
+        assert_eq!(leader.news_for(log, replica_id(C)).unwrap().1, News::Jump);
+        let (step, size) = leader.feed(log, replica_id(C), 1 << 20).unwrap();
+        let (follower, log) = self.replicas[C].as_follower().unwrap();
         follower.take(log, step);
         size
     }
@@ -184,9 +186,9 @@ impl Trio {
         self.log(self.leader).committed()
     }
 
-    /// A log with nothing but what `who` has saved of its ledger.
+    /// A log with nothing but what `who` has saved of its producer state.
     fn recover_from_saves(&mut self, who: usize) -> Log {
-        self.copies[who].log.save();
+        self.replicas[who].log.save();
         self.sync(&[who]);
         let mut saved = Vec::new();
         for change in &self.written[who] {
@@ -199,11 +201,11 @@ impl Trio {
             }
         }
         let committed = self.log(who).committed();
-        let found = RecoveredCopy {
+        let found = RecoveredReplica {
             state: Some(RecoveredState { saved, replay: Vec::new() }),
             start: committed,
             committed,
-            ..RecoveredCopy::empty(copy(who), SCANS)
+            ..RecoveredReplica::empty(replica_id(who), SCANS)
         };
         Log::recover(found, LIMITS)
     }
@@ -223,7 +225,7 @@ fn a_batch_commits_only_when_every_holder_has_synced_it() {
 }
 
 #[test]
-fn a_suspected_copy_holds_up_commit_until_it_is_released() {
+fn a_suspected_replica_holds_up_commit_until_it_is_released() {
     let mut trio = Trio::led_by_a();
     trio.set_standing(C, Standing::Eligible);
     trio.append(scan(0));
@@ -236,7 +238,7 @@ fn a_suspected_copy_holds_up_commit_until_it_is_released() {
 }
 
 #[test]
-fn nothing_commits_with_too_few_in_sync() {
+fn nothing_commits_with_under_min_isr() {
     let mut trio = Trio::led_by_a();
     trio.append(scan(0));
     trio.set_standing(B, Standing::Behind);
@@ -308,14 +310,15 @@ fn an_old_batch_committed_in_a_new_epoch_outranks_a_later_uncommitted_one() {
 }
 
 #[test]
-fn a_copy_keeps_committed_records_that_its_leader_lacks() {
+fn a_replica_keeps_committed_records_that_its_leader_lacks() {
     let mut trio = Trio::led_by_a();
     trio.commit(scan(0));
-    trio.copies[C] = Replica::new(copy(C), SCANS, Log::create(copy(C), SCANS, LIMITS));
+    trio.replicas[C] =
+        LocalReplica::new(replica_id(C), SCANS, Log::create(replica_id(C), SCANS, LIMITS));
 
     trio.elect(C);
     trio.feed(A);
-    assert!(trio.copies[A].follower().unwrap().is_in_conflict());
+    assert!(trio.replicas[A].follower().unwrap().is_in_conflict());
     assert_eq!(trio.log(A).end(), at(1));
 }
 
@@ -338,26 +341,26 @@ fn a_log_start_from_before_an_unclean_election_spares_the_records_that_reuse_its
     let mut trio = Trio::led_by_a();
     trio.commit(scan(0));
     [A, C].into_iter().for_each(|who| trio.set_standing(who, Standing::Behind));
-    trio.partition.min_in_sync = 1;
+    trio.partition.min_isr = 1;
     trio.partition.start = LogStart { epoch: trio.partition.epoch, offset: at(5) };
     trio.elect(B);
     trio.append(scan(1));
     trio.sync(&[B]);
 
-    trio.copies[B].assign(&trio.partition, true);
+    trio.replicas[B].assign(&trio.partition, true);
 
     assert_eq!((trio.log(B).start(), trio.log(B).committed()), (at(1), at(2)));
 }
 
 #[test]
-fn a_copy_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone() {
+fn a_replica_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone() {
     let mut trio = Trio::led_by_a();
     trio.set_standing(C, Standing::Behind);
     trio.append(batch(9, 3, 0));
     (0..4).for_each(|sequence| trio.append(scan(sequence)));
     trio.sync(&[A, B]);
     trio.delete_before(2, A);
-    trio.copies[A].log.forget_before(at(5));
+    trio.replicas[A].log.forget_before(at(5));
 
     trio.sync(&[C]);
     assert_eq!(trio.log(C).end(), at(5));
@@ -371,18 +374,19 @@ fn a_gap_before_the_log_start_that_a_crash_reopens_is_closed_again_by_the_metada
     let mut trio = Trio::led_by_a();
     trio.leave_c_behind([scan(0), scan(1)]);
     trio.sync(&[C]);
-    let state = RecoveredState { saved: vec![trio.log(C).ledger().snapshot()], replay: Vec::new() };
-    let on_disk = RecoveredCopy {
+    let state =
+        RecoveredState { saved: vec![trio.log(C).producer_state().snapshot()], replay: Vec::new() };
+    let on_disk = RecoveredReplica {
         committed: at(2),
         missing: vec![at(0)..at(2)],
         state: Some(state),
-        ..RecoveredCopy::empty(copy(C), SCANS)
+        ..RecoveredReplica::empty(replica_id(C), SCANS)
     };
     trio.delete_before(2, A);
     trio.feed(C);
     assert!(trio.log(C).is_complete());
 
-    trio.copies[C] = Replica::new(copy(C), SCANS, Log::recover(on_disk, LIMITS));
+    trio.replicas[C] = LocalReplica::new(replica_id(C), SCANS, Log::recover(on_disk, LIMITS));
     assert!(!trio.log(C).is_complete());
     trio.elect(C);
 
@@ -391,7 +395,7 @@ fn a_gap_before_the_log_start_that_a_crash_reopens_is_closed_again_by_the_metada
 }
 
 #[test]
-fn a_copy_that_jumps_is_sent_only_the_producers_that_wrote_while_it_was_away() {
+fn a_replica_that_jumps_is_sent_only_the_producers_that_wrote_while_it_was_away() {
     let mut trio = Trio::led_by_a();
     (0..1000).for_each(|producer| trio.commit(batch(producer, 0, 0)));
     trio.leave_c_behind([scan(1)]);
@@ -402,7 +406,7 @@ fn a_copy_that_jumps_is_sent_only_the_producers_that_wrote_while_it_was_away() {
 }
 
 #[test]
-fn a_copy_that_jumps_keeps_nothing_stale_of_a_producer_that_went_on_and_was_forgotten() {
+fn a_replica_that_jumps_keeps_nothing_stale_of_a_producer_that_went_on_and_was_forgotten() {
     let mut trio = Trio::led_by_a();
     trio.commit(scan(0));
     trio.leave_c_behind([scan(1)]);
@@ -481,7 +485,7 @@ fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
     assert_eq!(trio.judge(&scan(1)), Verdict::UnknownProducer);
     trio.commit(scan(0));
 
-    let (leader, log) = trio.copies[A].as_leader().unwrap();
+    let (leader, log) = trio.replicas[A].as_leader().unwrap();
     leader.append(log, batch(8, 0, 0), trio.wall + 2 * DAY);
     trio.sync(&[A, B, C, A]);
     assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)), "a stamp may be too late");
@@ -499,7 +503,7 @@ fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
 #[test]
 fn an_old_sequence_is_a_duplicate_only_back_to_where_the_producer_was_first_seen() {
     let mut trio = Trio::led_by_a();
-    let (leader, log) = trio.copies[A].as_leader().unwrap();
+    let (leader, log) = trio.replicas[A].as_leader().unwrap();
     leader.append(log, scan(100), Timestamp::new(0));
     (101..120).for_each(|sequence| trio.commit(scan(sequence)));
 
@@ -511,7 +515,7 @@ fn an_old_sequence_is_a_duplicate_only_back_to_where_the_producer_was_first_seen
 fn sequences_wrap() {
     let mut trio = Trio::led_by_a();
     let last = i32::MAX as u32;
-    let (leader, log) = trio.copies[A].as_leader().unwrap();
+    let (leader, log) = trio.replicas[A].as_leader().unwrap();
     leader.append(log, scan(last), Timestamp::new(0));
     trio.commit(scan(0));
     assert_eq!(trio.judge(&scan(last)), Verdict::Duplicate(at(0)));
@@ -519,7 +523,7 @@ fn sequences_wrap() {
 
 proptest! {
     #[test]
-    fn a_jump_leaves_the_leaders_ledger_in_memory_and_on_disk(
+    fn a_jump_leaves_the_leaders_producer_state_in_memory_and_on_disk(
         before in prop::collection::vec(0..12u64, 1..40),
         meanwhile in prop::collection::vec(0..12u64, 1..20),
     ) {
@@ -573,7 +577,7 @@ proptest! {
     }
 
     #[test]
-    fn full_and_incremental_saves_add_up_to_the_ledger(writers in prop::collection::vec(0..12u64, 1..80)) {
+    fn full_and_incremental_saves_add_up_to_the_producer_state(writers in prop::collection::vec(0..12u64, 1..80)) {
         let mut trio = Trio::led_by_a();
         let mut next = [0; 12];
         for producer in writers {

@@ -4,7 +4,8 @@
 //!
 //! The catalog is the result of applying every durable record of the journal, in order, up to
 //! [`Catalog::journal`]. Besides that only data's whereabouts change: it moves from memory into
-//! files, is found damaged, or is let go. A checkpoint is the catalog and its [`Tails`], written out.
+//! files, is found corrupt, or is let go. A checkpoint is the catalog and its [`Tails`], written
+//! out.
 
 mod census;
 mod history;
@@ -17,7 +18,7 @@ mod uncommitted;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::Witness;
-use hawser_model::{CopyId, Incarnation};
+use hawser_model::{BrokerEpoch, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 pub use self::census::{Census, Tenancy};
@@ -38,19 +39,19 @@ pub struct Catalog {
     /// Counts the broker's writes.
     pub position: u64,
     pub witness: Option<Witness>,
-    pub closed_by: Option<Incarnation>,
+    pub closed_by: Option<BrokerEpoch>,
     pub lossy: bool,
-    pub lost_tails: Vec<CopyId>,
-    logs: BTreeMap<CopyId, Log>,
-    /// What is in memory and belongs in files, over all copies.
+    pub lost_tails: Vec<ReplicaId>,
+    logs: BTreeMap<ReplicaId, Log>,
+    /// What is in memory and belongs in files, over all replicas.
     #[serde(skip)]
     backlog_bytes: u64,
-    /// The copies that may have some of that.
+    /// The replicas that may have some of that.
     #[serde(skip)]
-    pub unflushed: BTreeSet<CopyId>,
-    /// The copies that have changed since upkeep last looked.
+    pub unflushed: BTreeSet<ReplicaId>,
+    /// The replicas that have changed since maintenance last looked.
     #[serde(skip)]
-    pub changed: BTreeSet<CopyId>,
+    pub changed: BTreeSet<ReplicaId>,
     /// Files that nothing refers to any more.
     #[serde(skip)]
     pub garbage: Vec<Name>,
@@ -58,9 +59,9 @@ pub struct Catalog {
 
 /// A record that cannot follow those before it: the bug of whoever asked for it.
 #[derive(Debug, thiserror::Error)]
-#[error("copy {copy} was given a change that {reason}")]
+#[error("replica {replica_id} was given a change that {reason}")]
 pub struct Illegal {
-    copy: CopyId,
+    replica_id: ReplicaId,
     reason: String,
 }
 
@@ -103,7 +104,7 @@ impl Catalog {
         self.journal = place;
     }
 
-    pub fn logs(&self) -> &BTreeMap<CopyId, Log> {
+    pub fn logs(&self) -> &BTreeMap<ReplicaId, Log> {
         &self.logs
     }
 
@@ -111,28 +112,32 @@ impl Catalog {
         self.backlog_bytes
     }
 
-    /// `None` if there is no such copy.
-    pub fn update<T>(&mut self, copy: CopyId, change: impl FnOnce(&mut Log) -> T) -> Option<T> {
-        let log = self.logs.get_mut(&copy)?;
+    /// `None` if there is no such replica.
+    pub fn update<T>(
+        &mut self,
+        replica_id: ReplicaId,
+        change: impl FnOnce(&mut Log) -> T,
+    ) -> Option<T> {
+        let log = self.logs.get_mut(&replica_id)?;
         let before = log.backlog_bytes();
         let result = change(log);
         let after = log.backlog_bytes();
         self.backlog_bytes = self.backlog_bytes - before + after;
         if after > 0 {
-            self.unflushed.insert(copy);
+            self.unflushed.insert(replica_id);
         }
-        self.changed.insert(copy);
+        self.changed.insert(replica_id);
         Some(result)
     }
 
     /// `None` if that life is over.
     pub fn update_life<T>(&mut self, life: Life, change: impl FnOnce(&mut Log) -> T) -> Option<T> {
-        self.update(life.copy, |log| (log.life == life).then(|| change(log))).flatten()
+        self.update(life.replica_id, |log| (log.life == life).then(|| change(log))).flatten()
     }
 
-    /// Turns to garbage what the copy no longer needs.
-    pub fn prune(&mut self, copy: CopyId, prune: impl FnOnce(&mut Log) -> Vec<Name>) {
-        let Some(log) = self.logs.get_mut(&copy) else { return };
+    /// Turns to garbage what the replica no longer needs.
+    pub fn prune(&mut self, replica_id: ReplicaId, prune: impl FnOnce(&mut Log) -> Vec<Name>) {
+        let Some(log) = self.logs.get_mut(&replica_id) else { return };
         self.backlog_bytes -= log.backlog_bytes();
         self.garbage.extend(prune(log));
         self.backlog_bytes += log.backlog_bytes();
@@ -147,61 +152,65 @@ impl Catalog {
                 self.lossy = false;
                 self.lost_tails.clear();
             }
-            Entry::Close(incarnation) => self.closed_by = Some(incarnation),
-            Entry::Create(copy, partition) => {
-                self.delete(copy);
-                self.logs.insert(copy, Log::new(Life { copy, since: self.position }, partition));
-                self.changed.insert(copy);
+            Entry::Close(broker_epoch) => self.closed_by = Some(broker_epoch),
+            Entry::Create(replica_id, partition) => {
+                self.delete(replica_id);
+                self.logs.insert(
+                    replica_id,
+                    Log::new(Life { replica_id, since: self.position }, partition),
+                );
+                self.changed.insert(replica_id);
             }
-            Entry::Delete(copy) => self.delete(copy),
-            Entry::Log(copy, entry) => {
+            Entry::Delete(replica_id) => self.delete(replica_id),
+            Entry::Log(replica_id, entry) => {
                 let spot = record.journaled.map(|it| Spot {
                     volume: self.shelf.current(),
                     pointer: Pointer { journal: self.journal.file.id, position: it.position },
                     checksum: it.checksum,
                 });
                 let position = self.position;
-                let applied = self.update(copy, |log| {
+                let applied = self.update(replica_id, |log| {
                     if matches!(entry, LogEntry::Forget(_)) {
                         log.marked_at = position;
                     }
                     log.apply(entry, record.payload, spot)
                 });
                 let applied = applied.unwrap_or_else(|| Err("precedes its creation".into()));
-                applied.map_err(|reason| Illegal { copy, reason })?;
+                applied.map_err(|reason| Illegal { replica_id, reason })?;
             }
-            Entry::LostTail(copy, end) => {
-                self.update(copy, |log| log.cut_tail(end));
-                self.lost_tails.push(copy);
+            Entry::LostTail(replica_id, end) => {
+                self.update(replica_id, |log| log.cut_tail(end));
+                self.lost_tails.push(replica_id);
             }
             Entry::Stored(life, segment, range) => {
                 if self.update_life(life, |log| log.store(segment, range)).is_none() {
-                    self.garbage.extend(segment.names(life.copy));
+                    self.garbage.extend(segment.names(life.replica_id));
                 }
             }
             Entry::Rewritten(edition, segment, range) => {
-                let copy = edition.life.copy;
-                let log = self.logs.get(&copy);
+                let replica_id = edition.life.replica_id;
+                let log = self.logs.get(&replica_id);
                 if log.is_some_and(|log| log.edition() == edition) {
-                    self.update(copy, |log| log.store(segment, range));
+                    self.update(replica_id, |log| log.store(segment, range));
                 } else if log.is_none_or(|log| !log.history.segments().contains_key(&segment.id)) {
-                    self.garbage.extend(segment.names(copy));
+                    self.garbage.extend(segment.names(replica_id));
                 }
             }
-            Entry::Mark(copy, marks) => {
+            Entry::Mark(replica_id, marks) => {
                 let position = self.position;
-                self.update(copy, |log| (log.marks, log.marked_at) = (marks, position));
+                self.update(replica_id, |log| (log.marks, log.marked_at) = (marks, position));
             }
             Entry::Seal | Entry::Continue(_) => {}
         }
         Ok(())
     }
 
-    fn delete(&mut self, copy: CopyId) {
-        if let Some(log) = self.logs.remove(&copy) {
+    fn delete(&mut self, replica_id: ReplicaId) {
+        if let Some(log) = self.logs.remove(&replica_id) {
             self.backlog_bytes -= log.backlog_bytes();
             self.garbage.extend(log.files());
-            self.garbage.extend(log.saved.replaced.iter().map(|&file| Name::State(copy, file)));
+            self.garbage
+                .extend(log.saved.replaced.iter().map(|&file| Name::State(replica_id, file)));
         }
     }
 }

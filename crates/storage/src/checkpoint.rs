@@ -61,7 +61,7 @@ impl Twins {
             sound.extend(decode(index, &bytes.unwrap_or_default())?);
         }
         match sound.into_iter().max_by_key(|loaded| loaded.twins.serial) {
-            None if exists => Err(OpenError::Failed("both of its checkpoints are damaged".into())),
+            None if exists => Err(OpenError::Failed("both of its checkpoints are corrupt".into())),
             newest => Ok(newest),
         }
     }

@@ -13,8 +13,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_model::metadata::Witness;
+use hawser_model::{
+    BrokerEpoch, LeaderEpoch, Offset, PartitionId, ReplicaId, Retention, Timestamp,
+};
 use hawser_model::{Compaction, CompactionMarks, ProducerId};
-use hawser_model::{CopyId, Incarnation, LeaderEpoch, Offset, PartitionId, Retention, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::backfill::Chunk;
 
@@ -38,14 +40,14 @@ pub enum Command {
     /// in `max_bytes` and begin before `range.end`. It may stop early, as at a missing range.
     Read {
         id: ReadId,
-        copy: CopyId,
+        replica_id: ReplicaId,
         range: Range<Offset>,
         max_bytes: u32,
         priority: Priority,
     },
     FindTime {
         id: ReadId,
-        copy: CopyId,
+        replica_id: ReplicaId,
         range: Range<Offset>,
         query: TimeQuery,
     },
@@ -53,29 +55,29 @@ pub enum Command {
     /// gaps, and yields to clients.
     ReadHeaders {
         id: ReadId,
-        copy: CopyId,
+        replica_id: ReplicaId,
         range: Range<Offset>,
     },
     /// Stores history that was missing, without the journal. Whatever part of the chunk is not
     /// missing is ignored. It waits until the writes given before it are durable.
     Fill {
-        copy: CopyId,
+        replica_id: ReplicaId,
         chunk: Chunk,
     },
     /// A time that has certainly come, by which segments' ages are judged. The machine's own wall
     /// clock is never used for that. Until this is given, nothing expires by age.
     SetTime(Timestamp),
-    /// Not remembered across a restart. Until it is given, nothing of the copy expires.
+    /// Not remembered across a restart. Until it is given, nothing of the replica expires.
     Retain {
-        copy: CopyId,
+        replica_id: ReplicaId,
         retention: Retention,
-        /// Set if the copy is to be compacted.
+        /// Set if the replica is to be compacted.
         compaction: Option<Compaction>,
     },
     /// Begins once the writes given before it are durable, and leaves alone all from the saved
     /// state on. It is given up if history is missing, the disk is full, or the marks change.
     Compact {
-        copy: CopyId,
+        replica_id: ReplicaId,
         order: CompactionOrder,
     },
 }
@@ -97,39 +99,39 @@ pub struct Compacted {
     /// Short of what was asked if there were too many keys to hold in memory.
     pub before: Offset,
     /// Something is left that a purge would drop.
-    pub has_gravestones: bool,
+    pub has_tombstones: bool,
 }
 
 #[derive(Clone, Debug)]
 pub enum Change {
     /// An empty log at offset 0.
-    Create { copy: CopyId, partition: PartitionId },
+    Create { replica_id: ReplicaId, partition: PartitionId },
     /// Continues the log at its end. Also notes that all before `committed` is committed, which
     /// never falls and is never beyond the new end. There may be no batches.
-    Append { copy: CopyId, batches: Vec<Batch>, committed: Offset },
+    Append { replica_id: ReplicaId, batches: Vec<Batch>, committed: Offset },
     /// Drops the batches from `end` on. Never cuts a batch, nor anything noted as committed.
-    Truncate { copy: CopyId, end: Offset },
+    Truncate { replica_id: ReplicaId, end: Offset },
     /// Notes that the log contains all that this epoch's leader had when it was elected.
-    Adopt { copy: CopyId, epoch: LeaderEpoch },
+    Adopt { replica_id: ReplicaId, epoch: LeaderEpoch },
     /// Stores the state as of `at`, which is a batch boundary and counts as committed.
-    Save { copy: CopyId, at: Offset, state: SavedState },
+    Save { replica_id: ReplicaId, at: Offset, state: SavedState },
     /// Moves the end up to `at` (or leaves it there) and saves the state as of there. All
     /// before `at` counts as committed, and what was skipped is missing. The log starts at `start`
     /// if that is later than it did.
-    Jump { copy: CopyId, at: Offset, start: Offset, state: SavedState },
+    Jump { replica_id: ReplicaId, at: Offset, start: Offset, state: SavedState },
     /// Moves the log's start up, at most to the committed offset and perhaps into a batch.
     /// Recovery still replays from the saved state, even if that lies before the start, so space
     /// beyond that is freed only by the next save.
     /// On a full disk this frees space without waiting for the writes ahead of it.
-    Trim { copy: CopyId, start: Offset },
+    Trim { replica_id: ReplicaId, start: Offset },
     /// On a full disk this frees space without waiting for the writes ahead of it.
-    Delete { copy: CopyId },
+    Delete { replica_id: ReplicaId },
     /// Kept for the broker. Of the marks, only `clean` means anything here.
-    Mark { copy: CopyId, marks: CompactionMarks },
+    Mark { replica_id: ReplicaId, marks: CompactionMarks },
     /// All before this committed offset is missing until it is filled.
-    Forget { copy: CopyId, before: Offset },
+    Forget { replica_id: ReplicaId, before: Offset },
     /// The last write before a clean stop.
-    Close { incarnation: Incarnation },
+    Close { broker_epoch: BrokerEpoch },
 }
 
 /// What replication has derived from a log. Opaque here.
@@ -164,8 +166,8 @@ pub struct TimeMatch {
     pub epoch: LeaderEpoch,
 }
 
-/// Every batch header that the disk knows from the start of a range up to `end`, ascending. Those of
-/// corrupt batches are included if they are legible.
+/// Every batch header that the disk knows from the start of a range up to `end`, ascending. Those
+/// of corrupt batches are included if they are legible.
 #[derive(Clone, Debug)]
 pub struct Headers {
     pub headers: Vec<BatchHeader>,
@@ -207,41 +209,41 @@ pub enum Completion {
     },
     /// Answers each fill, once it is durable. `stored` is false if there was no room.
     Filled {
-        copy: CopyId,
+        replica_id: ReplicaId,
         range: Range<Offset>,
         stored: bool,
     },
-    /// A read or the scrub found rot. The range, from one batch boundary to another, is missing
-    /// until it is filled, except for any part that is truncated.
-    Damaged {
-        copy: CopyId,
+    /// A read or the scrub found corruption. The range, from one batch boundary to another, is
+    /// missing until it is filled, except for any part that is truncated.
+    Corrupt {
+        replica_id: ReplicaId,
         range: Range<Offset>,
     },
     /// The saved state has rotted. It is lost, deltas included, until a full one is saved.
     SaveNeeded {
-        copy: CopyId,
+        replica_id: ReplicaId,
     },
     /// All before this offset has expired under `retention`. Nothing goes until it is trimmed, and
     /// the log is judged afresh every few seconds until then.
     Expired {
-        copy: CopyId,
+        replica_id: ReplicaId,
         before: Offset,
         retention: Retention,
     },
     /// Under `compaction` it would be worth compacting up to this offset. Repeated like an expiry.
     Compactable {
-        copy: CopyId,
+        replica_id: ReplicaId,
         before: Offset,
         compaction: Compaction,
     },
     /// Answers each order to compact: once it is durable, or with `None` if it was given up.
     Compacted {
-        copy: CopyId,
+        replica_id: ReplicaId,
         done: Option<Compacted>,
     },
-    /// The copies whose size has changed, and the disk's room. At most about once a second.
+    /// The replicas whose size has changed, and the disk's room. At most about once a second.
     Usage {
-        copies: Vec<(CopyId, u64)>,
+        replicas: Vec<(ReplicaId, u64)>,
         total_bytes: u64,
         free_bytes: u64,
         /// Journal that is kept because its batches have not been sorted into segments.
@@ -249,7 +251,7 @@ pub enum Completion {
     },
     /// At most once a tick, when it has changed.
     Scrubbing(ScrubProgress),
-    /// Writes are waiting for upkeep, which has just done a piece of its work.
+    /// Writes are waiting for maintenance, which has just done a piece of its work.
     CatchingUp,
     /// The disk has run out of room (true), or has enough again (false). Writes may wait meanwhile.
     Full(bool),
@@ -261,8 +263,8 @@ pub enum Completion {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadError {
-    /// The answer lies in history that is missing or damaged here.
+    /// The answer lies in history that is missing or corrupt here.
     Missing,
-    /// The offset has been trimmed, or the copy deleted.
+    /// The offset has been trimmed, or the replica deleted.
     Gone,
 }

@@ -4,7 +4,7 @@
 //!
 //! A round takes whatever has arrived, in order, and is one write and one sync. Its records reach
 //! the catalog, and are reported, only after that sync. A write that cannot go yet waits: for a
-//! journal file, for room, or for upkeep to work off its backlog if the write would add to it.
+//! journal file, for room, or for maintenance to work off its backlog if the write would add to it.
 
 mod bypass;
 mod strain;
@@ -79,9 +79,9 @@ impl Committer {
     }
 
     fn collect(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> bool {
-        let (writes, notes, damage) = {
+        let (writes, notes, corruption) = {
             let mut inbox = shared.inbox.lock();
-            (take(&mut inbox.writes), take(&mut inbox.notes), take(&mut inbox.damage))
+            (take(&mut inbox.writes), take(&mut inbox.notes), take(&mut inbox.corruption))
         };
         for note in notes {
             self.waiting.insert(self.notes_waiting(), note);
@@ -91,15 +91,21 @@ impl Committer {
                 .into_iter()
                 .map(|(ticket, witness, changes)| (ticket, Record::of_write(witness, changes))),
         );
-        out.extend(damage.iter().cloned().map(|(copy, range)| Completion::Damaged { copy, range }));
-        !damage.is_empty()
+        out.extend(
+            corruption
+                .iter()
+                .cloned()
+                .map(|(replica_id, range)| Completion::Corrupt { replica_id, range }),
+        );
+        !corruption.is_empty()
     }
 
     /// Passes some of the writes that have arrived through the bypass. False if there were none.
     fn divert(&mut self, shared: &Shared) -> io::Result<bool> {
-        let (has_room, has_arrivals) = (!shared.inbox.lock().is_full, !self.arrived.is_empty());
+        let (has_free_space, has_arrivals) =
+            (!shared.inbox.lock().is_full, !self.arrived.is_empty());
         // A deferring disk writes everything once anyway, and with one sync.
-        let may_bypass = has_room && !shared.pool.lock().is_deferring;
+        let may_bypass = has_free_space && !shared.pool.lock().is_deferring;
         while self.bypass.unsynced_bytes < USUAL_BYPASS_BYTES
             && let Some((ticket, records)) = self.arrived.pop_front()
         {
@@ -145,7 +151,7 @@ impl Committer {
     fn move_to_next_file(&mut self, shared: &Shared) -> io::Result<bool> {
         let round_bytes = ROUND_HEADER_BYTES as u64 + self.waiting[0].most_bytes;
         let next = shared.pool.lock().offer(round_bytes.next_multiple_of(BLOCK_BYTES as u64));
-        shared.wake(Lane::Upkeep);
+        shared.wake(Lane::Maintenance);
         let Some(next) = next else { return Ok(false) };
         // What stays in the journal will be read from it, most likely soon.
         let is_cached = shared.pool.lock().is_deferring && !shared.options.skip_page_cache;
@@ -171,13 +177,13 @@ impl Committer {
         }
         let position = catalog.position;
         let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
-        let has_work_for_upkeep = is_flush_due || !catalog.garbage.is_empty();
+        let has_work_for_maintenance = is_flush_due || !catalog.garbage.is_empty();
         drop(catalog);
 
         out.extend(outcome.ticket.map(|ticket| Completion::Durable { ticket, position }));
-        let is_awaited = outcome.tell_upkeep(shared);
-        if has_work_for_upkeep || is_awaited {
-            shared.wake(Lane::Upkeep);
+        let is_awaited = outcome.tell_maintenance(shared);
+        if has_work_for_maintenance || is_awaited {
+            shared.wake(Lane::Maintenance);
         }
         if !outcome.needs_seal {
             self.writer.rest();
@@ -201,25 +207,28 @@ impl Outcome {
         self.notes += usize::from(!matches!(purpose, Purpose::Write(_)));
         match purpose {
             Purpose::Write(ticket) => self.ticket = Some(ticket),
-            Purpose::Fill(copy, range) => {
+            Purpose::Fill(replica_id, range) => {
                 self.has_stored = true;
-                out.push(Completion::Filled { copy, range: range.clone(), stored: true });
+                out.push(Completion::Filled { replica_id, range: range.clone(), stored: true });
                 // A part that was passed over as present may have rotted since.
-                let missing = catalog.logs().get(&copy).map(|log| log.missing(range));
+                let missing = catalog.logs().get(&replica_id).map(|log| log.missing(range));
                 out.extend(
-                    missing.into_iter().flatten().map(|range| Completion::Damaged { copy, range }),
+                    missing
+                        .into_iter()
+                        .flatten()
+                        .map(|range| Completion::Corrupt { replica_id, range }),
                 );
             }
             Purpose::Sorting => self.has_stored = true,
-            Purpose::Compaction(copy, done @ Some(_)) => {
-                out.push(Completion::Compacted { copy, done })
+            Purpose::Compaction(replica_id, done @ Some(_)) => {
+                out.push(Completion::Compacted { replica_id, done })
             }
             Purpose::Compaction(_, None) | Purpose::Recovery | Purpose::Seal => {}
         }
     }
 
-    /// True if upkeep has work that may have been waiting for this round.
-    fn tell_upkeep(&self, shared: &Shared) -> bool {
+    /// True if maintenance has work that may have been waiting for this round.
+    fn tell_maintenance(&self, shared: &Shared) -> bool {
         let mut inbox = shared.inbox.lock();
         inbox.journal.needs_seal = self.needs_seal;
         inbox.unapplied_notes -= self.notes;

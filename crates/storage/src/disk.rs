@@ -13,17 +13,17 @@ use parking_lot::Mutex;
 
 use crate::commit::Committer;
 use crate::fs::{Claim, FileSystem};
+use crate::maintenance::Maintenance;
 use crate::reads::Reader;
 use crate::recovery::{self, Opened};
 use crate::shared::Shared;
-use crate::upkeep::Upkeep;
 use crate::{Command, Completion, Lane, OpenError, Options, Owner, Recovered};
 
 pub struct Disk {
     shared: Shared,
     /// Each of these is held across I/O, but only by its own lane.
     committer: Mutex<Committer>,
-    upkeep: Mutex<Upkeep>,
+    maintenance: Mutex<Maintenance>,
     reader: Mutex<Reader>,
     has_failed: AtomicBool,
     is_stopped: AtomicBool,
@@ -41,12 +41,12 @@ impl Disk {
         now: Now,
     ) -> Result<(Self, Recovered), OpenError> {
         let claim = recovery::claim(&*fs)?;
-        let Opened { shared, committer, upkeep, recovered } =
+        let Opened { shared, committer, maintenance, recovered } =
             recovery::open(fs, owner, fresh_id, &options, now)?;
         let disk = Self {
             shared,
             committer: Mutex::new(committer),
-            upkeep: Mutex::new(upkeep),
+            maintenance: Mutex::new(maintenance),
             reader: Mutex::default(),
             has_failed: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
@@ -70,7 +70,7 @@ impl Disk {
         let earlier = out.len();
         let worked = match lane {
             Lane::Journal => self.committer.lock().work(&self.shared, now.instant, out),
-            Lane::Upkeep => self.upkeep.lock().work(&self.shared, now, out),
+            Lane::Maintenance => self.maintenance.lock().work(&self.shared, now, out),
             Lane::Reads => self.reader.lock().work(&self.shared, out),
         };
         if self.has_failed.fetch_or(worked.is_err(), Ordering::AcqRel) {
@@ -87,8 +87,8 @@ impl Disk {
     /// Parks the thread until the lane may have work. False once the disk has failed or stopped.
     pub fn wait(&self, lane: Lane, now: Now) -> bool {
         if !self.is_stopped.load(Ordering::Acquire) {
-            let timeout =
-                (lane == Lane::Upkeep).then(|| self.upkeep.lock().next_tick - now.instant);
+            let timeout = (lane == Lane::Maintenance)
+                .then(|| self.maintenance.lock().next_tick - now.instant);
             self.shared.wait(lane, timeout);
         }
         !self.is_stopped.load(Ordering::Acquire)

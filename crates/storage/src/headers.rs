@@ -8,7 +8,7 @@
 use std::io;
 use std::ops::{ControlFlow, Range};
 
-use hawser_model::{CopyId, Offset};
+use hawser_model::{Offset, ReplicaId};
 
 use crate::fs::Access;
 use crate::shared::Shared;
@@ -20,17 +20,17 @@ const BYTES_PER_READ: u64 = 4 << 20;
 /// Answers [`crate::Command::ReadHeaders`].
 pub fn read_some(
     shared: &Shared,
-    copy: CopyId,
+    replica_id: ReplicaId,
     range: Range<Offset>,
 ) -> io::Result<Result<Headers, ReadError>> {
-    let mut walk = Walk::new(shared, copy, range);
+    let mut walk = Walk::new(shared, replica_id, range);
     (walk.max_bytes, walk.access) = (BYTES_PER_READ, Access::Direct);
-    collect(shared, copy, walk)
+    collect(shared, replica_id, walk)
 }
 
 pub fn collect(
     shared: &Shared,
-    copy: CopyId,
+    replica_id: ReplicaId,
     mut walk: Walk,
 ) -> io::Result<Result<Headers, ReadError>> {
     let (from, mut headers) = (walk.range.start, Vec::new());
@@ -40,7 +40,8 @@ pub fn collect(
             ControlFlow::Continue(())
         })?;
         let catalog = shared.catalog.lock();
-        let Some(log) = catalog.logs().get(&copy).filter(|_| walked != Err(ReadError::Gone)) else {
+        let Some(log) = catalog.logs().get(&replica_id).filter(|_| walked != Err(ReadError::Gone))
+        else {
             return Ok(Err(ReadError::Gone));
         };
         let next = log.next_held(walk.range.start).min(walk.range.end);

@@ -16,7 +16,7 @@ use crate::checkpoint::Twins;
 use crate::fs::{Claim, OverlayFileSystem};
 use crate::shared::Shared;
 use crate::walk::Walk;
-use crate::{OpenError, Options, Owner, Recovered, RecoveredCopy, recovery};
+use crate::{OpenError, Options, Owner, Recovered, RecoveredReplica, recovery};
 
 pub struct Inspection {
     pub owner: Owner,
@@ -42,22 +42,24 @@ impl Inspection {
         })
     }
 
-    /// Hands over each sound batch from `from` on, and returns the ranges that are missing or rotten.
+    /// Hands over each sound batch from `from` on, and returns the ranges that are missing or
+    /// corrupt.
     pub fn read(
         &self,
-        copy: &RecoveredCopy,
+        replica_id: &RecoveredReplica,
         from: Offset,
         mut visit: impl FnMut(&Batch),
     ) -> io::Result<Vec<Range<Offset>>> {
-        let mut rest = from.max(copy.start).min(copy.committed)..copy.committed;
+        let mut rest = from.max(replica_id.start).min(replica_id.committed)..replica_id.committed;
         let mut lacking = Vec::new();
         loop {
-            let mut walk = Walk::new(&self.shared, copy.copy, rest.clone());
+            let mut walk = Walk::new(&self.shared, replica_id.replica_id, rest.clone());
             let _stopped_at_a_gap = walk.run(|batch| {
                 visit(&batch);
                 ControlFlow::Continue(())
             })?;
-            let gaps = self.shared.catalog.lock().logs()[&copy.copy].missing(walk.range.clone());
+            let gaps = self.shared.catalog.lock().logs()[&replica_id.replica_id]
+                .missing(walk.range.clone());
             let gap = gaps.into_iter().next().unwrap_or(walk.range);
             if gap.is_empty() {
                 break;
@@ -65,7 +67,7 @@ impl Inspection {
             rest.start = gap.end;
             lacking.push(gap);
         }
-        copy.uncommitted.iter().filter(|batch| batch.header.end() > from).for_each(visit);
+        replica_id.uncommitted.iter().filter(|batch| batch.header.end() > from).for_each(visit);
         Ok(lacking)
     }
 }

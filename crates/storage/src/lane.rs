@@ -7,10 +7,10 @@ pub enum Lane {
     Journal,
     /// Writes segments, takes checkpoints, applies retention and scrubs.
     /// It has work once every [tick](crate::Options::tick), even without commands.
-    Upkeep,
+    Maintenance,
     Reads,
 }
 
 impl Lane {
-    pub const ALL: [Self; 3] = [Self::Journal, Self::Upkeep, Self::Reads];
+    pub const ALL: [Self; 3] = [Self::Journal, Self::Maintenance, Self::Reads];
 }

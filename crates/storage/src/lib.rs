@@ -1,10 +1,10 @@
-//! One disk: a journal that makes writes durable, and segments that keep each copy's history.
+//! One disk: a journal that makes writes durable, and segments that keep each replica's history.
 //!
 //! This is plain blocking code over [`fs::FileSystem`]. It keeps no thread and reads no clock:
 //! the node gives each [`Lane`] a thread, and the simulator runs the lanes in any order it likes.
 //!
 //! From the top down: `disk` is the interface, and `recovery` opens it. The lanes are `commit`,
-//! `reads` and `upkeep`, and they meet in `shared`. The `catalog` says what the disk holds, and a
+//! `reads` and `maintenance`, and they meet in `shared`. The `catalog` says what the disk holds, and a
 //! `walk` reads it back. The formats are in `journal`, `record`, `segment`, `state_file`,
 //! `remnants` and `checkpoint`. An `inspection` recovers a disk without touching it.
 
@@ -20,6 +20,7 @@ mod headers;
 mod inspection;
 mod journal;
 mod lane;
+mod maintenance;
 mod name;
 mod opening;
 mod options;
@@ -35,7 +36,6 @@ mod segment;
 mod shared;
 mod state_file;
 mod turn;
-mod upkeep;
 mod volume;
 mod walk;
 
@@ -48,5 +48,5 @@ pub use inspection::Inspection;
 pub use lane::Lane;
 pub use opening::{OpenError, Owner};
 pub use options::Options;
-pub use recovered::{Recovered, RecoveredCopy, RecoveredState};
+pub use recovered::{Recovered, RecoveredReplica, RecoveredState};
 pub use recovery::check_owner;

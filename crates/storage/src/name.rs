@@ -7,10 +7,10 @@
 
 use std::fmt;
 
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 use serde::{Deserialize, Serialize};
 
-/// The two copies of the checkpoint.
+/// The two replicas of the checkpoint.
 pub const TWINS: [&str; 2] = ["a.checkpoint", "b.checkpoint"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,10 +19,10 @@ pub struct FileId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Name {
     Journal(FileId),
-    Segment(CopyId, FileId),
+    Segment(ReplicaId, FileId),
     /// Has the number of its segment.
-    Index(CopyId, FileId),
-    State(CopyId, FileId),
+    Index(ReplicaId, FileId),
+    State(ReplicaId, FileId),
 }
 
 impl Name {
@@ -30,12 +30,13 @@ impl Name {
         let (stem, kind) = text.split_once('.')?;
         let name = match stem.split_once('-') {
             None => Self::Journal(FileId(stem.parse().ok()?)),
-            Some((copy, file)) => {
-                let (copy, file) = (CopyId::new(copy.parse().ok()?), FileId(file.parse().ok()?));
+            Some((replica_id, file)) => {
+                let (replica_id, file) =
+                    (ReplicaId::new(replica_id.parse().ok()?), FileId(file.parse().ok()?));
                 match kind {
-                    "segment" => Self::Segment(copy, file),
-                    "index" => Self::Index(copy, file),
-                    _ => Self::State(copy, file),
+                    "segment" => Self::Segment(replica_id, file),
+                    "index" => Self::Index(replica_id, file),
+                    _ => Self::State(replica_id, file),
                 }
             }
         };
@@ -56,9 +57,9 @@ impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Journal(file) => write!(f, "{:08}.journal", file.0),
-            Self::Segment(copy, file) => write!(f, "{copy}-{:08}.segment", file.0),
-            Self::Index(copy, file) => write!(f, "{copy}-{:08}.index", file.0),
-            Self::State(copy, file) => write!(f, "{copy}-{:08}.state", file.0),
+            Self::Segment(replica_id, file) => write!(f, "{replica_id}-{:08}.segment", file.0),
+            Self::Index(replica_id, file) => write!(f, "{replica_id}-{:08}.index", file.0),
+            Self::State(replica_id, file) => write!(f, "{replica_id}-{:08}.state", file.0),
         }
     }
 }

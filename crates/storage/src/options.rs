@@ -19,7 +19,7 @@ pub struct Options {
     pub checkpoint_bytes: u64,
     /// A checkpoint also begins at most this long after the last, if anything has been journaled.
     pub checkpoint_interval: Duration,
-    /// A copy whose appends are usually this large writes them only once, straight to a segment.
+    /// A replica whose appends are usually this large writes them only once, straight to a segment.
     pub skip_journal_bytes: u64,
     /// What is written only once uses direct I/O. That halves its CPU, but a reader that lags goes
     /// to the device.

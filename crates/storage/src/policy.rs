@@ -1,4 +1,4 @@
-//! What a copy's topic asks of its segments.
+//! What a replica's topic asks of its segments.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub struct SegmentLimits {
 }
 
 impl Policy {
-    /// Until a copy's own is given.
+    /// Until a replica's own is given.
     pub const KEEP_ALL: Self = Self {
         retention: Retention {
             age: None,

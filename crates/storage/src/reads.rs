@@ -8,7 +8,7 @@ use std::io;
 use std::mem::take;
 use std::ops::Range;
 
-use hawser_model::{CopyId, Offset};
+use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
 
 use crate::fs::Access;
@@ -40,16 +40,18 @@ impl Reader {
             return Ok(true);
         }
         self.reads_before_search = self.reads_before_search.saturating_sub(1);
-        let Some(Read { id, copy, range, wanted }) = self.next(shared) else {
+        let Some(Read { id, replica_id, range, wanted }) = self.next(shared) else {
             return Ok(!self.searches.is_empty());
         };
         out.push(match wanted {
-            Wanted::Batches { max_bytes, priority } => {
-                Completion::Read { id, result: read(shared, copy, range, max_bytes, priority)? }
-            }
-            Wanted::Headers => {
-                Completion::ReadHeaders { id, result: headers::read_some(shared, copy, range)? }
-            }
+            Wanted::Batches { max_bytes, priority } => Completion::Read {
+                id,
+                result: read(shared, replica_id, range, max_bytes, priority)?,
+            },
+            Wanted::Headers => Completion::ReadHeaders {
+                id,
+                result: headers::read_some(shared, replica_id, range)?,
+            },
         });
         Ok(true)
     }
@@ -68,12 +70,12 @@ impl Reader {
 
 fn read(
     shared: &Shared,
-    copy: CopyId,
+    replica_id: ReplicaId,
     range: Range<Offset>,
     max_bytes: u32,
     priority: Priority,
 ) -> io::Result<Result<Chunk, ReadError>> {
-    let mut walk = Walk::new(shared, copy, range.start..range.end.max(range.start + 1));
+    let mut walk = Walk::new(shared, replica_id, range.start..range.end.max(range.start + 1));
     walk.max_bytes = max_bytes.into();
     walk.access = if priority == Priority::Bulk { Access::Direct } else { Access::Buffered };
     let (batches, walked) = walk.collect()?;

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_model::metadata::Witness;
-use hawser_model::{CompactionMarks, CopyId, Incarnation, LeaderEpoch, Offset, PartitionId};
+use hawser_model::{BrokerEpoch, CompactionMarks, LeaderEpoch, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::BatchHeader;
 use serde::{Deserialize, Serialize};
 
@@ -42,12 +42,12 @@ pub struct Journaled {
 pub enum Entry {
     /// Opens each of the broker's writes.
     Write(Witness),
-    Close(Incarnation),
-    Create(CopyId, PartitionId),
-    Delete(CopyId),
-    Log(CopyId, LogEntry),
-    /// Recovery found the uncommitted batch at this offset damaged, and ended the log there.
-    LostTail(CopyId, Offset),
+    Close(BrokerEpoch),
+    Create(ReplicaId, PartitionId),
+    Delete(ReplicaId),
+    Log(ReplicaId, LogEntry),
+    /// Recovery found the uncommitted batch at this offset corrupt, and ended the log there.
+    LostTail(ReplicaId, Offset),
     /// A synced segment now holds this range, in place of whatever did.
     Stored(Life, Segment, Range<Offset>),
     /// Says nothing, but proves that the round before it was not torn.
@@ -56,7 +56,7 @@ pub enum Entry {
     Continue(JournalFile),
     /// A synced segment now holds this range, compacted or sorted, unless the edition has passed.
     Rewritten(Edition, Segment, Range<Offset>),
-    Mark(CopyId, CompactionMarks),
+    Mark(ReplicaId, CompactionMarks),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,15 +90,15 @@ pub struct Placement {
     pub batch_bytes: u64,
 }
 
-/// A copy from its creation to its deletion. Work begun for one life never touches the next.
+/// A replica from its creation to its deletion. Work begun for one life never touches the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Life {
-    pub copy: CopyId,
+    pub replica_id: ReplicaId,
     /// The disk's position at the creation.
     pub since: u64,
 }
 
-/// A copy between two changes of its marks, or forgettings.
+/// A replica between two changes of its marks, or forgettings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edition {
     pub life: Life,
@@ -134,33 +134,35 @@ impl Record {
     }
 
     fn of_change(change: Change, out: &mut Vec<Self>) {
-        let with = |copy, entry, bytes| Self::with(Entry::Log(copy, entry), bytes);
-        let log = |copy, entry| Self::bare(Entry::Log(copy, entry));
-        let save = |copy, at, state| match state {
-            SavedState::Full(state) => with(copy, LogEntry::SaveFull(at), state),
-            SavedState::Delta(delta) => with(copy, LogEntry::SaveDelta(at), delta),
+        let with = |replica_id, entry, bytes| Self::with(Entry::Log(replica_id, entry), bytes);
+        let log = |replica_id, entry| Self::bare(Entry::Log(replica_id, entry));
+        let save = |replica_id, at, state| match state {
+            SavedState::Full(state) => with(replica_id, LogEntry::SaveFull(at), state),
+            SavedState::Delta(delta) => with(replica_id, LogEntry::SaveDelta(at), delta),
         };
         let last = match change {
-            Change::Create { copy, partition } => Self::bare(Entry::Create(copy, partition)),
-            Change::Append { copy, batches, committed } => {
+            Change::Create { replica_id, partition } => {
+                Self::bare(Entry::Create(replica_id, partition))
+            }
+            Change::Append { replica_id, batches, committed } => {
                 for batch in batches {
-                    out.push(with(copy, LogEntry::Batch(batch.header), batch.body));
+                    out.push(with(replica_id, LogEntry::Batch(batch.header), batch.body));
                 }
-                log(copy, LogEntry::Commit(committed))
+                log(replica_id, LogEntry::Commit(committed))
             }
-            Change::Truncate { copy, end } => log(copy, LogEntry::Truncate(end)),
-            Change::Adopt { copy, epoch } => log(copy, LogEntry::Adopt(epoch)),
-            Change::Save { copy, at, state } => save(copy, at, state),
-            Change::Jump { copy, at, start, state } => {
-                out.push(log(copy, LogEntry::Skip(at)));
-                out.push(save(copy, at, state));
-                log(copy, LogEntry::Trim(start))
+            Change::Truncate { replica_id, end } => log(replica_id, LogEntry::Truncate(end)),
+            Change::Adopt { replica_id, epoch } => log(replica_id, LogEntry::Adopt(epoch)),
+            Change::Save { replica_id, at, state } => save(replica_id, at, state),
+            Change::Jump { replica_id, at, start, state } => {
+                out.push(log(replica_id, LogEntry::Skip(at)));
+                out.push(save(replica_id, at, state));
+                log(replica_id, LogEntry::Trim(start))
             }
-            Change::Trim { copy, start } => log(copy, LogEntry::Trim(start)),
-            Change::Mark { copy, marks } => Self::bare(Entry::Mark(copy, marks)),
-            Change::Forget { copy, before } => log(copy, LogEntry::Forget(before)),
-            Change::Delete { copy } => Self::bare(Entry::Delete(copy)),
-            Change::Close { incarnation } => Self::bare(Entry::Close(incarnation)),
+            Change::Trim { replica_id, start } => log(replica_id, LogEntry::Trim(start)),
+            Change::Mark { replica_id, marks } => Self::bare(Entry::Mark(replica_id, marks)),
+            Change::Forget { replica_id, before } => log(replica_id, LogEntry::Forget(before)),
+            Change::Delete { replica_id } => Self::bare(Entry::Delete(replica_id)),
+            Change::Close { broker_epoch } => Self::bare(Entry::Close(broker_epoch)),
         };
         out.push(last);
     }

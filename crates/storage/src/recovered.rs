@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use hawser_model::metadata::Witness;
 use hawser_model::{
-    CompactionMarks, CopyId, DiskId, Incarnation, LeaderEpoch, Offset, PartitionId,
+    BrokerEpoch, CompactionMarks, DiskId, LeaderEpoch, Offset, PartitionId, ReplicaId,
 };
 use hawser_protocol::batch::{Batch, BatchHeader};
 
@@ -19,17 +19,17 @@ pub struct Recovered {
     pub disk: DiskId,
     pub position: u64,
     /// Set if the last write was a close.
-    pub closed_by: Option<Incarnation>,
+    pub closed_by: Option<BrokerEpoch>,
     pub witness: Option<Witness>,
     /// Durable writes were lost to damage, and it is not known whose. Reported at every opening
     /// until the disk has been written to again.
     pub lossy: bool,
-    pub copies: Vec<RecoveredCopy>,
+    pub replicas: Vec<RecoveredReplica>,
 }
 
 #[derive(Clone, Debug)]
-pub struct RecoveredCopy {
-    pub copy: CopyId,
+pub struct RecoveredReplica {
+    pub replica_id: ReplicaId,
     pub partition: PartitionId,
     pub start: Offset,
     pub committed: Offset,
@@ -38,11 +38,11 @@ pub struct RecoveredCopy {
     pub bytes: u64,
     /// Ascending, disjoint, and all within `start..committed`.
     pub missing: Vec<Range<Offset>>,
-    /// `None` if it is damaged, or the header of a batch that it needs is.
+    /// `None` if it is corrupt, or the header of a batch that it needs is.
     pub state: Option<RecoveredState>,
     /// The log from `committed` to its end.
     pub uncommitted: Vec<Batch>,
-    /// Durable batches beyond `committed` were damaged, so the log now ends before them. Reported
+    /// Durable batches beyond `committed` were corrupt, so the log now ends before them. Reported
     /// at every opening until the disk has been written to again.
     pub lost_tail: bool,
 }
@@ -55,11 +55,11 @@ pub struct RecoveredState {
     pub replay: Vec<BatchHeader>,
 }
 
-impl RecoveredCopy {
-    /// A copy that has only just been created.
-    pub fn empty(copy: CopyId, partition: PartitionId) -> Self {
+impl RecoveredReplica {
+    /// A replica that has only just been created.
+    pub fn empty(replica_id: ReplicaId, partition: PartitionId) -> Self {
         Self {
-            copy,
+            replica_id,
             partition,
             start: Offset::ZERO,
             committed: Offset::ZERO,

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! Recovery changes nothing that a second recovery would need, so a crash during it is safe.
-//! Its work is bounded by the journal's size and by what each copy has logged since its last save,
+//! Recovery changes nothing that a second recovery would need, so a crash during it is safe. Its
+//! work is bounded by the journal's size and by what each replica has logged since its last save,
 //! whatever the logs' size. It needs no room, unless the disk is new or has lost rounds.
 
 mod report;
@@ -21,10 +21,10 @@ use crate::commit::Committer;
 use crate::folder::{Folder, Label};
 use crate::fs::{Access, Claim, FileSystem, if_found, is_full};
 use crate::journal::{Blocks, Ending, JournalFile, Place, Pool, Replay, RoundWriter};
+use crate::maintenance::{Flusher, Maintenance, check_whole_segment};
 use crate::name::{FileId, Name};
 use crate::segment::Segment;
 use crate::shared::Shared;
-use crate::upkeep::{Flusher, Upkeep, check_whole_segment};
 use crate::{OpenError, Options, Owner, Recovered};
 
 /// More rounds, and more writes, than any journal holds.
@@ -33,7 +33,7 @@ const LEAP: u64 = 1 << 32;
 pub struct Opened {
     pub shared: Shared,
     pub committer: Committer,
-    pub upkeep: Upkeep,
+    pub maintenance: Maintenance,
     pub recovered: Recovered,
 }
 
@@ -84,15 +84,15 @@ pub fn open(
     tails::load_placed_tails(&shared)?;
     tails::cut_lost_tails(&shared);
     let recovered = report::report(&shared)?;
-    shared.inbox.lock().damage.clear();
+    shared.inbox.lock().corruption.clear();
     shared.inbox.lock().position = recovered.position;
 
     let place = shared.catalog.lock().journal();
     let mut committer = Committer::new(RoundWriter::open(&shared.folder, place)?);
     // The seal is written now, since what is about to be reported must never pass for a torn tail.
     while committer.work(&shared, now.instant, &mut Vec::new())? {}
-    let upkeep = Upkeep::new(&shared, flusher, twins, oldest_needed, now);
-    Ok(Opened { shared, committer, upkeep, recovered })
+    let maintenance = Maintenance::new(&shared, flusher, twins, oldest_needed, now);
+    Ok(Opened { shared, committer, maintenance, recovered })
 }
 
 fn load(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<Loaded>, OpenError> {
@@ -127,30 +127,32 @@ fn label(
     Twins::load(&**fs)?.ok_or_else(|| OpenError::Failed("its new label has vanished".into()))
 }
 
-/// Stops believing segments that are gone or too short. Only each copy's newest few are measured.
+/// Stops believing segments that are gone or too short. Only each replica's newest few are
+/// measured.
 fn audit(shared: &Shared) -> io::Result<()> {
     const MEASURED_SEGMENTS: usize = 4;
     let listed = shared.folder.list()?;
     let mut to_measure = Vec::new();
     let mut catalog = shared.catalog.lock();
     let mut gone = Vec::new();
-    for (&copy, log) in catalog.logs() {
-        let segments = log.history.segments().values().rev().map(|&segment| (copy, segment));
-        gone.extend(segments.clone().filter(|(_, it)| !listed.contains(&it.name(copy))));
+    for (&replica_id, log) in catalog.logs() {
+        let segments = log.history.segments().values().rev().map(|&segment| (replica_id, segment));
+        gone.extend(segments.clone().filter(|(_, it)| !listed.contains(&it.name(replica_id))));
         to_measure.extend(segments.take(MEASURED_SEGMENTS));
     }
-    for (copy, segment) in gone {
-        catalog.update(copy, |log| log.history.cut(segment.range(), |it| it.id == segment.id));
+    for (replica_id, segment) in gone {
+        catalog
+            .update(replica_id, |log| log.history.cut(segment.range(), |it| it.id == segment.id));
     }
     let known = files(&catalog).chain([catalog.journal().file.name()]).chain(listed);
     known.for_each(|name| shared.folder.retire_file_id(name.file()));
     drop(catalog);
 
-    for (copy, segment) in to_measure {
-        if let Some(file) = shared.folder.open(segment.name(copy), Access::Buffered)?
+    for (replica_id, segment) in to_measure {
+        if let Some(file) = shared.folder.open(segment.name(replica_id), Access::Buffered)?
             && file.size()? < segment.bytes
         {
-            check_whole_segment(shared, copy, segment)?;
+            check_whole_segment(shared, replica_id, segment)?;
         }
     }
     Ok(())
@@ -167,14 +169,16 @@ fn audit_shelf(shared: &Shared) -> io::Result<()> {
         }
     }
     let mut suspects = Vec::new();
-    for (&copy, log) in shared.catalog.lock().logs() {
+    for (&replica_id, log) in shared.catalog.lock().logs() {
         let segments = log.history.pointer_segments();
         let is_suspect = |(generation, segment): &(_, &Segment)| {
             broken.contains(generation) && segment.end > log.floor()
         };
-        suspects.extend(segments.filter(is_suspect).map(|(_, &segment)| (copy, segment)));
+        suspects.extend(segments.filter(is_suspect).map(|(_, &segment)| (replica_id, segment)));
     }
-    suspects.into_iter().try_for_each(|(copy, segment)| check_whole_segment(shared, copy, segment))
+    suspects
+        .into_iter()
+        .try_for_each(|(replica_id, segment)| check_whole_segment(shared, replica_id, segment))
 }
 
 fn files(catalog: &Catalog) -> impl Iterator<Item = Name> {
@@ -186,7 +190,7 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
     let place = shared.catalog.lock().journal();
     let shelved = shared.catalog.lock().shelf.files().values().map(|file| file.id).collect();
     let mut replay = Replay::open(&shared.folder, place, &shelved)?;
-    let mut has_room = true;
+    let mut has_free_space = true;
     while let Some(records) = replay.next_round()? {
         let mut catalog = shared.catalog.lock();
         if let Err(illegal) = records.into_iter().try_for_each(|record| catalog.apply(record)) {
@@ -196,9 +200,9 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
         catalog.advance(replay.place);
         let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
         drop(catalog);
-        if is_flush_due && has_room {
+        if is_flush_due && has_free_space {
             match flusher.flush(shared) {
-                Err(error) if is_full(&error) => has_room = false,
+                Err(error) if is_full(&error) => has_free_space = false,
                 flushed => flushed?,
             }
         }
@@ -211,7 +215,7 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
 /// Starts a new journal, numbered so that no round of the old one can pass for one of its own.
 fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) -> io::Result<()> {
     let folder = &shared.folder;
-    tracing::warn!(disk = %folder.label.disk, "the journal is damaged, and durable writes are lost");
+    tracing::warn!(disk = %folder.label.disk, "the journal is corrupt, and durable writes are lost");
     let file =
         JournalFile::create(folder, shared.options.least_journal_file_bytes(), Blocks::Written)?;
     *shared.pool.lock() = Pool::new(vec![file], Vec::new(), 0);
@@ -231,7 +235,7 @@ fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) ->
     twins.write(&*folder.fs, &encoded)
 }
 
-/// Leaves it to upkeep to remove the files that nothing refers to.
+/// Leaves it to maintenance to remove the files that nothing refers to.
 fn sweep_up(shared: &Shared) -> io::Result<()> {
     let listed = shared.folder.list()?;
     let mut needed: BTreeSet<Name> = shared.pool.lock().files().map(|file| file.name()).collect();

@@ -28,7 +28,7 @@ const NAME: &str = "remnants";
 /// For its seals. No other file ever has this number.
 const FILE: FileId = FileId(u64::MAX);
 
-/// Some consecutive headers of one copy.
+/// Some consecutive headers of one replica.
 type Piece = (Life, Vec<BatchHeader>);
 
 #[derive(Default)]
@@ -86,9 +86,11 @@ impl Remnants {
         let mut headers: Vec<_> =
             std::iter::successors(kept(range.start), |last| kept(last.end())).collect();
         let next = headers.last().map_or(range.start, BatchHeader::end);
-        let mut walk = Walk::new(shared, life.copy, next..range.end);
+        let mut walk = Walk::new(shared, life.replica_id, next..range.end);
         walk.includes_trimmed = true;
-        headers.extend(headers::collect(shared, life.copy, walk)?.map_or(vec![], |it| it.headers));
+        headers.extend(
+            headers::collect(shared, life.replica_id, walk)?.map_or(vec![], |it| it.headers),
+        );
         let follow = |next, header: &BatchHeader| (header.base == next).then(|| header.end());
         let end = headers.iter().try_fold(range.start, follow);
         Ok((end >= Some(range.end)).then_some(headers))
@@ -121,7 +123,7 @@ impl Remnants {
 /// False if that life is over.
 fn ask(shared: &Shared, life: Life, question: impl FnOnce(&Log) -> bool) -> bool {
     let catalog = shared.catalog.lock();
-    catalog.logs().get(&life.copy).filter(|log| log.life == life).is_some_and(question)
+    catalog.logs().get(&life.replica_id).filter(|log| log.life == life).is_some_and(question)
 }
 
 fn open(shared: &Shared) -> io::Result<Arc<dyn File>> {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::{ControlFlow, Range};
 
-use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::Batch;
 
 use crate::segment::BEFORE_ALL_TIME;
@@ -28,13 +28,13 @@ type Found = Result<Option<TimeMatch>, ReadError>;
 /// Replicas take turns, and so do the searches of each, so a long search delays no other for long.
 #[derive(Default)]
 pub struct Searches {
-    waiting: BTreeMap<CopyId, VecDeque<Search>>,
-    turns: VecDeque<CopyId>,
+    waiting: BTreeMap<ReplicaId, VecDeque<Search>>,
+    turns: VecDeque<ReplicaId>,
 }
 
 pub struct Search {
     id: ReadId,
-    copy: CopyId,
+    replica_id: ReplicaId,
     range: Range<Offset>,
     query: TimeQuery,
     /// What is left to go through, the next one last. `None` until the first piece.
@@ -64,20 +64,21 @@ impl Searches {
     }
 
     pub fn add(&mut self, search: Search, out: &mut Vec<Completion>) {
-        let queue = self.waiting.entry(search.copy).or_default();
+        let queue = self.waiting.entry(search.replica_id).or_default();
         if queue.len() >= MOST_SEARCHES_PER_REPLICA {
             return out.push(search.answer(Err(ReadError::Missing)));
         }
         if queue.is_empty() {
-            self.turns.push_back(search.copy);
+            self.turns.push_back(search.replica_id);
         }
         queue.push_back(search);
     }
 
     /// Does one piece of the search whose turn it is.
     pub fn work(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<()> {
-        let Some(copy) = self.turns.pop_front() else { return Ok(()) };
-        let mut queue = self.waiting.remove(&copy).expect("a replica with a turn has searches");
+        let Some(replica_id) = self.turns.pop_front() else { return Ok(()) };
+        let mut queue =
+            self.waiting.remove(&replica_id).expect("a replica with a turn has searches");
         let mut search = queue.pop_front().expect("no queue is kept empty");
         match search.advance(shared)? {
             ControlFlow::Break(found) => out.push(search.answer(found)),
@@ -87,16 +88,16 @@ impl Searches {
             }
         }
         if !queue.is_empty() {
-            self.waiting.insert(copy, queue);
-            self.turns.push_back(copy);
+            self.waiting.insert(replica_id, queue);
+            self.turns.push_back(replica_id);
         }
         Ok(())
     }
 }
 
 impl Search {
-    pub fn new(id: ReadId, copy: CopyId, range: Range<Offset>, query: TimeQuery) -> Self {
-        Self { id, copy, range, query, scans: None, greatest: None }
+    pub fn new(id: ReadId, replica_id: ReplicaId, range: Range<Offset>, query: TimeQuery) -> Self {
+        Self { id, replica_id, range, query, scans: None, greatest: None }
     }
 
     fn answer(self, result: Found) -> Completion {
@@ -127,7 +128,7 @@ impl Search {
     /// it passes the greatest record so far, the search begins again.
     fn scans_left(&mut self, shared: &Shared) -> Option<Vec<Scan>> {
         let catalog = shared.catalog.lock();
-        let log = catalog.logs().get(&self.copy)?;
+        let log = catalog.logs().get(&self.replica_id)?;
         self.range.start = self.range.start.max(log.start);
         if self.greatest.take_if(|found| found.offset < log.start).is_some() {
             self.scans = None;
@@ -164,7 +165,7 @@ impl Search {
 
     /// Returns the record that a [`Goal::FirstAtOrAfter`] looks for, if this piece has it.
     fn scan_piece(&mut self, shared: &Shared, scan: &mut Scan) -> io::Result<Found> {
-        let mut walk = Walk::new(shared, self.copy, scan.rest.clone());
+        let mut walk = Walk::new(shared, self.replica_id, scan.rest.clone());
         walk.pause_after(shared.options.segment_bytes / PIECES_PER_SEGMENT);
         walk.earliest = match scan.goal {
             Goal::FirstAtOrAfter(time) => time,

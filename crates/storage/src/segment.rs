@@ -1,4 +1,4 @@
-//! A file of one copy's committed batches, in order, and its index.
+//! A file of one replica's committed batches, in order, and its index.
 //!
 //! # Invariant
 //!
@@ -13,14 +13,14 @@ mod scanner;
 
 use std::ops::Range;
 
-use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 use serde::{Deserialize, Serialize};
 
 pub use self::encoder::Encoder;
 pub use self::index::{Index, Slots};
 pub use self::pointer::{Pointer, PointerReader, Spot};
-pub use self::scanner::{Cursor, Damage, Scanner, Step};
+pub use self::scanner::{Corruption, Cursor, Scanner, Step};
 use crate::name::{FileId, Name};
 use crate::volume::Generation;
 
@@ -89,12 +89,12 @@ impl Segment {
         self.start..self.end
     }
 
-    pub fn name(&self, copy: CopyId) -> Name {
-        Name::Segment(copy, self.id)
+    pub fn name(&self, replica_id: ReplicaId) -> Name {
+        Name::Segment(replica_id, self.id)
     }
 
-    pub fn names(&self, copy: CopyId) -> [Name; 2] {
-        [self.name(copy), Name::Index(copy, self.id)]
+    pub fn names(&self, replica_id: ReplicaId) -> [Name; 2] {
+        [self.name(replica_id), Name::Index(replica_id, self.id)]
     }
 
     /// What retention counts its age from: its records' time, or the broker's where they have none.

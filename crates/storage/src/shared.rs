@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::Witness;
-use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 use hawser_protocol::peer::backfill::Chunk;
 use parking_lot::{Condvar, Mutex};
@@ -21,7 +21,7 @@ use crate::name::FileId;
 use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
 use crate::search::Search;
-use crate::segment::Damage;
+use crate::segment::Corruption;
 use crate::{Change, Command, Compacted, CompactionOrder, Lane, Options, Priority, ReadId, Ticket};
 
 pub struct Shared {
@@ -44,7 +44,7 @@ pub struct Inbox {
     /// Those, and the ones that the journal's lane has taken but not yet made durable.
     pub unapplied_notes: usize,
     /// Reported by the journal's lane, so as to keep its order with the fills that mend it.
-    pub damage: Vec<(CopyId, Range<Offset>)>,
+    pub corruption: Vec<(ReplicaId, Range<Offset>)>,
 
     pub client_reads: VecDeque<Read>,
     pub bulk_reads: VecDeque<Read>,
@@ -52,25 +52,25 @@ pub struct Inbox {
 
     pub fills: VecDeque<Queued<Chunk>>,
     pub compactions: VecDeque<Queued<CompactionOrder>>,
-    policies: BTreeMap<CopyId, Policy>,
+    policies: BTreeMap<ReplicaId, Policy>,
     pub time: Option<Timestamp>,
-    pub new_policies: Vec<CopyId>,
-    pub suspect_segments: BTreeSet<(CopyId, FileId)>,
+    pub new_policies: Vec<ReplicaId>,
+    pub suspect_segments: BTreeSet<(ReplicaId, FileId)>,
     /// The segments that a note on its way to the journal is about.
     pub growing: Vec<FileId>,
     /// What the writes that are not yet durable will let go of: all before this offset.
-    pub releases: VecDeque<(Ticket, CopyId, Offset)>,
+    pub releases: VecDeque<(Ticket, ReplicaId, Offset)>,
     pub journal: JournalStatus,
     pub is_full: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct JournalStatus {
-    /// Writes are waiting for upkeep.
+    /// Writes are waiting for maintenance.
     pub is_blocked: bool,
-    /// Even overwriting took room that there was not, as on a copy-on-write file system.
+    /// Even overwriting took room that there was not, as on a replica-on-write file system.
     pub is_starved: bool,
-    /// The last round holds something that rot must not be able to pass off as a torn tail.
+    /// The last round holds something that corruption must not be able to pass off as a torn tail.
     pub needs_seal: bool,
     /// A round has taken far too long since the last tick.
     pub was_strained: bool,
@@ -86,9 +86,9 @@ pub struct Request {
 
 pub enum Purpose {
     Write(Ticket),
-    Fill(CopyId, Range<Offset>),
+    Fill(ReplicaId, Range<Offset>),
     /// With the outcome, if it is the last of its pass.
-    Compaction(CopyId, Option<Compacted>),
+    Compaction(ReplicaId, Option<Compacted>),
     Sorting,
     Recovery,
     Seal,
@@ -96,15 +96,16 @@ pub enum Purpose {
 
 /// Work that waits until the writes given before it are durable.
 pub struct Queued<T> {
-    pub copy: CopyId,
+    pub replica_id: ReplicaId,
     pub what: T,
-    /// The disk's position once they are. A copy created beyond it is not the one that was meant.
+    /// The disk's position once they are. A replica created beyond it is not the one that was
+    /// meant.
     pub position: u64,
 }
 
 pub struct Read {
     pub id: ReadId,
-    pub copy: CopyId,
+    pub replica_id: ReplicaId,
     pub range: Range<Offset>,
     pub wanted: Wanted,
 }
@@ -140,8 +141,8 @@ impl Shared {
         self.wake(lane);
     }
 
-    pub fn policy(&self, copy: CopyId) -> Policy {
-        self.inbox.lock().policies.get(&copy).copied().unwrap_or(Policy::KEEP_ALL)
+    pub fn policy(&self, replica_id: ReplicaId) -> Policy {
+        self.inbox.lock().policies.get(&replica_id).copied().unwrap_or(Policy::KEEP_ALL)
     }
 
     pub fn note(&self, records: Vec<Record>, purpose: Purpose) {
@@ -153,18 +154,23 @@ impl Shared {
     }
 
     /// Stops believing a segment within a range, and says so if that is news.
-    pub fn report_damage(&self, copy: CopyId, segment: FileId, damage: Damage) {
-        let cut = self.catalog.lock().update(copy, |log| {
-            let mut lost = log.history.cut(damage.range, |holder| holder.id == segment);
+    pub fn report_corruption(
+        &self,
+        replica_id: ReplicaId,
+        segment: FileId,
+        corruption: Corruption,
+    ) {
+        let cut = self.catalog.lock().update(replica_id, |log| {
+            let mut lost = log.history.cut(corruption.range, |holder| holder.id == segment);
             let was_believed = |it: &BatchHeader| lost.iter().any(|range| range.contains(&it.base));
-            damage.header.filter(was_believed).into_iter().for_each(|it| log.note_corrupt(it));
+            corruption.header.filter(was_believed).into_iter().for_each(|it| log.note_corrupt(it));
             lost.retain(|range| range.end > log.start);
             lost
         });
         for range in cut.unwrap_or_default() {
             let disk = self.folder.label.disk;
-            tracing::warn!(%disk, %copy, from = %range.start, to = %range.end, "found damage");
-            self.inbox.lock().damage.push((copy, range));
+            tracing::warn!(%disk, %replica_id, from = %range.start, to = %range.end, "found damage");
+            self.inbox.lock().corruption.push((replica_id, range));
             self.wake(Lane::Journal);
         }
     }
@@ -203,48 +209,54 @@ impl Inbox {
             }
             Command::SetTime(time) => {
                 self.time = Some(time);
-                Lane::Upkeep
+                Lane::Maintenance
             }
-            Command::Read { id, copy, range, max_bytes, priority } => {
+            Command::Read { id, replica_id, range, max_bytes, priority } => {
                 let queue = match priority {
                     Priority::Client => &mut self.client_reads,
                     Priority::Bulk => &mut self.bulk_reads,
                 };
                 let wanted = Wanted::Batches { max_bytes, priority };
-                queue.push_back(Read { id, copy, range, wanted });
+                queue.push_back(Read { id, replica_id, range, wanted });
                 Lane::Reads
             }
-            Command::FindTime { id, copy, range, query } => {
-                self.searches.push(Search::new(id, copy, range, query));
+            Command::FindTime { id, replica_id, range, query } => {
+                self.searches.push(Search::new(id, replica_id, range, query));
                 Lane::Reads
             }
-            Command::ReadHeaders { id, copy, range } => {
-                self.bulk_reads.push_back(Read { id, copy, range, wanted: Wanted::Headers });
+            Command::ReadHeaders { id, replica_id, range } => {
+                self.bulk_reads.push_back(Read { id, replica_id, range, wanted: Wanted::Headers });
                 Lane::Reads
             }
-            Command::Fill { copy, chunk } => {
-                self.fills.push_back(Queued { copy, what: chunk, position: self.position });
-                Lane::Upkeep
+            Command::Fill { replica_id, chunk } => {
+                self.fills.push_back(Queued { replica_id, what: chunk, position: self.position });
+                Lane::Maintenance
             }
-            Command::Compact { copy, order } => {
-                self.compactions.push_back(Queued { copy, what: order, position: self.position });
-                Lane::Upkeep
+            Command::Compact { replica_id, order } => {
+                self.compactions.push_back(Queued {
+                    replica_id,
+                    what: order,
+                    position: self.position,
+                });
+                Lane::Maintenance
             }
-            Command::Retain { copy, retention, compaction } => {
-                self.policies.insert(copy, Policy { retention, compaction });
-                self.new_policies.push(copy);
-                Lane::Upkeep
+            Command::Retain { replica_id, retention, compaction } => {
+                self.policies.insert(replica_id, Policy { retention, compaction });
+                self.new_policies.push(replica_id);
+                Lane::Maintenance
             }
         }
     }
 
-    /// Tells upkeep what it cannot wait to learn from the journal.
+    /// Tells maintenance what it cannot wait to learn from the journal.
     fn preview(&mut self, ticket: Ticket, change: &Change) {
         match *change {
-            Change::Trim { copy, start } => self.releases.push_back((ticket, copy, start)),
-            Change::Delete { copy } => {
-                self.releases.push_back((ticket, copy, Offset::MAX));
-                self.policies.remove(&copy);
+            Change::Trim { replica_id, start } => {
+                self.releases.push_back((ticket, replica_id, start))
+            }
+            Change::Delete { replica_id } => {
+                self.releases.push_back((ticket, replica_id, Offset::MAX));
+                self.policies.remove(&replica_id);
             }
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Folder;
@@ -28,10 +28,10 @@ impl StateFile {
         Ok(Self { bytes: self.bytes + bytes.len() as u64, ..self })
     }
 
-    /// `None` if any piece is damaged.
-    pub fn read(self, folder: &Folder, copy: CopyId) -> io::Result<Option<Vec<Bytes>>> {
+    /// `None` if any piece is corrupt.
+    pub fn read(self, folder: &Folder, replica_id: ReplicaId) -> io::Result<Option<Vec<Bytes>>> {
         let mut bytes = vec![0; self.bytes as usize];
-        if let Some(file) = folder.open(Name::State(copy, self.id), Access::Buffered)? {
+        if let Some(file) = folder.open(Name::State(replica_id, self.id), Access::Buffered)? {
             file.read_at(0, &mut bytes)?;
         }
         Ok(self.decode(folder, &bytes.into()))

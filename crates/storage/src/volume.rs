@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Fewer would free expired room sooner, but each generation costs every busy copy a segment.
+/// Fewer would free expired room sooner, but each generation costs every busy replica a segment.
 const VOLUMES_PER_GENERATION: u64 = 8;
 
 /// One filling of a journal file. They are numbered in order, which recycled files are not.

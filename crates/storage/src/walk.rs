@@ -1,4 +1,4 @@
-//! Goes through a range of one copy's batches, wherever they lie.
+//! Goes through a range of one replica's batches, wherever they lie.
 //!
 //! # Invariant
 //!
@@ -9,12 +9,12 @@
 use std::io;
 use std::ops::{ControlFlow, Range};
 
-use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
 
 use crate::catalog::Location;
 use crate::fs::Access;
-use crate::segment::{BEFORE_ALL_TIME, Damage, Index, Scanner, Segment, Step};
+use crate::segment::{BEFORE_ALL_TIME, Corruption, Index, Scanner, Segment, Step};
 use crate::shared::Shared;
 use crate::turn::Turn;
 use crate::{Lane, ReadError};
@@ -23,7 +23,7 @@ const MOST_READ_AHEAD_BYTES: u64 = 4 << 20;
 
 pub struct Walk<'a> {
     shared: &'a Shared,
-    copy: CopyId,
+    replica_id: ReplicaId,
     /// What is left to go through.
     pub range: Range<Offset>,
     pub access: Access,
@@ -54,10 +54,10 @@ struct Pause<'a> {
 type Flow = ControlFlow<()>;
 
 impl<'a> Walk<'a> {
-    pub fn new(shared: &'a Shared, copy: CopyId, range: Range<Offset>) -> Self {
+    pub fn new(shared: &'a Shared, replica_id: ReplicaId, range: Range<Offset>) -> Self {
         Self {
             shared,
-            copy,
+            replica_id,
             range,
             access: Access::Buffered,
             max_bytes: u64::MAX,
@@ -107,7 +107,7 @@ impl<'a> Walk<'a> {
 
     fn locate(&self) -> Result<Location, ReadError> {
         let catalog = self.shared.catalog.lock();
-        let log = catalog.logs().get(&self.copy);
+        let log = catalog.logs().get(&self.replica_id);
         let log = log.filter(|log| self.includes_trimmed || self.range.start >= log.start);
         let log = log.ok_or(ReadError::Gone)?;
         log.locate(self.range.start, self.wanted_bytes()).ok_or(ReadError::Missing)
@@ -142,9 +142,9 @@ impl<'a> Walk<'a> {
             match self.step(&mut scanner, extent_end, visit)? {
                 Stride::Taken(Flow::Continue(())) => {}
                 Stride::Taken(over) => return Ok(over),
-                Stride::Damage(damage) => {
-                    let range = damage.range.clone();
-                    self.shared.report_damage(self.copy, segment.id, damage);
+                Stride::Corruption(corruption) => {
+                    let range = corruption.range.clone();
+                    self.shared.report_corruption(self.replica_id, segment.id, corruption);
                     self.have_scrubbed(segment);
                     if range.end > self.range.start {
                         self.pass(range.start.min(extent_end));
@@ -158,13 +158,13 @@ impl<'a> Walk<'a> {
 
     fn open(&self, segment: Segment) -> io::Result<Scanner<'a>> {
         let folder = &self.shared.folder;
-        let mut scanner = Scanner::open(folder, self.copy, segment, self.access)?;
+        let mut scanner = Scanner::open(folder, self.replica_id, segment, self.access)?;
         scanner.read_ahead_bytes = self.read_ahead_bytes();
-        let mut index = Index::open(folder, self.copy, &segment)?;
+        let mut index = Index::open(folder, self.replica_id, &segment)?;
         scanner.seek(&mut index, |to| {
             to.offset <= self.range.start || to.greatest_time < self.earliest
         })?;
-        if index.is_damaged {
+        if index.is_corrupt {
             self.have_scrubbed(segment);
         }
         Ok(scanner)
@@ -172,8 +172,8 @@ impl<'a> Walk<'a> {
 
     /// The scrub rebuilds a corrupt index, and finds whatever else is corrupt in the segment.
     fn have_scrubbed(&self, segment: Segment) {
-        self.shared.inbox.lock().suspect_segments.insert((self.copy, segment.id));
-        self.shared.wake(Lane::Upkeep);
+        self.shared.inbox.lock().suspect_segments.insert((self.replica_id, segment.id));
+        self.shared.wake(Lane::Maintenance);
     }
 
     /// Allows for framing, and for beginning an index interval too early. A search usually ends at
@@ -191,7 +191,7 @@ impl<'a> Walk<'a> {
         visit: &mut impl FnMut(Batch) -> Flow,
     ) -> io::Result<Stride> {
         let frame = match scanner.step()? {
-            Step::Damage(damage) => return Ok(Stride::Damage(damage)),
+            Step::Corruption(corruption) => return Ok(Stride::Corruption(corruption)),
             Step::Frame(frame) if frame.header.base < extent_end => frame,
             Step::Frame(_) | Step::End => {
                 self.pass(extent_end);
@@ -208,7 +208,7 @@ impl<'a> Walk<'a> {
         }
         Ok(match scanner.body(&frame)? {
             Some(body) => Stride::Taken(self.hand_over(Batch { header, body }, visit)),
-            None => Stride::Damage(Damage::to_body_of(header)),
+            None => Stride::Corruption(Corruption::to_body_of(header)),
         })
     }
 
@@ -257,5 +257,5 @@ impl<'a> Walk<'a> {
 
 enum Stride {
     Taken(Flow),
-    Damage(Damage),
+    Corruption(Corruption),
 }

@@ -20,7 +20,7 @@ use kafka_protocol::protocol::StrBytes;
 
 use crate::wire::{Connection, Spoken, ensure_success};
 
-pub const COPIES: i16 = 3;
+pub const REPLICAS: i16 = 3;
 /// Short, since the broker that we happen to ask may be paused.
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,7 +44,7 @@ impl Admin {
         Ok(Self { bootstrap, turn: AtomicUsize::new(0) })
     }
 
-    /// Returns once every partition has all its copies in sync.
+    /// Returns once every partition has all its replicas in sync.
     pub fn create_topic(
         &self,
         name: &str,
@@ -53,7 +53,7 @@ impl Admin {
     ) -> Result<TopicName> {
         let shape = CreatableTopic::default()
             .with_num_partitions(partitions.try_into()?)
-            .with_replication_factor(COPIES);
+            .with_replication_factor(REPLICAS);
         self.create(name, shape, settings)
     }
 
@@ -99,9 +99,9 @@ impl Admin {
     pub fn wait_until_in_sync(&self, topic: &TopicName) -> Result<()> {
         persist(|| {
             let layout = self.layout(topic)?;
-            let is_short = |it: &&MetadataResponsePartition| it.isr_nodes.len() < COPIES as usize;
+            let is_short = |it: &&MetadataResponsePartition| it.isr_nodes.len() < REPLICAS as usize;
             let short = layout.partitions.iter().filter(is_short).count();
-            ensure!(short == 0, "{short} partitions lack an in-sync copy");
+            ensure!(short == 0, "{short} partitions lack an in-sync replica");
             Ok(())
         })
     }

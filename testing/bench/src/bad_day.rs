@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! Every run starts with the dead broker's partitions one copy short, so each has the same amount
-//! of rebuilding before it, whatever the runs before it got done.
+//! Every run starts with the dead broker's partitions one replica short, so each has the same
+//! amount of rebuilding before it, whatever the runs before it got done.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::rig::Rig;
 
 pub struct BadDay {
     living: Vec<BrokerId>,
-    /// Each partition that lost a copy, with the brokers that hold the others.
+    /// Each partition that lost a replica, with the brokers that hold the others.
     bereaved: Vec<(i32, Vec<BrokerId>)>,
     /// The busiest partition that did not.
     busy: usize,
@@ -56,7 +56,7 @@ impl BadDay {
             self.busy as i32,
             &layout.partitions.swap_remove(self.busy).replica_nodes,
         );
-        // A follower's copy leaves.
+        // A follower's replica leaves.
         busy.1.remove(1);
         let rebuilt =
             self.bereaved.iter().map(|(index, brokers)| self.with_one_more(*index, brokers));

@@ -52,7 +52,7 @@ struct Phase {
     write_ms: [f64; 4],
     /// All of the victim's memory at the end, divided by the entries.
     bytes_per_entry: f64,
-    /// From the victim's start until it serves, and until all its copies are in sync.
+    /// From the victim's start until it serves, and until all its replicas are in sync.
     restart_s: Option<[f64; 2]>,
 }
 

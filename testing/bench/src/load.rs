@@ -13,13 +13,14 @@ const MIB: u64 = 1 << 20;
 pub enum LoadName {
     /// 2,400 producers, each keyed to one of 800 partitions, at uneven rates.
     Fleet,
-    /// Fleet, while a dead broker's copies are rebuilt, a busy copy moves and history is replayed.
+    /// Fleet, while a dead broker's replicas are rebuilt, a busy replica moves and history is
+    /// replayed.
     BadDay,
     /// 1,000 short-lived producers, each writing small events to every partition.
     Depot,
     /// 16 producers writing full batches as fast as they are taken.
     Firehose,
-    /// The fleet's big brother: 12 disks, 400 copies and 400 producers for each broker.
+    /// The fleet's big brother: 12 disks, 400 replicas and 400 producers for each broker.
     Tidewater,
 }
 

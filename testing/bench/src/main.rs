@@ -58,7 +58,7 @@ enum Benchmark {
     Stalls(stalls::Stalls),
     /// How soon a killed broker serves again.
     Restart(restart::Restart),
-    /// How fast a busy copy moves, and how much the other partitions feel it.
+    /// How fast a busy replica moves, and how much the other partitions feel it.
     Move(moves::Move),
     /// What happens when far more is offered than the cluster can take.
     Overload(overload::Overload),

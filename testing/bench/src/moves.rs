@@ -1,4 +1,4 @@
-//! The move benchmark: how fast a large, busy copy moves, and what that does to the fleet.
+//! The move benchmark: how fast a large, busy replica moves, and what that does to the fleet.
 
 mod device;
 
@@ -22,16 +22,16 @@ use crate::{page_cache, traffic};
 
 /// The fleet is measured this long before the move begins.
 const CALM_SECONDS: u64 = 10;
-/// Which of the three copies moves: a follower.
+/// Which of the three replicas moves: a follower.
 const MOVED: usize = 2;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Args)]
 pub struct Move {
-    /// The least size of the copy. The run needs room for six times as much, and for the fleet.
+    /// The least size of the replica. The run needs room for six times as much, and for the fleet.
     #[arg(long, default_value_t = 5.0)]
     gigabytes: f64,
-    /// What is written to the copy meanwhile.
+    /// What is written to the replica meanwhile.
     #[arg(long, default_value_t = 50.0)]
     megabytes_per_second: f64,
     /// Events a second of the fleet load.
@@ -43,8 +43,8 @@ pub struct Move {
     /// Empties the page cache of the history first.
     #[arg(long)]
     cold: bool,
-    /// Narrows the link into the new copy's broker until it has only this share to spare beyond
-    /// the live traffic, the new copy's included. Needs root, and works on Hawser alone.
+    /// Narrows the link into the new replica's broker until it has only this share to spare beyond
+    /// the live traffic, the new replica's included. Needs root, and works on Hawser alone.
     #[arg(long, value_name = "SHARE")]
     link_spare: Option<f64>,
     /// The same for that broker's writes to its disks.
@@ -54,10 +54,10 @@ pub struct Move {
     rig: RigOptions,
 }
 
-/// What all the traffic into the new copy's broker must pass.
+/// What all the traffic into the new replica's broker must pass.
 trait Bottleneck {
-    /// Watches for a while. Returns the bytes a second that it will carry once the new copy takes
-    /// its live stream.
+    /// Watches for a while. Returns the bytes a second that it will carry once the new replica
+    /// takes its live stream.
     fn live_need(&self, watch: Duration, stream_bytes_per_second: f64) -> Result<f64>;
     fn cap(&self, bytes_per_second: f64) -> Result<()>;
 }
@@ -207,7 +207,7 @@ impl Move {
         bottleneck.cap(live * (1.0 + spare))
     }
 
-    /// Returns the copy's size in gigabytes, and the seconds that it took.
+    /// Returns the replica's size in gigabytes, and the seconds that it took.
     fn time_move(&self, shared: &Shared, holders: &[BrokerId]) -> Result<(f64, f64)> {
         let (gigabytes, start) = (shared.gigabytes_acknowledged(), Instant::now());
         shared.admin.reassign(&shared.topic, &[(0, holders.to_vec())])?;
@@ -226,6 +226,6 @@ fn with_a_follower_replaced(shared: &Shared) -> Result<(Vec<BrokerId>, u32)> {
     let mut holders = layout.partitions.remove(0).replica_nodes;
     let target = layout.brokers.into_keys().find(|broker| !holders.contains(broker));
     let leaver = holders[MOVED].0.cast_unsigned();
-    holders[MOVED] = target.context("every broker holds the copy")?;
+    holders[MOVED] = target.context("every broker holds the replica")?;
     Ok((holders, leaver))
 }

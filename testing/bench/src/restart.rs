@@ -1,4 +1,4 @@
-//! The restart benchmark: how soon a broker with 400 copies is back after `kill -9` under load.
+//! The restart benchmark: how soon a broker with 400 replicas is back after `kill -9` under load.
 
 use std::path::Path;
 use std::time::{Duration, Instant};

@@ -43,7 +43,8 @@ const HEALING_PATIENCE: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Args)]
 pub struct Scale {
-    /// Each brings 12 disks, 400 copies and 400 producers [default: 150, or what this machine takes]
+    /// Each brings 12 disks, 400 replicas and 400 producers [default: 150, or what this machine
+    /// takes]
     #[arg(long)]
     brokers: Option<u16>,
     /// Events a second for each broker.

@@ -1,7 +1,7 @@
 //! Finds the highest rate that meets the limits, in steps of a tenth.
 //!
-//! It climbs until the first miss, and goes down only if the first rate misses. Bisection would take
-//! fewer runs, but would measure a cluster that is still getting over an overload.
+//! It climbs until the first miss, and goes down only if the first rate misses. Bisection would
+//! take fewer runs, but would measure a cluster that is still getting over an overload.
 
 const STEP: f64 = 1.1;
 const LOWEST_RATE: f64 = 200.0;

@@ -1,4 +1,5 @@
-//! The speed benchmark: one load on each system in turn, at set rates or at the highest it can take.
+//! The speed benchmark: one load on each system in turn, at set rates or at the highest it can
+//! take.
 
 use std::path::Path;
 use std::time::Duration;

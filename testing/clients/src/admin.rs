@@ -34,7 +34,7 @@ impl Admin {
         Connection::open(&self.addresses[broker as usize - 1])
     }
 
-    /// With three copies, where there are brokers enough.
+    /// With three replicas, where there are brokers enough.
     pub fn create_topic(&self, topic: &str, partitions: i32) -> Result<()> {
         let wanted = CreatableTopic::default()
             .with_name(name(topic))
@@ -72,7 +72,8 @@ impl Admin {
         })
     }
 
-    /// Moves each partition's leading copy to a broker that has none, and waits until it is done.
+    /// Moves each partition's leading replica to a broker that has none, and waits until it is
+    /// done.
     pub fn move_leaders(&self, topic: &str) -> Result<()> {
         let targets: Vec<Vec<BrokerId>> = retry(|| {
             self.partitions(topic)?.iter().map(|partition| self.without_leader(partition)).collect()
@@ -90,7 +91,7 @@ impl Admin {
         retry(|| {
             let now: Vec<_> =
                 self.partitions(topic)?.into_iter().map(|it| it.replica_nodes).collect();
-            ensure!(now == targets, "the copies are on {now:?}, not {targets:?}");
+            ensure!(now == targets, "the replicas are on {now:?}, not {targets:?}");
             Ok(())
         })
     }

@@ -55,7 +55,8 @@ impl Fleet {
         wait_for("every partition to grow", PATIENCE, outcome)?
     }
 
-    /// Lets the producer finish, and returns the log once it is found to hold exactly what was sent.
+    /// Lets the producer finish, and returns the log once it is found to hold exactly what was
+    /// sent.
     pub fn finish(self, cluster: &Subject) -> Result<Ledger> {
         drop(self.stop);
         let acknowledged = self.producer.finish()?;

@@ -30,7 +30,8 @@ impl Authority {
         self.dir.path().join("root.pem").display().to_string()
     }
 
-    /// The path of one file, with the key and then a certificate whose subject is `CN=name,O=Depot`.
+    /// The path of one file, with the key and then a certificate whose subject is
+    /// `CN=name,O=Depot`.
     pub fn issue(&self, name: &str) -> Result<String> {
         self.issue_for_host(name, "127.0.0.1")
     }

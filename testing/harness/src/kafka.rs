@@ -102,18 +102,18 @@ impl Kafka {
         let dir = self.node_dir(id).display().to_string();
         let voters: Vec<_> =
             self.controllers().map(|id| format!("{id}@{}", self.address(id))).collect();
-        let copies = self.shape.brokers.min(3);
+        let replicas = self.shape.brokers.min(3);
         let mut lines = vec![
             format!("node.id={id}"),
             format!("controller.quorum.voters={}", voters.join(",")),
             "controller.listener.names=CONTROLLER".into(),
             "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT".into(),
             format!("metadata.log.dir={dir}/metadata"),
-            format!("default.replication.factor={copies}"),
-            format!("min.insync.replicas={}", copies.min(2)),
-            format!("offsets.topic.replication.factor={copies}"),
-            format!("transaction.state.log.replication.factor={copies}"),
-            format!("transaction.state.log.min.isr={}", copies.min(2)),
+            format!("default.replication.factor={replicas}"),
+            format!("min.insync.replicas={}", replicas.min(2)),
+            format!("offsets.topic.replication.factor={replicas}"),
+            format!("transaction.state.log.replication.factor={replicas}"),
+            format!("transaction.state.log.min.isr={}", replicas.min(2)),
         ];
         let (role, listener, disks) = match id < FIRST_CONTROLLER {
             true => ("broker", "PLAINTEXT", self.shape.disks),

@@ -1,10 +1,10 @@
 //! What the controller does: the real rules, given every view of the brokers that it might have.
 
 use hawser_controller::rules::{self, Fitness, Reopening, Report, Surroundings};
-use hawser_model::metadata::{Member, Move, MoveReason, Partition, Standing};
-use hawser_model::{CopyId, DiskId, LeaderEpoch, LogPosition, NodeId};
+use hawser_model::metadata::{Move, MoveReason, Partition, Replica, Standing};
+use hawser_model::{DiskId, LeaderEpoch, LogPosition, NodeId, ReplicaId};
 
-use crate::state::{Action, Broker, Disk, Position, Replica, State, brokers};
+use crate::state::{Action, Broker, Disk, Position, ReplicaState, State, brokers};
 use crate::{BROKERS, Check, Weakness};
 
 const ORIGINAL: [Broker; 2] = [0, 1];
@@ -68,11 +68,13 @@ impl State {
         if self.metadata.target == Some(TARGET) {
             offer(ControllerAction::CancelMove);
         }
-        for (broker, copy) in brokers().zip(&self.copies).filter(|(_, copy)| !copy.is_lost) {
-            if let Some(reign) = copy.reign.filter(|reign| reign.is_current) {
-                let about = |member: Broker| match self.metadata.standings[usize::from(member)]? {
-                    Standing::InSync => Some(Proposal::Drop(member)),
-                    _ => reign.is_level(member).then_some(Proposal::Join(member)),
+        for (broker, replica_id) in
+            brokers().zip(&self.replicas).filter(|(_, replica_id)| !replica_id.is_lost)
+        {
+            if let Some(reign) = replica_id.reign.filter(|reign| reign.is_current) {
+                let about = |replica: Broker| match self.metadata.standings[usize::from(replica)]? {
+                    Standing::InSync => Some(Proposal::Drop(replica)),
+                    _ => reign.is_level(replica).then_some(Proposal::Join(replica)),
                 };
                 let proposals = brokers().filter_map(about).chain([Proposal::ReleaseSuspects]);
                 proposals.map(ControllerAction::Grant).for_each(&mut offer);
@@ -81,7 +83,7 @@ impl State {
                 offer(ControllerAction::Restart(broker, Restart::Clean));
                 offer(ControllerAction::Restart(broker, Restart::Unclean));
             }
-            if self.image.is_some_and(|(of, disk)| of == broker && disk != copy.disk) {
+            if self.image.is_some_and(|(of, disk)| of == broker && disk != replica_id.disk) {
                 offer(ControllerAction::Restart(broker, Restart::Old));
             }
             if self.left.lost_disks > 0 {
@@ -95,7 +97,8 @@ impl State {
 
     pub fn act_as_controller(&mut self, check: &Check, action: ControllerAction) {
         let mut partition = self.metadata.partition();
-        let mut outlook = Outlook { gone: self.copies.map(|it| it.is_lost), ..Outlook::default() };
+        let mut outlook =
+            Outlook { gone: self.replicas.map(|it| it.is_lost), ..Outlook::default() };
         match action {
             ControllerAction::Review { away } => {
                 outlook.away = away;
@@ -108,7 +111,7 @@ impl State {
                 let reopening = self.restart(check, broker, how);
                 let resumes = check.has(Weakness::ResumeAnEpochAfterRestart);
                 if !(resumes && self.metadata.leader == Some(broker)) {
-                    rules::reopen(&mut partition, copy_id(broker), reopening);
+                    rules::reopen(&mut partition, replica_id(broker), reopening);
                 }
             }
             ControllerAction::LoseDisk(broker) => {
@@ -117,12 +120,13 @@ impl State {
             }
             ControllerAction::FailDisk(broker) => {
                 self.left.failed_disks -= 1;
-                let copy = self.lose_disk(broker, &mut outlook);
-                self.witnessed = self.witnessed.max(copy.committed.end);
-                rules::raise_floor(&mut partition, last_word(check, copy).unpack());
+                let replica_id = self.lose_disk(broker, &mut outlook);
+                self.witnessed = self.witnessed.max(replica_id.committed.end);
+                rules::raise_floor(&mut partition, last_word(check, replica_id).unpack());
             }
             ControllerAction::CancelMove => {
-                let original = ORIGINAL.map(|it| *partition.member(copy_id(it)).expect("it stays"));
+                let original =
+                    ORIGINAL.map(|it| *partition.replica(replica_id(it)).expect("it stays"));
                 rules::retarget(&mut partition, &original, MoveReason::Requested);
             }
         }
@@ -136,23 +140,26 @@ impl State {
         }
     }
 
-    fn lose_disk(&mut self, broker: Broker, outlook: &mut Outlook) -> Replica {
+    fn lose_disk(&mut self, broker: Broker, outlook: &mut Outlook) -> ReplicaState {
         outlook.gone[usize::from(broker)] = true;
-        std::mem::replace(self.copy(broker), Replica { is_lost: true, ..Default::default() })
+        std::mem::replace(
+            self.replica_id(broker),
+            ReplicaState { is_lost: true, ..Default::default() },
+        )
     }
 
-    /// To report, a copy must have learnt that there is no leader, and so stops following any.
+    /// To report, a replica must have learnt that there is no leader, and so stops following any.
     fn take_reports(&mut self, check: &Check, outlook: &mut Outlook) {
         if self.metadata.leader.is_some() {
             return;
         }
-        for (slot, copy) in self.copies.iter_mut().enumerate() {
-            let standing = self.metadata.standings[slot].filter(|_| !copy.is_lost);
+        for (slot, replica_id) in self.replicas.iter_mut().enumerate() {
+            let standing = self.metadata.standings[slot].filter(|_| !replica_id.is_lost);
             if outlook.away[slot] {
-                outlook.gone[slot] |= check.has(Weakness::ElectALoneDoubtfulCopy);
+                outlook.gone[slot] |= check.has(Weakness::ElectALoneDoubtfulReplica);
             } else if matches!(standing, Some(Standing::Doubtful | Standing::Behind)) {
-                (copy.epoch, copy.reign) = (self.metadata.epoch, None);
-                outlook.reports[slot] = Some(report(check, copy.disk));
+                (replica_id.epoch, replica_id.reign) = (self.metadata.epoch, None);
+                outlook.reports[slot] = Some(report(check, replica_id.disk));
             }
         }
     }
@@ -165,15 +172,15 @@ impl State {
         outlook: &Outlook,
     ) {
         let reign = self.reigns().find(|reign| reign.is_current).expect("a leader proposed it");
-        let mut keep: Vec<_> = partition.in_sync().map(|member| member.copy).collect();
+        let mut keep: Vec<_> = partition.in_sync().map(|replica| replica.id).collect();
         let mut join = Vec::new();
         match proposal {
-            Proposal::Drop(broker) => keep.retain(|&copy| copy != copy_id(broker)),
+            Proposal::Drop(broker) => keep.retain(|&kept| kept != replica_id(broker)),
             Proposal::Join(broker) => {
                 reign.awaited[usize::from(broker)] |= !check.has(Weakness::CommitWithoutJoiners);
                 let is_admitted = !reign.is_outdated[usize::from(broker)]
                     || check.has(Weakness::AdmitARestartedJoiner);
-                join.extend(is_admitted.then(|| copy_id(broker)));
+                join.extend(is_admitted.then(|| replica_id(broker)));
             }
             Proposal::ReleaseSuspects => {}
         }
@@ -183,13 +190,14 @@ impl State {
     fn restart(&mut self, check: &Check, broker: Broker, how: Restart) -> Reopening {
         if how == Restart::Old {
             self.left.old_disks -= 1;
-            self.copy(broker).disk = self.image.take().expect("there is an image").1;
+            self.replica_id(broker).disk = self.image.take().expect("there is an image").1;
         } else {
             self.left.restarts -= 1;
         }
         // It registers before it does anything else, and so learns the latest epoch.
-        (self.copy(broker).epoch, self.copy(broker).reign) = (self.metadata.epoch, None);
-        self.copy(broker).committed = Position::default();
+        (self.replica_id(broker).epoch, self.replica_id(broker).reign) =
+            (self.metadata.epoch, None);
+        self.replica_id(broker).committed = Position::default();
         self.reigns().for_each(|reign| reign.follower_restarted(broker));
         match how == Restart::Clean || check.has(Weakness::TrustAnUncleanDisk) {
             true => Reopening::Intact,
@@ -198,7 +206,7 @@ impl State {
     }
 }
 
-/// What a running copy remembers could only bar more of the old disks, so it is left out.
+/// What a running replica remembers could only bar more of the old disks, so it is left out.
 fn report(check: &Check, disk: Disk) -> Report {
     let mut position = disk.position();
     if check.has(Weakness::CompareByLengthAlone) {
@@ -208,16 +216,16 @@ fn report(check: &Check, disk: Disk) -> Report {
     Report { position, committed, complete: true }
 }
 
-fn last_word(check: &Check, copy: Replica) -> Position {
+fn last_word(check: &Check, replica_id: ReplicaState) -> Position {
     match check.weakness {
         Some(Weakness::IgnoreLastWords) => Position::default(),
-        Some(Weakness::WitnessTheUncommitted) => copy.disk.position(),
-        _ => copy.committed,
+        Some(Weakness::WitnessTheUncommitted) => replica_id.disk.position(),
+        _ => replica_id.committed,
     }
 }
 
-fn copy_id(broker: Broker) -> CopyId {
-    CopyId::new(broker.into())
+fn replica_id(broker: Broker) -> ReplicaId {
+    ReplicaId::new(broker.into())
 }
 
 impl Metadata {
@@ -227,8 +235,8 @@ impl Metadata {
     }
 
     fn of(partition: &Partition) -> Self {
-        let broker = |copy: CopyId| copy.get() as Broker;
-        let standing = |slot| Some(partition.member(copy_id(slot as Broker))?.standing);
+        let broker = |replica_id: ReplicaId| replica_id.get() as Broker;
+        let standing = |slot| Some(partition.replica(replica_id(slot as Broker))?.standing);
         Self {
             epoch: partition.epoch.get() as u8,
             leader: partition.leader.map(broker),
@@ -239,21 +247,21 @@ impl Metadata {
     }
 
     pub fn partition(&self) -> Partition {
-        let member = |(broker, standing): (Broker, Option<Standing>)| {
+        let replica = |(broker, standing): (Broker, Option<Standing>)| {
             let (node, disk) = (NodeId::new(broker.into()), DiskId::new(broker.into()));
-            Some(Member { copy: copy_id(broker), node, disk, standing: standing? })
+            Some(Replica { id: replica_id(broker), node, disk, standing: standing? })
         };
         let moving = |target: [Broker; 2]| Move {
-            original: ORIGINAL.map(copy_id).to_vec(),
-            target: target.map(copy_id).to_vec(),
+            original: ORIGINAL.map(replica_id).to_vec(),
+            target: target.map(replica_id).to_vec(),
             reason: MoveReason::Requested,
         };
         Partition {
             version: Default::default(),
             epoch: LeaderEpoch::new(self.epoch.into()),
-            leader: self.leader.map(copy_id),
-            members: brokers().zip(self.standings).filter_map(member).collect(),
-            min_in_sync: 2,
+            leader: self.leader.map(replica_id),
+            replicas: brokers().zip(self.standings).filter_map(replica).collect(),
+            min_isr: 2,
             floor: self.floor.unpack(),
             start: Default::default(),
             written_off: None,
@@ -263,16 +271,16 @@ impl Metadata {
 }
 
 impl Surroundings for Outlook {
-    fn fitness(&self, member: &Member) -> Fitness {
-        match member.copy.get() as usize {
+    fn fitness(&self, replica: &Replica) -> Fitness {
+        match replica.id.get() as usize {
             slot if self.gone[slot] => Fitness::Gone,
             slot if self.away[slot] => Fitness::Away,
             _ => Fitness::Healthy,
         }
     }
 
-    fn report(&self, member: &Member) -> Option<Report> {
-        self.reports[member.copy.get() as usize]
+    fn report(&self, replica: &Replica) -> Option<Report> {
+        self.reports[replica.id.get() as usize]
     }
 
     /// Patience only ever puts an election off, which the model may do anyway.
@@ -280,7 +288,7 @@ impl Surroundings for Outlook {
         true
     }
 
-    fn burden(&self, _: &Member) -> u32 {
+    fn burden(&self, _: &Replica) -> u32 {
         0
     }
 }

@@ -13,7 +13,7 @@
 //! Time, gaps and producer state are left to the simulator.
 
 mod controller;
-mod copy;
+mod replica;
 mod state;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -42,7 +42,7 @@ pub struct Bounds {
     /// a broker knew to be committed are promised.
     #[arg(long, default_value_t = 0)]
     pub failed_disks: u8,
-    /// Starts with two copies, one of which is moved to the third broker, perhaps and back.
+    /// Starts with two replicas, one of which is moved to the third broker, perhaps and back.
     #[arg(long)]
     pub moving: bool,
 }
@@ -57,7 +57,7 @@ pub enum Weakness {
     AdmitARestartedJoiner,
     ResumeAnEpochAfterRestart,
     TrustAnUncleanDisk,
-    ElectALoneDoubtfulCopy,
+    ElectALoneDoubtfulReplica,
     CompareByLengthAlone,
     IgnoreLastWords,
     WitnessTheUncommitted,
@@ -110,14 +110,14 @@ impl Model for Check {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        state.copy_actions(actions);
+        state.replica_actions(actions);
         state.controller_actions(actions);
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = *state;
         match action {
-            Action::Copy(broker, action) => next.act_as_copy(self, broker, action),
+            Action::Copy(broker, action) => next.act_as_replica(self, broker, action),
             Action::Controller(action) => next.act_as_controller(self, action),
         }
         next.forget_the_irrelevant();

@@ -4,18 +4,18 @@ use hawser_model::metadata::Standing;
 use hawser_model::{LeaderEpoch, LogPosition, Offset};
 
 use crate::controller::{ControllerAction, Metadata};
-use crate::copy::{CopyAction, Reign};
+use crate::replica::{Reign, ReplicaAction};
 use crate::{BROKERS, Bounds};
 
 const LONGEST_LOG: usize = 3;
 
-/// A broker's number, which is also that of its copy and its disk.
+/// A broker's number, which is also that of its replica and its disk.
 pub type Broker = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct State {
     pub metadata: Metadata,
-    pub copies: [Replica; BROKERS],
+    pub replicas: [ReplicaState; BROKERS],
     pub acknowledged: Log,
     /// How many of those a broker knew of when its disk failed.
     pub witnessed: u8,
@@ -26,7 +26,7 @@ pub struct State {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Replica {
+pub struct ReplicaState {
     pub disk: Disk,
     pub is_lost: bool,
     /// The latest epoch that it has heard of. It follows no earlier one.
@@ -73,7 +73,7 @@ pub struct Allowance {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    Copy(Broker, CopyAction),
+    Copy(Broker, ReplicaAction),
     Controller(ControllerAction),
 }
 
@@ -89,7 +89,7 @@ impl State {
         let standings = [Some(Standing::InSync), Some(Standing::InSync), Some(third)];
         Self {
             metadata: Metadata::new(standings, moving),
-            copies: Default::default(),
+            replicas: Default::default(),
             acknowledged: Log::default(),
             witnessed: 0,
             has_contradicted_itself: false,
@@ -98,31 +98,32 @@ impl State {
         }
     }
 
-    pub fn copy(&mut self, broker: Broker) -> &mut Replica {
-        &mut self.copies[usize::from(broker)]
+    pub fn replica_id(&mut self, broker: Broker) -> &mut ReplicaState {
+        &mut self.replicas[usize::from(broker)]
     }
 
     pub fn reigns(&mut self) -> impl Iterator<Item = &mut Reign> {
-        self.copies.iter_mut().filter_map(|copy| copy.reign.as_mut())
+        self.replicas.iter_mut().filter_map(|replica_id| replica_id.reign.as_mut())
     }
 
     /// Also true if there is no leader.
     pub fn leader_has(&self, records: Log) -> bool {
-        let leader = self.metadata.leader.map(|leader| &self.copies[usize::from(leader)]);
+        let leader = self.metadata.leader.map(|leader| &self.replicas[usize::from(leader)]);
         leader.is_none_or(|leader| leader.disk.log.starts_with(records))
     }
 
     pub fn holders_reach_the_floor(&self) -> bool {
-        self.copies.iter().zip(self.metadata.standings).all(|(copy, standing)| {
-            let is_holder = !copy.is_lost && standing.is_some_and(Standing::is_holder);
-            !is_holder || copy.disk.position() >= self.metadata.floor
+        self.replicas.iter().zip(self.metadata.standings).all(|(replica_id, standing)| {
+            let is_holder = !replica_id.is_lost && standing.is_some_and(Standing::is_holder);
+            !is_holder || replica_id.disk.position() >= self.metadata.floor
         })
     }
 
-    /// Counts only members: a copy that has left is deleted.
+    /// Counts only replicas: a replica that has left is deleted.
     pub fn disks_with_everything(&self) -> usize {
-        let members = self.copies.iter().zip(self.metadata.standings).filter(|it| it.1.is_some());
-        members.filter(|(it, _)| !it.is_lost && it.disk.log.starts_with(self.acknowledged)).count()
+        let replicas =
+            self.replicas.iter().zip(self.metadata.standings).filter(|it| it.1.is_some());
+        replicas.filter(|(it, _)| !it.is_lost && it.disk.log.starts_with(self.acknowledged)).count()
     }
 }
 

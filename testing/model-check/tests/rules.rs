@@ -52,8 +52,8 @@ fn an_old_disk_loses_no_record_that_the_broker_of_a_failed_one_knew_to_be_commit
     breaks(bounds, Some(WitnessTheUncommitted));
 }
 
-/// The limit of the design: if every copy that is compared is old, and none else remembers, nothing
-/// can tell.
+/// The limit of the design: if every replica that is compared is old, and none else remembers,
+/// nothing can tell.
 #[test]
 fn an_old_disk_beside_another_bad_one_can_lose_a_record() {
     breaks(Bounds { restarts: 0, lost_disks: 1, ..ONE_OLD_DISK }, None);
@@ -68,9 +68,9 @@ fn no_part_of_the_commit_rule_can_be_spared() {
 }
 
 #[test]
-fn a_restart_must_void_what_was_known_of_the_copy() {
+fn a_restart_must_void_what_was_known_of_the_replica() {
     breaks(Bounds { writes: 2, ..NO_BAD_DISKS }, Some(ResumeAnEpochAfterRestart));
     breaks(ONE_OLD_DISK, Some(AdmitARestartedJoiner));
     breaks(ONE_OLD_DISK, Some(TrustAnUncleanDisk));
-    breaks(ONE_OLD_DISK, Some(ElectALoneDoubtfulCopy));
+    breaks(ONE_OLD_DISK, Some(ElectALoneDoubtfulReplica));
 }

@@ -24,7 +24,7 @@ const RARE_EVENTS: &[&str] = &[
     "client: sent records dated in the future",
     "client: sent records without timestamps",
     "compaction: purged",
-    "disk: found rot",
+    "disk: found corruption",
     "disk: reopened with damage",
     "disk: reported full",
     "expiry: a group's offset was forgotten",

@@ -1,4 +1,5 @@
-//! Watches everything that crosses a wire or goes to a disk, and panics at the first broken promise.
+//! Watches everything that crosses a wire or goes to a disk, and panics at the first broken
+//! promise.
 //!
 //! # Invariant
 //!
@@ -24,7 +25,7 @@ mod transactions;
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{CopyId, DiskId, LeaderEpoch, Map, Offset, PartitionId, ProducerId, Set};
+use hawser_model::{DiskId, LeaderEpoch, Map, Offset, PartitionId, ProducerId, ReplicaId, Set};
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
@@ -55,9 +56,9 @@ pub struct Checks {
     /// What has become of each batch that a client has sent.
     fates: Map<Fingerprint, history::Fate>,
     disks: Map<DiskId, disks::Shadow>,
-    reaches: Map<CopyId, disks::Reach>,
-    /// The epoch in which each copy last asked to follow.
-    followed: Map<CopyId, LeaderEpoch>,
+    reaches: Map<ReplicaId, disks::Reach>,
+    /// The epoch in which each replica last asked to follow.
+    followed: Map<ReplicaId, LeaderEpoch>,
     producer_ids: Set<ProducerId>,
 }
 
@@ -93,7 +94,9 @@ impl Checks {
                 heartbeat.candidates.iter().for_each(|candidate| self.candidacy_sent(candidate));
             }
             Message::Pull(pull) => {
-                pull.updates.iter().for_each(|(copy, update)| self.update_sent(*copy, update));
+                pull.updates
+                    .iter()
+                    .for_each(|(replica_id, update)| self.update_sent(*replica_id, update));
             }
             Message::Feed(Feed::Reset(_)) => self.coverage.count("stream: session reset"),
             Message::Feed(Feed::Items { items, .. }) => {
@@ -101,8 +104,8 @@ impl Checks {
                     let conflict = matches!(item.step, Step::Conflict);
                     assert!(
                         !conflict,
-                        "copy {} has committed records that its leader lacks",
-                        item.copy
+                        "replica {} has committed records that its leader lacks",
+                        item.replica_id
                     );
                 }
             }

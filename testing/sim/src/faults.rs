@@ -24,12 +24,12 @@ use crate::world::{Sim, Weather};
 
 /// The moments at which a fault is most likely to find a bug, by their names in the coverage.
 pub const DELICATE_MOMENTS: [&str; 13] = [
-    "election: of an in-sync copy",
-    "election: of an eligible copy",
+    "election: of an in-sync replica",
+    "election: of an eligible replica",
     "election: by comparison",
     "in-sync set: holder released",
     "in-sync set: join proposed",
-    "in-sync set: copy joined",
+    "in-sync set: replica joined",
     "log: truncated",
     "log: jumped",
     "log: trimmed",
@@ -61,7 +61,7 @@ pub enum Fault {
     DiskDeath,
     DiskReplacement,
     BrokerRemoval,
-    Rot,
+    Corrupt,
     Wipe,
     PutBack,
     PutBackAmidFailures,
@@ -95,7 +95,7 @@ impl Fault {
         Self::DiskDeath,
         Self::DiskReplacement,
         Self::BrokerRemoval,
-        Self::Rot,
+        Self::Corrupt,
         Self::Wipe,
         Self::PutBack,
         Self::PutBackAmidFailures,
@@ -188,7 +188,7 @@ impl Storm {
             Fault::DiskSlow => disk::slow(sim, bay, lasts),
             Fault::DiskFull => disk::fill(sim, bay, lasts),
             Fault::Shortage => sim.run_short_of_files(node, lasts),
-            Fault::Rot => self.losses.rot(sim, bay, lasts),
+            Fault::Corrupt => self.losses.corrupt(sim, bay, lasts),
             Fault::Wipe => self.losses.wipe(sim, bay, lasts),
             Fault::PutBack => self.losses.put_back(sim, bay, lasts),
             Fault::PutBackAmidFailures => self.losses.put_back_amid_failures(sim, bay, lasts),
@@ -204,7 +204,7 @@ impl Storm {
 fn victim(sim: &mut Sim) -> NodeId {
     let partitions = sim.cluster().partitions();
     let leaders: Vec<NodeId> =
-        partitions.filter_map(|(_, it)| Some(it.leading_member()?.node)).collect();
+        partitions.filter_map(|(_, it)| Some(it.leading_replica()?.node)).collect();
     let leader = sim.dice.pick(leaders).filter(|_| sim.dice.chance(0.3));
     leader.or_else(|| sim.dice.pick(sim.setup.nodes())).expect("there is a node")
 }

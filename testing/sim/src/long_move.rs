@@ -1,4 +1,4 @@
-//! Moves a copy that is far too large for the simulator proper, while it takes writes.
+//! Moves a replica that is far too large for the simulator proper, while it takes writes.
 //!
 //! The brokers and the controller are the real ones. Disks and links are only queues of a given
 //! bandwidth, and every batch shares one body, so terabytes cost neither memory nor copying.
@@ -36,7 +36,7 @@ pub struct Report {
     /// The 99th percentile of the wait for an acknowledgement, before the move and during it.
     pub p99: (Duration, Duration),
     pub refused_writes: u64,
-    /// Of the three original copies, at any moment before the move ended.
+    /// Of the three original replicas, at any moment before the move ended.
     pub fewest_in_sync: usize,
     /// The most history that had been read from a source and was not yet on the target's disk.
     pub most_under_way_bytes: u64,
@@ -53,15 +53,18 @@ impl LongMove {
         let calm_p99 = p99(std::mem::take(&mut rig.waits));
 
         let (began, brokers) = (rig.now(), vec![A, B, D]);
-        let operations =
-            vec![Operation::Reassign { partition: id, brokers, may_change_copies: false }];
+        let operations = vec![Operation::Reassign {
+            partition: id,
+            brokers,
+            may_change_replication_factor: false,
+        }];
         rig.ask(Request::Operate { operations, dry_run: false });
         let mut fewest_in_sync = 3;
         while let Some(partition) = rig.cluster().partition(id)
-            && partition.members.iter().any(|member| member.node == C)
+            && partition.replicas.iter().any(|replica| replica.node == C)
         {
-            let original = partition.members.iter().filter(|member| member.node != D);
-            let in_sync = original.filter(|member| member.standing == Standing::InSync).count();
+            let original = partition.replicas.iter().filter(|replica| replica.node != D);
+            let in_sync = original.filter(|replica| replica.standing == Standing::InSync).count();
             fewest_in_sync = fewest_in_sync.min(in_sync);
             let slowest = seconds(60 + self.history_bytes / MEGABYTE);
             assert!(rig.now() - began < slowest, "the move gains less than 1 MB/s");

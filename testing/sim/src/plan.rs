@@ -69,7 +69,7 @@ impl Plan {
         let setup = setup(dice);
         let mut forecast = forecast(dice);
         let workload = workload(dice, &setup, &forecast);
-        forecast.wipes_overlap &= workload.topics.iter().all(|topic| topic.copies >= 3);
+        forecast.wipes_overlap &= workload.topics.iter().all(|topic| topic.replicas >= 3);
         Self { setup, workload, forecast, storm: millis(dice.number(5_000..=25_000)) }
     }
 }
@@ -102,7 +102,7 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
     settings.coordinator.partitions = dice.number(1..=2);
     settings.coordinator.tombstone_batch_bytes = dice.size(1..=1 << 16) as usize;
     if dice.chance(0.3) {
-        settings.follower_timeout = dice.time(millis(300)..seconds(2));
+        settings.replica_lag_time = dice.time(millis(300)..seconds(2));
         settings.disk_timeout = dice.time(millis(400)..seconds(2));
     }
     let coordinator = &mut settings.coordinator;
@@ -123,7 +123,7 @@ fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
     let usual = hawser_controller::Settings::default();
     let is_hasty = dice.chance(0.25);
     hawser_controller::Settings {
-        broker_timeout: if is_hasty { millis(450) } else { usual.broker_timeout },
+        broker_session_timeout: if is_hasty { millis(450) } else { usual.broker_session_timeout },
         election_timeout: if is_hasty { millis(200) } else { usual.election_timeout },
         comparison_wait: dice.time(millis(200)..seconds(30)),
         repair_grace: dice.time(millis(500)..seconds(300)),
@@ -193,19 +193,19 @@ fn workload(dice: &mut Dice, setup: &Setup, forecast: &Forecast) -> Workload {
 
 fn topic(dice: &mut Dice, number: u32, setup: &Setup, loses_disks: bool) -> TopicPlan {
     // An unprotected topic has no promise to keep when a disk is lost.
-    let (copies, min_in_sync) = if !loses_disks && dice.chance(0.15) {
+    let (replicas, min_isr) = if !loses_disks && dice.chance(0.15) {
         (dice.number(1..=3), 1)
     } else {
         dice.one_of([(3, 2), (3, 2), (3, 2), (3, 2), (3, 2), (2, 2), (3, 3), (setup.brokers, 2)])
     };
-    let mut settings = vec![("min.insync.replicas", min_in_sync.to_string())];
+    let mut settings = vec![("min.insync.replicas", min_isr.to_string())];
     let share = dice.one_of([0.0, 0.3, 0.6, 0.9]);
     for (name, draw) in TOPIC_SETTINGS {
         let is_set = name == "cleanup.policy" || dice.chance(share);
         settings.extend(is_set.then(|| (name, draw(dice))));
     }
     let (name, partitions) = (format!("lasting-{number}"), dice.number(1..=3));
-    TopicPlan { name, partitions, copies: copies as i16, brokers: Vec::new(), settings }
+    TopicPlan { name, partitions, replicas: replicas as i16, brokers: Vec::new(), settings }
 }
 
 /// A setting that bears on what a topic keeps, and a value for it.

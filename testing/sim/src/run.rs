@@ -15,7 +15,7 @@ use crate::plan::{Plan, Workload};
 use crate::world::Sim;
 
 /// How long each stage of recovery may take once faults have stopped, beyond what it would take to
-/// copy all that was written, one batch at a time.
+/// replica all that was written, one batch at a time.
 const RECOVERY_BOUND: Duration = seconds(90);
 
 pub struct Outcome {
@@ -46,9 +46,9 @@ pub fn run(seed: u64) -> Outcome {
     recover(&mut sim, &mut storm, |sim| {
         audit::is_settled(sim)?;
         sim.clients_are_done()?;
-        has_all_its_copies(sim, &plan.workload)?;
+        has_all_its_replicas(sim, &plan.workload)?;
         answers_are_in(sim, calm_since)?;
-        audit::copies_agree(sim)?;
+        audit::replicas_agree(sim)?;
         sim.checks.transactions_are_over()
     });
     Outcome { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage }
@@ -115,14 +115,14 @@ fn recover(sim: &mut Sim, storm: &mut Storm, goal: impl Fn(&mut Sim) -> Result<(
     }
 }
 
-fn has_all_its_copies(sim: &Sim, workload: &Workload) -> Result<(), String> {
+fn has_all_its_replicas(sim: &Sim, workload: &Workload) -> Result<(), String> {
     let was_resized = workload.resizes && workload.operator_pause.is_some();
     for plan in workload.topics.iter().filter(|_| !was_resized) {
         let topic = sim.cluster().topic_named(&plan.name).expect("the topic lasts");
         if let Some((id, _)) =
-            topic.partitions().find(|(_, it)| it.members.len() != plan.copies as usize)
+            topic.partitions().find(|(_, it)| it.replicas.len() != plan.replicas as usize)
         {
-            return Err(format!("{id} no longer has {} copies", plan.copies));
+            return Err(format!("{id} no longer has {} replicas", plan.replicas));
         }
     }
     Ok(())

@@ -6,7 +6,7 @@ mod calls;
 
 use std::time::Duration;
 
-use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::metadata::{Partition, Replica, Standing};
 use hawser_model::{NodeId, Offset, PartitionId};
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::{DeleteTopicsRequest, TopicName};
@@ -106,7 +106,7 @@ impl Sim {
         assert!(self.run_at_most(PATIENCE, done), "what the story waits for did not happen");
     }
 
-    /// Until every running broker serves, and every copy is in sync.
+    /// Until every running broker serves, and every replica is in sync.
     #[track_caller]
     pub fn run_until_settled(&mut self) {
         self.run_at_most(PATIENCE, |sim| audit::is_settled(sim).is_ok());
@@ -121,11 +121,11 @@ impl Sim {
         self.leader(id).expect("it has a leader")
     }
 
-    /// The end of any story: the cluster settles, and every copy holds exactly the history.
+    /// The end of any story: the cluster settles, and every replica holds exactly the history.
     #[track_caller]
     pub fn audit(&mut self) {
         let began = self.now();
-        while let Err(lack) = audit::is_settled(self).and_then(|()| audit::copies_agree(self)) {
+        while let Err(lack) = audit::is_settled(self).and_then(|()| audit::replicas_agree(self)) {
             assert!(self.now() - began < PATIENCE, "the cluster did not recover: {lack}");
             self.run_for(millis(500));
         }
@@ -139,31 +139,32 @@ impl Sim {
     }
 
     pub fn leader(&self, id: PartitionId) -> Option<NodeId> {
-        self.partition(id).leading_member().map(|leader| leader.node)
+        self.partition(id).leading_replica().map(|leader| leader.node)
     }
 
-    pub fn member_on(&self, id: PartitionId, node: NodeId) -> Option<Member> {
-        self.partition(id).members.iter().find(|member| member.node == node).copied()
+    pub fn replica_on(&self, id: PartitionId, node: NodeId) -> Option<Replica> {
+        self.partition(id).replicas.iter().find(|replica| replica.node == node).copied()
     }
 
     pub fn standing(&self, id: PartitionId, node: NodeId) -> Option<Standing> {
-        self.member_on(id, node).map(|member| member.standing)
+        self.replica_on(id, node).map(|replica| replica.standing)
     }
 
     pub fn disk_holding(&self, id: PartitionId, node: NodeId) -> Bay {
-        let member = self.member_on(id, node).expect("the broker has a copy");
-        self.bay_of(node, member.disk).expect("its disk is still there")
+        let replica = self.replica_on(id, node).expect("the broker has a replica");
+        self.bay_of(node, replica.disk).expect("its disk is still there")
     }
 
-    /// How many offsets a broker's copy has on disk, committed or not.
+    /// How many offsets a broker's replica has on disk, committed or not.
     pub fn on_disk(&self, id: PartitionId, node: NodeId) -> u64 {
-        let member = self.member_on(id, node);
-        member.and_then(|it| self.checks.durable_end(it.disk, it.copy)).map_or(0, Offset::get)
+        let replica = self.replica_on(id, node);
+        replica.and_then(|it| self.checks.durable_end(it.disk, it.id)).map_or(0, Offset::get)
     }
 
     pub fn target(&self, id: PartitionId) -> Target {
         let name = self.cluster().topic(id.topic).expect("a known topic").name.clone();
-        let topic_id = id.topic.to_uuid(self.cluster().lineage().expect("the log has begun"));
+        let topic_id =
+            id.topic.to_uuid(self.cluster().metadata_log_id().expect("the log has begun"));
         Target { topic: TopicName(StrBytes::from_string(name)), topic_id, index: id.index as i32 }
     }
 }

@@ -6,11 +6,11 @@
 //! which one can fail is shown by a doctored history in `tests/doctored`.
 
 mod answers;
-mod copies;
 mod facts;
 mod lifetimes;
 mod policy;
 mod readers;
+mod replicas;
 mod starts;
 mod summary;
 mod tables;
@@ -36,14 +36,14 @@ pub enum Promise {
     NothingAppearsThatWasNotWritten,
     FencedWritersAreRefused,
     NoCorrectRequestIsRejected,
-    TooFewCopiesMeansNoAcknowledgement,
+    TooFewReplicasMeansNoAcknowledgement,
     ReadersSeeTheFinalLogInOrder,
     EndOffsetsAreNeverStale,
     GroupOffsetsNeverGoBack,
     OneLeaderAnEpoch,
     TransactionsAreAtomic,
     CompactionKeepsTheTable,
-    EveryCopyIsWholeAndAlike,
+    EveryReplicaIsWholeAndAlike,
     TheClusterHealsByItself,
     NoNodeCrashes,
 }
@@ -59,14 +59,14 @@ const CHECKS: [(Promise, Check); 17] = [
     (Promise::NothingAppearsThatWasNotWritten, writes::invented),
     (Promise::FencedWritersAreRefused, writes::by_zombies),
     (Promise::NoCorrectRequestIsRejected, answers::wrong_rejections),
-    (Promise::TooFewCopiesMeansNoAcknowledgement, writes::acknowledged_in_an_outage),
+    (Promise::TooFewReplicasMeansNoAcknowledgement, writes::acknowledged_in_an_outage),
     (Promise::ReadersSeeTheFinalLogInOrder, readers::misled),
     (Promise::EndOffsetsAreNeverStale, answers::wrong_end_offsets),
     (Promise::GroupOffsetsNeverGoBack, answers::wrong_group_offsets),
     (Promise::OneLeaderAnEpoch, answers::rival_leaders),
     (Promise::TransactionsAreAtomic, transactions::torn),
     (Promise::CompactionKeepsTheTable, tables::changed),
-    (Promise::EveryCopyIsWholeAndAlike, copies::unsound),
+    (Promise::EveryReplicaIsWholeAndAlike, replicas::unsound),
     (Promise::TheClusterHealsByItself, stuck),
     (Promise::NoNodeCrashes, crashes),
 ];

@@ -37,7 +37,8 @@ pub enum Event {
         number: u32,
         configs: Configs,
     },
-    /// Noted before the request. It names all of the topic's configs that have a bearing on cleanup.
+    /// Noted before the request. It names all of the topic's configs that have a bearing on
+    /// cleanup.
     ConfigsSent {
         topic: String,
         configs: Configs,
@@ -64,7 +65,8 @@ pub enum Event {
         key: Option<String>,
         digest: Option<u32>,
         transaction: Option<Tag>,
-        /// Of its key and value. The stock clients write to no topic with a limit, and leave it out.
+        /// Of its key and value. The stock clients write to no topic with a limit, and leave it
+        /// out.
         #[serde(default)]
         bytes: u64,
     },
@@ -128,7 +130,8 @@ pub enum Event {
         record: Tag,
         digest: Option<u32>,
     },
-    /// All that a reader of committed records was given, from a compacted partition's start to `end`.
+    /// All that a reader of committed records was given, from a compacted partition's start to
+    /// `end`.
     Table {
         reader: String,
         partition: Partition,
@@ -186,7 +189,7 @@ pub enum Event {
     Note {
         text: String,
     },
-    /// From `since` until now, no partition had two copies that could write.
+    /// From `since` until now, no partition had two replicas that could write.
     Outage {
         since: Moment,
     },
@@ -209,7 +212,7 @@ pub enum Event {
         brokers: Vec<i32>,
         log: Log,
     },
-    /// A copy as it lay on a stopped broker's disk.
+    /// A replica as it lay on a stopped broker's disk.
     Copy {
         topic: u32,
         index: i32,

@@ -11,7 +11,7 @@ use clap::Parser;
 use hawser_torture::check::{Summary, check};
 use hawser_torture::history::{self, Entry, Moment};
 use hawser_torture::nemesis::operator::{Desk, Operator};
-use hawser_torture::record::{Clients, Load, Pen, Recorder, copies, history_path};
+use hawser_torture::record::{Clients, Load, Pen, Recorder, history_path, replicas};
 use hawser_torture::trial::{self, Variety};
 use hawser_torture::wire::Survey;
 
@@ -34,7 +34,7 @@ enum Command {
     Soak(Soak),
     /// Put load on a cluster that something else breaks, and write its history
     Record(Record),
-    /// Write the copies on a stopped broker's disks as a history
+    /// Write the replicas on a stopped broker's disks as a history
     Dump {
         /// The cluster's name, as in its configuration
         #[arg(long)]
@@ -84,7 +84,7 @@ struct Record {
     /// After this the faults must have stopped, and the cluster must heal
     #[arg(long)]
     seconds: u64,
-    /// Keep moving copies, as this seed decides
+    /// Keep moving replicas, as this seed decides
     #[arg(long, value_name = "SEED")]
     moves: Option<u64>,
     /// For the history and the clients' logs
@@ -181,7 +181,9 @@ fn dump(cluster: &str, broker: u32, disks: &[PathBuf], out: &Path) -> Result<()>
     // This machine's clock is not the recorder's. All that is known is that the dump came last.
     let date = |event| Entry { at: Moment(u64::MAX), event };
     for disk in disks {
-        copies::read(disk, cluster, broker)?.into_iter().for_each(|copy| pen.copy(date(copy)));
+        replicas::read(disk, cluster, broker)?
+            .into_iter()
+            .for_each(|replica_id| pen.replica_id(date(replica_id)));
     }
     pen.flush()
 }

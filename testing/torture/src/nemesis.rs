@@ -51,7 +51,7 @@ pub struct Nemesis {
     floods: BTreeMap<u32, Vec<TcpStream>>,
     /// The nodes that are meant not to be running.
     stopped: BTreeSet<u32>,
-    rots: usize,
+    is_corrupted: usize,
     /// What every command needs to be let in.
     login: Vec<String>,
 }
@@ -87,10 +87,11 @@ impl Nemesis {
             clocks,
             floods,
             stopped: BTreeSet::new(),
-            rots: 0,
+            is_corrupted: 0,
             login,
         };
-        // Nodes get their clocks, and the marks by which the network tells them apart, when we start them.
+        // Nodes get their clocks, and the marks by which the network tells them apart, when we
+        // start them.
         nemesis.cluster.down()?;
         let ids: Vec<u32> = nemesis.cluster.nodes().iter().map(|node| node.id).collect();
         ids.iter().try_for_each(|&id| nemesis.clocks.shift(id, 0))?;
@@ -128,7 +129,7 @@ impl Nemesis {
             Fault::DeadAtStart(disk) => self.start_with_dead(disk),
             Fault::PowerLoss(ref ids) => self.cut_power(ids),
             Fault::Drain { node, disk } => {
-                // With three brokers there may be nowhere to put the copies.
+                // With three brokers there may be nowhere to put the replicas.
                 let _ = self.drain(node, disk, "--no-wait");
                 Ok(())
             }
@@ -147,14 +148,14 @@ impl Nemesis {
                 self.cluster.wipe_disk(disk.node, disk.index)
             }
             Fault::Rewind { node, from_clean_stop } => self.back_up(node, from_clean_stop),
-            Fault::Rot { disk, kind, seed } => self.rot(disk, kind, seed),
-            Fault::RotWhileDown { disk, kind, seed } => {
+            Fault::Corrupt { disk, kind, seed } => self.corrupt(disk, kind, seed),
+            Fault::CorruptWhileDown { disk, kind, seed } => {
                 if seed % 2 == 0 {
                     self.kill(disk.node)?
                 } else {
                     self.terminate(disk.node)?
                 }
-                self.rot(disk, kind, seed)
+                self.corrupt(disk, kind, seed)
             }
         }
     }
@@ -162,7 +163,9 @@ impl Nemesis {
     pub fn lift(&mut self, fault: &Fault) -> Result<()> {
         match *fault {
             Fault::Kill(id) | Fault::Terminate(id) | Fault::Wipe(id) => self.start_node(id),
-            Fault::WipeDisk(disk) | Fault::RotWhileDown { disk, .. } => self.start_node(disk.node),
+            Fault::WipeDisk(disk) | Fault::CorruptWhileDown { disk, .. } => {
+                self.start_node(disk.node)
+            }
             Fault::Pause(id) => self.cluster.resume(id),
             Fault::Cut(cut) => self.network()?.mend(cut),
             Fault::WrongClock { node, .. } => self.clocks.shift(node, 0),
@@ -187,7 +190,7 @@ impl Nemesis {
             }
             Fault::Remove { node, .. } => self.start_node(node),
             Fault::Rewind { node, .. } => self.restore(node),
-            Fault::Rot { .. } => Ok(()),
+            Fault::Corrupt { .. } => Ok(()),
             Fault::Drain { node, disk } => {
                 wait_until("a drain to be called off", || self.drain(node, disk, "--undo").is_ok())
             }

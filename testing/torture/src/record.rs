@@ -6,7 +6,6 @@
 //! runs as well against machines that something else is breaking.
 
 mod auditor;
-pub mod copies;
 mod gambler;
 mod health;
 mod intruder;
@@ -16,6 +15,7 @@ mod offsets;
 mod pen;
 mod produce;
 mod producer;
+pub mod replicas;
 mod resident;
 mod served;
 mod steward;
@@ -70,7 +70,8 @@ pub struct Load {
     /// Batches are compressed, with every codec
     #[arg(long)]
     pub compresses: bool,
-    /// Transactions write to a compacted topic too, and stock clients keep reading such topics whole
+    /// Transactions write to a compacted topic too, and stock clients keep reading such topics
+    /// whole
     #[arg(long)]
     pub keeps_tables: bool,
     /// Some topics are created, grown and deleted all the time
@@ -79,7 +80,8 @@ pub struct Load {
     /// Some groups never change, and some transactions are left to time out
     #[arg(long)]
     pub idles: bool,
-    /// Adds topics whose configs this seed draws and changes, and whose records are deleted on request
+    /// Adds topics whose configs this seed draws and changes, and whose records are deleted on
+    /// request
     #[arg(long, value_name = "SEED")]
     pub topic_seed: Option<u64>,
     /// Leaves out every client that retries, since the brokers forget producers within seconds.
@@ -271,14 +273,15 @@ impl Recorder {
 
     fn wait_for_rest(&self) -> Result<()> {
         let (mut rest, since) = (layout::Rest::default(), Moment::now());
-        self.wait("every copy to be in sync and to stay where it is", || {
+        self.wait("every replica to be in sync and to stay where it is", || {
             let unrest = self.runtime.block_on(rest.look(self.survey())).err();
             let shortfall = Health::Settled.shortfall(self.survey(), since, &[]);
             shortfall.or(unrest.map(|error| format!("{error:#}")))
         })
     }
 
-    /// Lets every write and move in flight end, reads each partition, and lets the readers catch up.
+    /// Lets every write and move in flight end, reads each partition, and lets the readers catch
+    /// up.
     pub fn finish(&mut self) -> Result<()> {
         self.site.is_stopping.store(true, Ordering::Relaxed);
         self.stock.iter_mut().for_each(StockClient::stop_writing);

@@ -1,7 +1,7 @@
 //! One run: a cluster under load, a story of faults, and a verdict on the history.
 //!
 //! Whatever the story, a trial ends alike: the cluster must heal, every write must be answered,
-//! every reader must catch up, and then each copy is read off its stopped broker's disk.
+//! every reader must catch up, and then each replica is read off its stopped broker's disk.
 
 mod locks;
 mod setup;
@@ -28,7 +28,7 @@ use crate::nemesis::operator::{Desk, Operator};
 use crate::nemesis::oversized::Oversized;
 use crate::nemesis::plan::{Scope, Step};
 use crate::nemesis::{DISKS_PER_BROKER, DiskAt, Disks, Fault, Nemesis};
-use crate::record::{Clients, Health, Pen, Recorder, copies};
+use crate::record::{Clients, Health, Pen, Recorder, replicas};
 use crate::wire::Survey;
 
 const LOG_LINES_SHOWN: usize = 12;
@@ -42,7 +42,7 @@ pub struct Trial {
     desk: Desk,
     locks: Option<Locks>,
     /// Disks that have rotted and not yet been seen sound.
-    rotten: Vec<DiskAt>,
+    corrupt: Vec<DiskAt>,
 }
 
 impl Trial {
@@ -79,7 +79,7 @@ impl Trial {
             recorder.runtime().spawn(client.work(desk.clone()));
         }
         let trial =
-            Self { recorder, nemesis, pen: pen.clone(), scope, desk, locks, rotten: Vec::new() };
+            Self { recorder, nemesis, pen: pen.clone(), scope, desk, locks, corrupt: Vec::new() };
         trial.progress()?;
         trial.set_quotas(setup.variety.quotas())?;
         if setup.variety.defers() {
@@ -109,7 +109,7 @@ impl Trial {
 
     pub fn inject(&mut self, fault: &Fault) -> Result<()> {
         self.pen.note(format!("inject {fault:?}"));
-        self.rotten.extend(fault.rotten_disk());
+        self.corrupt.extend(fault.corrupt_disk());
         self.nemesis.inject(fault)?;
         // Other faults may leave the controllers unable to remove it.
         if let Fault::Remove { node, .. } = *fault
@@ -188,20 +188,21 @@ impl Trial {
         self.wait("the controllers to create a topic", || self.recorder.refusal_of_new_topic())
     }
 
-    /// Every partition must get back to three copies in sync, on the brokers that are not `absent`.
+    /// Every partition must get back to three replicas in sync, on the brokers that are not
+    /// `absent`.
     pub fn protected_without(&self, absent: &[u32]) -> Result<()> {
-        // An acknowledgement proves that the metadata has caught up with any copy that is gone.
+        // An acknowledgement proves that the metadata has caught up with any replica that is gone.
         self.progress()?;
         let cluster = self.nemesis.cluster();
         let absent: Vec<_> =
             absent.iter().filter_map(|&id| cluster.node(id).kafka.clone()).collect();
         let (since, survey) = (Moment::now(), self.recorder.survey());
-        self.wait("three copies of every partition", || {
+        self.wait("three replicas of every partition", || {
             Health::Protected.shortfall(survey, since, &absent)
         })
     }
 
-    /// Every node must be ready, all rot repaired, and every partition protected.
+    /// Every node must be ready, all corruption repaired, and every partition protected.
     pub fn heal(&mut self) -> Result<()> {
         let _seat = self.sit_down();
         self.wait("every node to be ready", || {
@@ -209,8 +210,10 @@ impl Trial {
             Some(format!("node {} is not", unready.id))
         })?;
         self.protected_without(&[])?;
-        for disk in std::mem::take(&mut self.rotten) {
-            self.wait(&format!("the rot on {disk:?} to be repaired"), || self.rot_on(disk))?;
+        for disk in std::mem::take(&mut self.corrupt) {
+            self.wait(&format!("the corruption on {disk:?} to be repaired"), || {
+                self.corrupt_on(disk)
+            })?;
         }
         Ok(())
     }
@@ -230,13 +233,17 @@ impl Trial {
         self.recorder.begin_compaction();
     }
 
-    /// A story about rot proves nothing if there was no such file to spoil.
-    pub fn expect_rots(&self, count: usize) -> Result<()> {
-        ensure!(self.nemesis.rots() == count, "rot struck only {} times", self.nemesis.rots());
+    /// A story about corruption proves nothing if there was no such file to spoil.
+    pub fn expect_is_corrupted(&self, count: usize) -> Result<()> {
+        ensure!(
+            self.nemesis.is_corrupted() == count,
+            "corruption struck only {} times",
+            self.nemesis.is_corrupted()
+        );
         Ok(())
     }
 
-    /// No partition may be left with a copy on this broker.
+    /// No partition may be left with a replica on this broker.
     pub fn emptied(&self, broker: u32) -> Result<()> {
         let survey = self.recorder.survey();
         let is_there = |partition: &Partition| {
@@ -254,16 +261,16 @@ impl Trial {
         self.expect_no_casualty()
     }
 
-    /// Looks at a duplicate, so that the broker must find the rot by itself.
-    fn rot_on(&self, disk: DiskAt) -> Option<String> {
+    /// Looks at a duplicate, so that the broker must find the corruption by itself.
+    fn corrupt_on(&self, disk: DiskAt) -> Option<String> {
         const LOOK_INTERVAL: Duration = Duration::from_secs(1);
         let duplicate = self.nemesis.path(disk).with_extension("duplicate");
         let found = self.nemesis.duplicate(disk, &duplicate).and_then(|()| {
-            copies::read(&duplicate, &self.recorder.survey().cluster_name(), disk.node)
+            replicas::read(&duplicate, &self.recorder.survey().cluster_name(), disk.node)
         });
-        let damage =
-            found.map_or_else(|error| Some(format!("{error:#}")), |found| copies::damage(&found));
-        damage.inspect(|_| std::thread::sleep(LOOK_INTERVAL))
+        let corruption = found
+            .map_or_else(|error| Some(format!("{error:#}")), |found| replicas::corruption(&found));
+        corruption.inspect(|_| std::thread::sleep(LOOK_INTERVAL))
     }
 
     fn sit_down(&self) -> OwnedMutexGuard<()> {
@@ -283,7 +290,9 @@ impl Trial {
         let name = self.recorder.survey().cluster_name();
         for broker in self.nemesis.cluster().brokers() {
             for disk in &broker.disks {
-                copies::read(disk, &name, broker.id)?.into_iter().for_each(|it| self.pen.write(it));
+                replicas::read(disk, &name, broker.id)?
+                    .into_iter()
+                    .for_each(|it| self.pen.write(it));
             }
         }
         Ok(())
@@ -306,7 +315,7 @@ impl Trial {
         Metrics::read(&self.locks.as_ref().map_or(node.http.clone(), |it| it.unlock(&node.http)))
     }
 
-    /// The cluster's own comparison of its copies must find no fault where ours finds none.
+    /// The cluster's own comparison of its replicas must find no fault where ours finds none.
     fn verify(&self) -> Result<()> {
         let cluster = self.nemesis.cluster();
         self.wait("`hawser verify` to pass", || {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::metadata::Member;
-use hawser_model::{CopyId, Offset, PartitionId};
+use hawser_model::metadata::Replica;
+use hawser_model::{Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
 use hawser_storage::Command;
@@ -17,20 +17,20 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 impl Broker {
     /// False if there was nothing to ask for just now, or nobody to ask.
-    pub(super) fn ask_for_chunk(&mut self, copy: CopyId) -> bool {
-        if self.write_off_gap(copy) {
+    pub(super) fn ask_for_chunk(&mut self, replica_id: ReplicaId) -> bool {
+        if self.write_off_gap(replica_id) {
             return true;
         }
-        self.note_urgency_of(copy);
+        self.note_urgency_of(replica_id);
         let now = self.clock.now();
-        let held = self.copies.get(copy).expect("a job ends with its copy");
-        let (id, log) = (held.replica.partition, &held.replica.log);
+        let hosted = self.replicas.get(replica_id).expect("a job ends with its replica");
+        let (id, log) = (hosted.replica.partition, &hosted.replica.log);
         if log.gaps().is_empty() {
-            self.backfills.forget(copy);
+            self.backfills.forget(replica_id);
             return false;
         }
-        let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
-        let topic = self.cluster.topic(id.topic).expect("a held copy has a topic");
+        let job = self.backfills.jobs.get_mut(&replica_id).expect("it was just found");
+        let topic = self.cluster.topic(id.topic).expect("a held replica has a topic");
         let range = match job.storing.is_some() {
             true => job.plan.rest_of_window(log),
             false => job.plan.next_range(log, topic.settings.retention.segment_bytes),
@@ -45,31 +45,33 @@ impl Broker {
             return false;
         };
         let source =
-            job.plan.next_source(copy, &topic.partitions[id.index as usize], &self.cluster);
+            job.plan.next_source(replica_id, &topic.partitions[id.index as usize], &self.cluster);
         job.lacks_source |= source.is_none();
-        let Some(source) = source.filter(|_| !self.disks.is_full(held.slot)) else {
+        let Some(source) = source.filter(|_| !self.disks.is_full(hosted.slot)) else {
             job.stage = Stage::Resting { until: now + RETRY_AFTER };
             return false;
         };
-        self.ask_within_caps(id, copy, source, range)
+        self.ask_within_caps(id, replica_id, source, range)
     }
 
     /// After an unclean election nobody has what the leader lacks. False if there is no such gap.
-    fn write_off_gap(&mut self, copy: CopyId) -> bool {
-        let held = self.copies.get(copy).expect("a job ends with its copy");
-        let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
-        let led =
-            self.cluster.partition(held.replica.partition).filter(|it| it.leader == Some(copy));
+    fn write_off_gap(&mut self, replica_id: ReplicaId) -> bool {
+        let hosted = self.replicas.get(replica_id).expect("a job ends with its replica");
+        let job = self.backfills.jobs.get_mut(&replica_id).expect("it was just found");
+        let led = self
+            .cluster
+            .partition(hosted.replica.partition)
+            .filter(|it| it.leader == Some(replica_id));
         let given_up = led.and_then(|it| it.written_off.as_ref());
         let Some(given_up) = given_up.filter(|_| job.storing.is_none()) else {
             return false;
         };
-        let log = &mut self.copies.edit(copy).expect("it was just found").replica.log;
+        let log = &mut self.replicas.edit(replica_id).expect("it was just found").replica.log;
         let Some(chunk) = log.write_off(&given_up.gaps) else { return false };
-        tracing::warn!(%copy, range = ?chunk.range, "giving up records after an unclean election");
+        tracing::warn!(%replica_id, range = ?chunk.range, "giving up records after an unclean election");
         (job.storing, job.stage) = (Some(self.clock.now()), Stage::HeldUp(None));
         job.lacks_source = false;
-        self.disks.command(job.slot, Command::Fill { copy, chunk });
+        self.disks.command(job.slot, Command::Fill { replica_id, chunk });
         true
     }
 
@@ -77,14 +79,14 @@ impl Broker {
     fn ask_within_caps(
         &mut self,
         id: PartitionId,
-        copy: CopyId,
-        source: Member,
+        replica_id: ReplicaId,
+        source: Replica,
         range: Range<Offset>,
     ) -> bool {
         let (own, now) = (self.config.id, self.clock.now());
         let Backfills { jobs, meters, pacer, .. } = &mut self.backfills;
-        let job = jobs.get_mut(&copy).expect("it was just found");
-        let caps = throttle::caps(&self.cluster, id, source.node, (own, copy));
+        let job = jobs.get_mut(&replica_id).expect("it was just found");
+        let caps = throttle::caps(&self.cluster, id, source.node, (own, replica_id));
         if let Some(until) = meters.blocked_until(&caps, own).filter(|&at| at > now) {
             job.stage = Stage::Resting { until };
             return false;
@@ -92,7 +94,7 @@ impl Broker {
         let paced_bytes = pacer.chunk_bytes(self.config.settings.backfill_chunk_bytes);
         let max_bytes = throttle::chunk_bytes(&caps, paced_bytes);
         meters.spend(&caps, own, max_bytes, now);
-        let request = RangeRequest { source: source.copy, target: copy, range, max_bytes };
+        let request = RangeRequest { source: source.id, target: replica_id, range, max_bytes };
         job.stage = Stage::Asked { node: source.node, request: request.clone(), at: now };
         self.send(source.node, Message::RangeRequest(request));
         true
@@ -114,21 +116,27 @@ impl Broker {
     }
 
     fn store_chunk(&mut self, RangeReply { request, chunk, provenance }: RangeReply) {
-        let copy = request.target;
-        let job = self.backfills.jobs.get_mut(&copy).expect("it was just found");
-        let log = &mut self.copies.edit(copy).expect("a job ends with its copy").replica.log;
+        let replica_id = request.target;
+        let job = self.backfills.jobs.get_mut(&replica_id).expect("it was just found");
+        let log =
+            &mut self.replicas.edit(replica_id).expect("a job ends with its replica").replica.log;
         if let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) {
             job.plan.received(request.source, &chunk);
             (job.storing, job.lacks_source) = (Some(self.clock.now()), false);
-            self.disks.command(job.slot, Command::Fill { copy, chunk });
+            self.disks.command(job.slot, Command::Fill { replica_id, chunk });
         } else {
             job.plan.failed_by(request.source);
         }
-        self.backfills.enqueue(copy);
+        self.backfills.enqueue(replica_id);
     }
 
-    pub(crate) fn finish_fill(&mut self, copy: CopyId, range: Range<Offset>, stored: bool) {
-        let Some(job) = self.backfills.jobs.get_mut(&copy) else { return };
+    pub(crate) fn finish_fill(
+        &mut self,
+        replica_id: ReplicaId,
+        range: Range<Offset>,
+        stored: bool,
+    ) {
+        let Some(job) = self.backfills.jobs.get_mut(&replica_id) else { return };
         if let Some(since) = job.storing.take() {
             self.backfills.pacer.stored_after(self.clock.now() - since);
         }
@@ -137,11 +145,16 @@ impl Broker {
             job.stage = Stage::Resting { until: self.clock.now() + RETRY_AFTER };
             return;
         }
-        self.copies.edit(copy).expect("a job ends with its copy").replica.log.filled(range);
+        self.replicas
+            .edit(replica_id)
+            .expect("a job ends with its replica")
+            .replica
+            .log
+            .filled(range);
         if let Stage::HeldUp(reply) = &mut job.stage {
             match reply.take() {
                 Some(reply) => self.store_chunk(*reply),
-                None => self.backfills.enqueue(copy),
+                None => self.backfills.enqueue(replica_id),
             }
         }
     }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use hawser_model::Instant;
 
 const FLOOR_BYTES_PER_S: f64 = 2e6;
-/// The floor while some partition is short of copies, and not merely being moved.
+/// The floor while some partition is short of replicas, and not merely being moved.
 const URGENT_FLOOR_BYTES_PER_S: f64 = 16e6;
 const FIRST_BYTES_PER_S: f64 = 32e6;
 const WARM_UP: f64 = 2.0;
@@ -158,7 +158,8 @@ impl Pacer {
         }
     }
 
-    /// What is still owed is paid at the new rate, or one large chunk at the floor would be a stall.
+    /// What is still owed is paid at the new rate, or one large chunk at the floor would be a
+    /// stall.
     fn set_rate(&mut self, bytes_per_s: f64, now: Instant) {
         let change = std::mem::replace(&mut self.bytes_per_s, bytes_per_s) / bytes_per_s;
         for paid_until in self.paid_until.iter_mut().filter(|until| **until > now) {
@@ -198,14 +199,14 @@ mod tests {
     const CALM: Duration = Duration::from_millis(5);
     const STEP: Duration = Duration::from_millis(1);
 
-    /// After a calm second, copies flat out over a link with this much to spare, on which live
+    /// After a calm second, replicas flat out over a link with this much to spare, on which live
     /// writes queue behind the history. Returns the rate reached and their mean wait.
-    fn copy_with(spare_bytes_per_s: f64) -> (f64, Duration) {
-        copy_amid(spare_bytes_per_s, |_| Duration::ZERO)
+    fn replica_with(spare_bytes_per_s: f64) -> (f64, Duration) {
+        replica_amid(spare_bytes_per_s, |_| Duration::ZERO)
     }
 
     /// `noise` is how much longer writes wait at a given millisecond, for other reasons.
-    fn copy_amid(spare_bytes_per_s: f64, noise: impl Fn(u32) -> Duration) -> (f64, Duration) {
+    fn replica_amid(spare_bytes_per_s: f64, noise: impl Fn(u32) -> Duration) -> (f64, Duration) {
         let (mut pacer, mut now) = (Pacer::default(), Instant::default());
         let (mut queued, mut copied, mut waited) = (0.0, 0.0, Duration::ZERO);
         let capacity = spare_bytes_per_s + 80e6;
@@ -227,7 +228,7 @@ mod tests {
 
     #[test]
     fn backfill_takes_what_is_spare() {
-        assert!(copy_with(5e9).0 > 500e6);
+        assert!(replica_with(5e9).0 > 500e6);
     }
 
     #[test]
@@ -237,20 +238,20 @@ mod tests {
             1000.. if ms % 500 < 100 => Duration::from_millis(6),
             _ => Duration::ZERO,
         };
-        let (rate, _) = copy_amid(400e6, noise);
+        let (rate, _) = replica_amid(400e6, noise);
         assert!(rate > 200e6, "{rate}");
     }
 
     #[test]
     fn backfill_yields_to_live_writes() {
-        let (rate, wait) = copy_with(16e6);
+        let (rate, wait) = replica_with(16e6);
         assert!((FLOOR_BYTES_PER_S..16e6).contains(&rate), "{rate}");
         assert!(wait < CALM * 3 / 2, "{wait:?}");
     }
 
     #[test]
     fn with_nothing_to_spare_backfill_falls_to_its_floor_and_never_stops() {
-        let (rate, _) = copy_with(0.0);
+        let (rate, _) = replica_with(0.0);
         assert!((FLOOR_BYTES_PER_S..1.5 * FLOOR_BYTES_PER_S).contains(&rate), "{rate}");
     }
 }

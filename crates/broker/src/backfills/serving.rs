@@ -1,4 +1,4 @@
-//! Serves the history that copies elsewhere lack, as fast as this broker's own live writes allow.
+//! Serves the history that replicas elsewhere lack, as fast as this broker's own live writes allow.
 
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ impl Broker {
 
     fn serve_range(&mut self, to: NodeId, request: RangeRequest) {
         let RangeRequest { source, range, max_bytes, .. } = request.clone();
-        let Some(log) = self.copies.get(source).map(|held| &held.replica.log) else {
+        let Some(log) = self.replicas.get(source).map(|hosted| &hosted.replica.log) else {
             return self.reply_with_range(to, request, None);
         };
         let (range, earlier) = (log.up_to_gap(range), log.marks());
@@ -52,7 +52,8 @@ impl Broker {
             broker.backfills.may_proceed = true;
             let bytes = read.as_ref().map_or(0, Chunk::size);
             broker.backfills.pacer.charge(Way::Serving, bytes, began);
-            let provenance = broker.copies.get(source).map(|it| it.replica.log.provenance(earlier));
+            let provenance =
+                broker.replicas.get(source).map(|it| it.replica.log.provenance(earlier));
             broker.reply_with_range(to, request, read.ok().zip(provenance));
         });
     }
@@ -63,8 +64,10 @@ impl Broker {
         let Backfills { requests, meters, .. } = &mut self.backfills;
         let place = requests.iter().position(|(node, request, _)| {
             // A move between two disks here has been metered already, as it was fetched.
-            let held = self.copies.get(request.source).filter(|_| *node != own);
-            let Some(partition) = held.map(|held| held.replica.partition) else { return true };
+            let hosted = self.replicas.get(request.source).filter(|_| *node != own);
+            let Some(partition) = hosted.map(|hosted| hosted.replica.partition) else {
+                return true;
+            };
             let caps = throttle::caps(&self.cluster, partition, own, (*node, request.target));
             let may_go = meters.blocked_until(&caps, own) <= Some(now);
             if may_go {

@@ -2,14 +2,14 @@
 //!
 //! # Invariant
 //!
-//! Repairs, and copies that are catching up after an absence, are never throttled.
+//! Repairs, and replicas that are catching up after an absence, are never throttled.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Flow, MoveReason};
-use hawser_model::{CopyId, Instant, NodeId, PartitionId};
+use hawser_model::{Instant, NodeId, PartitionId, ReplicaId};
 
 use crate::clock::TICK;
 
@@ -27,21 +27,22 @@ pub struct Cap {
 #[derive(Default)]
 pub struct Meters(BTreeMap<Flow, Instant>);
 
-/// The caps on copying a partition's history from `source` to a copy on `target`.
+/// The caps on copying a partition's history from `source` to a replica on `target`.
 pub fn caps(
     cluster: &Cluster,
     partition: PartitionId,
     source: NodeId,
-    (target, copy): (NodeId, CopyId),
+    (target, replica_id): (NodeId, ReplicaId),
 ) -> Vec<Cap> {
     let Some(partition) = cluster.partition(partition) else { return Vec::new() };
     let moving = partition.moving.as_ref();
-    if !moving.is_some_and(|it| it.reason == MoveReason::Requested && !it.original.contains(&copy))
+    if !moving
+        .is_some_and(|it| it.reason == MoveReason::Requested && !it.original.contains(&replica_id))
     {
         return Vec::new();
     }
     let mut flows = Vec::new();
-    if partition.members.iter().any(|member| member.node == target && member.copy != copy) {
+    if partition.replicas.iter().any(|replica| replica.node == target && replica.id != replica_id) {
         flows.push((target, Flow::BetweenDisks));
     }
     if source != target {

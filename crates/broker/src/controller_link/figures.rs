@@ -1,15 +1,15 @@
-//! Each copy's size, traffic and backfill, for the controller's placement and status.
+//! Each replica's size, traffic and backfill, for the controller's placement and status.
 //!
 //! # Invariant
 //!
-//! Only copies whose figures have changed are reported, so an idle broker reports none.
+//! Only replicas whose figures have changed are reported, so an idle broker reports none.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{CopyId, Instant, Offset};
-use hawser_protocol::peer::control::{CopyReport, MOST_REPORTED_GAPS};
+use hawser_model::{Instant, Offset, ReplicaId};
+use hawser_protocol::peer::control::{MOST_REPORTED_GAPS, ReplicaReport};
 use hawser_replication::{Follower, Log};
 
 use crate::Broker;
@@ -18,17 +18,17 @@ const PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Figures {
-    changed: BTreeSet<CopyId>,
+    changed: BTreeSet<ReplicaId>,
     last_taken: Instant,
 }
 
 impl Figures {
-    pub fn changed(&mut self, copy: CopyId) {
-        self.changed.insert(copy);
+    pub fn changed(&mut self, replica_id: ReplicaId) {
+        self.changed.insert(replica_id);
     }
 
-    pub fn all_changed(&mut self, copies: impl Iterator<Item = CopyId>) {
-        self.changed.extend(copies);
+    pub fn all_changed(&mut self, replicas: impl Iterator<Item = ReplicaId>) {
+        self.changed.extend(replicas);
     }
 }
 
@@ -37,7 +37,7 @@ pub fn reported_gaps(log: &Log) -> Vec<Range<Offset>> {
 }
 
 impl Broker {
-    pub(super) fn take_figures(&mut self) -> Vec<CopyReport> {
+    pub(super) fn take_figures(&mut self) -> Vec<ReplicaReport> {
         let figures = &mut self.controller.figures;
         let elapsed = self.clock.now() - figures.last_taken;
         if elapsed < PERIOD {
@@ -45,26 +45,26 @@ impl Broker {
         }
         figures.last_taken = self.clock.now();
         let changed = std::mem::take(&mut figures.changed);
-        changed.into_iter().filter_map(|copy| self.report_on(copy, elapsed)).collect()
+        changed.into_iter().filter_map(|replica_id| self.report_on(replica_id, elapsed)).collect()
     }
 
-    fn report_on(&mut self, copy: CopyId, elapsed: Duration) -> Option<CopyReport> {
-        let held = self.copies.get_mut(copy)?;
-        let weight = held.replica.log.committed_weight();
-        let traffic = weight - std::mem::replace(&mut held.reported_weight, weight);
-        let backfill = self.backfills.report(copy, &held.replica.log, elapsed);
+    fn report_on(&mut self, replica_id: ReplicaId, elapsed: Duration) -> Option<ReplicaReport> {
+        let hosted = self.replicas.get_mut(replica_id)?;
+        let weight = hosted.replica.log.committed_weight();
+        let traffic = weight - std::mem::replace(&mut hosted.reported_weight, weight);
+        let backfill = self.backfills.report(replica_id, &hosted.replica.log, elapsed);
         // A rate must be reported once more after it has fallen to nothing.
         if traffic > 0 || backfill.is_some() {
-            self.controller.figures.changed(copy);
+            self.controller.figures.changed(replica_id);
         }
-        Some(CopyReport {
-            partition: held.replica.partition,
-            copy,
-            bytes: held.bytes,
+        Some(ReplicaReport {
+            partition: hosted.replica.partition,
+            replica_id,
+            bytes: hosted.bytes,
             bytes_per_second: (traffic as f64 / elapsed.as_secs_f64()) as u64,
             backfill,
-            gaps: reported_gaps(&held.replica.log),
-            in_conflict: held.replica.follower().is_some_and(Follower::is_in_conflict),
+            gaps: reported_gaps(&hosted.replica.log),
+            in_conflict: hosted.replica.follower().is_some_and(Follower::is_in_conflict),
         })
     }
 }

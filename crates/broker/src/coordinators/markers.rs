@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hawser_coordinator::{Entry, Groups, Machine, Transactions};
 use hawser_model::metadata::Topic;
-use hawser_model::{CopyId, NodeId, PartitionId};
+use hawser_model::{NodeId, PartitionId, ReplicaId};
 use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
 
 use super::{Intent, last};
@@ -69,13 +69,13 @@ impl Broker {
         marker: Marker,
         then: impl FnOnce(&mut Self, bool) + Send + 'static,
     ) {
-        let Some(Leading { copy, log, .. }) = self.leading_partition(partition) else {
+        let Some(Leading { replica_id, log, .. }) = self.leading_partition(partition) else {
             return then(self, false);
         };
         if log.awaits_marker(marker.producer.id, marker.serial) {
             self.append_marker(partition, marker, then);
         } else {
-            self.when_marked(copy, then);
+            self.when_marked(replica_id, then);
         }
     }
 
@@ -86,8 +86,8 @@ impl Broker {
         marker: Marker,
         then: impl FnOnce(&mut Self, bool) + Send + 'static,
     ) {
-        let copy = self.leading_partition(partition).map(|leading| leading.copy);
-        let Some(copy) = copy.filter(|copy| self.can_commit(*copy)) else {
+        let replica_id = self.leading_partition(partition).map(|leading| leading.replica_id);
+        let Some(replica_id) = replica_id.filter(|replica_id| self.can_commit(*replica_id)) else {
             return then(self, false);
         };
         let entry = Entry::Marker(marker);
@@ -98,13 +98,17 @@ impl Broker {
             let office = self.office::<Groups>(tenure).expect("it was just found");
             office.machine.replay(&entry).expect("groups understand markers");
         }
-        self.append_entry(copy, &entry);
-        self.when_marked(copy, then);
+        self.append_entry(replica_id, &entry);
+        self.when_marked(replica_id, then);
     }
 
-    fn when_marked(&mut self, copy: CopyId, then: impl FnOnce(&mut Self, bool) + Send + 'static) {
-        let end = self.as_leading(copy).expect("it was just found").log.end();
-        self.when_committed(copy, last(end), PATIENCE, |broker, outcome| {
+    fn when_marked(
+        &mut self,
+        replica_id: ReplicaId,
+        then: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
+        let end = self.as_leading(replica_id).expect("it was just found").log.end();
+        self.when_committed(replica_id, last(end), PATIENCE, |broker, outcome| {
             then(broker, outcome.is_ok())
         });
     }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_coordinator::{Entry, Reply, Ticket, Unreadable};
-use hawser_model::{CopyId, Instant, LeaderEpoch, Offset};
+use hawser_model::{Instant, LeaderEpoch, Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, Outcome, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::backfill::Chunk;
@@ -32,7 +32,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tenure {
     pub index: u32,
-    pub copy: CopyId,
+    pub replica_id: ReplicaId,
     pub epoch: LeaderEpoch,
 }
 
@@ -50,7 +50,7 @@ impl Broker {
     pub(super) fn partitions_led<M: Kind>(&self) -> Vec<u32> {
         let all = self.cluster.topic_named(M::TOPIC).into_iter().flat_map(|it| it.partitions());
         let led = all.filter(|(_, partition)| {
-            partition.leading_member().is_some_and(|leader| leader.node == self.config.id)
+            partition.leading_replica().is_some_and(|leader| leader.node == self.config.id)
         });
         led.map(|(id, _)| id.index).collect()
     }
@@ -58,12 +58,13 @@ impl Broker {
     fn current_tenure<M: Kind>(&self, index: u32) -> Option<Tenure> {
         let partition = self.cluster.topic_named(M::TOPIC)?.partitions.get(index as usize)?;
         let leading = self.leading(partition).ok()?;
-        Some(Tenure { index, copy: leading.copy, epoch: leading.leader.epoch() })
+        Some(Tenure { index, replica_id: leading.replica_id, epoch: leading.leader.epoch() })
     }
 
     /// `None` once the tenure is over.
     pub(super) fn office<M: Kind>(&mut self, tenure: Tenure) -> Option<&mut Office<M>> {
-        self.as_leading(tenure.copy).filter(|leading| leading.leader.epoch() == tenure.epoch)?;
+        self.as_leading(tenure.replica_id)
+            .filter(|leading| leading.leader.epoch() == tenure.epoch)?;
         let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);
         office.filter(|office| office.tenure == tenure)
     }
@@ -86,24 +87,25 @@ impl Broker {
         if !self.office::<M>(tenure).is_some_and(|office| office.is_open) {
             return Err(ErrorCode::CoordinatorLoadInProgress);
         }
-        if intent == Intent::Write && !self.can_commit(tenure.copy) {
+        if intent == Intent::Write && !self.can_commit(tenure.replica_id) {
             return Err(ErrorCode::CoordinatorNotAvailable);
         }
         Ok(tenure)
     }
 
     /// Whether what is appended now stands a chance.
-    pub(super) fn can_commit(&self, copy: CopyId) -> bool {
-        self.as_leading(copy).is_some_and(|leading| {
+    pub(super) fn can_commit(&self, replica_id: ReplicaId) -> bool {
+        self.as_leading(replica_id).is_some_and(|leading| {
             !leading.leader.is_cut_off()
-                && leading.leader.has_enough_in_sync()
-                && self.takes_records(copy).is_ok()
+                && leading.leader.meets_min_isr()
+                && self.takes_records(replica_id).is_ok()
         })
     }
 
-    pub(super) fn append_entry(&mut self, copy: CopyId, entry: &Entry) {
+    pub(super) fn append_entry(&mut self, replica_id: ReplicaId, entry: &Entry) {
         let now = self.clock.cluster_now().latest;
-        let (leader, log) = self.copies.edit_leader(copy).expect("it was just seen to lead");
+        let (leader, log) =
+            self.replicas.edit_leader(replica_id).expect("it was just seen to lead");
         leader.append(log, entry.to_batch(now), now);
     }
 
@@ -144,7 +146,8 @@ impl Broker {
         if cut == Some(next) {
             office.machine.replay_truncation();
         }
-        let Leading { leader, log, .. } = self.as_leading(tenure.copy).expect("an office has one");
+        let Leading { leader, log, .. } =
+            self.as_leading(tenure.replica_id).expect("an office has one");
         let next = next.max(log.start());
         let rest = next..cut.filter(|&cut| cut > next).map_or(log.end(), |cut| cut.min(log.end()));
         let first_chunk = |batches| up_to_bytes(batches, LOAD_CHUNK_BYTES as usize);
@@ -177,7 +180,7 @@ impl Broker {
                 broker.load::<M>(tenure, chunk.range.end);
             }
         };
-        self.read_from_disk(tenure.copy, rest, LOAD_CHUNK_BYTES, Priority::Client, then);
+        self.read_from_disk(tenure.replica_id, rest, LOAD_CHUNK_BYTES, Priority::Client, then);
     }
 
     fn load_after<M: Kind>(&mut self, pause: Duration, tenure: Tenure, next: Offset) {
@@ -187,14 +190,18 @@ impl Broker {
     /// False if the load cannot go on.
     fn replay<M: Kind>(&mut self, tenure: Tenure, batches: &[Batch]) -> bool {
         let Some(_) = self.office::<M>(tenure) else { return false };
-        let log = &self.copies.get(tenure.copy).expect("an office has one").replica.log;
+        let log = &self.replicas.get(tenure.replica_id).expect("an office has one").replica.log;
         let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);
         let machine = &mut office.expect("it was just found").machine;
         let mut replay = |batch: &Batch| -> Result<(), Unreadable> {
             // The producer state knows how a transaction ended even if its marker was given up.
             match Entry::from_batch(batch)? {
                 Entry::Transactional(producer, records) => {
-                    match log.ledger().transactions.outcome_at(producer.id, batch.header.base) {
+                    match log
+                        .producer_state()
+                        .transactions
+                        .outcome_at(producer.id, batch.header.base)
+                    {
                         Some(Outcome::Commit) => machine.replay(&Entry::Records(records)),
                         Some(Outcome::Abort) => Ok(()),
                         None => machine.replay(&Entry::Transactional(producer, records)),

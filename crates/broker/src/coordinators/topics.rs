@@ -31,7 +31,7 @@ impl Broker {
         let partitions = Some(self.config.settings.coordinator.partitions);
         let topic = NewTopic {
             name: M::TOPIC.to_owned(),
-            layout: Layout::Counts { partitions, copies: None },
+            layout: Layout::Counts { partitions, replicas: None },
             settings: SETTINGS.map(|(name, value)| (name.to_owned(), value.to_owned())).into(),
         };
         let request = Request::CreateTopics { topics: vec![topic], validate_only: false };
@@ -60,6 +60,6 @@ impl Broker {
     }
 
     pub(super) fn leader_of(&self, partition: PartitionId) -> Option<NodeId> {
-        Some(self.cluster.partition(partition)?.leading_member()?.node)
+        Some(self.cluster.partition(partition)?.leading_replica()?.node)
     }
 }

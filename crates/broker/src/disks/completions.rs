@@ -1,6 +1,6 @@
 //! Hands each thing that a disk has finished or found to the part of the broker that it concerns.
 
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 use hawser_protocol::peer::admin::DeletionReason;
 use hawser_replication::Log;
 use hawser_storage::Completion;
@@ -28,30 +28,39 @@ impl Broker {
             Completion::FoundTime { id, result } => self.finish_search(slot, id, result),
             Completion::Searching => self.disks.reads.note_progress(slot, self.jury.time()),
             Completion::ReadHeaders { id, result } => self.finish_headers(slot, id, result),
-            Completion::Filled { copy, range, stored } => self.finish_fill(copy, range, stored),
-            Completion::Damaged { copy, range } => {
-                tracing::warn!(path = disk.path, %copy, ?range, "found rot; repairing from a peer");
-                if let Some(log) = self.log_on(slot, copy) {
-                    log.damaged(range);
+            Completion::Filled { replica_id, range, stored } => {
+                self.finish_fill(replica_id, range, stored)
+            }
+            Completion::Corrupt { replica_id, range } => {
+                tracing::warn!(path = disk.path, %replica_id, ?range, "found corruption; repairing from a peer");
+                if let Some(log) = self.log_on(slot, replica_id) {
+                    log.corrupt(range);
                 }
             }
-            Completion::SaveNeeded { copy } => {
-                tracing::warn!(path = disk.path, %copy, "found rot in saved state; saving it anew");
-                if let Some(log) = self.log_on(slot, copy) {
+            Completion::SaveNeeded { replica_id } => {
+                tracing::warn!(path = disk.path, %replica_id, "found corruption in saved state; saving it anew");
+                if let Some(log) = self.log_on(slot, replica_id) {
                     log.save_in_full();
                 }
             }
-            Completion::Expired { copy, before, retention } => {
-                self.propose_log_start(copy, before, DeletionReason::Retention(retention), |_| {});
+            Completion::Expired { replica_id, before, retention } => {
+                self.propose_log_start(
+                    replica_id,
+                    before,
+                    DeletionReason::Retention(retention),
+                    |_| {},
+                );
             }
-            Completion::Compactable { copy, before, compaction } => {
-                self.suggest_compaction(copy, before, compaction);
+            Completion::Compactable { replica_id, before, compaction } => {
+                self.suggest_compaction(replica_id, before, compaction);
             }
-            Completion::Compacted { copy, done } => self.finish_compaction(copy, done),
-            Completion::Usage { copies, total_bytes, free_bytes, deferred_bytes } => {
+            Completion::Compacted { replica_id, done } => self.finish_compaction(replica_id, done),
+            Completion::Usage { replicas, total_bytes, free_bytes, deferred_bytes } => {
                 disk.deferred_bytes = deferred_bytes;
                 (disk.total_bytes, disk.free_bytes) = (total_bytes, free_bytes);
-                copies.into_iter().for_each(|(copy, bytes)| self.take_size(copy, bytes));
+                replicas
+                    .into_iter()
+                    .for_each(|(replica_id, bytes)| self.take_size(replica_id, bytes));
             }
             Completion::Scrubbing(progress) => disk.scrub = progress,
             Completion::Full(is_full) => {
@@ -66,21 +75,21 @@ impl Broker {
         }
     }
 
-    /// A copy's log, even while its disk is still arriving.
-    fn log_on(&mut self, slot: DiskSlot, copy: CopyId) -> Option<&mut Log> {
+    /// A replica's log, even while its disk is still arriving.
+    fn log_on(&mut self, slot: DiskSlot, replica_id: ReplicaId) -> Option<&mut Log> {
         let replica = match &mut self.disks.disk_mut(slot).stage {
             Stage::Arriving(found) => {
-                &mut found.replicas.iter_mut().find(|it| it.0.copy == copy)?.0
+                &mut found.replicas.iter_mut().find(|it| it.0.id == replica_id)?.0
             }
-            _ => &mut self.copies.edit(copy)?.replica,
+            _ => &mut self.replicas.edit(replica_id)?.replica,
         };
         Some(&mut replica.log)
     }
 
-    fn take_size(&mut self, copy: CopyId, bytes: u64) {
-        if let Some(held) = self.copies.get_mut(copy) {
-            held.bytes = bytes;
-            self.controller.figures.changed(copy);
+    fn take_size(&mut self, replica_id: ReplicaId, bytes: u64) {
+        if let Some(hosted) = self.replicas.get_mut(replica_id) {
+            hosted.bytes = bytes;
+            self.controller.figures.changed(replica_id);
         }
     }
 }

@@ -38,7 +38,7 @@ impl Health {
         now - self.last_finish < time
     }
 
-    /// It has synced `bytes`, or done a piece of the upkeep that its writes are waiting for.
+    /// It has synced `bytes`, or done a piece of the maintenance that its writes are waiting for.
     pub fn finished(&mut self, bytes: usize, backlog: Duration, allowance: Duration, now: Instant) {
         // It rises at once, so that peers hear of an overload as it begins.
         let round = self.silence(backlog, now);

@@ -1,4 +1,4 @@
-//! What the copies on a failed disk knew to be committed. It can show up another copy as old.
+//! What the replicas on a failed disk knew to be committed. It can show up another replica as old.
 //!
 //! # Invariant
 //!

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{CopyId, Instant, Offset};
+use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Command, Headers, Priority, ReadError, ReadId, TimeMatch, TimeQuery};
 
@@ -71,24 +71,20 @@ impl Broker {
     /// Reads from the batch that holds `range.start`, which must be committed.
     pub(crate) fn read_from_disk(
         &mut self,
-        copy: CopyId,
+        replica_id: ReplicaId,
         range: Range<Offset>,
         max_bytes: u32,
         priority: Priority,
         then: impl FnOnce(&mut Self, ReadResult) + Send + 'static,
     ) {
-        self.begin_read(copy, range, Reader::Range(Box::new(then)), |id, range| Command::Read {
-            id,
-            copy,
-            range,
-            max_bytes,
-            priority,
+        self.begin_read(replica_id, range, Reader::Range(Box::new(then)), |id, range| {
+            Command::Read { id, replica_id, range, max_bytes, priority }
         });
     }
 
     pub(crate) fn search_by_time(
         &mut self,
-        copy: CopyId,
+        replica_id: ReplicaId,
         range: Range<Offset>,
         query: TimeQuery,
         then: impl FnOnce(&mut Self, SearchResult) + Send + 'static,
@@ -96,31 +92,34 @@ impl Broker {
         if range.is_empty() {
             return then(self, Ok(None));
         }
-        let command = |id, range| Command::FindTime { id, copy, range, query };
-        self.begin_read(copy, range, Reader::Time(Box::new(then)), command);
+        let command = |id, range| Command::FindTime { id, replica_id, range, query };
+        self.begin_read(replica_id, range, Reader::Time(Box::new(then)), command);
     }
 
     pub(crate) fn read_headers(
         &mut self,
-        copy: CopyId,
+        replica_id: ReplicaId,
         range: Range<Offset>,
         then: impl FnOnce(&mut Self, HeadersResult) + Send + 'static,
     ) {
-        let command = |id, range| Command::ReadHeaders { id, copy, range };
-        self.begin_read(copy, range, Reader::Headers(Box::new(then)), command);
+        let command = |id, range| Command::ReadHeaders { id, replica_id, range };
+        self.begin_read(replica_id, range, Reader::Headers(Box::new(then)), command);
     }
 
     fn begin_read(
         &mut self,
-        copy: CopyId,
+        replica_id: ReplicaId,
         range: Range<Offset>,
         reader: Reader,
         command: impl FnOnce(ReadId, Range<Offset>) -> Command,
     ) {
-        let held = self.copies.get(copy).filter(|held| range.start >= held.replica.log.start());
-        let Some(held) = held else { return reader.fail(self, ReadError::Gone) };
-        let (slot, now) = (held.slot, self.jury.time());
-        let range = range.start..range.end.min(held.replica.log.stored_end());
+        let hosted = self
+            .replicas
+            .get(replica_id)
+            .filter(|hosted| range.start >= hosted.replica.log.start());
+        let Some(hosted) = hosted else { return reader.fail(self, ReadError::Gone) };
+        let (slot, now) = (hosted.slot, self.jury.time());
+        let range = range.start..range.end.min(hosted.replica.log.stored_end());
         if range.is_empty() || self.are_reads_hung(slot) {
             return reader.fail(self, ReadError::Missing);
         }

@@ -2,13 +2,13 @@
 //!
 //! # Invariant
 //!
-//! All that a step changes on a disk goes to it as one write. Each copy in a write is told when
+//! All that a step changes on a disk goes to it as one write. Each replica in a write is told when
 //! that write is durable.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hawser_model::{CopyId, Instant};
+use hawser_model::{Instant, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_replication::Log;
 use hawser_storage::{Change, Command, Ticket};
@@ -20,7 +20,7 @@ use crate::{Broker, DiskSlot, DiskVitals, Effect, Waits};
 pub struct Writes {
     last_ticket: Ticket,
     staged: Vec<Change>,
-    staged_copies: Vec<CopyId>,
+    staged_replicas: Vec<ReplicaId>,
     unsynced: VecDeque<Write>,
     sync_waits: Waits,
 }
@@ -29,7 +29,7 @@ struct Write {
     ticket: Ticket,
     since: Instant,
     record_bytes: usize,
-    copies: Vec<CopyId>,
+    replicas: Vec<ReplicaId>,
 }
 
 impl Writes {
@@ -69,10 +69,10 @@ impl Disks {
         self.disk_mut(slot).writes.staged.push(change);
     }
 
-    pub fn stage_changes_of(&mut self, slot: DiskSlot, copy: CopyId, log: &mut Log) {
+    pub fn stage_changes_of(&mut self, slot: DiskSlot, replica_id: ReplicaId, log: &mut Log) {
         let writes = &mut self.disk_mut(slot).writes;
         if log.take_changes(writes.next_ticket(), &mut writes.staged) {
-            writes.staged_copies.push(copy);
+            writes.staged_replicas.push(replica_id);
         }
     }
 }
@@ -86,13 +86,13 @@ impl Broker {
             }
             let ticket = writes.next_ticket();
             writes.last_ticket = ticket;
-            let copies = std::mem::take(&mut writes.staged_copies);
+            let replicas = std::mem::take(&mut writes.staged_replicas);
             let record_bytes = writes.staged.iter().map(record_bytes).sum();
             writes.unsynced.push_back(Write {
                 ticket,
                 since: self.clock.now(),
                 record_bytes,
-                copies,
+                replicas,
             });
             let witness = self.cluster.witness().expect("only a registered broker writes");
             let changes = std::mem::take(&mut writes.staged);
@@ -111,9 +111,9 @@ impl Broker {
         self.backfills.pacer.observe(waited);
         while let Some(write) = disk.writes.unsynced.pop_front_if(|write| write.ticket <= ticket) {
             bytes += write.record_bytes;
-            for copy in write.copies {
-                if let Some(held) = self.copies.edit(copy) {
-                    held.replica.log.synced(ticket);
+            for replica_id in write.replicas {
+                if let Some(hosted) = self.replicas.edit(replica_id) {
+                    hosted.replica.log.synced(ticket);
                 }
             }
         }

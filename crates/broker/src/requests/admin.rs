@@ -1,4 +1,5 @@
-//! The requests with which operators see and change the cluster: topics, settings, moves and access.
+//! The requests with which operators see and change the cluster: topics, settings, moves and
+//! access.
 
 pub mod acls;
 pub mod alter_configs;

@@ -1,10 +1,11 @@
 //! DescribeProducers: whom a partition remembers, and which of them have a transaction open.
 //!
-//! A follower answers too, with what it knows: `kafka-transactions find-hanging` asks every copy.
+//! A follower answers too, with what it knows: `kafka-transactions find-hanging` asks every
+//! replica.
 
 use hawser_access::Operation::Read;
 use hawser_access::Rights;
-use hawser_model::{CopyId, Offset, TransactionSerial};
+use hawser_model::{Offset, ReplicaId, TransactionSerial};
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::describe_producers_response::{
     PartitionResponse, ProducerState, TopicResponse,
@@ -65,42 +66,42 @@ fn describe_partition(
             .with_error_code(code_of(&found));
         part.fill(broker, response.with_active_producers(found.unwrap_or_default()));
     };
-    let copy =
-        broker.check_topic(rights, Read, topic).and_then(|()| own_copy(broker, topic, index));
-    let held = copy.ok().and_then(|copy| broker.copies.get(copy));
-    let count = held.map_or(0, |held| held.replica.log.ledger().producers.count());
+    let replica_id =
+        broker.check_topic(rights, Read, topic).and_then(|()| own_replica(broker, topic, index));
+    let hosted = replica_id.ok().and_then(|replica_id| broker.replicas.get(replica_id));
+    let count = hosted.map_or(0, |hosted| hosted.replica.log.producer_state().producers.count());
     let fits = room.checked_sub(count).map(|left| *room = left).is_some();
-    match copy {
-        Ok(copy) if broker.as_leading(copy).is_some() => {
-            broker.when_confirmed(copy, move |broker, confirmed| {
-                let leading = broker.as_leading(copy).filter(|_| confirmed);
+    match replica_id {
+        Ok(replica_id) if broker.as_leading(replica_id).is_some() => {
+            broker.when_confirmed(replica_id, move |broker, confirmed| {
+                let leading = broker.as_leading(replica_id).filter(|_| confirmed);
                 let leading = leading.filter(|it| it.leader.knows_high_watermark(it.log));
                 let found = leading.map(|leading| producers(leading.log, fits));
                 answer(broker, found.ok_or(ErrorCode::NotLeaderOrFollower));
             });
         }
-        copy => {
-            let held =
-                copy.and_then(|it| broker.copies.get(it).ok_or(ErrorCode::KafkaStorageError));
-            let found = held.map(|held| producers(&held.replica.log, fits));
+        replica_id => {
+            let hosted = replica_id
+                .and_then(|it| broker.replicas.get(it).ok_or(ErrorCode::KafkaStorageError));
+            let found = hosted.map(|hosted| producers(&hosted.replica.log, fits));
             answer(broker, found);
         }
     }
 }
 
 /// The leading one, if this broker has two.
-fn own_copy(broker: &Broker, topic: &TopicRef, index: i32) -> Result<CopyId, ErrorCode> {
+fn own_replica(broker: &Broker, topic: &TopicRef, index: i32) -> Result<ReplicaId, ErrorCode> {
     let partition = broker.find(topic, index)?.partition;
-    let mut members = partition.leading_member().into_iter().chain(&partition.members);
-    let own = members.find(|member| member.node == broker.config.id);
-    own.map(|member| member.copy).ok_or(ErrorCode::NotLeaderOrFollower)
+    let mut replicas = partition.leading_replica().into_iter().chain(&partition.replicas);
+    let own = replicas.find(|replica| replica.node == broker.config.id);
+    own.map(|replica| replica.id).ok_or(ErrorCode::NotLeaderOrFollower)
 }
 
-/// As of the copy's high watermark.
+/// As of the replica's high watermark.
 fn producers(log: &Log, with_idle: bool) -> Vec<ProducerState> {
-    let ledger = log.ledger();
+    let producer_state = log.producer_state();
     let describe = |producer: &Producer| {
-        let open_since = ledger.transactions.open_since(producer.id);
+        let open_since = producer_state.transactions.open_since(producer.id);
         ProducerState::default()
             .with_producer_id(producer.id.to_wire().into())
             .with_producer_epoch(producer.epoch.get().into())
@@ -110,12 +111,12 @@ fn producers(log: &Log, with_idle: bool) -> Vec<ProducerState> {
             .with_current_txn_start_offset(open_since.map_or(-1, Offset::to_wire))
     };
     if with_idle {
-        return ledger.producers.all().map(describe).collect();
+        return producer_state.producers.all().map(describe).collect();
     }
-    ledger
+    producer_state
         .transactions
         .open()
-        .filter_map(|(id, _)| ledger.producers.get(id))
+        .filter_map(|(id, _)| producer_state.producers.get(id))
         .map(describe)
         .collect()
 }

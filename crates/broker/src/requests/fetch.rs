@@ -45,7 +45,7 @@ struct Reader {
     rights: Rights,
     committed_only: bool,
     rack: StrBytes,
-    /// Wants this broker's copy, whether it leads or not, so as to compare it with the others.
+    /// Wants this broker's replica, whether it leads or not, so as to compare it with the others.
     is_inspector: bool,
 }
 
@@ -132,7 +132,7 @@ fn update(
 fn edit(fetches: &mut Fetches, key: SessionKey, version: i16, request: &FetchRequest) {
     let topic_ref = |name: &StrBytes, id: Uuid| match version {
         TOPIC_ID_VERSION.. => TopicRef::Id(id),
-        // A copy, so that the session does not keep the whole request alive.
+        // A replica, so that the session does not keep the whole request alive.
         _ => TopicRef::Name(text(name.as_str())),
     };
     for topic in &request.forgotten_topics_data {

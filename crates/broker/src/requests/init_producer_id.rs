@@ -18,8 +18,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitPro
     if let Err(code) = authorize(&broker.rights(id), &request) {
         return respond(broker, id, Err(code));
     }
-    let Some(incarnation) =
-        broker.controller.incarnation().filter(|_| broker.producer_ids.has_room())
+    let Some(broker_epoch) =
+        broker.controller.broker_epoch().filter(|_| broker.producer_ids.has_free_space())
     else {
         return respond(broker, id, Err(ErrorCode::CoordinatorNotAvailable));
     };
@@ -27,7 +27,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitPro
         return respond(broker, id, Err(ErrorCode::InvalidRequest));
     }
     let Some(transactional_id) = &request.transactional_id else {
-        let issued = broker.producer_ids.issue(incarnation, &broker.cluster);
+        let issued = broker.producer_ids.issue(broker_epoch, &broker.cluster);
         let epoch = ProducerEpoch::default();
         return respond(broker, id, Ok(ProducerIdentity { id: issued, epoch }));
     };

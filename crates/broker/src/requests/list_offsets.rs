@@ -3,7 +3,7 @@
 //! Answered only by a confirmed leader that knows its high watermark, so an end offset is never
 //! lower than one that was acknowledged or reported before.
 
-use hawser_model::{CopyId, LeaderEpoch, Offset, Timestamp};
+use hawser_model::{LeaderEpoch, Offset, ReplicaId, Timestamp};
 use hawser_protocol::kafka::messages::list_offsets_request::ListOffsetsPartition;
 use hawser_protocol::kafka::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
@@ -46,12 +46,12 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: ListOff
             if repeated.contains(&(topic.clone(), index)) {
                 return part.fill(broker, Err(ErrorCode::InvalidRequest));
             }
-            let copy = match broker.find_leader(&rights, &topic, index, epoch) {
-                Ok(leading) => leading.copy,
+            let replica_id = match broker.find_leader(&rights, &topic, index, epoch) {
+                Ok(leading) => leading.replica_id,
                 Err(code) => return part.fill(broker, Err(code)),
             };
-            broker.when_confirmed(copy, move |broker, confirmed| match confirmed {
-                true => search(broker, copy, query.timestamp, committed_only, part),
+            broker.when_confirmed(replica_id, move |broker, confirmed| match confirmed {
+                true => search(broker, replica_id, query.timestamp, committed_only, part),
                 false => part.fill(broker, Err(ErrorCode::NotLeaderOrFollower)),
             });
         };
@@ -60,8 +60,14 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: ListOff
     });
 }
 
-fn search(broker: &mut Broker, copy: CopyId, what: i64, committed_only: bool, part: Part<Answer>) {
-    let Some(leading) = broker.as_leading(copy) else {
+fn search(
+    broker: &mut Broker,
+    replica_id: ReplicaId,
+    what: i64,
+    committed_only: bool,
+    part: Part<Answer>,
+) {
+    let Some(leading) = broker.as_leading(replica_id) else {
         return part.fill(broker, Err(ErrorCode::NotLeaderOrFollower));
     };
     let (log, epoch) = (leading.log, leading.leader.epoch());
@@ -82,7 +88,7 @@ fn search(broker: &mut Broker, copy: CopyId, what: i64, committed_only: bool, pa
         // The rest ask about tiered storage, which holds nothing here.
         _ => return part.fill(broker, Ok(None)),
     };
-    broker.search_by_time(copy, bounds.start..end, query, |broker, result| {
+    broker.search_by_time(replica_id, bounds.start..end, query, |broker, result| {
         let found = result.map(|found| found.map(Found::from));
         part.fill(broker, found.or(Err(ErrorCode::OffsetNotAvailable)));
     });

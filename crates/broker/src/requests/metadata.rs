@@ -143,7 +143,7 @@ fn create_then_answer(
 ) {
     let topics = names.iter().map(|name| NewTopic {
         name: name.clone(),
-        layout: Layout::Counts { partitions: None, copies: None },
+        layout: Layout::Counts { partitions: None, replicas: None },
         settings: BTreeMap::new(),
     });
     let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };

@@ -37,13 +37,13 @@ fn answer(
 ) {
     let unknown = EpochEndOffset::default().with_partition(query.partition);
     let unknown = unknown.with_leader_epoch(-1).with_end_offset(-1);
-    let copy = match broker.find_leader(rights, &topic, query.partition, query.current_leader_epoch)
-    {
-        Ok(leading) => leading.copy,
-        Err(code) => return part.fill(broker, unknown.with_error_code(code.code())),
-    };
-    broker.when_confirmed(copy, move |broker, confirmed| {
-        let Some(leading) = broker.as_leading(copy).filter(|_| confirmed) else {
+    let replica_id =
+        match broker.find_leader(rights, &topic, query.partition, query.current_leader_epoch) {
+            Ok(leading) => leading.replica_id,
+            Err(code) => return part.fill(broker, unknown.with_error_code(code.code())),
+        };
+    broker.when_confirmed(replica_id, move |broker, confirmed| {
+        let Some(leading) = broker.as_leading(replica_id).filter(|_| confirmed) else {
             return part
                 .fill(broker, unknown.with_error_code(ErrorCode::NotLeaderOrFollower.code()));
         };

@@ -105,33 +105,36 @@ fn write_in_transaction(
 
 fn write(broker: &mut Broker, batch: Submitted, patience: Duration, reply: Reply) {
     let span = batch.contents.span;
-    let (copy, base, log_append_time) = match decide(broker, &batch, &reply) {
-        Ok(Decision::Append { copy, timestamps }) => {
+    let (replica_id, base, log_append_time) = match decide(broker, &batch, &reply) {
+        Ok(Decision::Append { replica_id, timestamps }) => {
             let now = broker.clock.cluster_now().latest;
             let time = (timestamps == TimestampKind::LogAppendTime).then_some(now);
             let batch = if time.is_some() { batch.with_log_append_time(now) } else { batch };
             broker.tally.records_appended += u64::from(span);
             broker.tally.bytes_appended += batch.size() as u64;
-            let (leader, log) = broker.copies.edit_leader(copy).expect("it was just found");
-            (copy, leader.append(log, batch, now), time)
+            let (leader, log) = broker.replicas.edit_leader(replica_id).expect("it was just found");
+            (replica_id, leader.append(log, batch, now), time)
         }
-        Ok(Decision::AlreadyThere { copy, base }) => {
+        Ok(Decision::AlreadyThere { replica_id, base }) => {
             broker.tally.batches_duplicate += 1;
-            (copy, base, None)
+            (replica_id, base, None)
         }
-        Ok(Decision::Reject { copy, code }) => {
+        Ok(Decision::Reject { replica_id, code }) => {
             broker.tally.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);
-            return broker.when_confirmed(copy, move |broker, confirmed| {
+            return broker.when_confirmed(replica_id, move |broker, confirmed| {
                 reply.refuse(broker, if confirmed { code } else { ErrorCode::NotLeaderOrFollower });
             });
         }
         Ok(Decision::TryAgain(code)) => return reply.send(broker, Err(code.into())),
         Err(code) => return reply.refuse(broker, code),
     };
-    broker.when_committed(copy, base + u64::from(span - 1), patience, move |broker, outcome| {
-        match outcome {
-            Ok(()) => reply.acknowledge(broker, copy, base, log_append_time),
+    broker.when_committed(
+        replica_id,
+        base + u64::from(span - 1),
+        patience,
+        move |broker, outcome| match outcome {
+            Ok(()) => reply.acknowledge(broker, replica_id, base, log_append_time),
             Err(doubt) => reply.refuse(broker, doubt.code()),
-        }
-    });
+        },
+    );
 }

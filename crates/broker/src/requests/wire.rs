@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::NodeId;
-use hawser_model::metadata::Member;
+use hawser_model::metadata::Replica;
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
@@ -44,8 +44,8 @@ pub fn broker_id(node: NodeId) -> BrokerId {
     BrokerId(node.to_wire())
 }
 
-/// Kafka's clients know of one copy to a broker, so two on one are shown as one.
-pub fn broker_ids<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<BrokerId> {
+/// Kafka's clients know of one replica to a broker, so two on one are shown as one.
+pub fn broker_ids<'a>(members: impl Iterator<Item = &'a Replica>) -> Vec<BrokerId> {
     let mut ids = Vec::new();
     for id in members.map(|member| broker_id(member.node)) {
         if !ids.contains(&id) {

@@ -2,27 +2,28 @@
 //!
 //! # Invariant
 //!
-//! No more is in flight than the follower's credit allows. Copies that commit waits for are
+//! No more is in flight than the follower's credit allows. Replicas that commit waits for are
 //! served first, and the others may use only half of the credit, so a move cannot starve them.
-//! Jumps come last and at a pace, so a copy that has jumped keeps up while the rest wait their turn.
+//! Jumps come last and at a pace, so a replica that has jumped keeps up while the rest wait their
+//! turn.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{CopyId, Instant, Map, NodeId};
+use hawser_model::{Instant, Map, NodeId, ReplicaId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, Step, Update};
 use hawser_replication::{Exchange, News, Peer};
 
 use crate::Broker;
-use crate::copies::Copies;
 use crate::ration::Ration;
+use crate::replicas::Replicas;
 
 /// A feed is sent once it is this large, so that the follower's disk can start on it.
 const FEED_BYTES: usize = 512 << 10;
 
-/// A broker that returns needs all its copies to jump. Serving them in one step would stall it.
+/// A broker that returns needs all its replicas to jump. Serving them in one step would stall it.
 const JUMP_BYTES_PER_TICK: usize = 1 << 20;
 
 type Jumping = Ration<JUMP_BYTES_PER_TICK>;
@@ -41,17 +42,17 @@ pub struct Probe {
     number: u64,
 }
 
-/// Throughout, a copy's id is that of the follower's copy unless it says otherwise.
+/// Throughout, a replica's id is that of the follower's replica unless it says otherwise.
 struct Stream {
     exchange: Exchange,
-    subscribers: Map<CopyId, Subscriber>,
+    subscribers: Map<ReplicaId, Subscriber>,
     /// Follows that rest on metadata which has not reached this broker yet.
-    parked: BTreeMap<CopyId, (Attempt, Box<Follow>)>,
-    electable_due: VecDeque<CopyId>,
-    learners_due: VecDeque<CopyId>,
-    jumps_due: VecDeque<CopyId>,
+    parked: BTreeMap<ReplicaId, (Attempt, Box<Follow>)>,
+    electable_due: VecDeque<ReplicaId>,
+    learners_due: VecDeque<ReplicaId>,
+    jumps_due: VecDeque<ReplicaId>,
     /// Have only new bounds coming, which go out with the next tick.
-    can_wait: Vec<CopyId>,
+    can_wait: Vec<ReplicaId>,
     credit: usize,
     /// The number and size of each feed that is not known to have arrived.
     in_flight: VecDeque<(u64, usize)>,
@@ -59,7 +60,7 @@ struct Stream {
 }
 
 struct Subscriber {
-    leader: CopyId,
+    leader: ReplicaId,
     attempt: Attempt,
     is_due: bool,
     is_waiting: bool,
@@ -67,7 +68,7 @@ struct Subscriber {
 
 impl Feeds {
     pub fn offer(&mut self, peer: &Peer, news: News) {
-        if let Some(stream) = self.streams.get_mut(&peer.member.node) {
+        if let Some(stream) = self.streams.get_mut(&peer.replica.node) {
             stream.offer(peer, news);
         }
     }
@@ -95,11 +96,11 @@ impl Feeds {
         self.jumping.tick();
         for (&node, stream) in &mut self.streams {
             stream.exchange.tick(cluster.is_up(node), now);
-            for copy in stream.can_wait.drain(..) {
-                let Some(subscriber) = stream.subscribers.get_mut(&copy) else { continue };
+            for replica_id in stream.can_wait.drain(..) {
+                let Some(subscriber) = stream.subscribers.get_mut(&replica_id) else { continue };
                 subscriber.is_waiting = false;
                 if !std::mem::replace(&mut subscriber.is_due, true) {
-                    stream.electable_due.push_back(copy);
+                    stream.electable_due.push_back(replica_id);
                 }
             }
         }
@@ -123,19 +124,19 @@ impl Stream {
     }
 
     fn offer(&mut self, peer: &Peer, news: News) {
-        let copy = peer.member.copy;
-        let Some(subscriber) = self.subscribers.get_mut(&copy) else { return };
+        let replica_id = peer.replica.id;
+        let Some(subscriber) = self.subscribers.get_mut(&replica_id) else { return };
         match news {
             News::Records if !std::mem::replace(&mut subscriber.is_due, true) => {
                 let electable = peer.is_electable();
                 let due = if electable { &mut self.electable_due } else { &mut self.learners_due };
-                due.push_back(copy);
+                due.push_back(replica_id);
             }
             News::Jump if !std::mem::replace(&mut subscriber.is_due, true) => {
-                self.jumps_due.push_back(copy);
+                self.jumps_due.push_back(replica_id);
             }
             News::Bounds if !std::mem::replace(&mut subscriber.is_waiting, true) => {
-                self.can_wait.push(copy);
+                self.can_wait.push(replica_id);
             }
             News::Records | News::Jump | News::Bounds => {}
         }
@@ -149,7 +150,7 @@ impl Stream {
         }
     }
 
-    fn next_due(&mut self, may_jump: bool) -> Option<CopyId> {
+    fn next_due(&mut self, may_jump: bool) -> Option<ReplicaId> {
         if self.in_flight_bytes >= self.credit {
             return None;
         }
@@ -159,52 +160,52 @@ impl Stream {
             .or_else(|| self.jumps_due.pop_front_if(|_| may_learn && may_jump))
     }
 
-    /// The next item for `copy`, and its size. If it has more coming, it queues up again.
+    /// The next item for `replica`, and its size. If it has more coming, it queues up again.
     fn item_for(
         &mut self,
-        copy: CopyId,
-        copies: &mut Copies,
+        replica_id: ReplicaId,
+        replicas: &mut Replicas,
         jumping: &mut Jumping,
     ) -> Option<(Item, usize)> {
-        let subscriber = self.subscribers.get_mut(&copy)?;
+        let subscriber = self.subscribers.get_mut(&replica_id)?;
         subscriber.is_due = false;
         let attempt = subscriber.attempt;
-        let (leader, log) = copies.get_mut(subscriber.leader)?.replica.as_leader()?;
+        let (leader, log) = replicas.get_mut(subscriber.leader)?.replica.as_leader()?;
         // It may have fallen out of memory while it waited in another queue.
         if !jumping.is_left()
-            && let Some((peer, news @ News::Jump)) = leader.news_for(log, copy)
+            && let Some((peer, news @ News::Jump)) = leader.news_for(log, replica_id)
         {
             self.offer(peer, news);
             return None;
         }
-        let (step, size) = leader.feed(log, copy, FEED_BYTES)?;
+        let (step, size) = leader.feed(log, replica_id, FEED_BYTES)?;
         match step {
             // It is not the last because it is full, of producers sent or of producers searched.
             Step::Piece(_) => jumping.spend(size.max(JUMP_BYTES_PER_TICK / 2)),
             Step::Jump { .. } => jumping.spend(size + log.piece_search_cost()),
             _ => {}
         }
-        if let Some((peer, news)) = leader.news_for(log, copy) {
+        if let Some((peer, news)) = leader.news_for(log, replica_id) {
             self.offer(peer, news);
         }
         // Producers that write between two pieces are sent again, so jumps must not take turns.
-        if matches!(step, Step::Piece(_)) && self.jumps_due.back() == Some(&copy) {
+        if matches!(step, Step::Piece(_)) && self.jumps_due.back() == Some(&replica_id) {
             self.jumps_due.rotate_right(1);
         }
-        Some((Item { copy, attempt, step }, size))
+        Some((Item { replica_id, attempt, step }, size))
     }
 
     fn next_feed(
         &mut self,
-        copies: &mut Copies,
+        replicas: &mut Replicas,
         jumping: &mut Jumping,
         now: Instant,
     ) -> Option<Feed> {
         let (mut items, mut bytes) = (Vec::new(), 0);
         while bytes < FEED_BYTES
-            && let Some(copy) = self.next_due(jumping.is_left())
+            && let Some(replica_id) = self.next_due(jumping.is_left())
         {
-            if let Some((item, size)) = self.item_for(copy, copies, jumping) {
+            if let Some((item, size)) = self.item_for(replica_id, replicas, jumping) {
                 items.push(item);
                 bytes += size;
                 self.in_flight_bytes += size;
@@ -236,41 +237,50 @@ impl Broker {
             return self.send(from, Message::Feed(Feed::Reset(envelope.session)));
         }
         stream.renew_credit(credit);
-        updates.into_iter().for_each(|(copy, update)| self.take_update(from, copy, update));
+        updates
+            .into_iter()
+            .for_each(|(replica_id, update)| self.take_update(from, replica_id, update));
         self.confirmations.look_again();
     }
 
     fn end_session(&mut self, node: NodeId, next: Stream) {
         let ended = self.feeds.streams.insert(node, next);
-        for (copy, subscriber) in ended.into_iter().flat_map(|stream| stream.subscribers) {
-            if let Some((leader, _)) = self.copies.edit_leader(subscriber.leader) {
-                leader.unsubscribe(copy);
+        for (replica_id, subscriber) in ended.into_iter().flat_map(|stream| stream.subscribers) {
+            if let Some((leader, _)) = self.replicas.edit_leader(subscriber.leader) {
+                leader.unsubscribe(replica_id);
             }
         }
     }
 
-    fn take_update(&mut self, from: NodeId, copy: CopyId, update: Update) {
+    fn take_update(&mut self, from: NodeId, replica_id: ReplicaId, update: Update) {
         let stream = self.feeds.streams.get_mut(&from).expect("its pull was just opened");
         match update {
-            Update::Follow(attempt, follow) => self.take_follow(from, copy, attempt, follow),
+            Update::Follow(attempt, follow) => self.take_follow(from, replica_id, attempt, follow),
             Update::Progress(progress) => {
-                let ours = stream.subscribers.get(&copy).map(|subscriber| subscriber.leader);
-                if let Some((leader, _)) = ours.and_then(|ours| self.copies.edit_leader(ours)) {
-                    leader.record_progress(copy, progress);
+                let ours = stream.subscribers.get(&replica_id).map(|subscriber| subscriber.leader);
+                if let Some((leader, _)) = ours.and_then(|ours| self.replicas.edit_leader(ours)) {
+                    leader.record_progress(replica_id, progress);
                 }
             }
             Update::Unfollow { epoch } => {
-                stream.parked.remove(&copy);
-                let ours = stream.subscribers.remove(&copy).map(|subscriber| subscriber.leader);
-                if let Some((leader, _)) = ours.and_then(|ours| self.copies.edit_leader(ours)) {
-                    leader.unsubscribe(copy);
+                stream.parked.remove(&replica_id);
+                let ours =
+                    stream.subscribers.remove(&replica_id).map(|subscriber| subscriber.leader);
+                if let Some((leader, _)) = ours.and_then(|ours| self.replicas.edit_leader(ours)) {
+                    leader.unsubscribe(replica_id);
                     leader.hear_of(epoch);
                 }
             }
         }
     }
 
-    fn take_follow(&mut self, from: NodeId, copy: CopyId, attempt: Attempt, follow: Box<Follow>) {
+    fn take_follow(
+        &mut self,
+        from: NodeId,
+        replica_id: ReplicaId,
+        attempt: Attempt,
+        follow: Box<Follow>,
+    ) {
         let stream = self.feeds.streams.get_mut(&from).expect("a follow comes on a stream");
         let partition = self.cluster.partition(follow.partition);
         if partition.is_some_and(|partition| partition.epoch > follow.epoch) {
@@ -278,13 +288,13 @@ impl Broker {
         }
         let by = stream.exchange.session().follower;
         if let Some(ours) = partition.filter(|it| it.epoch == follow.epoch).and_then(|it| it.leader)
-            && let Some((leader, log)) = self.copies.edit_leader(ours)
-            && leader.subscribe(log, copy, by, &follow)
+            && let Some((leader, log)) = self.replicas.edit_leader(ours)
+            && leader.subscribe(log, replica_id, by, &follow)
         {
             let subscriber = Subscriber { leader: ours, attempt, is_due: false, is_waiting: false };
-            stream.subscribers.insert(copy, subscriber);
+            stream.subscribers.insert(replica_id, subscriber);
         } else {
-            stream.parked.insert(copy, (attempt, follow));
+            stream.parked.insert(replica_id, (attempt, follow));
         }
     }
 
@@ -293,17 +303,17 @@ impl Broker {
         for (&node, stream) in &mut self.feeds.streams {
             parked.extend(std::mem::take(&mut stream.parked).into_iter().map(|it| (node, it)));
         }
-        for (node, (copy, (attempt, follow))) in parked {
-            self.take_follow(node, copy, attempt, follow);
+        for (node, (replica_id, (attempt, follow))) in parked {
+            self.take_follow(node, replica_id, attempt, follow);
         }
     }
 
-    /// The broker's health has changed, and with it whether its copies may get in sync.
+    /// The broker's health has changed, and with it whether its replicas may get in sync.
     pub(crate) fn reconsider_followers_on(&mut self, node: NodeId) {
         for subscriber in
             self.feeds.streams.get(&node).iter().flat_map(|it| it.subscribers.values())
         {
-            self.copies.touch(subscriber.leader);
+            self.replicas.touch(subscriber.leader);
         }
     }
 
@@ -311,7 +321,7 @@ impl Broker {
         let mut feeds = Vec::new();
         let Feeds { streams, jumping } = &mut self.feeds;
         for (&node, stream) in streams {
-            while let Some(feed) = stream.next_feed(&mut self.copies, jumping, self.clock.now()) {
+            while let Some(feed) = stream.next_feed(&mut self.replicas, jumping, self.clock.now()) {
                 feeds.push((node, feed));
             }
         }

@@ -2,13 +2,13 @@
 //!
 //! # Invariant
 //!
-//! A copy is given only the steps that answer its latest follow, all of them, in order. When a
-//! message is lost, a new session begins and every copy asks again.
+//! A replica is given only the steps that answer its latest follow, all of them, in order. When a
+//! message is lost, a new session begins and every replica asks again.
 
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{CopyId, Instant, LeaderEpoch, Map, NodeId};
+use hawser_model::{Instant, LeaderEpoch, Map, NodeId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Item, Progress, Pull, Session, Step, Update};
@@ -26,9 +26,9 @@ pub struct Pulls {
 
 struct Stream {
     exchange: Exchange,
-    following: Map<CopyId, Attempt>,
+    following: Map<ReplicaId, Attempt>,
     last_attempt: Attempt,
-    updates: Vec<(CopyId, Update)>,
+    updates: Vec<(ReplicaId, Update)>,
     /// Received since the last pull, and so still held against our credit.
     received_bytes: usize,
 }
@@ -38,15 +38,15 @@ impl Pulls {
         self.streams.keys().copied()
     }
 
-    pub fn unfollow(&mut self, leader: NodeId, copy: CopyId, epoch: LeaderEpoch) {
+    pub fn unfollow(&mut self, leader: NodeId, replica_id: ReplicaId, epoch: LeaderEpoch) {
         let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
-        stream.following.remove(&copy);
-        stream.updates.push((copy, Update::Unfollow { epoch }));
+        stream.following.remove(&replica_id);
+        stream.updates.push((replica_id, Update::Unfollow { epoch }));
     }
 
-    pub fn report(&mut self, leader: NodeId, copy: CopyId, progress: Progress) {
+    pub fn report(&mut self, leader: NodeId, replica_id: ReplicaId, progress: Progress) {
         let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
-        stream.updates.push((copy, Update::Progress(progress)));
+        stream.updates.push((replica_id, Update::Progress(progress)));
     }
 
     pub fn tick(&mut self, cluster: &Cluster, now: Instant) {
@@ -57,20 +57,20 @@ impl Pulls {
 }
 
 impl Broker {
-    /// Asks a copy's leader to feed it, if it is a follower.
-    pub(crate) fn follow(&mut self, copy: CopyId) {
-        let Some(held) = self.copies.get_mut(copy) else { return };
-        let (partition, opening) = (held.replica.partition, self.disks.opening_of(held.slot));
-        let Some((follower, log)) = held.replica.as_follower() else { return };
+    /// Asks a replica's leader to feed it, if it is a follower.
+    pub(crate) fn follow(&mut self, replica_id: ReplicaId) {
+        let Some(hosted) = self.replicas.get_mut(replica_id) else { return };
+        let (partition, opening) = (hosted.replica.partition, self.disks.opening_of(hosted.slot));
+        let Some((follower, log)) = hosted.replica.as_follower() else { return };
         let (leader, follow) = (follower.leader, follower.ask(log, partition, opening));
         let stream = self.stream_to(leader);
         stream.last_attempt.0 += 1;
-        stream.following.insert(copy, stream.last_attempt);
-        stream.updates.push((copy, Update::Follow(stream.last_attempt, Box::new(follow))));
+        stream.following.insert(replica_id, stream.last_attempt);
+        stream.updates.push((replica_id, Update::Follow(stream.last_attempt, Box::new(follow))));
     }
 
     fn stream_to(&mut self, leader: NodeId) -> &mut Stream {
-        let follower = self.controller.incarnation().expect("only a registered broker follows");
+        let follower = self.controller.broker_epoch().expect("only a registered broker follows");
         self.pulls.streams.entry(leader).or_insert_with(|| {
             self.pulls.last_serial += 1;
             Stream {
@@ -99,22 +99,23 @@ impl Broker {
         items.into_iter().for_each(|item| self.take_item(leader, item));
     }
 
-    fn take_item(&mut self, leader: NodeId, Item { copy, attempt, step }: Item) {
-        if self.pulls.streams[&leader].following.get(&copy) != Some(&attempt) {
+    fn take_item(&mut self, leader: NodeId, Item { replica_id, attempt, step }: Item) {
+        if self.pulls.streams[&leader].following.get(&replica_id) != Some(&attempt) {
             return;
         }
-        let replica = &mut self.copies.edit(copy).expect("a followed copy is held").replica;
+        let replica =
+            &mut self.replicas.edit(replica_id).expect("a followed replica is held").replica;
         let partition = replica.partition;
-        let (follower, log) = replica.as_follower().expect("a followed copy is a follower");
+        let (follower, log) = replica.as_follower().expect("a followed replica is a follower");
         let was_in_conflict = follower.is_in_conflict();
         follower.take(log, step);
         if follower.is_in_conflict() && !was_in_conflict {
             tracing::error!(
-                %partition, %copy, %leader, committed = %log.committed(),
-                "the leader lacks records that this copy knows to be committed; it has stopped \
+                %partition, %replica_id, %leader, committed = %log.committed(),
+                "the leader lacks records that this replica knows to be committed; it has stopped \
                  following and keeps them"
             );
-            self.controller.figures.changed(copy);
+            self.controller.figures.changed(replica_id);
         }
     }
 
@@ -122,7 +123,7 @@ impl Broker {
         let Some(broken) = self.pulls.streams.remove(&leader) else { return };
         // Even a session that follows nothing is worth announcing: it ends the leader's old one.
         self.stream_to(leader).exchange.probe();
-        broken.following.into_keys().for_each(|copy| self.follow(copy));
+        broken.following.into_keys().for_each(|replica_id| self.follow(replica_id));
     }
 
     pub(crate) fn send_pulls(&mut self) {
@@ -143,7 +144,7 @@ impl Broker {
 fn size_of_item(item: &Item) -> usize {
     match &item.step {
         Step::Append { batches, .. } => batches.iter().map(Batch::size).sum(),
-        Step::Piece(ledger) | Step::Jump { ledger, .. } => ledger.size(),
+        Step::Piece(producer_state) | Step::Jump { producer_state, .. } => producer_state.size(),
         Step::Accept { .. }
         | Step::Conflict
         | Step::DiscardPieces

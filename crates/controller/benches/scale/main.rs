@@ -1,6 +1,7 @@
 //! What the controller's own work costs as the cluster grows: `cargo bench -p hawser-controller`.
 //!
-//! Brokers have 12 disks and 600 copies each. Sending, and encoding for the wire, are not counted.
+//! Brokers have 12 disks and 600 replicas each. Sending, and encoding for the wire, are not
+//! counted.
 
 mod rig;
 
@@ -42,7 +43,7 @@ fn costs(brokers: u32) {
     println!("{what:<38}{:>10.1}", idle.as_secs_f64() * seconds * 1e3);
     rig.start_reporting();
     rig.run_for(2 * SECOND);
-    measure(rig, "every copy growing, 2 s", |rig| rig.run_for(2 * SECOND));
+    measure(rig, "every replica growing, 2 s", |rig| rig.run_for(2 * SECOND));
     measure(rig, "a broker dies, 60 ms", |rig| kill(rig, 1..2));
     measure(rig, "14 more of its rack die, 60 ms", |rig| kill(rig, (11..=141).step_by(10)));
     measure(rig, "status", |rig| drop(rig.ask(Request::Status)));
@@ -74,7 +75,7 @@ fn measure(rig: &mut Rig, what: &str, work: impl FnOnce(&mut Rig)) {
 
 fn create(rig: &mut Rig, partitions: u32) {
     for topic in 0..partitions / PARTITIONS_PER_TOPIC {
-        let layout = Layout::Counts { partitions: Some(PARTITIONS_PER_TOPIC), copies: None };
+        let layout = Layout::Counts { partitions: Some(PARTITIONS_PER_TOPIC), replicas: None };
         let topic = NewTopic { name: format!("scans-{topic}"), layout, settings: BTreeMap::new() };
         rig.ask(Request::CreateTopics { topics: vec![topic], validate_only: false });
     }
@@ -96,27 +97,27 @@ fn placement(copyset_peers: u32) {
     rig.run_for(2 * SECOND);
     create(&mut rig, 20_000);
     rig.start_reporting();
-    let brokers = |it: &Partition| it.members.iter().map(|it| it.node).collect::<BTreeSet<_>>();
+    let brokers = |it: &Partition| it.replicas.iter().map(|it| it.node).collect::<BTreeSet<_>>();
     let sets: BTreeSet<_> = rig.cluster().partitions().map(|(_, it)| brokers(it)).collect();
     let peers = |id| sets.iter().filter(|set| set.contains(id)).flatten().collect::<BTreeSet<_>>();
     println!("\ncopyset_peers = {copyset_peers}: {} distinct sets of brokers", sets.len());
     println!("  peers of a broker {}", spread(rig.running.iter().map(|id| peers(id).len() - 1)));
-    let (leaders, copies) = (tally(&rig, true), tally(&rig, false));
-    println!("  copies {}", spread(copies.values().copied()));
+    let (leaders, replicas) = (tally(&rig, true), tally(&rig, false));
+    println!("  replicas {}", spread(replicas.values().copied()));
     println!("  leaders {}", spread(leaders.values().copied()));
 
     kill(&mut rig, 1..2);
     println!("  a dead broker's leaders go to {}", gains(&leaders, &tally(&rig, true)));
     rig.run_for(3 * GRACE);
-    println!("  its copies are rebuilt on {}", gains(&copies, &tally(&rig, false)));
+    println!("  its replicas are rebuilt on {}", gains(&replicas, &tally(&rig, false)));
 }
 
 fn tally(rig: &Rig, only_leaders: bool) -> BTreeMap<NodeId, usize> {
     let mut counts = BTreeMap::new();
     for (_, partition) in rig.cluster().partitions() {
-        let counted = partition.members.iter();
-        for member in counted.filter(|it| !only_leaders || partition.leader == Some(it.copy)) {
-            *counts.entry(member.node).or_default() += 1;
+        let counted = partition.replicas.iter();
+        for replica in counted.filter(|it| !only_leaders || partition.leader == Some(it.id)) {
+            *counts.entry(replica.node).or_default() += 1;
         }
     }
     counts

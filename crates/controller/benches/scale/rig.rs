@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_controller::{Controller, Effect, Event, Settings, Store};
-use hawser_model::metadata::{Address, Cluster, DiskState, Member, Record, Standing};
+use hawser_model::metadata::{Address, Cluster, DiskState, Record, Replica, Standing};
 use hawser_model::{DiskId, Instant, NodeId, Nonce, Now, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Reply, Request};
@@ -20,7 +20,7 @@ const STEP: Duration = Duration::from_millis(20);
 const STEPS_PER_HEARTBEAT: u64 = 10;
 const HEARTBEATS_PER_REPORT: u64 = 5;
 const DISK_BYTES: u64 = 4 << 40;
-const COPY_BYTES: u64 = 1 << 30;
+const REPLICA_BYTES: u64 = 1 << 30;
 
 pub struct Rig {
     controller: Controller,
@@ -29,11 +29,11 @@ pub struct Rig {
     settings: Settings,
     steps: u64,
     pub running: BTreeSet<NodeId>,
-    /// The copies that each broker reports on.
-    copies: BTreeMap<NodeId, Vec<CopyReport>>,
+    /// The replicas that each broker reports on.
+    replicas: BTreeMap<NodeId, Vec<ReplicaReport>>,
     /// Partitions whose leaders may have something to propose.
     changed: BTreeSet<PartitionId>,
-    /// Whether copies that are behind catch up. If so, they do it at once.
+    /// Whether replicas that are behind catch up. If so, they do it at once.
     pub catching_up: bool,
     /// On every disk.
     pub free_bytes: u64,
@@ -62,7 +62,7 @@ impl Rig {
             settings,
             steps: 0,
             running: (1..=brokers).map(NodeId::new).collect(),
-            copies: BTreeMap::new(),
+            replicas: BTreeMap::new(),
             changed: BTreeSet::new(),
             catching_up: true,
             free_bytes: DISK_BYTES / 2,
@@ -102,18 +102,18 @@ impl Rig {
 
     pub fn start_reporting(&mut self) {
         for (partition, state) in self.controller.cluster().partitions() {
-            for &Member { copy, node, .. } in &state.members {
-                let (bytes, bytes_per_second, in_conflict) = (COPY_BYTES, 75_000, false);
-                let report = CopyReport {
+            for &Replica { id: replica_id, node, .. } in &state.replicas {
+                let (bytes, bytes_per_second, in_conflict) = (REPLICA_BYTES, 75_000, false);
+                let report = ReplicaReport {
                     partition,
-                    copy,
+                    replica_id,
                     bytes,
                     bytes_per_second,
                     backfill: None,
                     gaps: Vec::new(),
                     in_conflict,
                 };
-                self.copies.entry(node).or_default().push(report);
+                self.replicas.entry(node).or_default().push(report);
             }
         }
     }
@@ -190,20 +190,20 @@ impl Rig {
         let (cluster, mut proposals) = (self.controller.cluster(), BTreeMap::<_, Vec<_>>::new());
         for id in std::mem::take(&mut self.changed) {
             let partition = cluster.partition(id).expect("no topic is deleted");
-            let outside = partition.members.iter().filter(|it| it.standing != Standing::InSync);
-            let joiner = |member: &Member| Joiner {
-                copy: member.copy,
-                incarnation: cluster.broker(member.node).expect("it is healthy").incarnation,
+            let outside = partition.replicas.iter().filter(|it| it.standing != Standing::InSync);
+            let joiner = |replica: &Replica| Joiner {
+                replica_id: replica.id,
+                broker_epoch: cluster.broker(replica.node).expect("it is healthy").broker_epoch,
                 opening: Nonce::default(),
             };
             let joiners = outside.clone().filter(|it| self.catching_up && cluster.is_healthy(it));
             let join: Vec<_> = joiners.map(joiner).collect();
             let releases =
-                partition.has_enough_in_sync() && outside.clone().any(|it| it.standing.is_holder());
+                partition.meets_min_isr() && outside.clone().any(|it| it.standing.is_holder());
             if let Some(leader) =
-                partition.leading_member().filter(|_| releases || !join.is_empty())
+                partition.leading_replica().filter(|_| releases || !join.is_empty())
             {
-                let (version, keep) = (partition.version, partition.in_sync().map(|it| it.copy));
+                let (version, keep) = (partition.version, partition.in_sync().map(|it| it.id));
                 let proposal = Proposal { partition: id, version, join, keep: keep.collect() };
                 proposals.entry(leader.node).or_default().push(proposal);
             }
@@ -221,10 +221,12 @@ impl Rig {
             return FromBroker::Register(Box::new(registration));
         };
         let disks = (0..DISKS).map(|slot| DiskId::new(u64::MAX - slot));
-        let growing = |it: &CopyReport| CopyReport { bytes: it.bytes + self.steps, ..it.clone() };
-        let copies = self.copies.get(&id).filter(|_| reports).into_iter().flatten().map(growing);
+        let growing =
+            |it: &ReplicaReport| ReplicaReport { bytes: it.bytes + self.steps, ..it.clone() };
+        let replicas =
+            self.replicas.get(&id).filter(|_| reports).into_iter().flatten().map(growing);
         FromBroker::Heartbeat(Box::new(Heartbeat {
-            incarnation: known.incarnation,
+            broker_epoch: known.broker_epoch,
             serial: self.steps,
             applied: self.cluster().position,
             unanswered_for: Duration::ZERO,
@@ -241,7 +243,7 @@ impl Rig {
             last_words: Vec::new(),
             proposals,
             candidates: Vec::new(),
-            copies: copies.collect(),
+            replicas: replicas.collect(),
         }))
     }
 }
@@ -255,7 +257,7 @@ fn arrival(disk: DiskId) -> Arrival {
         position: 0,
         closed_by: None,
         lossy: false,
-        damaged: Vec::new(),
+        corrupt: Vec::new(),
         without_state: Vec::new(),
     }
 }

@@ -25,7 +25,8 @@ use crate::notes::Note;
 
 /// How many of the heaviest and of the lightest are paired before a group is left as it is.
 const EXTREMES_TRIED: usize = 4;
-/// Finding the copies that may go from one bin to another is the costly part, so several go at once.
+/// Finding the replicas that may go from one bin to another is the costly part, so several go at
+/// once.
 const MOVES_PER_PAIRING: usize = 16;
 /// Bounds the work of one round.
 const MOVES_PER_ROUND: usize = 256;
@@ -147,7 +148,7 @@ fn even_out(mover: &mut Mover, bins: Vec<&Bin>, tolerance: u64, most_moves: usiz
     }
 }
 
-/// Moves a few copies from `heavy` to `light`. False if none could go.
+/// Moves a few replicas from `heavy` to `light`. False if none could go.
 fn pour(mover: &mut Mover, heavy: &Bin, light: &Bin, mean: u64) -> bool {
     let before = mover.started.len();
     for (id, from) in offers(mover.draft, heavy, light).into_iter().take(MOVES_PER_PAIRING) {
@@ -170,8 +171,8 @@ fn pour(mover: &mut Mover, heavy: &Bin, light: &Bin, mean: u64) -> bool {
     mover.started.len() > before
 }
 
-/// The copies that may go from `heavy` to `light`: first those that bring it the fewest new peers,
-/// those with the same new peers together, and among equals the heaviest.
+/// The replicas that may go from `heavy` to `light`: first those that bring it the fewest new
+/// peers, those with the same new peers together, and among equals the heaviest.
 fn offers(draft: &Draft, heavy: &Bin, light: &Bin) -> Vec<(PartitionId, Place)> {
     let (spread, peers) = (heavy.above(light, draft), &draft.index.broker(light.broker).peers);
     let offer = |(id, from): (PartitionId, Place)| {
@@ -180,7 +181,7 @@ fn offers(draft: &Draft, heavy: &Bin, light: &Bin) -> Vec<(PartitionId, Place)> 
             return None;
         }
         let partition = draft.partition(id);
-        if partition.moving.is_some() || partition.in_sync().count() < partition.members.len() {
+        if partition.moving.is_some() || partition.in_sync().count() < partition.replicas.len() {
             return None;
         }
         let mut others = staying_brokers(&target_places(partition), from);
@@ -192,9 +193,9 @@ fn offers(draft: &Draft, heavy: &Bin, light: &Bin) -> Vec<(PartitionId, Place)> 
         others.sort();
         Some((others.len(), others, Reverse(weight), id, from))
     };
-    let copies = (heavy.disks.iter())
+    let replicas = (heavy.disks.iter())
         .flat_map(|&from| draft.index.disk(from).partitions.iter().map(move |&id| (id, from)));
-    let mut offers: Vec<_> = copies.filter_map(offer).collect();
+    let mut offers: Vec<_> = replicas.filter_map(offer).collect();
     offers.sort();
     offers.into_iter().map(|(.., id, from)| (id, from)).collect()
 }

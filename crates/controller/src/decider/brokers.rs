@@ -2,13 +2,14 @@
 //!
 //! # Invariant
 //!
-//! No heartbeat is acted on after a later one. Serial numbers order those that one controller hears.
-//! It cannot know what its predecessors heard, so it acts only on those sent since it took over.
+//! No heartbeat is acted on after a later one. Serial numbers order those that one controller
+//! hears. It cannot know what its predecessors heard, so it acts only on those sent since it took
+//! over.
 
 use std::time::Duration;
 
 use hawser_model::metadata::{Broker, BrokerState, DiskState};
-use hawser_model::{Incarnation, Instant, NodeId};
+use hawser_model::{BrokerEpoch, Instant, NodeId};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
 use super::chronicle::Shift;
@@ -21,8 +22,8 @@ pub enum Admission {
     Accepted,
     /// This process is registered already.
     Repeated,
-    /// It must show that it is newer than this incarnation, by naming it.
-    Challenged(Incarnation),
+    /// It must show that it is newer than this broker epoch, by naming it.
+    Challenged(BrokerEpoch),
     /// A broker at another address has this id, and may yet turn out to be dead.
     Postponed,
     Refused(String),
@@ -45,8 +46,8 @@ impl Decider {
                     false => Admission::Postponed,
                 };
             }
-            Some(known) if registration.replaces != Some(known.incarnation) => {
-                return Admission::Challenged(known.incarnation);
+            Some(known) if registration.replaces != Some(known.broker_epoch) => {
+                return Admission::Challenged(known.broker_epoch);
             }
             _ => {}
         }
@@ -55,7 +56,7 @@ impl Decider {
             disk.state = DiskState::Absent;
         }
         let Registration { boot, rack, kafka, peer, .. } = registration.clone();
-        let incarnation = self.draft.cluster().next_incarnation();
+        let broker_epoch = self.draft.cluster().next_broker_epoch();
         match known.map(|known| known.state) {
             None => self.draft.shifts.note(Shift::BrokerJoined, None, Some(id)),
             Some(BrokerState::Fenced) => {
@@ -64,7 +65,7 @@ impl Decider {
             Some(_) => self.announce(News::broker_restarted(id)),
         }
         let state = BrokerState::Live;
-        self.draft.put_broker(Broker { id, incarnation, boot, state, rack, kafka, peer, disks });
+        self.draft.put_broker(Broker { id, broker_epoch, boot, state, rack, kafka, peer, disks });
         self.draft.review_broker(id);
         self.contacts.remove(&id);
         self.contact(id);
@@ -75,12 +76,13 @@ impl Decider {
         self.draft.now = now;
         let Some(broker) = self.draft.cluster().broker(id) else { return };
         let state = broker.state;
-        if broker.incarnation != heartbeat.incarnation || !self.contact(id).admit(heartbeat.serial)
+        if broker.broker_epoch != heartbeat.broker_epoch
+            || !self.contact(id).admit(heartbeat.serial)
         {
             return;
         }
         self.contact(id).hear(now, heartbeat.unanswered_for);
-        self.take_figures(&heartbeat.copies);
+        self.take_figures(&heartbeat.replicas);
         if heartbeat.applied < self.took_over_at {
             return;
         }
@@ -153,7 +155,7 @@ impl Decider {
     }
 
     pub(super) fn contact(&mut self, id: NodeId) -> &mut Contact {
-        let fresh = || Contact::new(self.draft.now, self.settings.broker_timeout);
+        let fresh = || Contact::new(self.draft.now, self.settings.broker_session_timeout);
         self.contacts.entry(id).or_insert_with(fresh)
     }
 }

@@ -1,8 +1,8 @@
-//! How many topics and copies the cluster takes, and how many bytes of configs, ACLs and quotas.
+//! How many topics and replicas the cluster takes, and how many bytes of configs, ACLs and quotas.
 //!
 //! # Invariant
 //!
-//! No client makes the metadata, or a broker's share of the copies, outgrow these settings. What
+//! No client makes the metadata, or a broker's share of the replicas, outgrow these settings. What
 //! exists already is never touched, and repairs and moves are not held back.
 
 use hawser_model::metadata::Record;
@@ -41,19 +41,19 @@ impl Decider {
         reject(ErrorCode::PolicyViolation, why)
     }
 
-    pub(super) fn check_room_for_copies(&self, new: usize) -> Outcome {
-        let (have, brokers) = (self.draft.index.copies, self.draft.cluster().brokers().len());
-        let by_brokers = self.settings.max_copies_per_broker.saturating_mul(brokers);
+    pub(super) fn check_room_for_replicas(&self, new: usize) -> Outcome {
+        let (have, brokers) = (self.draft.index.replicas, self.draft.cluster().brokers().len());
+        let by_brokers = self.settings.max_replicas_per_broker.saturating_mul(brokers);
         let ceilings = [
-            (self.settings.max_copies, "or raise controller.max_copies"),
-            (by_brokers, "add brokers, or raise controller.max_copies_per_broker"),
+            (self.settings.max_replicas, "or raise controller.max_replicas"),
+            (by_brokers, "add brokers, or raise controller.max_replicas_per_broker"),
         ];
         let Some((most, mend)) = ceilings.iter().find(|(most, _)| have.saturating_add(new) > *most)
         else {
             return Ok(());
         };
         let why = format!(
-            "the cluster has {have} copies of partitions and takes {most}, so {new} more do not \
+            "the cluster has {have} replicas of partitions and takes {most}, so {new} more do not \
              fit; delete topics, {mend}"
         );
         reject(ErrorCode::PolicyViolation, why)

@@ -31,9 +31,9 @@ pub struct Chronicle {
     /// The event to which the draft's changes are being put down.
     open: Option<News>,
     routine: Option<Routine>,
-    /// From the first step to the last that began or ended with a partition short of copies.
+    /// From the first step to the last that began or ended with a partition short of replicas.
     danger: Option<Range<Instant>>,
-    is_endangered: bool,
+    is_under_replicated: bool,
     /// With the time of each.
     told: Vec<(Instant, News)>,
     pub leader_changes: u64,
@@ -126,11 +126,13 @@ impl Decider {
         self.chronicle.told.extend(shifts.news(self.draft.cluster()).map(|news| (last, news)));
     }
 
-    /// It waits for a lull, so that a copy which comes and goes does not flood the log.
+    /// It waits for a lull, so that a replica which comes and goes does not flood the log.
     fn tell_if_whole_again(&mut self) {
         let (now, chronicle) = (self.draft.now, &mut self.chronicle);
-        let is_endangered = !self.draft.index.endangered.is_empty();
-        if std::mem::replace(&mut chronicle.is_endangered, is_endangered) || is_endangered {
+        let is_under_replicated = !self.draft.index.under_replicated.is_empty();
+        if std::mem::replace(&mut chronicle.is_under_replicated, is_under_replicated)
+            || is_under_replicated
+        {
             chronicle.danger.get_or_insert(now..now).end = now;
         } else if let Some(danger) = chronicle.danger.take_if(|_| chronicle.routine.is_none()) {
             chronicle.told.push((now, News::whole_again(danger.end - danger.start)));

@@ -3,13 +3,13 @@
 //! # Invariant
 //!
 //! A disk serves only in an opening that was attached here, and attaching it first settles how far
-//! each of its copies can still be trusted. A disk is given up in the very change that records its
-//! copies' last words, so no election can come between the two.
+//! each of its replicas can still be trusted. A disk is given up in the very change that records
+//! its replicas' last words, so no election can come between the two.
 
 use std::collections::BTreeSet;
 
-use hawser_model::metadata::{Broker, Disk, DiskState, Member};
-use hawser_model::{CopyId, DiskId, LogPosition, Map, NodeId, PartitionId};
+use hawser_model::metadata::{Broker, Disk, DiskState, Replica};
+use hawser_model::{DiskId, LogPosition, Map, NodeId, PartitionId, ReplicaId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{Arrival, DiskReport, Heartbeat};
 use hawser_storage::fs::Space;
@@ -41,7 +41,7 @@ impl Decider {
 
     fn judge(&self, broker: &Broker, arrival: &Arrival) -> Reopening {
         let noted = self.draft.notes().position(Place { broker: broker.id, disk: arrival.disk });
-        let last_user = broker.disks.get(&arrival.disk).map(|disk| disk.incarnation);
+        let last_user = broker.disks.get(&arrival.disk).map(|disk| disk.broker_epoch);
         if arrival.lossy || arrival.position < noted {
             Reopening::Lossy
         } else if arrival.closed_by.is_some() && arrival.closed_by == last_user {
@@ -75,9 +75,10 @@ impl Decider {
             self.positions.remove(&place);
             self.draft.note(Note::Position(place, arrival.position));
         }
-        let last_words = beat.last_words.iter().map(|word| (word.copy, word.committed)).collect();
+        let last_words =
+            beat.last_words.iter().map(|word| (word.replica_id, word.committed)).collect();
         for partition in affected {
-            self.revise_copies(id, partition, arrivals, &last_words);
+            self.revise_replicas(id, partition, arrivals, &last_words);
         }
     }
 
@@ -108,37 +109,38 @@ impl Decider {
         }
     }
 
-    fn revise_copies(
+    fn revise_replicas(
         &mut self,
         broker: NodeId,
         id: PartitionId,
         disks: &[(&Arrival, Reopening)],
-        last_words: &Map<CopyId, LogPosition>,
+        last_words: &Map<ReplicaId, LogPosition>,
     ) {
-        let here = self.draft.partition(id).members.iter().filter(|member| member.node == broker);
-        let here: Vec<Member> = here.copied().collect();
+        let here =
+            self.draft.partition(id).replicas.iter().filter(|replica| replica.node == broker);
+        let here: Vec<Replica> = here.copied().collect();
         // The verdict on each reopened replica's log, and whether it still has its producer state.
-        let reopened = here.iter().filter_map(|member| {
-            let (arrival, of_disk) = disks.iter().find(|(it, _)| it.disk == member.disk)?;
-            let is_damaged = arrival.damaged.contains(&member.copy);
-            let verdict = if is_damaged { Reopening::Lossy } else { *of_disk };
-            Some((member, verdict, !arrival.without_state.contains(&member.copy)))
+        let reopened = here.iter().filter_map(|replica| {
+            let (arrival, of_disk) = disks.iter().find(|(it, _)| it.disk == replica.disk)?;
+            let is_corrupt = arrival.corrupt.contains(&replica.id);
+            let verdict = if is_corrupt { Reopening::Lossy } else { *of_disk };
+            Some((replica, verdict, !arrival.without_state.contains(&replica.id)))
         });
         self.draft.revise(id, |partition, _| {
-            for &committed in here.iter().filter_map(|member| last_words.get(&member.copy)) {
+            for &committed in here.iter().filter_map(|replica| last_words.get(&replica.id)) {
                 rules::raise_floor(partition, committed);
             }
-            for (member, verdict, has_state) in reopened.clone() {
+            for (replica, verdict, has_state) in reopened.clone() {
                 let verdict = if has_state { verdict } else { Reopening::Lossy };
-                rules::reopen(partition, member.copy, verdict);
+                rules::reopen(partition, replica.id, verdict);
             }
         });
         let Some(vacancy) = self.draft.vacancies.get_mut(&id) else { return };
-        for (member, verdict, has_state) in reopened {
+        for (replica, verdict, has_state) in reopened {
             if verdict == Reopening::Lossy {
-                vacancy.up_to_date.remove(&member.copy);
-            } else if member.standing.is_holder() && !has_state {
-                vacancy.up_to_date.insert(member.copy);
+                vacancy.up_to_date.remove(&replica.id);
+            } else if replica.standing.is_holder() && !has_state {
+                vacancy.up_to_date.insert(replica.id);
             }
         }
     }
@@ -164,7 +166,7 @@ impl Decider {
 
 fn is_attached(broker: &Broker, arrival: &Arrival) -> bool {
     (broker.disks.get(&arrival.disk)).is_some_and(|disk| {
-        disk.opening == arrival.opening && disk.incarnation == broker.incarnation
+        disk.opening == arrival.opening && disk.broker_epoch == broker.broker_epoch
     })
 }
 
@@ -183,6 +185,6 @@ fn attach(broker: &mut Broker, arrival: &Arrival) {
         disk.state = DiskState::Replaced;
     }
     let Arrival { path, opening, .. } = arrival.clone();
-    let disk = Disk { path, state: DiskState::Online, incarnation: broker.incarnation, opening };
+    let disk = Disk { path, state: DiskState::Online, broker_epoch: broker.broker_epoch, opening };
     broker.disks.insert(arrival.disk, disk);
 }

@@ -11,8 +11,8 @@ mod trial;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Member, Partition, Record};
-use hawser_model::{CopyId, Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId};
+use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
+use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId, ReplicaId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::Candidate;
 use hawser_storage::fs::Space;
@@ -41,7 +41,7 @@ pub struct Draft {
     pub brokers_changed_at: Instant,
     comparison_wait: Duration,
     pub vacancies: BTreeMap<PartitionId, Vacancy>,
-    /// Since when each partition's preferred member has been able to lead, and has not.
+    /// Since when each partition's preferred replica has been able to lead, and has not.
     pub displaced: BTreeMap<PartitionId, Instant>,
     /// Each disk's room, as last reported.
     pub spaces: Map<Place, Space>,
@@ -53,10 +53,10 @@ pub struct Vacancy {
     pub epoch: LeaderEpoch,
     pub since: Instant,
     /// Each is good only for the opening of the disk that it was made on.
-    pub reports: BTreeMap<CopyId, (Nonce, Candidate)>,
+    pub reports: BTreeMap<ReplicaId, (Nonce, Candidate)>,
     /// The replicas that stopped being holders during this vacancy only because their producer
     /// state was corrupt. Nothing has been committed without them.
-    pub up_to_date: BTreeSet<CopyId>,
+    pub up_to_date: BTreeSet<ReplicaId>,
 }
 
 /// One partition's view of the draft.
@@ -146,8 +146,8 @@ impl Draft {
         }
     }
 
-    pub fn opening(&self, member: &Member) -> Option<Nonce> {
-        Some(self.cluster.broker(member.node)?.disks.get(&member.disk)?.opening)
+    pub fn opening(&self, replica: &Replica) -> Option<Nonce> {
+        Some(self.cluster.broker(replica.node)?.disks.get(&replica.disk)?.opening)
     }
 
     pub fn view(&self, id: PartitionId) -> View<'_> {
@@ -274,43 +274,43 @@ impl Draft {
     }
 
     pub fn settle(&self, id: PartitionId, partition: &mut Partition) {
-        let asked = self.cluster.topic(id.topic).expect("the topic is known").settings.min_in_sync;
-        let capped = |partition: &Partition| partition.wanted_copies().min(asked.into()) as u8;
+        let asked = self.cluster.topic(id.topic).expect("the topic is known").settings.min_isr;
+        let capped = |partition: &Partition| partition.replication_factor().min(asked.into()) as u8;
         let view = self.view(id);
         rules::review(partition, &view);
-        partition.min_in_sync = capped(partition);
+        partition.min_isr = capped(partition);
         rules::advance_move(partition, &view);
-        partition.min_in_sync = capped(partition);
+        partition.min_isr = capped(partition);
     }
 }
 
 impl<'a> View<'a> {
-    /// What the member has said of itself since the partition lost its leader.
-    pub fn candidate(&self, member: &Member) -> Option<&'a Candidate> {
-        let (opening, candidate) = self.vacancy?.reports.get(&member.copy)?;
-        (self.draft.opening(member) == Some(*opening)).then_some(candidate)
+    /// What the replica has said of itself since the partition lost its leader.
+    pub fn candidate(&self, replica: &Replica) -> Option<&'a Candidate> {
+        let (opening, candidate) = self.vacancy?.reports.get(&replica.id)?;
+        (self.draft.opening(replica) == Some(*opening)).then_some(candidate)
     }
 
     /// When power fails, disks often report errors just before their broker dies, and come back
     /// with it. So a comparison passes over a failed disk only once its broker has outlived it.
-    fn may_return_from_failure(&self, member: &Member) -> bool {
+    fn may_return_from_failure(&self, replica: &Replica) -> bool {
         let cluster = self.draft.cluster();
-        let is_live = cluster.broker(member.node).is_some_and(|it| it.state == BrokerState::Live);
+        let is_live = cluster.broker(replica.node).is_some_and(|it| it.state == BrokerState::Live);
         let is_recent = self.vacancy.is_some_and(|it| self.draft.now - it.since < OUTLIVING);
-        cluster.disk_state(member) == Some(DiskState::Failed) && (is_recent || !is_live)
+        cluster.disk_state(replica) == Some(DiskState::Failed) && (is_recent || !is_live)
     }
 }
 
 impl Surroundings for View<'_> {
-    fn fitness(&self, member: &Member) -> Fitness {
-        if self.may_return_from_failure(member) {
+    fn fitness(&self, replica: &Replica) -> Fitness {
+        if self.may_return_from_failure(replica) {
             return Fitness::Away;
         }
-        self.draft.fitness(place(member))
+        self.draft.fitness(place(replica))
     }
 
-    fn report(&self, member: &Member) -> Option<Report> {
-        let &Candidate { position, committed, complete, .. } = self.candidate(member)?;
+    fn report(&self, replica: &Replica) -> Option<Report> {
+        let &Candidate { position, committed, complete, .. } = self.candidate(replica)?;
         Some(Report { position, committed, complete })
     }
 
@@ -318,7 +318,7 @@ impl Surroundings for View<'_> {
         self.vacancy.is_some_and(|it| self.draft.now - it.since >= self.draft.comparison_wait)
     }
 
-    fn burden(&self, member: &Member) -> u32 {
-        self.draft.index.broker(member.node).leaders
+    fn burden(&self, replica: &Replica) -> u32 {
+        self.draft.index.broker(replica.node).leaders
     }
 }

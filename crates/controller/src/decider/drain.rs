@@ -1,6 +1,6 @@
 //! Taking a broker or a disk out of service.
 //!
-//! A drain only marks the place. Repair then moves its copies a few at a time, as it would those
+//! A drain only marks the place. Repair then moves its replicas a few at a time, as it would those
 //! of a disk that had failed.
 
 use hawser_model::metadata::{MoveReason, Record};
@@ -26,7 +26,7 @@ impl Decider {
         if let Some(&first) = homeless.first() {
             let (count, name) = (homeless.len(), self.draft.name(first));
             let why = format!(
-                "{count} copies, such as that of {name}, have no other healthy place with room; \
+                "{count} replicas, such as that of {name}, have no other healthy place with room; \
                  add a broker or disk, or lower their replication factor"
             );
             return reject(ErrorCode::InvalidReplicaAssignment, why);
@@ -63,15 +63,15 @@ impl Decider {
             return reject(ErrorCode::InvalidRequest, why);
         }
         let holds_the_last = |&id: &PartitionId| {
-            let members = self.draft.partition(id).members.iter();
-            let mut holders = members
+            let replicas = self.draft.partition(id).replicas.iter();
+            let mut holders = replicas
                 .filter(|it| it.standing.is_holder())
                 .filter(|it| it.node == broker || self.draft.fitness(place(it)) != Fitness::Gone);
             holders.clone().next().is_some() && holders.all(|holder| holder.node == broker)
         };
         if let Some(id) = self.draft.index.partitions_on(broker).into_iter().find(holds_the_last) {
             let why = format!(
-                "broker {broker} has the only complete copy of {}; start it, or give the records \
+                "broker {broker} has the only complete replica of {}; start it, or give the records \
                  up with an unclean election",
                 self.draft.name(id)
             );
@@ -87,7 +87,7 @@ impl Decider {
         let (mut plan, homeless) = self.evacuate_all(&places, MoveReason::Repair);
         self.draft.end_trial(trial);
         let waits =
-            |&id| format!("{} is a copy short until a broker is added", self.draft.name(id));
+            |&id| format!("{} is a replica short until a broker is added", self.draft.name(id));
         plan.remarks.push(format!("broker {broker} is removed from the cluster"));
         plan.remarks.extend(homeless.iter().map(waits));
         Ok(plan)

@@ -9,14 +9,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Member, Partition, Standing};
+use hawser_model::metadata::{Partition, Replica, Standing};
 use hawser_model::{DiskId, Map, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::Place;
 
 use crate::rules::{brokers_in_sync, target};
 
-/// What an empty copy weighs, so that an idle cluster is evened out by count.
-const COPY_WEIGHT_BYTES: u64 = 256 << 20;
+/// What an empty replica weighs, so that an idle cluster is evened out by count.
+const REPLICA_WEIGHT_BYTES: u64 = 256 << 20;
 /// Traffic weighs as much as the bytes that it writes in this time.
 const TRAFFIC_HORIZON_SECONDS: u64 = 600;
 
@@ -28,15 +28,15 @@ pub struct Index {
     brokers: Map<NodeId, BrokerTally>,
     topics: Map<TopicId, TopicTally>,
     pub partitions: u32,
-    pub copies: usize,
+    pub replicas: usize,
     pub unprotected: u32,
-    pub endangered: BTreeSet<PartitionId>,
+    pub under_replicated: BTreeSet<PartitionId>,
     pub moving: BTreeSet<PartitionId>,
 }
 
 #[derive(Default)]
 pub struct DiskTally {
-    /// Every partition with a member here, whether it is coming, staying or leaving.
+    /// Every partition with a replica here, whether it is coming, staying or leaving.
     pub partitions: BTreeSet<PartitionId>,
     pub load: u64,
     pub bytes: u64,
@@ -54,7 +54,7 @@ pub struct BrokerTally {
     disks: BTreeMap<DiskId, DiskTally>,
 }
 
-/// Every busy copy's report is compared with these, so they are packed to stay in the cache.
+/// Every busy replica's report is compared with these, so they are packed to stay in the cache.
 #[derive(Default)]
 struct TopicTally {
     /// By partition, as far as any has been reported.
@@ -62,7 +62,7 @@ struct TopicTally {
     total: Size,
 }
 
-/// One copy's share of a disk.
+/// One replica's share of a disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Size {
     pub bytes: u64,
@@ -84,27 +84,27 @@ impl Size {
     }
 
     pub fn weight(self) -> u64 {
-        COPY_WEIGHT_BYTES + self.bytes + self.bytes_per_second * TRAFFIC_HORIZON_SECONDS
+        REPLICA_WEIGHT_BYTES + self.bytes + self.bytes_per_second * TRAFFIC_HORIZON_SECONDS
     }
 }
 
-pub fn place(member: &Member) -> Place {
-    Place { broker: member.node, disk: member.disk }
+pub fn place(replica: &Replica) -> Place {
+    Place { broker: replica.node, disk: replica.disk }
 }
 
-/// Whether the preferred member could lead, and does not.
+/// Whether the preferred replica could lead, and does not.
 pub fn is_displaced(partition: &Partition) -> bool {
-    let preferred = partition.members[0];
+    let preferred = partition.replicas[0];
     partition.moving.is_none()
         && preferred.standing == Standing::InSync
-        && partition.leader != Some(preferred.copy)
+        && partition.leader != Some(preferred.id)
 }
 
 impl Index {
     pub fn replace(&mut self, id: PartitionId, old: Option<&Partition>, new: Option<&Partition>) {
         let is_same_layout = old.zip(new).is_some_and(|(old, new)| {
             old.moving == new.moving
-                && old.members.iter().map(place).eq(new.members.iter().map(place))
+                && old.replicas.iter().map(place).eq(new.replicas.iter().map(place))
         });
         for (partition, direction) in [(old, Direction::Out), (new, Direction::In)] {
             let Some(partition) = partition else { continue };
@@ -133,25 +133,25 @@ impl Index {
     }
 
     fn count_state(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
-        if let Some(leader) = partition.leading_member() {
+        if let Some(leader) = partition.leading_replica() {
             direction.count(&mut self.brokers.entry(leader.node).or_default().leaders, 1);
         }
-        if brokers_in_sync(partition.members.iter()) < partition.wanted_copies() {
-            direction.list(&mut self.endangered, id);
+        if brokers_in_sync(partition.replicas.iter()) < partition.replication_factor() {
+            direction.list(&mut self.under_replicated, id);
         }
     }
 
     fn count_layout(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
         direction.count(&mut self.partitions, 1);
-        direction.count(&mut self.copies, partition.members.len());
+        direction.count(&mut self.replicas, partition.replicas.len());
         if partition.moving.is_some() {
             direction.list(&mut self.moving, id);
         }
-        for member in &partition.members {
-            let disks = &mut self.brokers.entry(member.node).or_default().disks;
-            direction.list(&mut disks.entry(member.disk).or_default().partitions, id);
+        for replica in &partition.replicas {
+            let disks = &mut self.brokers.entry(replica.node).or_default().disks;
+            direction.list(&mut disks.entry(replica.disk).or_default().partitions, id);
         }
-        let mut nodes: Vec<_> = target(partition).iter().map(|member| member.node).collect();
+        let mut nodes: Vec<_> = target(partition).iter().map(|replica| replica.node).collect();
         direction.count(&mut self.unprotected, u32::from(nodes.len() == 1));
         direction.count(&mut self.brokers.entry(nodes[0]).or_default().preferred, 1);
         nodes.sort();
@@ -166,9 +166,9 @@ impl Index {
 
     fn count_load(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
         let size = self.size(id);
-        for member in &target(partition) {
-            let broker = self.brokers.entry(member.node).or_default();
-            let disk = broker.disks.entry(member.disk).or_default();
+        for replica in &target(partition) {
+            let broker = self.brokers.entry(replica.node).or_default();
+            let disk = broker.disks.entry(replica.disk).or_default();
             direction.count(&mut disk.load, size.weight());
             direction.count(&mut disk.bytes, size.bytes);
             direction.count(&mut broker.load, size.weight());
@@ -202,7 +202,7 @@ impl Index {
         self.broker(place.broker).disks.get(&place.disk).unwrap_or(&NONE)
     }
 
-    /// Every disk that holds a member, whether or not its broker still lists it.
+    /// Every disk that holds a replica, whether or not its broker still lists it.
     pub fn occupied_disks(&self) -> impl Iterator<Item = (Place, &DiskTally)> {
         let disks = self.brokers.iter().flat_map(|(&broker, tally)| {
             tally.disks.iter().map(move |(&disk, tally)| (Place { broker, disk }, tally))

@@ -1,4 +1,4 @@
-//! Evens out which copies are preferred as leaders, and gives leadership back to them gradually.
+//! Evens out which replicas are preferred as leaders, and gives leadership back to them gradually.
 
 use hawser_model::metadata::MoveReason;
 use hawser_model::{Map, NodeId, PartitionId};
@@ -19,7 +19,7 @@ impl Decider {
         let (draft, mut returns) = (&self.draft, Map::<NodeId, u32>::default());
         let is_due = |&(&id, &since): &(&PartitionId, &_)| {
             draft.now - since >= self.settings.leadership_return_delay && {
-                let count = returns.entry(draft.partition(id).members[0].node).or_default();
+                let count = returns.entry(draft.partition(id).replicas[0].node).or_default();
                 *count += 1;
                 *count <= RETURNS_PER_BROKER_PER_ROUND
             }
@@ -29,15 +29,16 @@ impl Decider {
     }
 }
 
-/// The preferred member must be in sync.
+/// The preferred replica must be in sync.
 pub fn elect_preferred(draft: &mut Draft, id: PartitionId) {
     draft.revise(id, |partition, _| {
-        rules::set_leader(partition, Some(rules::target(partition)[0].copy));
+        rules::set_leader(partition, Some(rules::target(partition)[0].id));
     });
 }
 
-/// Moves hand a copy's place in the order of preference to its successor, which can leave a broker
-/// preferred far more often than others. Reordering the members mends that, and copies nothing.
+/// Moves hand a replica's place in the order of preference to its successor, which can leave a
+/// broker preferred far more often than others. Reordering the replicas mends that, and replicas
+/// nothing.
 pub fn even_out_preference(mover: &mut Mover, tolerance_percent: u64, most_moves: usize) {
     let preferred = |mover: &Mover, broker| u64::from(mover.draft.index.broker(broker).preferred);
     let mut brokers: Vec<_> = mover.disk_counts.iter().map(|(&id, &disks)| (id, disks)).collect();

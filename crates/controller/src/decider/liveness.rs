@@ -17,7 +17,7 @@ const FIRST_PROBATION: Duration = Duration::from_millis(300);
 const LONGEST_PROBATION: Duration = Duration::from_millis(4800);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(15);
 
-/// One incarnation's record of contact.
+/// One broker epoch's record of contact.
 pub struct Contact {
     least_timeout: Duration,
     last_serial: Option<u64>,

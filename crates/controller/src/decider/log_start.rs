@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! Records are deleted only at the word of the partition's current leader, and only for a reason that
-//! holds under the topic's current configuration. A leader that was paused or cut off while
+//! Records are deleted only at the word of the partition's current leader, and only for a reason
+//! that holds under the topic's current configuration. A leader that was paused or cut off while
 //! `retention.ms` was raised therefore deletes nothing by the old value.
 
 use hawser_model::metadata::Record;

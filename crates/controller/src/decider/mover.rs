@@ -1,8 +1,8 @@
-//! Finds a new home for a copy, and starts moves within the limits on each disk and broker.
+//! Finds a new home for a replica, and starts moves within the limits on each disk and broker.
 
 use std::cell::Cell;
 
-use hawser_model::metadata::{Member, MoveReason, Partition, Standing};
+use hawser_model::metadata::{MoveReason, Partition, Replica, Standing};
 use hawser_model::{Map, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{Place, PlannedMove};
 
@@ -13,11 +13,11 @@ use super::racks::in_rack_of;
 use crate::Settings;
 use crate::rules::{self, Fitness};
 
-/// A copy smaller than this fills in a moment, and takes one slot.
-const SMALL_COPY_BYTES: u64 = 32 << 20;
+/// A replica smaller than this fills in a moment, and takes one slot.
+const SMALL_REPLICA_BYTES: u64 = 32 << 20;
 /// Any other takes this many.
 const SLOTS_PER_MOVE: u32 = 16;
-/// Beside the peers of a partition's other copies, this many of the emptiest brokers are tried.
+/// Beside the peers of a partition's other replicas, this many of the emptiest brokers are tried.
 const LIGHT_BROKERS_CONSIDERED: usize = 16;
 /// A move leaves a twentieth of a disk free, or this much if that is less.
 const RESERVE_BYTES: u64 = 1 << 30;
@@ -47,7 +47,7 @@ struct DiskTraffic {
 /// Why a move cannot start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Obstacle {
-    /// The places that would do are filling as many copies as they may.
+    /// The places that would do are filling as many replicas as they may.
     Busy,
     Nowhere,
 }
@@ -103,7 +103,7 @@ impl<'a> Mover<'a> {
     }
 
     fn book(&mut self, plan: &PlannedMove, takes_slots: bool) {
-        let slots = if plan.bytes < SMALL_COPY_BYTES { 1 } else { SLOTS_PER_MOVE };
+        let slots = if plan.bytes < SMALL_REPLICA_BYTES { 1 } else { SLOTS_PER_MOVE };
         let slots = if takes_slots { slots } else { 0 };
         for place in &plan.joining {
             let disk = self.disks.entry(*place).or_default();
@@ -116,19 +116,24 @@ impl<'a> Mover<'a> {
         }
     }
 
-    /// Gives a partition a target on these disks. A member that is on one of them already stays.
+    /// Gives a partition a target on these disks. A replica that is on one of them already stays.
     pub fn start(&mut self, id: PartitionId, places: &[Place], reason: MoveReason) {
-        let (partition, mut copy) = (self.draft.partition(id), self.draft.cluster().next_copy());
+        let (partition, mut replica_id) =
+            (self.draft.partition(id), self.draft.cluster().next_replica());
         let joining_before = describe_move(self.draft, id).map(|plan| plan.joining);
-        let member = |&at: &Place| {
-            partition.members.iter().copied().find(|it| place(it) == at).unwrap_or_else(|| {
-                let new =
-                    Member { copy, node: at.broker, disk: at.disk, standing: Standing::Behind };
-                copy = copy.next();
+        let replica = |&at: &Place| {
+            partition.replicas.iter().copied().find(|it| place(it) == at).unwrap_or_else(|| {
+                let new = Replica {
+                    id: replica_id,
+                    node: at.broker,
+                    disk: at.disk,
+                    standing: Standing::Behind,
+                };
+                replica_id = replica_id.next();
                 new
             })
         };
-        let target: Vec<_> = places.iter().map(member).collect();
+        let target: Vec<_> = places.iter().map(replica).collect();
         self.draft.revise(id, |partition, _| rules::retarget(partition, &target, reason));
         if let Some(mut plan) = describe_move(self.draft, id) {
             if let Some(before) = joining_before {
@@ -140,14 +145,14 @@ impl<'a> Mover<'a> {
         self.started.push(id);
     }
 
-    /// Moves one copy of a partition that is at rest, for the balancer.
+    /// Moves one replica of a partition that is at rest, for the balancer.
     pub fn shift(&mut self, id: PartitionId, from: Place, to: Place) {
         let mut places = target_places(self.draft.partition(id));
         places.iter_mut().filter(|place| **place == from).for_each(|place| *place = to);
         self.start(id, &places, MoveReason::Balance);
     }
 
-    /// Where a copy should go that joins those `staying`, perhaps in place of one `leaving`.
+    /// Where a replica should go that joins those `staying`, perhaps in place of one `leaving`.
     pub fn find_home(
         &self,
         id: PartitionId,
@@ -159,8 +164,8 @@ impl<'a> Mover<'a> {
         let is_fit = |it: Place| {
             self.draft.fitness(it) == Fitness::Healthy && !self.draft.notes().is_draining(it)
         };
-        let mut members = self.draft.partition(id).members.iter().map(place);
-        if let Some(former) = members.find(|&it| suits(it) && is_fit(it)) {
+        let mut replicas = self.draft.partition(id).replicas.iter().map(place);
+        if let Some(former) = replicas.find(|&it| suits(it) && is_fit(it)) {
             return Ok(former);
         }
         // Staying on the broker keeps the racks, the copysets and an operator's choice.
@@ -180,7 +185,7 @@ impl<'a> Mover<'a> {
         self.find_among(id, peers.chain(&self.light_brokers).copied(), staying, suits)
     }
 
-    /// The best disk on any of `brokers` for a copy that joins those `staying`.
+    /// The best disk on any of `brokers` for a replica that joins those `staying`.
     pub fn find_among(
         &self,
         id: PartitionId,
@@ -218,7 +223,7 @@ impl<'a> Mover<'a> {
             && !others.iter().any(|other| peers.contains_key(other))
     }
 
-    /// The least loaded of a broker's disks that can take a copy of the partition now.
+    /// The least loaded of a broker's disks that can take a replica of the partition now.
     pub fn find_disk(
         &self,
         id: PartitionId,
@@ -226,8 +231,8 @@ impl<'a> Mover<'a> {
         suits: impl Fn(Place) -> bool,
     ) -> Result<Place, Obstacle> {
         let broker = self.draft.cluster().broker(broker).ok_or(Obstacle::Nowhere)?;
-        let disks =
-            healthy_disks(self.draft, broker).filter(|&it| suits(it) && self.has_room(id, it));
+        let disks = healthy_disks(self.draft, broker)
+            .filter(|&it| suits(it) && self.has_free_space(id, it));
         match disks.min_by_key(|&it| (self.is_busy(it), self.draft.index.disk(it).load)) {
             Some(disk) if self.is_busy(disk) => {
                 self.was_held_up.set(true);
@@ -242,7 +247,7 @@ impl<'a> Mover<'a> {
             || self.broker_slots.get(&place.broker).is_some_and(|&it| it >= self.slots_per_broker)
     }
 
-    pub fn has_room(&self, id: PartitionId, place: Place) -> bool {
+    pub fn has_free_space(&self, id: PartitionId, place: Place) -> bool {
         self.draft.spaces.get(&place).filter(|space| space.total_bytes > 0).is_none_or(|space| {
             let needed = self.draft.index.size(id).bytes + self.traffic(place).arriving_bytes;
             space.free_bytes >= needed + RESERVE_BYTES.min(space.total_bytes / 20)
@@ -276,9 +281,9 @@ pub fn staying_brokers(places: &[Place], leaving: Place) -> Vec<NodeId> {
 pub fn describe_move(draft: &Draft, id: PartitionId) -> Option<PlannedMove> {
     let partition = draft.partition(id);
     let moving = partition.moving.as_ref()?;
-    let (staying, leaving): (Vec<&Member>, Vec<_>) =
-        partition.members.iter().partition(|member| moving.target.contains(&member.copy));
-    let joining = staying.into_iter().filter(|member| !moving.original.contains(&member.copy));
+    let (staying, leaving): (Vec<&Replica>, Vec<_>) =
+        partition.replicas.iter().partition(|replica| moving.target.contains(&replica.id));
+    let joining = staying.into_iter().filter(|replica| !moving.original.contains(&replica.id));
     Some(PlannedMove {
         topic: draft.topic_name(id).to_owned(),
         partition: id.index,

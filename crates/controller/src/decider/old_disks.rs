@@ -1,12 +1,12 @@
-//! Shows up a whole disk as old by one of its copies.
+//! Shows up a whole disk as old by one of its replicas.
 //!
 //! A follower hears of a commit a moment after the producer does. So among many partitions there
 //! is often one whose last acknowledged record no witness knew of. But a disk goes back as a whole.
 //!
 //! # Invariant
 //!
-//! Once a doubtful copy is found short of its partition's floor, no other doubtful copy on that
-//! disk is compared: like those of a disk behind its noted position, they hold nothing.
+//! Once a doubtful replica is found short of its partition's floor, no other doubtful replica on
+//! that disk is compared: like those of a disk behind its noted position, they hold nothing.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +18,7 @@ use super::{Decider, News};
 use crate::rules::{self, Reopening};
 
 impl Decider {
-    /// The short copies stay doubtful. They cannot win, and the status says what they lack.
+    /// The short replicas stay doubtful. They cannot win, and the status says what they lack.
     pub(super) fn discredit_old_disks(&mut self, broker: NodeId, candidates: &[Candidate]) {
         let doubtful =
             candidates.iter().filter_map(|it| Some((self.doubted_disk(broker, it)?, it)));
@@ -29,7 +29,7 @@ impl Decider {
         for (disk, candidate) in others.into_iter().filter(|(disk, _)| old.contains(disk)) {
             discredited.insert(disk);
             self.draft.revise(candidate.partition, |partition, _| {
-                rules::reopen(partition, candidate.copy, Reopening::Lossy);
+                rules::reopen(partition, candidate.replica_id, Reopening::Lossy);
             });
         }
         for disk in discredited {
@@ -41,8 +41,9 @@ impl Decider {
     /// The disk under a candidate, if that is doubtful and its candidacy is current.
     fn doubted_disk(&self, broker: NodeId, candidate: &Candidate) -> Option<DiskId> {
         let partition = self.draft.cluster().partition(candidate.partition)?;
-        let member = partition.member(candidate.copy).filter(|member| member.node == broker)?;
-        (member.standing == Standing::Doubtful && candidate.epoch == partition.epoch)
-            .then_some(member.disk)
+        let replica =
+            partition.replica(candidate.replica_id).filter(|replica| replica.node == broker)?;
+        (replica.standing == Standing::Doubtful && candidate.epoch == partition.epoch)
+            .then_some(replica.disk)
     }
 }

@@ -62,8 +62,8 @@ impl Decider {
     fn reassign_all(&mut self, operations: &[Operation]) -> Vec<Outcome<Plan>> {
         let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
         let reassign = |operation: &Operation| match *operation {
-            Operation::Reassign { partition, ref brokers, may_change_copies } => {
-                Some(reassign(&mut mover, partition, brokers, may_change_copies))
+            Operation::Reassign { partition, ref brokers, may_change_replication_factor } => {
+                Some(reassign(&mut mover, partition, brokers, may_change_replication_factor))
             }
             _ => None,
         };
@@ -100,7 +100,8 @@ impl Decider {
         call_off(&mut self.draft, id);
         let mut plan = plan_of(&self.draft, &[id]);
         if !plan.moves.is_empty() {
-            plan.remarks.push("the new copies stay until the old ones are back in sync".to_owned());
+            plan.remarks
+                .push("the new replicas stay until the old ones are back in sync".to_owned());
         }
         Ok(plan)
     }
@@ -109,14 +110,14 @@ impl Decider {
         self.known_places(to.broker, Some(to.disk))?;
         let mut places = target_places(self.draft.partition(id));
         let Some(slot) = places.iter().position(|place| place.broker == to.broker) else {
-            let why = format!("broker {} has no copy of {}", to.broker, self.draft.name(id));
+            let why = format!("broker {} has no replica of {}", to.broker, self.draft.name(id));
             return reject(ErrorCode::ReplicaNotAvailable, why);
         };
         let is_usable =
             self.draft.fitness(to) != Fitness::Gone && !self.draft.notes().is_draining(to);
-        let is_there = self.draft.partition(id).members.iter().any(|member| place(member) == to);
+        let is_there = self.draft.partition(id).replicas.iter().any(|replica| place(replica) == to);
         let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
-        if !is_usable || !(is_there || mover.has_room(id, to)) {
+        if !is_usable || !(is_there || mover.has_free_space(id, to)) {
             let why = "that disk has failed, is being drained, or has no room";
             return reject(ErrorCode::KafkaStorageError, why);
         }
@@ -129,7 +130,7 @@ impl Decider {
         let (partition, name) = (self.draft.partition(id), self.draft.name(id));
         let preferred = rules::target(partition)[0];
         let who = format!("broker {}, the preferred leader of {name},", preferred.node);
-        if partition.leader == Some(preferred.copy) {
+        if partition.leader == Some(preferred.id) {
             return reject(ErrorCode::ElectionNotNeeded, format!("{who} leads already"));
         }
         if preferred.standing != Standing::InSync {
@@ -194,19 +195,19 @@ fn reassign(
 ) -> Outcome<Plan> {
     let partition = mover.draft.partition(known(mover.draft, id)?);
     let target = rules::target(partition);
-    let present = |broker| target.iter().chain(&partition.members).find(|it| it.node == broker);
+    let present = |broker| target.iter().chain(&partition.replicas).find(|it| it.node == broker);
     check_brokers(mover.draft, brokers, |broker| present(broker).is_some())?;
     if !may_resize && brokers.len() != target.len() {
         let why = format!(
-            "this would change {} copies to {}; allow that (--change-copies) if it is meant",
+            "this would change {} replicas to {}; allow that (--change-replicas) if it is meant",
             target.len(),
             brokers.len()
         );
         return reject(ErrorCode::InvalidReplicationFactor, why);
     }
     let disk = |&broker: &NodeId| match present(broker) {
-        Some(member) => Ok(place(member)),
-        None => disk_for_new_copy(mover, id, broker),
+        Some(replica) => Ok(place(replica)),
+        None => disk_for_new_replica(mover, id, broker),
     };
     let places = brokers.iter().map(disk).collect::<Outcome<Vec<_>>>()?;
     mover.draft.pin(id, brokers);
@@ -214,10 +215,11 @@ fn reassign(
 }
 
 /// A broker that is down for now may be named. The move waits for it.
-fn disk_for_new_copy(mover: &Mover, id: PartitionId, broker: NodeId) -> Outcome<Place> {
+fn disk_for_new_replica(mover: &Mover, id: PartitionId, broker: NodeId) -> Outcome<Place> {
     let draft = &*mover.draft;
     let disks = draft.cluster().broker(broker).into_iter().flat_map(|it| listed_disks(draft, it));
-    let usable = disks.filter(|&it| draft.fitness(it) != Fitness::Gone && mover.has_room(id, it));
+    let usable =
+        disks.filter(|&it| draft.fitness(it) != Fitness::Gone && mover.has_free_space(id, it));
     match usable
         .min_by_key(|&it| (draft.fitness(it) != Fitness::Healthy, draft.index.disk(it).load))
     {
@@ -231,12 +233,12 @@ fn disk_for_new_copy(mover: &Mover, id: PartitionId, broker: NodeId) -> Outcome<
 }
 
 fn request_move(mover: &mut Mover, id: PartitionId, places: &[Place]) -> Plan {
-    let before = mover.draft.partition(id).members.clone();
+    let before = mover.draft.partition(id).replicas.clone();
     mover.start(id, places, MoveReason::Requested);
     let mut plan = plan_of(mover.draft, &[id]);
     let after = mover.draft.partition(id);
-    let dropped = before.iter().filter(|member| after.member(member.copy).is_none());
-    plan.remarks.extend(dropped.map(|it| format!("the copy on broker {} is dropped", it.node)));
+    let dropped = before.iter().filter(|replica| after.replica(replica.id).is_none());
+    plan.remarks.extend(dropped.map(|it| format!("the replica on broker {} is dropped", it.node)));
     plan
 }
 

@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::metadata::{Member, Partition, Topic};
+use hawser_model::metadata::{Partition, Replica, Topic};
 use hawser_model::{PartitionId, TopicId};
-use hawser_protocol::peer::survey::{CopyView, PartitionView, TopicSummary};
+use hawser_protocol::peer::survey::{PartitionView, ReplicaView, TopicSummary};
 
 use super::Decider;
 use super::index::place;
@@ -30,8 +30,8 @@ impl Decider {
             id: topic.id,
             name: topic.name.clone(),
             partitions: topic.partitions.len() as u32,
-            copies: topic.partitions.first().map_or(0, Partition::wanted_copies) as u32,
-            endangered: self.draft.index.endangered.range(first..=last).count() as u32,
+            replicas: topic.partitions.first().map_or(0, Partition::replication_factor) as u32,
+            under_replicated: self.draft.index.under_replicated.range(first..=last).count() as u32,
             compacted: topic.settings.cleanup.compact,
             bytes: size.bytes,
             bytes_per_second: size.bytes_per_second,
@@ -40,13 +40,13 @@ impl Decider {
 
     pub fn partition_views(&self, topic: TopicId, first: u32) -> Vec<PartitionView> {
         let view = |(id, partition): (PartitionId, &Partition)| {
-            let copy = |member: &Member| CopyView {
-                place: place(member),
-                standing: member.standing,
-                leads: partition.leader == Some(member.copy),
+            let replica_id = |replica: &Replica| ReplicaView {
+                place: place(replica),
+                standing: replica.standing,
+                leads: partition.leader == Some(replica.id),
             };
-            let copies = partition.members.iter().map(copy).collect();
-            PartitionView { index: id.index, bytes: self.draft.index.size(id).bytes, copies }
+            let replicas = partition.replicas.iter().map(replica_id).collect();
+            PartitionView { index: id.index, bytes: self.draft.index.size(id).bytes, replicas }
         };
         let all = self.draft.cluster().topic(topic).into_iter().flat_map(Topic::partitions);
         all.skip(first as usize).take(PARTITIONS_PER_PAGE).map(view).collect()

@@ -1,8 +1,9 @@
 //! Where a topic's new partitions go.
 //!
-//! Copies go to different racks where there are enough. Within that, a topic is spread evenly over
-//! the brokers, and what does not divide goes to the least loaded. Once a broker shares partitions
-//! with as many others as it should, it reuses the sets of brokers that it is already part of.
+//! Replicas go to different racks where there are enough. Within that, a topic is spread evenly
+//! over the brokers, and what does not divide goes to the least loaded. Once a broker shares
+//! partitions with as many others as it should, it reuses the sets of brokers that it is already
+//! part of.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +17,7 @@ use crate::rules::Fitness;
 
 /// How many of the least used brokers are looked at, once one in a new rack has been found.
 const BROKERS_CONSIDERED: usize = 32;
-/// A disk this full takes new copies only if there is no other.
+/// A disk this full takes new replicas only if there is no other.
 pub const FILLING_PERCENT: u64 = 85;
 
 /// Places the partitions of one topic.
@@ -71,15 +72,15 @@ impl Placer {
         }
     }
 
-    /// The most copies that a partition can be given.
+    /// The most replicas that a partition can be given.
     pub fn brokers(&self) -> usize {
         self.order.len()
     }
 
     /// The preferred leader comes first.
-    pub fn choose_brokers(&mut self, draft: &Draft, copies: usize) -> Vec<NodeId> {
+    pub fn choose_brokers(&mut self, draft: &Draft, replicas: usize) -> Vec<NodeId> {
         let &(_, first) = self.order.first().expect("there are enough brokers");
-        let mut chosen = self.choose_set(draft, first, copies);
+        let mut chosen = self.choose_set(draft, first, replicas);
         chosen.sort_by_key(|id| {
             let led = self.led.get(id).copied().unwrap_or(0);
             (self.ranks[id].is_unwell, led, draft.index.broker(*id).preferred)
@@ -95,10 +96,10 @@ impl Placer {
     }
 
     /// A broker with hardly any peers must be given some, even if the others have enough.
-    fn choose_set(&self, draft: &Draft, first: NodeId, copies: usize) -> Vec<NodeId> {
+    fn choose_set(&self, draft: &Draft, first: NodeId, replicas: usize) -> Vec<NodeId> {
         let fresh = || {
             let mut chosen = vec![first];
-            while chosen.len() < copies {
+            while chosen.len() < replicas {
                 chosen.push(self.choose_another(draft, &chosen));
             }
             chosen
@@ -107,20 +108,21 @@ impl Placer {
         let Some(limit) = self.peer_limit.filter(|&limit| 2 * peers(first) >= limit) else {
             return fresh();
         };
-        let has_room = |id: &NodeId| peers(*id) + copies - 1 <= limit;
-        let within_limit = has_room(&first).then(fresh).filter(|set| set.iter().all(has_room));
-        within_limit.or_else(|| self.known_copyset(draft, first, copies)).unwrap_or_else(fresh)
+        let has_free_space = |id: &NodeId| peers(*id) + replicas - 1 <= limit;
+        let within_limit =
+            has_free_space(&first).then(fresh).filter(|set| set.iter().all(has_free_space));
+        within_limit.or_else(|| self.known_copyset(draft, first, replicas)).unwrap_or_else(fresh)
     }
 
     /// The least used set that `first` belongs to.
-    fn known_copyset(&self, draft: &Draft, first: NodeId, copies: usize) -> Option<Vec<NodeId>> {
+    fn known_copyset(&self, draft: &Draft, first: NodeId, replicas: usize) -> Option<Vec<NodeId>> {
         let tally = draft.index.broker(first);
 
         let is_well = |id| self.ranks.get(id).is_some_and(|rank| !rank.is_unwell);
         let sets = tally.copysets.iter().filter(|(set, _)| {
-            set.len() == copies
+            set.len() == replicas
                 && set.iter().all(is_well)
-                && self.count_racks(set) >= copies.min(self.racks)
+                && self.count_racks(set) >= replicas.min(self.racks)
         });
         let least_used = sets.min_by_key(|&(set, &partitions)| {
             (set.iter().map(|id| self.ranks[id].placed).sum::<u32>(), partitions)
@@ -177,7 +179,7 @@ pub fn peer_limit(copyset_peers: u32, brokers: usize) -> Option<usize> {
     Some(copyset_peers as usize).filter(|&limit| limit > 0 && brokers > limit + 1)
 }
 
-/// The disks that may be given copies, even if they cannot take them just now.
+/// The disks that may be given replicas, even if they cannot take them just now.
 pub fn listed_disks<'a>(draft: &'a Draft, broker: &'a Broker) -> impl Iterator<Item = Place> + 'a {
     let present = broker.disks.iter().filter(|(_, disk)| disk.state != DiskState::Replaced);
     let places = present.map(|(&disk, _)| Place { broker: broker.id, disk });
@@ -192,7 +194,7 @@ pub fn healthy_disks<'a>(draft: &'a Draft, broker: &'a Broker) -> impl Iterator<
     places.filter(|&place| !draft.notes().is_draining(place))
 }
 
-/// How many brokers may be given copies, even if they are down just now.
+/// How many brokers may be given replicas, even if they are down just now.
 pub fn usable_brokers(draft: &Draft) -> usize {
     draft.cluster().brokers().filter(|it| listed_disks(draft, it).next().is_some()).count()
 }

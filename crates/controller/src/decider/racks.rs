@@ -66,8 +66,9 @@ impl Decider {
 }
 
 pub fn settled_brokers(partition: &Partition) -> Vec<NodeId> {
-    let is_settled = |copy| partition.moving.as_ref().is_none_or(|it| it.original.contains(copy));
-    partition.members.iter().filter(|it| is_settled(&it.copy)).map(|it| it.node).collect()
+    let is_settled =
+        |replica_id| partition.moving.as_ref().is_none_or(|it| it.original.contains(replica_id));
+    partition.replicas.iter().filter(|it| is_settled(&it.id)).map(|it| it.node).collect()
 }
 
 pub fn most_in_one_rack(cluster: &Cluster, brokers: &[NodeId]) -> usize {

@@ -1,4 +1,4 @@
-//! Moves the largest copies off disks that are filling up, even those that an operator put there.
+//! Moves the largest replicas off disks that are filling up, even those that an operator put there.
 
 use std::cmp::Reverse;
 

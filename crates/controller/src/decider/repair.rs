@@ -1,9 +1,10 @@
-//! Moves copies off disks that are lost, long absent or being drained, most endangered first.
+//! Moves replicas off disks that are lost, long absent or being drained, most under-replicated
+//! first.
 //!
 //! # Invariant
 //!
-//! There is no queue to lose. Each round works out afresh which copies should go, so a new
-//! controller carries on, a target that dies is replaced like any other copy, and a disk that
+//! There is no queue to lose. Each round works out afresh which replicas should go, so a new
+//! controller carries on, a target that dies is replaced like any other replica, and a disk that
 //! recovers before its turn is simply not reached.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,25 +22,25 @@ use super::placement::usable_brokers;
 use crate::notes::Note;
 use crate::rules::{self, Fitness};
 
-/// A new copy holds little, so its disk is given up on sooner than others.
+/// A new replica holds little, so its disk is given up on sooner than others.
 const NEWCOMER_GRACE: Duration = Duration::from_secs(30);
 /// With more than one broker in this many away, the fault is likelier to be a rack's power or the
-/// network than the brokers, and rebuilding all their copies would only swamp the rest.
+/// network than the brokers, and rebuilding all their replicas would only swamp the rest.
 const MASS_OUTAGE_ONE_IN: usize = 3;
 /// Bounds the work of a round. Those passed over come first in a later one.
 const FAILURES_PER_ROUND: usize = 64;
 
 #[derive(Default)]
 pub struct Repair {
-    /// Since when each disk has been unable to keep its copies in sync.
+    /// Since when each disk has been unable to keep its replicas in sync.
     unfit_since: BTreeMap<Place, Instant>,
     is_mass_outage: bool,
     rounds: usize,
-    /// Partitions with a copy that, when last tried, had nowhere to go.
+    /// Partitions with a replica that, when last tried, had nowhere to go.
     pub homeless: BTreeSet<PartitionId>,
 }
 
-/// What is to become of the copies on a disk.
+/// What is to become of the replicas on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     Stay,
@@ -72,7 +73,7 @@ impl Decider {
         if !doomed.is_empty() || !short.is_empty() {
             let mut mover = Mover::new(&mut self.draft, &self.settings, Queue::Urgent);
             self.repair.evacuate_in_order(&mut mover, &doomed);
-            short.into_iter().for_each(|id| add_copy(&mut mover, id));
+            short.into_iter().for_each(|id| add_replica(&mut mover, id));
         }
     }
 
@@ -134,7 +135,7 @@ impl Decider {
         else {
             return Vec::new();
         };
-        let newcomers = partition.members.iter().filter(|it| !moving.original.contains(&it.copy));
+        let newcomers = partition.replicas.iter().filter(|it| !moving.original.contains(&it.id));
         let is_failing = |&place: &Place| {
             self.draft.fitness(place) == Fitness::Gone || self.unfit_for(place) >= NEWCOMER_GRACE
         };
@@ -144,7 +145,7 @@ impl Decider {
     /// In a cluster that began small, these gain replicas as brokers join: the brokers' own topics,
     /// and those that took the default of a standalone node.
     fn short_partitions(&mut self) -> Vec<PartitionId> {
-        let default = usize::from(self.settings.default_copies);
+        let default = usize::from(self.settings.default_replication_factor);
         let possible = default.min(usable_brokers(&self.draft));
         let internal = [Topic::GROUPS, Topic::TRANSACTIONS].into_iter();
         let internal = internal.filter_map(|name| Some(self.draft.cluster().topic_named(name)?.id));
@@ -156,7 +157,7 @@ impl Decider {
             let (draft, before) = (&self.draft, short.len());
             let partitions = draft.cluster().topic(id).into_iter().flat_map(Topic::partitions);
             let lacking = partitions.filter(|&(id, partition)| {
-                partition.wanted_copies() < possible && !draft.notes().is_pinned(id)
+                partition.replication_factor() < possible && !draft.notes().is_pinned(id)
             });
             short.extend(lacking.map(|(id, _)| id));
             if possible == default && short.len() == before && draft.notes().is_growing(id) {
@@ -186,7 +187,7 @@ impl Repair {
     fn evacuate_in_order(&mut self, mover: &mut Mover, doomed: &Doomed) {
         let mut by_danger = BTreeMap::<_, Vec<_>>::new();
         for (&id, places) in doomed {
-            let in_sync = rules::brokers_in_sync(mover.draft.partition(id).members.iter());
+            let in_sync = rules::brokers_in_sync(mover.draft.partition(id).replicas.iter());
             by_danger.entry(in_sync).or_default().push((id, places));
         }
         for mut class in by_danger.into_values() {
@@ -208,7 +209,7 @@ impl Repair {
     }
 }
 
-/// Replaces as many as it can of the members on `doomed` disks. Fails if any is left.
+/// Replaces as many as it can of the replicas on `doomed` disks. Fails if any is left.
 pub fn evacuate(
     mover: &mut Mover,
     id: PartitionId,
@@ -236,7 +237,7 @@ pub fn evacuate(
     outcome
 }
 
-fn add_copy(mover: &mut Mover, id: PartitionId) {
+fn add_replica(mover: &mut Mover, id: PartitionId) {
     let mut places = target_places(mover.draft.partition(id));
     let staying: Vec<_> = places.iter().map(|place| place.broker).collect();
     if let Ok(home) = mover.find_home(id, &staying, None, |_| true) {

@@ -46,10 +46,10 @@ fn spread(mover: &mut Mover, id: PartitionId) -> Result<(), Obstacle> {
     let (draft, partition) = (&*mover.draft, mover.draft.partition(id));
     partition.leader.ok_or(Obstacle::Nowhere)?;
     let holding = settled_brokers(partition);
-    let leaving = partition.members.iter().max_by_key(|member| {
-        let load = draft.index.broker(member.node).load;
-        let in_its_rack = in_rack_of(draft.cluster(), member.node, &holding);
-        (in_its_rack, member.standing != Standing::InSync, load)
+    let leaving = partition.replicas.iter().max_by_key(|replica| {
+        let load = draft.index.broker(replica.node).load;
+        let in_its_rack = in_rack_of(draft.cluster(), replica.node, &holding);
+        (in_its_rack, replica.standing != Standing::InSync, load)
     });
     let leaving = place(leaving.expect("a partition has replicas"));
     let mut places = target_places(partition);

@@ -1,10 +1,12 @@
 //! Tells an operator what is wrong, and what each thing is waiting for.
 
-use hawser_model::metadata::{Broker, BrokerState, DiskState, Member, Partition, Standing};
+use hawser_model::metadata::{Broker, BrokerState, DiskState, Partition, Replica, Standing};
 use hawser_model::{NodeId, PartitionId};
-use hawser_protocol::peer::admin::{BrokerStatus, DiskStatus, EndangeredPartition, MoveStatus};
+use hawser_protocol::peer::admin::{
+    BrokerStatus, DiskStatus, MoveStatus, UnderReplicatedPartition,
+};
 use hawser_protocol::peer::admin::{Place, Status, Totals};
-use hawser_protocol::peer::control::CopyReport;
+use hawser_protocol::peer::control::ReplicaReport;
 
 use super::Decider;
 use super::index::place;
@@ -20,21 +22,21 @@ impl Decider {
     /// What only the quorum knows is left for the caller to fill in.
     pub fn status(&self) -> Status {
         let (draft, index) = (&self.draft, &self.draft.index);
-        let mut endangered: Vec<_> = index.endangered.iter().copied().collect();
-        endangered.extend(self.in_sync_but_incomplete());
-        endangered
-            .sort_by_cached_key(|&id| rules::brokers_in_sync(draft.partition(id).members.iter()));
-        let is_unwritable = |id: &&PartitionId| {
-            draft.partition(**id).leader.is_some() && !draft.partition(**id).has_enough_in_sync()
+        let mut under_replicated: Vec<_> = index.under_replicated.iter().copied().collect();
+        under_replicated.extend(self.in_sync_but_incomplete());
+        under_replicated
+            .sort_by_cached_key(|&id| rules::brokers_in_sync(draft.partition(id).replicas.iter()));
+        let is_under_min_isr = |id: &&PartitionId| {
+            draft.partition(**id).leader.is_some() && !draft.partition(**id).meets_min_isr()
         };
         let poorly_spread = &draft.racks.poorly_spread;
         let as_requested = poorly_spread.iter().filter(|&&id| is_as_requested(draft, id)).count();
         let totals = Totals {
             topics: draft.cluster().topics().count() as u32,
             partitions: index.partitions,
-            leaderless: draft.vacancies.len() as u32,
-            unwritable: endangered.iter().filter(is_unwritable).count() as u32,
-            endangered: endangered.len() as u32,
+            offline: draft.vacancies.len() as u32,
+            under_min_isr: under_replicated.iter().filter(is_under_min_isr).count() as u32,
+            under_replicated: under_replicated.len() as u32,
             unprotected: index.unprotected,
             poorly_spread: (poorly_spread.len() - as_requested) as u32,
             poorly_spread_on_request: as_requested as u32,
@@ -45,7 +47,11 @@ impl Decider {
             missing_controllers: Vec::new(),
             totals,
             brokers: draft.cluster().brokers().map(|broker| self.broker_status(broker)).collect(),
-            endangered: endangered.iter().take(LONGEST_LIST).map(|&id| self.danger(id)).collect(),
+            under_replicated: under_replicated
+                .iter()
+                .take(LONGEST_LIST)
+                .map(|&id| self.danger(id))
+                .collect(),
             moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
             rebalancing: draft.notes().is_rebalancing(),
             clocks: self.timekeeper.status(),
@@ -61,7 +67,7 @@ impl Decider {
                 path: disk.path.clone(),
                 state: disk.state,
                 draining: self.draft.notes().is_draining(place),
-                copies: tally.partitions.len() as u32,
+                replicas: tally.partitions.len() as u32,
                 log_bytes: tally.bytes,
                 total_bytes: space.map_or(0, |space| space.total_bytes),
                 free_bytes: space.map_or(0, |space| space.free_bytes),
@@ -76,26 +82,26 @@ impl Decider {
             address: broker.kafka.to_string(),
             rack: broker.rack.clone(),
             draining: self.draft.notes().is_broker_draining(broker.id),
-            copies: disks.iter().map(|disk| disk.copies).sum(),
+            replicas: disks.iter().map(|disk| disk.replicas).sum(),
             leaders: self.draft.index.broker(broker.id).leaders,
             disks,
         }
     }
 
-    fn danger(&self, id: PartitionId) -> EndangeredPartition {
+    fn danger(&self, id: PartitionId) -> UnderReplicatedPartition {
         let partition = self.draft.partition(id);
         let target = rules::target(partition);
-        let missing = target.iter().filter(|member| member.standing != Standing::InSync);
-        EndangeredPartition {
+        let missing = target.iter().filter(|replica| replica.standing != Standing::InSync);
+        UnderReplicatedPartition {
             topic: self.draft.topic_name(id).to_owned(),
             partition: id.index,
-            leader: partition.leading_member().map(|leader| leader.node),
-            in_sync: rules::brokers_in_sync(partition.members.iter()) as u32,
-            copies: partition.wanted_copies() as u32,
-            writable: partition.has_enough_in_sync(),
+            leader: partition.leading_replica().map(|leader| leader.node),
+            in_sync: rules::brokers_in_sync(partition.replicas.iter()) as u32,
+            replicas: partition.replication_factor() as u32,
+            writable: partition.meets_min_isr(),
             waiting_for: match partition.leader {
                 Some(_) => {
-                    let outlooks = missing.map(|member| self.outlook(id, member));
+                    let outlooks = missing.map(|replica| self.outlook(id, replica));
                     self.advice_on_gaps(id).into_iter().chain(outlooks).collect()
                 }
                 None => self.awaited_for_election(id, partition),
@@ -105,12 +111,12 @@ impl Decider {
 
     /// The partitions that lack no replica, but whose replicas all lack the same records.
     fn in_sync_but_incomplete(&self) -> impl Iterator<Item = PartitionId> {
-        let leads = |report: &&CopyReport| {
+        let leads = |report: &&ReplicaReport| {
             let partition = self.draft.cluster().partition(report.partition);
-            partition.is_some_and(|it| it.leader == Some(report.copy))
+            partition.is_some_and(|it| it.leader == Some(report.replica_id))
         };
         self.progress.values().filter(leads).map(|report| report.partition).filter(|id| {
-            !self.draft.index.endangered.contains(id) && self.advice_on_gaps(*id).is_some()
+            !self.draft.index.under_replicated.contains(id) && self.advice_on_gaps(*id).is_some()
         })
     }
 
@@ -125,9 +131,9 @@ impl Decider {
     }
 
     fn awaited_for_election(&self, id: PartitionId, partition: &Partition) -> Vec<String> {
-        let describe = |member: &Member| match self.ailment(member) {
-            Some(ailment) => format!("a copy that may hold acknowledged records: {ailment}"),
-            None => format!("broker {} to say how far its copy has come", member.node),
+        let describe = |replica: &Replica| match self.ailment(replica) {
+            Some(ailment) => format!("a replica that may hold acknowledged records: {ailment}"),
+            None => format!("broker {} to say how far its replica has come", replica.node),
         };
         let election = match self.running_candidates(id) {
             Ok(_) => format!("an unclean election ({})", self.unclean_election_command(id)),
@@ -136,7 +142,7 @@ impl Decider {
         match rules::compare(partition, &self.draft.view(id)) {
             Comparison::Awaiting(holders) if holders.is_empty() => {
                 vec![format!(
-                    "a lost disk to be brought back, or {election}: no other copy is known to \
+                    "a lost disk to be brought back, or {election}: no other replica is known to \
                      hold every acknowledged record"
                 )]
             }
@@ -148,7 +154,7 @@ impl Decider {
             Comparison::Awaiting(holders) => holders.iter().map(describe).collect(),
             Comparison::Short { best, end, committed } => vec![format!(
                 "a lost disk to be brought back, or {election}: all before offset \
-                 {committed} was acknowledged, but the best copy left, on broker {}, is an older \
+                 {committed} was acknowledged, but the best replica left, on broker {}, is an older \
                  state that ends at {end}",
                 best.node
             )],
@@ -156,33 +162,35 @@ impl Decider {
         }
     }
 
-    /// What will bring a member, or its replacement, into sync.
-    fn outlook(&self, id: PartitionId, member: &Member) -> String {
-        let Some(ailment) = self.ailment(member) else {
-            return format!("the copy on broker {} to catch up", member.node);
+    /// What will bring a replica, or its replacement, into sync.
+    fn outlook(&self, id: PartitionId, replica: &Replica) -> String {
+        let Some(ailment) = self.ailment(replica) else {
+            return format!("the replica on broker {} to catch up", replica.node);
         };
-        match self.fate(place(member)) {
+        match self.fate(place(replica)) {
             Fate::Stay => ailment,
             Fate::Leave(_) if self.repair.homeless.contains(&id) => {
                 format!(
-                    "{ailment}, and its copy has nowhere to go; add or undrain a disk or broker"
+                    "{ailment}, and its replica has nowhere to go; add or undrain a disk or broker"
                 )
             }
-            Fate::Leave(_) => format!("{ailment}; its copy waits its turn to be rebuilt"),
-            Fate::Grace(left) => format!("{ailment}; its copy is rebuilt in {} s", left.as_secs()),
+            Fate::Leave(_) => format!("{ailment}; its replica waits its turn to be rebuilt"),
+            Fate::Grace(left) => {
+                format!("{ailment}; its replica is rebuilt in {} s", left.as_secs())
+            }
             Fate::SelfHealingIsOff => format!("{ailment}; self-healing is off, so drain it"),
             Fate::MassOutage => format!("{ailment}; too many brokers are away to rebuild unasked"),
         }
     }
 
-    fn ailment(&self, member: &Member) -> Option<String> {
-        let node = member.node;
+    fn ailment(&self, replica: &Replica) -> Option<String> {
+        let node = replica.node;
         let Some(broker) = self.draft.cluster().broker(node) else {
             return Some(format!("broker {node} was removed"));
         };
-        let path = broker.disks.get(&member.disk).map_or("a disk", |disk| &disk.path);
+        let path = broker.disks.get(&replica.disk).map_or("a disk", |disk| &disk.path);
         let disk = |trouble| Some(format!("{path} on broker {node} {trouble}"));
-        match (broker.state, self.draft.disk_state(place(member))) {
+        match (broker.state, self.draft.disk_state(place(replica))) {
             (_, None | Some(DiskState::Replaced)) => disk("was replaced"),
             (_, Some(DiskState::Failed)) => disk("has failed"),
             (BrokerState::Fenced, _) => Some(format!("broker {node} is down")),
@@ -192,9 +200,9 @@ impl Decider {
             (_, Some(DiskState::Stalled)) => disk("is stalled"),
             (_, Some(DiskState::Full)) => disk("is full"),
             (_, Some(DiskState::Online)) => {
-                let is_stopped = self.progress.get(&member.copy).is_some_and(|it| it.in_conflict);
+                let is_stopped = self.progress.get(&replica.id).is_some_and(|it| it.in_conflict);
                 let alarm = "holds committed records that its leader lacks, and has stopped";
-                is_stopped.then(|| format!("the copy on broker {node} {alarm}"))
+                is_stopped.then(|| format!("the replica on broker {node} {alarm}"))
             }
         }
     }
@@ -203,9 +211,9 @@ impl Decider {
         let plan = describe_move(&self.draft, id).expect("it is moving");
         let partition = self.draft.partition(id);
         let (mut done_bytes, mut remaining_bytes, mut bytes_per_second) = (0, 0, 0);
-        for member in partition.members.iter().filter(|it| plan.joining.contains(&place(it))) {
-            match self.progress.get(&member.copy).and_then(|report| report.backfill) {
-                _ if member.standing == Standing::InSync => done_bytes += plan.bytes,
+        for replica in partition.replicas.iter().filter(|it| plan.joining.contains(&place(it))) {
+            match self.progress.get(&replica.id).and_then(|report| report.backfill) {
+                _ if replica.standing == Standing::InSync => done_bytes += plan.bytes,
                 Some(backfill) => {
                     done_bytes += backfill.done_bytes;
                     remaining_bytes += backfill.remaining_bytes;
@@ -220,20 +228,21 @@ impl Decider {
         MoveStatus { plan, done_bytes, remaining_bytes, bytes_per_second, eta_seconds, stalled }
     }
 
-    /// Why a move is making no progress. While any new copy is filling, it is.
+    /// Why a move is making no progress. While any new replica is filling, it is.
     pub(super) fn hindrance(&self, partition: &Partition) -> Option<String> {
         if partition.leader.is_none() {
             return Some("the partition has no leader".to_owned());
         }
-        let hindrance = |member: &Member| {
-            let backfill = self.progress.get(&member.copy).and_then(|report| report.backfill);
+        let hindrance = |replica: &Replica| {
+            let backfill = self.progress.get(&replica.id).and_then(|report| report.backfill);
             let lacks_source = backfill.is_some_and(|backfill| backfill.lacks_source)
-                && self.draft.fitness(place(member)) == Fitness::Healthy;
-            let starved = || format!("no copy can supply what broker {} still lacks", member.node);
-            lacks_source.then(starved).or_else(|| self.ailment(member))
+                && self.draft.fitness(place(replica)) == Fitness::Healthy;
+            let starved =
+                || format!("no replica can supply what broker {} still lacks", replica.node);
+            lacks_source.then(starved).or_else(|| self.ailment(replica))
         };
         let target = rules::target(partition);
-        let awaited = target.iter().filter(|member| member.standing != Standing::InSync);
+        let awaited = target.iter().filter(|replica| replica.standing != Standing::InSync);
         Some(awaited.map(hindrance).collect::<Option<Vec<_>>>()?.join("; "))
     }
 }
@@ -241,5 +250,5 @@ impl Decider {
 /// Whether a disk is gone and nobody misses it: another took its place, or it was drained.
 fn is_retired(disk: &DiskStatus) -> bool {
     let is_gone = matches!(disk.state, DiskState::Absent | DiskState::Failed);
-    disk.copies == 0 && (disk.state == DiskState::Replaced || (is_gone && disk.draining))
+    disk.replicas == 0 && (disk.state == DiskState::Replaced || (is_gone && disk.draining))
 }

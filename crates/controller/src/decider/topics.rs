@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Member, Partition, Record, Standing, Topic};
-use hawser_model::{CopyId, NodeId, PartitionId, TopicId, TopicSetting, TopicSettings};
+use hawser_model::metadata::{Partition, Record, Replica, Standing, Topic};
+use hawser_model::{NodeId, PartitionId, ReplicaId, TopicId, TopicSetting, TopicSettings};
 use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
 use hawser_protocol::peer::admin::{Alteration, CreatedTopic, Edit, Growth, Layout, NewTopic};
 use hawser_protocol::peer::admin::{Place, Rejection};
@@ -20,7 +20,7 @@ use crate::rules;
 
 const LONGEST_NAME: usize = 249;
 /// Keeps one entry of the log to a few megabytes.
-const MOST_COPIES_AT_ONCE: usize = 300_000;
+const MOST_REPLICAS_AT_ONCE: usize = 300_000;
 /// Each topic costs a look at every disk, even one that is then refused. Kafka takes no more.
 const MOST_TOPICS_AT_ONCE: usize = 10_000;
 /// Any change to a topic's configs writes them all again. This is room for both lists of throttled
@@ -30,7 +30,7 @@ const MOST_CONFIG_BYTES_PER_TOPIC: usize = 2 * MAX_STRING_BYTES + 4096;
 /// New partitions that have been found to be possible.
 struct Shape<'a> {
     partitions: usize,
-    copies: usize,
+    replicas: usize,
     assigned: Option<&'a [Vec<NodeId>]>,
 }
 
@@ -41,7 +41,7 @@ impl Decider {
         validate_only: bool,
     ) -> Vec<Outcome<CreatedTopic>> {
         let repeated = repeated(topics.iter().map(|topic| &topic.name));
-        let mut budget = MOST_COPIES_AT_ONCE;
+        let mut budget = MOST_REPLICAS_AT_ONCE;
         let create = |topic: &NewTopic| {
             if repeated.contains(&topic.name) {
                 return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
@@ -69,43 +69,45 @@ impl Decider {
         check_cleanup(name, &settings)?;
         let shape = match layout {
             Layout::Assigned(assigned) => Shape::assigned(assigned),
-            Layout::Counts { partitions, copies } => {
+            Layout::Counts { partitions, replicas } => {
                 let partitions = partitions.unwrap_or(self.settings.default_partitions) as usize;
-                let copies = copies.map_or_else(|| self.default_copies(), |it| Ok(it.into()))?;
-                Shape { partitions, copies, assigned: None }
+                let replicas = replicas
+                    .map_or_else(|| self.default_replication_factor(), |it| Ok(it.into()))?;
+                Shape { partitions, replicas, assigned: None }
             }
         };
         let placer = self.check_shape(&shape, budget)?;
-        check_min_in_sync(&settings, shape.copies)?;
+        check_min_isr(&settings, shape.replicas)?;
         // Groups and transactions must work in a cluster that is full.
         if !Topic::is_internal_name(name) {
             self.check_room_for_topic()?;
             self.check_room_for_configs(settings.config_bytes())?;
-            self.check_room_for_copies(shape.partitions * shape.copies)?;
+            self.check_room_for_replicas(shape.partitions * shape.replicas)?;
         }
         let id = (!validate_only).then(|| self.draft.cluster().next_topic());
         if let Some(id) = id {
-            self.mention(News::topic_created(name, shape.partitions, shape.copies));
+            self.mention(News::topic_created(name, shape.partitions, shape.replicas));
             self.put_topic(id, name, settings.clone());
             self.add_partitions(id, &shape, placer);
-            let took_default = matches!(layout, Layout::Counts { copies: None, .. });
-            if took_default && shape.copies < self.settings.default_copies.into() {
+            let took_default = matches!(layout, Layout::Counts { replicas: None, .. });
+            if took_default && shape.replicas < self.settings.default_replication_factor.into() {
                 self.draft.note(Note::Growing(id, true));
             }
         }
-        let (partitions, copies) = (shape.partitions as u32, shape.copies as u16);
-        Ok(CreatedTopic { id, partitions, copies, settings })
+        let (partitions, replicas) = (shape.partitions as u32, shape.replicas as u16);
+        Ok(CreatedTopic { id, partitions, replicas, settings })
     }
 
     /// Brokers that have not started yet look just like brokers that there will never be. So only
     /// a standalone node, whose configuration says that it may be all there is, makes do with less.
-    fn default_copies(&self) -> Outcome<usize> {
-        let (wanted, brokers) = (self.settings.default_copies.into(), usable_brokers(&self.draft));
+    fn default_replication_factor(&self) -> Outcome<usize> {
+        let (wanted, brokers) =
+            (self.settings.default_replication_factor.into(), usable_brokers(&self.draft));
         if brokers < wanted && !self.settings.is_standalone {
             let why = format!(
                 "the default replication factor is {wanted}, and the cluster has brokers for only \
                  {brokers}; start or undrain the others and try again, or, if the cluster is meant \
-                 to be this small, set controller.default_copies on the controllers"
+                 to be this small, set controller.default_replication_factor on the controllers"
             );
             return reject(ErrorCode::InvalidReplicationFactor, why);
         }
@@ -114,14 +116,14 @@ impl Decider {
 
     pub(super) fn grow_topics(&mut self, topics: &[Growth], validate_only: bool) -> Vec<Outcome> {
         let repeated = repeated(topics.iter().map(|growth| growth.topic));
-        let mut budget = MOST_COPIES_AT_ONCE;
+        let mut budget = MOST_REPLICAS_AT_ONCE;
         let grow = |growth: &Growth| {
             if repeated.contains(&growth.topic) {
                 return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
             }
             let shape = Shape::of_growth(self.known_topic(growth.topic)?, growth)?;
             let placer = self.check_shape(&shape, &mut budget)?;
-            self.check_room_for_copies(shape.partitions * shape.copies)?;
+            self.check_room_for_replicas(shape.partitions * shape.replicas)?;
             if !validate_only {
                 self.add_partitions(growth.topic, &shape, placer);
             }
@@ -171,9 +173,9 @@ impl Decider {
         }
         let settings = self.resolve(overrides)?;
         check_cleanup(&topic.name, &settings)?;
-        if settings.min_in_sync > topic.settings.min_in_sync {
+        if settings.min_isr > topic.settings.min_isr {
             let fewest = topic.partitions().map(|(_, it)| rules::target(it).len()).min();
-            check_min_in_sync(&settings, fewest.unwrap_or(0))?;
+            check_min_isr(&settings, fewest.unwrap_or(0))?;
         }
         let growth = settings.config_bytes().saturating_sub(topic.settings.config_bytes());
         self.check_room_for_configs(growth)?;
@@ -227,26 +229,29 @@ impl Decider {
     }
 
     fn check_shape(&self, shape: &Shape, budget: &mut usize) -> Outcome<Placer> {
-        let Shape { partitions, copies, assigned } = *shape;
+        let Shape { partitions, replicas, assigned } = *shape;
         if partitions == 0 {
             return reject(ErrorCode::InvalidPartitions, "a topic needs at least one partition");
         }
         for brokers in assigned.unwrap_or_default() {
             check_brokers(&self.draft, brokers, |_| false)?;
-            if brokers.len() != copies {
+            if brokers.len() != replicas {
                 let why =
-                    format!("every partition must have {copies} copies, not {}", brokers.len());
+                    format!("every partition must have {replicas} replicas, not {}", brokers.len());
                 return reject(ErrorCode::InvalidReplicaAssignment, why);
             }
         }
         let placer = Placer::new(&self.draft, self.settings.copyset_peers);
-        if !(1..=placer.brokers()).contains(&copies) {
-            let why =
-                format!("{copies} copies cannot be placed on {} usable brokers", placer.brokers());
+        if !(1..=placer.brokers()).contains(&replicas) {
+            let why = format!(
+                "{replicas} replicas cannot be placed on {} usable brokers",
+                placer.brokers()
+            );
             return reject(ErrorCode::InvalidReplicationFactor, why);
         }
-        let Some(left) = budget.checked_sub(partitions.saturating_mul(copies)) else {
-            let why = format!("one request may create {MOST_COPIES_AT_ONCE} copies; use several");
+        let Some(left) = budget.checked_sub(partitions.saturating_mul(replicas)) else {
+            let why =
+                format!("one request may create {MOST_REPLICAS_AT_ONCE} replicas; use several");
             return reject(ErrorCode::PolicyViolation, why);
         };
         *budget = left;
@@ -259,11 +264,11 @@ impl Decider {
             let id = PartitionId { topic, index: (first + offset) as u32 };
             let brokers = match shape.assigned {
                 Some(assigned) => assigned[offset].clone(),
-                None => placer.choose_brokers(&self.draft, shape.copies),
+                None => placer.choose_brokers(&self.draft, shape.replicas),
             };
             let disk = |broker| placer.choose_disk(&self.draft, broker).expect("it has a disk");
             let places: Vec<_> = brokers.into_iter().map(disk).collect();
-            let mut partition = empty_partition(self.draft.cluster().next_copy(), &places);
+            let mut partition = empty_partition(self.draft.cluster().next_replica(), &places);
             self.draft.settle(id, &mut partition);
             self.draft.record(Record::Partition(id, partition));
             if let Some(assigned) = shape.assigned {
@@ -275,8 +280,8 @@ impl Decider {
 
 impl<'a> Shape<'a> {
     fn assigned(assigned: &'a [Vec<NodeId>]) -> Self {
-        let copies = assigned.first().map_or(0, Vec::len);
-        Self { partitions: assigned.len(), copies, assigned: Some(assigned) }
+        let replicas = assigned.first().map_or(0, Vec::len);
+        Self { partitions: assigned.len(), replicas, assigned: Some(assigned) }
     }
 
     fn of_growth(topic: &Topic, growth: &'a Growth) -> Outcome<Self> {
@@ -294,14 +299,14 @@ impl<'a> Shape<'a> {
             let why = format!("each of the {partitions} new partitions needs one list of brokers");
             return reject(ErrorCode::InvalidReplicaAssignment, why);
         }
-        Ok(Self { partitions, copies: rules::target(&topic.partitions[0]).len(), assigned })
+        Ok(Self { partitions, replicas: rules::target(&topic.partitions[0]).len(), assigned })
     }
 }
 
-/// Nothing is committed yet, so every member holds all of it.
-fn empty_partition(first_copy: CopyId, places: &[Place]) -> Partition {
-    let member = |(copy, place): (u64, &Place)| Member {
-        copy: CopyId::new(copy),
+/// Nothing is committed yet, so every replica holds all of it.
+fn empty_partition(first_replica: ReplicaId, places: &[Place]) -> Partition {
+    let replica = |(replica_id, place): (u64, &Place)| Replica {
+        id: ReplicaId::new(replica_id),
         node: place.broker,
         disk: place.disk,
         standing: Standing::InSync,
@@ -309,9 +314,9 @@ fn empty_partition(first_copy: CopyId, places: &[Place]) -> Partition {
     Partition {
         version: Default::default(),
         epoch: Default::default(),
-        leader: Some(first_copy),
-        members: (first_copy.get()..).zip(places).map(member).collect(),
-        min_in_sync: 1,
+        leader: Some(first_replica),
+        replicas: (first_replica.get()..).zip(places).map(replica).collect(),
+        min_isr: 1,
         floor: Default::default(),
         start: Default::default(),
         written_off: None,
@@ -319,15 +324,15 @@ fn empty_partition(first_copy: CopyId, places: &[Place]) -> Partition {
     }
 }
 
-/// Checks an operator's list. A broker that `has_copy` already needs no disk for a new one.
+/// Checks an operator's list. A broker that `has_replica` already needs no disk for a new one.
 pub fn check_brokers(
     draft: &Draft,
     brokers: &[NodeId],
-    has_copy: impl Fn(NodeId) -> bool,
+    has_replica: impl Fn(NodeId) -> bool,
 ) -> Outcome {
     let fault = |&id: &NodeId| match draft.cluster().broker(id) {
         None => Some(format!("there is no broker {id}")),
-        Some(broker) if !has_copy(id) && listed_disks(draft, broker).next().is_none() => {
+        Some(broker) if !has_replica(id) && listed_disks(draft, broker).next().is_none() => {
             Some(format!("broker {id} is being drained, or has no disk"))
         }
         Some(_) => None,
@@ -359,11 +364,11 @@ fn check_cleanup(name: &str, settings: &TopicSettings) -> Outcome {
 }
 
 /// The cluster's default is another matter: a topic that asks for fewer replicas waives that.
-fn check_min_in_sync(settings: &TopicSettings, copies: usize) -> Outcome {
-    let minimum = settings.min_in_sync;
-    if settings.overrides.contains_key("min.insync.replicas") && usize::from(minimum) > copies {
+fn check_min_isr(settings: &TopicSettings, replicas: usize) -> Outcome {
+    let minimum = settings.min_isr;
+    if settings.overrides.contains_key("min.insync.replicas") && usize::from(minimum) > replicas {
         let why = format!(
-            "min.insync.replicas={minimum} cannot be met with a replication factor of {copies}; \
+            "min.insync.replicas={minimum} cannot be met with a replication factor of {replicas}; \
              lower the one or raise the other"
         );
         return reject(ErrorCode::InvalidConfig, why);

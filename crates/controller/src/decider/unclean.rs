@@ -8,11 +8,11 @@
 
 use std::ops::Range;
 
-use hawser_model::metadata::{Member, Partition, Standing, Truncation, WriteOff};
-use hawser_model::{CopyId, LogPosition, Offset, PartitionId};
+use hawser_model::metadata::{Partition, Replica, Standing, Truncation, WriteOff};
+use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
-use hawser_protocol::peer::control::{Candidate, ProducerState};
+use hawser_protocol::peer::control::{Candidate, ProducerStateCondition};
 
 use super::index::place;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
@@ -27,10 +27,9 @@ impl Decider {
         if self.draft.partition(id).leader.is_some() {
             return self.reject_as_needless(id);
         }
-        let mut places = self.draft.partition(id).members.iter().map(place);
+        let mut places = self.draft.partition(id).replicas.iter().map(place);
         if places.all(|it| self.draft.fitness(it) < Fitness::Ailing) {
-            let why =
-                "no copy is running; start one, or give up all records with `hawser elect-unclean`";
+            let why = "no replica is running; start one, or give up all records with `hawser elect-unclean`";
             return reject(ErrorCode::EligibleLeadersNotAvailable, why);
         }
         self.elect_unclean(id)
@@ -47,23 +46,23 @@ impl Decider {
         })?;
         let survivor = choose_survivor(&candidates);
         let (home, written_off, loss) = match &survivor {
-            Some((candidate, member)) => {
-                let truncation = self.truncation_by_electing(id, candidate, member);
+            Some((candidate, replica)) => {
+                let truncation = self.truncation_by_electing(id, candidate, replica);
                 let earlier = self.draft.partition(id).written_off.as_deref();
                 let written_off = WriteOff {
                     gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
                     truncation: truncation.or(self.draft.partition(id).truncation()),
                 };
-                (place(member), written_off, describe_loss(candidate, truncation))
+                (place(replica), written_off, describe_loss(candidate, truncation))
             }
             None => {
                 let loss = "ALL of its records are lost".to_owned();
-                (self.home_for_empty_copy(id)?, WriteOff::default(), loss)
+                (self.home_for_empty_replica(id)?, WriteOff::default(), loss)
             }
         };
-        let first_fresh = self.draft.cluster().next_copy();
+        let first_fresh = self.draft.cluster().next_replica();
         self.draft.revise(id, |partition, _| {
-            start_again(partition, home, survivor.map(|(_, best)| best.copy), first_fresh);
+            start_again(partition, home, survivor.map(|(_, best)| best.id), first_fresh);
             partition.written_off = Some(Box::new(written_off));
         });
         Ok(format!("{} goes to broker {}, and {loss}", self.draft.name(id), home.broker))
@@ -73,17 +72,17 @@ impl Decider {
     pub(super) fn running_candidates(
         &self,
         id: PartitionId,
-    ) -> Result<Vec<(Candidate, Member)>, String> {
+    ) -> Result<Vec<(Candidate, Replica)>, String> {
         let view = self.draft.view(id);
-        let members = self.draft.partition(id).members.iter();
-        let candidate = |member: &Member| match view.candidate(member) {
-            None => Err(format!("broker {} to say what it holds", member.node)),
-            Some(it) if it.producer_state == ProducerState::Rebuilding => {
-                Err(format!("broker {} to rebuild its producer state from its log", member.node))
+        let replicas = self.draft.partition(id).replicas.iter();
+        let candidate = |replica: &Replica| match view.candidate(replica) {
+            None => Err(format!("broker {} to say what it holds", replica.node)),
+            Some(it) if it.producer_state_condition == ProducerStateCondition::Rebuilding => {
+                Err(format!("broker {} to rebuild its producer state from its log", replica.node))
             }
-            Some(it) => Ok((it.clone(), *member)),
+            Some(it) => Ok((it.clone(), *replica)),
         };
-        members.filter(|it| view.fitness(it) >= Fitness::Ailing).map(candidate).collect()
+        replicas.filter(|it| view.fitness(it) >= Fitness::Ailing).map(candidate).collect()
     }
 
     /// `None` if the survivor was given every committed batch, and nothing shows it to have lost any
@@ -92,11 +91,11 @@ impl Decider {
         &self,
         id: PartitionId,
         survivor: &Candidate,
-        member: &Member,
+        replica: &Replica,
     ) -> Option<Truncation> {
         let vacancy = &self.draft.vacancies[&id];
         let known = vacancy.reports.values().map(|(_, it)| it.committed);
-        let was_holder = member.standing.is_holder() || vacancy.up_to_date.contains(&member.copy);
+        let was_holder = replica.standing.is_holder() || vacancy.up_to_date.contains(&replica.id);
         let is_up_to_date = was_holder
             && survivor.position >= known.fold(self.draft.partition(id).floor, LogPosition::max);
         (!is_up_to_date).then_some(Truncation { at: survivor.position.end, epoch: vacancy.epoch })
@@ -111,16 +110,16 @@ impl Decider {
         else {
             return Vec::new();
         };
-        let running = partition.members.iter().filter(|member| self.is_running(member));
-        let gaps = running.map(|it| self.progress.get(&it.copy).map_or(&[][..], |it| &it.gaps));
+        let running = partition.replicas.iter().filter(|replica| self.is_running(replica));
+        let gaps = running.map(|it| self.progress.get(&it.id).map_or(&[][..], |it| &it.gaps));
         let common = gaps.fold(report.gaps.clone(), |common, gaps| intersection(&common, gaps));
         // Reports trail a write-off by a second or so.
         let given_up = partition.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
         if intersection(&common, given_up) == common { Vec::new() } else { common }
     }
 
-    pub(super) fn is_running(&self, member: &Member) -> bool {
-        self.draft.fitness(place(member)) >= Fitness::Ailing
+    pub(super) fn is_running(&self, replica: &Replica) -> bool {
+        self.draft.fitness(place(replica)) >= Fitness::Ailing
     }
 
     /// The leader stays, and so do the running replicas, which have the same log and the same gaps.
@@ -130,9 +129,9 @@ impl Decider {
             return self.reject_as_needless(id);
         }
         let loss = describe_gaps(&gaps);
-        let away = self.draft.partition(id).members.iter().filter(|it| !self.is_running(it));
-        let fresh = (self.draft.cluster().next_copy().get()..).map(CopyId::new);
-        let replacements: Vec<_> = away.map(|member| member.copy).zip(fresh).collect();
+        let away = self.draft.partition(id).replicas.iter().filter(|it| !self.is_running(it));
+        let fresh = (self.draft.cluster().next_replica().get()..).map(ReplicaId::new);
+        let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
         self.draft.revise(id, |partition, _| {
             replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
             let written_off = partition.written_off.get_or_insert_default();
@@ -150,18 +149,20 @@ impl Decider {
         format!("`hawser elect-unclean {} {} --accept-loss`", self.draft.topic_name(id), id.index)
     }
 
-    fn home_for_empty_copy(&mut self, id: PartitionId) -> Outcome<Place> {
+    fn home_for_empty_replica(&mut self, id: PartitionId) -> Outcome<Place> {
         let places = target_places(self.draft.partition(id));
         let mover = Mover::new(&mut self.draft, &self.settings, Queue::Jump);
         let home =
             |&it: &Place| mover.find_home(id, &staying_brokers(&places, it), Some(it), |_| true);
-        let nowhere = || reject(ErrorCode::EligibleLeadersNotAvailable, "no disk can take a copy");
+        let nowhere =
+            || reject(ErrorCode::EligibleLeadersNotAvailable, "no disk can take a replica");
         places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
     }
 }
 
-/// The complete copy that has come furthest, unless another has more records in spite of its gaps.
-fn choose_survivor(candidates: &[(Candidate, Member)]) -> Option<(Candidate, Member)> {
+/// The complete replica that has come furthest, unless another has more records in spite of its
+/// gaps.
+fn choose_survivor(candidates: &[(Candidate, Replica)]) -> Option<(Candidate, Replica)> {
     let held = |it: &Candidate| it.position.end.get() - count_offsets(&it.gaps);
     let (complete, others): (Vec<&_>, Vec<&_>) = candidates.iter().partition(|(it, _)| it.complete);
     let furthest = complete.into_iter().max_by_key(|(it, _)| it.position);
@@ -176,7 +177,9 @@ fn describe_loss(survivor: &Candidate, truncation: Option<Truncation>) -> String
     if truncation.is_some() {
         losses.push("any transaction that is open at that offset is aborted".to_owned());
     }
-    if let ProducerState::Rebuilt { hidden_transactions } = survivor.producer_state {
+    if let ProducerStateCondition::Rebuilt { hidden_transactions } =
+        survivor.producer_state_condition
+    {
         losses.push("its producer state was corrupt, and has been rebuilt from its log".to_owned());
         losses.extend((hidden_transactions > 0).then(|| {
             format!(
@@ -232,28 +235,33 @@ fn with_earlier_gaps(
 }
 
 /// Puts an empty replica in the place of another.
-fn replace(partition: &mut Partition, old: CopyId, fresh: CopyId) {
-    for member in partition.members.iter_mut().filter(|member| member.copy == old) {
-        (member.copy, member.standing) = (fresh, Standing::Behind);
+fn replace(partition: &mut Partition, old: ReplicaId, fresh: ReplicaId) {
+    for replica in partition.replicas.iter_mut().filter(|replica| replica.id == old) {
+        (replica.id, replica.standing) = (fresh, Standing::Behind);
     }
     let moving = partition.moving.iter_mut();
     let listed = moving.flat_map(|it| it.original.iter_mut().chain(&mut it.target));
-    listed.filter(|copy| **copy == old).for_each(|copy| *copy = fresh);
+    listed.filter(|replica_id| **replica_id == old).for_each(|replica_id| *replica_id = fresh);
 }
 
-fn start_again(partition: &mut Partition, home: Place, survivor: Option<CopyId>, fresh: CopyId) {
+fn start_again(
+    partition: &mut Partition,
+    home: Place,
+    survivor: Option<ReplicaId>,
+    fresh: ReplicaId,
+) {
     let mut places = target_places(partition);
     let slot = places.iter().position(|place| place.broker == home.broker).unwrap_or(0);
     places[slot] = home;
-    let member = |(copy, at): (u64, Place)| {
-        let (copy, standing) = match at == home {
-            true => (survivor.unwrap_or(CopyId::new(copy)), Standing::InSync),
-            false => (CopyId::new(copy), Standing::Behind),
+    let replica = |(replica_id, at): (u64, Place)| {
+        let (replica_id, standing) = match at == home {
+            true => (survivor.unwrap_or(ReplicaId::new(replica_id)), Standing::InSync),
+            false => (ReplicaId::new(replica_id), Standing::Behind),
         };
-        Member { copy, node: at.broker, disk: at.disk, standing }
+        Replica { id: replica_id, node: at.broker, disk: at.disk, standing }
     };
-    partition.members = (fresh.get()..).zip(places).map(member).collect();
+    partition.replicas = (fresh.get()..).zip(places).map(replica).collect();
     partition.moving = None;
     partition.floor = LogPosition::default();
-    rules::set_leader(partition, Some(partition.members[slot].copy));
+    rules::set_leader(partition, Some(partition.replicas[slot].id));
 }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use hawser_model::metadata::{Cluster, Partition, Position, Record, Standing, Witness};
-use hawser_model::{LeaderEpoch, PartitionVersion};
+use hawser_model::{LeaderEpoch, PartitionEpoch};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
@@ -65,12 +65,12 @@ impl Ledger {
 
 fn doubted(old: &Partition, leap: u32) -> Partition {
     let mut new = Partition {
-        version: PartitionVersion::new(old.version.get() + leap),
+        version: PartitionEpoch::new(old.version.get() + leap),
         epoch: LeaderEpoch::new(old.epoch.get() + leap),
         leader: None,
         ..old.clone()
     };
-    let holders = new.members.iter_mut().filter(|member| member.standing.is_holder());
-    holders.for_each(|member| member.standing = Standing::Doubtful);
+    let holders = new.replicas.iter_mut().filter(|replica| replica.standing.is_holder());
+    holders.for_each(|replica| replica.standing = Standing::Doubtful);
     new
 }

@@ -7,15 +7,15 @@
 //! those that are left and from the brokers as witnesses. It then never votes in a term that it
 //! may have voted in, nor for any log, its own included, that falls short of what it learnt.
 //!
-//! Witnesses can miss a decision, so they will not do for a disk that is known to have been emptied.
-//! If most disks were, the voters know too little between them, and wait for a salvage.
+//! Witnesses can miss a decision, so they will not do for a disk that is known to have been
+//! emptied. If most disks were, the voters know too little between them, and wait for a salvage.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::{Position, Witness};
-use hawser_model::{Instant, Lineage, NodeId};
+use hawser_model::{Instant, MetadataLogId, NodeId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +27,9 @@ const WAIT_FOR_ANY_TO_SPEAK: Duration = Duration::from_millis(800);
 const WAIT_FOR_ALL_WITNESSES: Duration = Duration::from_secs(5);
 /// After this, one does.
 const WAIT_FOR_MOST_WITNESSES: Duration = Duration::from_secs(30);
-/// We may have voted for a missing voter in terms that left no trace with anyone else.
-/// The number is drawn: if we have forgotten an earlier skip, the same again would give one term two
-/// leaders, whose different entries no one could tell apart.
+/// We may have voted for a missing voter in terms that left no trace with anyone else. The number
+/// is drawn: if we have forgotten an earlier skip, the same again would give one term two leaders,
+/// whose different entries no one could tell apart.
 pub const TERMS_SKIPPED: Range<u64> = 8..1 << 20;
 
 /// What a voter knows of the log.
@@ -59,7 +59,7 @@ pub struct Guard {
     voters: usize,
     stage: Stage,
     /// How far each history is known to have been committed.
-    proofs: BTreeMap<Lineage, Witness>,
+    proofs: BTreeMap<MetadataLogId, Witness>,
     testified: BTreeMap<NodeId, Instant>,
 }
 
@@ -97,20 +97,20 @@ impl Guard {
 
     pub fn prove(&mut self, witness: Option<Witness>) {
         if let Some(witness) = witness {
-            let proof = self.proofs.entry(witness.lineage).or_insert(witness);
+            let proof = self.proofs.entry(witness.metadata_log_id).or_insert(witness);
             *proof = std::cmp::max_by_key(*proof, witness, |it| it.position);
         }
     }
 
     /// How far our history is known to have been committed. While we have none, any may be ours.
-    pub fn proof(&self, ours: Option<Lineage>) -> Option<Witness> {
+    pub fn proof(&self, ours: Option<MetadataLogId>) -> Option<Witness> {
         (self.proofs.values().copied())
-            .filter(|proof| ours.is_none_or(|ours| ours == proof.lineage))
+            .filter(|proof| ours.is_none_or(|ours| ours == proof.metadata_log_id))
             .max_by_key(|proof| proof.position)
     }
 
     /// Whether a controller whose log ends at `last` may have our vote.
-    pub fn may_lead(&self, ours: Option<Lineage>, last: Position) -> bool {
+    pub fn may_lead(&self, ours: Option<MetadataLogId>, last: Position) -> bool {
         matches!(self.stage, Stage::Voting { floor } if last >= floor)
             && self.proof(ours).is_none_or(|proof| last >= proof.position)
     }

@@ -25,7 +25,7 @@ impl Quorum {
         out: &mut Vec<Effect>,
     ) -> Option<Complaint> {
         let envelope: Envelope = postcard::from_bytes(bytes).ok()?;
-        let lineages = self.ledger.cluster.lineage().zip(envelope.lineage);
+        let lineages = self.ledger.cluster.metadata_log_id().zip(envelope.metadata_log_id);
         if lineages.is_some_and(|(ours, theirs)| ours != theirs) {
             tracing::debug!(%from, "ignoring a controller whose log began separately");
             return None;
@@ -78,7 +78,7 @@ impl Quorum {
         let their_last = Position { term: message.log_term, index: message.index };
         let is_allowed = match kind {
             MsgRequestPreVote | MsgRequestVote => {
-                self.guard.may_lead(self.ledger.cluster.lineage(), their_last)
+                self.guard.may_lead(self.ledger.cluster.metadata_log_id(), their_last)
             }
             MsgTimeoutNow => self.may_campaign(),
             _ => !self.guard.is_surveying(),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Position};
-use hawser_model::{Instant, Lineage, NodeId, Nonce};
+use hawser_model::{Instant, MetadataLogId, NodeId, Nonce};
 use rand::Rng;
 
 use super::guard::{EVIDENCE_LIFE, Report, has_lost_its_majority};
@@ -33,7 +33,7 @@ pub struct Inquest {
 /// The metadata that a running broker has.
 pub struct Memory {
     pub told_at: Instant,
-    pub lineage: Lineage,
+    pub metadata_log_id: MetadataLogId,
     pub held: Position,
 }
 
@@ -88,8 +88,13 @@ impl Inquest {
     }
 
     /// The running broker that has most of this history.
-    pub fn best_memory(&self, now: Instant, lineage: Lineage) -> Option<(NodeId, Position)> {
-        let is_usable = |it: &Memory| now - it.told_at < EVIDENCE_LIFE && it.lineage == lineage;
+    pub fn best_memory(
+        &self,
+        now: Instant,
+        metadata_log_id: MetadataLogId,
+    ) -> Option<(NodeId, Position)> {
+        let is_usable =
+            |it: &Memory| now - it.told_at < EVIDENCE_LIFE && it.metadata_log_id == metadata_log_id;
         let usable = self.memories.iter().filter(|(_, memory)| is_usable(memory));
         usable.map(|(&broker, memory)| (broker, memory.held)).max_by_key(|&(_, held)| held)
     }

@@ -8,7 +8,7 @@
 //! than the run that reads it.
 
 use bytes::Bytes;
-use hawser_model::{Instant, Lineage, Nonce};
+use hawser_model::{Instant, MetadataLogId, Nonce};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ pub struct Envelope {
     boot: Nonce,
     token: Nonce,
     echo: Option<Nonce>,
-    pub lineage: Option<Lineage>,
+    pub metadata_log_id: Option<MetadataLogId>,
     pub body: Body,
 }
 
@@ -65,9 +65,9 @@ impl Link {
         }
     }
 
-    pub fn seal(&self, lineage: Option<Lineage>, body: Body) -> Bytes {
+    pub fn seal(&self, metadata_log_id: Option<MetadataLogId>, body: Body) -> Bytes {
         let (boot, token, echo) = (self.our_boot, self.our_token, self.their_token);
-        let envelope = Envelope { boot, token, echo, lineage, body };
+        let envelope = Envelope { boot, token, echo, metadata_log_id, body };
         postcard::to_stdvec(&envelope).expect("an envelope encodes").into()
     }
 

@@ -3,13 +3,13 @@
 //! # Invariant
 //!
 //! It is taken unasked only if the brokers show that nothing is missing from that state but
-//! failovers, which a comparison of the copies makes good. Otherwise the log says what is at risk,
-//! and an operator must agree to that very loss.
+//! failovers, which a comparison of the replicas makes good. Otherwise the log says what is at
+//! risk, and an operator must agree to that very loss.
 
 use std::sync::Arc;
 
 use hawser_model::metadata::{BrokerState, Cluster, Position, Witness};
-use hawser_model::{Instant, Lineage, NodeId};
+use hawser_model::{Instant, MetadataLogId, NodeId};
 use hawser_protocol::peer::control::FromController;
 use rand::Rng;
 
@@ -25,9 +25,15 @@ const RUNBOOK: &str = "see docs/runbooks/controller.md";
 
 impl Quorum {
     /// A running broker has the metadata in its memory, as far as `held`.
-    pub fn note_memory(&mut self, now: Instant, broker: NodeId, lineage: Lineage, held: Position) {
+    pub fn note_memory(
+        &mut self,
+        now: Instant,
+        broker: NodeId,
+        metadata_log_id: MetadataLogId,
+        held: Position,
+    ) {
         if let Some(inquest) = &mut self.inquest {
-            inquest.memories.insert(broker, Memory { told_at: now, lineage, held });
+            inquest.memories.insert(broker, Memory { told_at: now, metadata_log_id, held });
         }
     }
 
@@ -54,12 +60,13 @@ impl Quorum {
         let Some(inquest) = &self.inquest else { return };
         let mut base = self.replay_for(seen);
         let is_later = |it: &Arc<Cluster>| {
-            it.lineage() == Some(seen.lineage) && it.position > base.cluster.position
+            it.metadata_log_id() == Some(seen.metadata_log_id)
+                && it.position > base.cluster.position
         };
         if let Some(recalled) = inquest.recalled.clone().filter(is_later) {
             base.adopt(recalled);
         }
-        if let Some((broker, held)) = inquest.best_memory(now, seen.lineage)
+        if let Some((broker, held)) = inquest.best_memory(now, seen.metadata_log_id)
             && held > base.cluster.position
         {
             return out.push(Effect::tell(broker, FromController::Recall));
@@ -97,7 +104,11 @@ impl Quorum {
         for entry in self.node.store().items(self.ledger.applied.index + 1..=through) {
             ledger.apply(entry.position, &entry.data);
         }
-        if ledger.cluster.lineage() == Some(seen.lineage) { ledger } else { Ledger::default() }
+        if ledger.cluster.metadata_log_id() == Some(seen.metadata_log_id) {
+            ledger
+        } else {
+            Ledger::default()
+        }
     }
 
     /// Why we may not carry on from `base`, and what the operator can do.
@@ -108,9 +119,9 @@ impl Quorum {
         let unheard = self.unheard_witnesses(now, base);
         let risk = if kept.reshaped < seen.reshaped {
             format!(
-                "what is left ends at entry {}, and topics, settings, users or the places of copies \
+                "what is left ends at entry {}, and topics, settings, users or the places of replicas \
                  were changed as late as entry {}. Those changes would be undone, and the records \
-                 in any copy that they created would be deleted",
+                 in any replica that they created would be deleted",
                 kept.position.index, seen.reshaped.index
             )
         } else if !unheard.is_empty() {

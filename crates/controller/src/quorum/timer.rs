@@ -28,7 +28,7 @@ impl ElectionTimer {
         Self { timeout, turn, lease_end: now, deadline: now, term: 0, elections: 0 }
     }
 
-    pub fn leaderless_for(&self, now: Instant) -> Duration {
+    pub fn offline_for(&self, now: Instant) -> Duration {
         now - self.lease_end
     }
 

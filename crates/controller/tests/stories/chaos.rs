@@ -74,10 +74,10 @@ fn operate(world: &mut World, partitions: &[PartitionId]) {
     let (broker, slot) = (any_broker(world), world.rng.random_range(0..2));
     let to = Place { broker, disk: world.broker(broker).disks[slot].id };
     let disk = world.rng.random_bool(0.5).then_some(to.disk);
-    let (partition, copies) =
+    let (partition, replicas) =
         (*partitions.choose(&mut world.rng).unwrap(), world.rng.random_range(1..5));
-    let brokers = world.brokers.keys().copied().choose_multiple(&mut world.rng, copies);
-    let reassign = Operation::Reassign { partition, brokers, may_change_copies: true };
+    let brokers = world.brokers.keys().copied().choose_multiple(&mut world.rng, replicas);
+    let reassign = Operation::Reassign { partition, brokers, may_change_replication_factor: true };
     let choices = [
         reassign.clone(),
         reassign,
@@ -110,7 +110,7 @@ fn mend(world: &mut World, partitions: &[PartitionId]) {
     }
     for &id in partitions {
         if world.leader(id).is_none() {
-            let waiting_for = world.status().endangered.remove(0).waiting_for;
+            let waiting_for = world.status().under_replicated.remove(0).waiting_for;
             assert!(waiting_for[0].contains("unclean election"), "{waiting_for:?}");
             world.operate(Operation::ElectUnclean(id)).unwrap();
         }
@@ -134,19 +134,19 @@ fn check_history(world: &World) {
 }
 
 fn check_partition(partition: &Partition) {
-    let leader = partition.leader.map(|copy| partition.member(copy).unwrap().standing);
+    let leader = partition.leader.map(|replica_id| partition.replica(replica_id).unwrap().standing);
     assert_eq!(leader, partition.in_sync().next().map(|_| Standing::InSync), "{partition:?}");
     let target = target(partition);
-    let brokers: BTreeSet<_> = target.iter().map(|member| member.node).collect();
+    let brokers: BTreeSet<_> = target.iter().map(|replica| replica.node).collect();
     assert_eq!(brokers.len(), target.len(), "{partition:?}");
-    assert!((1..=target.len()).contains(&partition.min_in_sync.into()), "{partition:?}");
+    assert!((1..=target.len()).contains(&partition.min_isr.into()), "{partition:?}");
 }
 
 /// A holder leaves only while enough others are in sync.
 fn check_departures(old: &Partition, new: &Partition) {
-    let holders = old.members.iter().filter(|member| member.standing.is_holder());
-    if holders.into_iter().any(|holder| new.member(holder.copy).is_none()) {
-        let needed = usize::from(old.min_in_sync.min(new.min_in_sync));
-        assert!(brokers_in_sync(new.members.iter()) >= needed, "{old:?} {new:?}");
+    let holders = old.replicas.iter().filter(|replica| replica.standing.is_holder());
+    if holders.into_iter().any(|holder| new.replica(holder.id).is_none()) {
+        let needed = usize::from(old.min_isr.min(new.min_isr));
+        assert!(brokers_in_sync(new.replicas.iter()) >= needed, "{old:?} {new:?}");
     }
 }

@@ -106,7 +106,7 @@ fn a_full_disk_leads_only_while_no_other_can() {
 }
 
 #[test]
-fn a_copy_that_stopped_cleanly_leads_without_waiting_for_the_others() {
+fn a_replica_that_stopped_cleanly_leads_without_waiting_for_the_others() {
     let mut world = World::with_brokers(3);
     let scans = world.create_partition(&[A, B, C]);
     [A, B, C].into_iter().for_each(|id| world.stop_cleanly(id));
@@ -135,7 +135,7 @@ fn after_a_power_cut_the_longest_log_leads_once_all_have_been_compared() {
 }
 
 #[test]
-fn two_doubtful_copies_suffice_after_a_wait_but_one_never_does() {
+fn two_doubtful_replicas_suffice_after_a_wait_but_one_never_does() {
     let mut world = World::with_brokers(3);
     let scans = world.create_partition(&[A, B, C]);
     [A, B, C].into_iter().for_each(|id| world.kill(id));
@@ -181,7 +181,7 @@ fn a_failed_disk_is_passed_over_once_its_broker_has_outlived_it() {
 }
 
 #[test]
-fn when_two_copies_are_wiped_the_third_wins_only_if_it_was_a_holder() {
+fn when_two_replicas_are_wiped_the_third_wins_only_if_it_was_a_holder() {
     for was_released in [false, true] {
         let mut world = World::with_brokers(3);
         let scans = world.create_partition(&[A, B, C]);
@@ -241,7 +241,7 @@ fn a_new_controller_does_not_take_a_late_heartbeat_for_a_disk_that_was_put_back(
 }
 
 #[test]
-fn a_new_controller_does_not_elect_a_copy_for_what_it_held_before_its_disk_was_put_back() {
+fn a_new_controller_does_not_elect_a_replica_for_what_it_held_before_its_disk_was_put_back() {
     let mut world = World::new(0, 3, 2, Settings::default());
     let scans = world.create_partition(&[A, B]);
     (world.broker(A).log_end, world.broker(B).log_end) = (9, 7);
@@ -308,7 +308,7 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
     let mut world = World::with_brokers(1);
     let running = world.cluster().broker(A).unwrap().clone();
     let peer = Address { host: "impostor".to_owned(), port: 1 };
-    let (boot, replaces) = (Nonce::new(1), Some(running.incarnation));
+    let (boot, replaces) = (Nonce::new(1), Some(running.broker_epoch));
     let (kafka, testimony) = (peer.clone(), Testimony::Seen(None));
     let registration = Box::new(Registration {
         boot,

@@ -1,4 +1,4 @@
-//! With nobody watching, lost copies are rebuilt, leaders go home and the load evens out.
+//! With nobody watching, lost replicas are rebuilt, leaders go home and the load evens out.
 
 use hawser_controller::Settings;
 use hawser_model::metadata::{DiskState, Topic};
@@ -15,7 +15,7 @@ fn impatient(brokers: u32) -> World {
     World::new(0, 1, brokers, Settings { repair_grace: seconds(20), ..Settings::default() })
 }
 
-/// [`A`] is dead, and its copy is being rebuilt on [`D`], which does not catch up.
+/// [`A`] is dead, and its replica is being rebuilt on [`D`], which does not catch up.
 fn with_a_slow_repair(brokers: u32) -> (World, PartitionId) {
     let mut world = impatient(brokers);
     let scans = world.create_partition(&[A, B, C]);
@@ -27,7 +27,7 @@ fn with_a_slow_repair(brokers: u32) -> (World, PartitionId) {
 }
 
 #[test]
-fn a_failed_disks_copies_are_rebuilt_at_once_on_the_same_broker() {
+fn a_failed_disks_replicas_are_rebuilt_at_once_on_the_same_broker() {
     let mut world = World::with_brokers(3);
     world.create_topic("scans", 20);
 
@@ -35,7 +35,7 @@ fn a_failed_disks_copies_are_rebuilt_at_once_on_the_same_broker() {
     world.settle();
 
     let disks = world.status().brokers.remove(0).disks;
-    assert_eq!([disks[0].copies, disks[1].copies], [0, 20]);
+    assert_eq!([disks[0].replicas, disks[1].replicas], [0, 20]);
 }
 
 #[test]
@@ -62,11 +62,11 @@ fn a_wiped_broker_is_refilled_and_its_old_disks_are_forgotten() {
     world.settle();
 
     assert_eq!(world.cluster().broker(A).unwrap().disks.len(), 2);
-    assert_eq!(world.copies_on(A), 100);
+    assert_eq!(world.replicas_on(A), 100);
 }
 
 #[test]
-fn the_most_endangered_are_rebuilt_first_and_only_a_few_at_a_time() {
+fn the_most_under_replicated_are_rebuilt_first_and_only_a_few_at_a_time() {
     let mut world = World::with_brokers(4);
     let spare = world.broker(A).disks[1].id;
     world.operate(Operation::Drain { broker: A, disk: Some(spare) }).unwrap();
@@ -85,17 +85,17 @@ fn the_most_endangered_are_rebuilt_first_and_only_a_few_at_a_time() {
 }
 
 #[test]
-fn an_absent_brokers_copies_are_rebuilt_only_after_its_grace() {
+fn an_absent_brokers_replicas_are_rebuilt_only_after_its_grace() {
     let mut world = impatient(5);
     world.create_topic("scans", 20);
 
     world.kill(A);
     world.run_for(seconds(19));
-    assert_eq!(world.copies_on(A), 12);
-    assert!(world.status().endangered[0].waiting_for[0].contains("is rebuilt in 1 s"));
+    assert_eq!(world.replicas_on(A), 12);
+    assert!(world.status().under_replicated[0].waiting_for[0].contains("is rebuilt in 1 s"));
 
     world.settle();
-    assert_eq!(world.copies_on(A), 0);
+    assert_eq!(world.replicas_on(A), 0);
 }
 
 #[test]
@@ -117,17 +117,17 @@ fn a_repair_whose_target_dies_is_planned_again() {
 }
 
 #[test]
-fn a_copy_with_nowhere_to_go_says_so_and_is_rebuilt_once_there_is_a_place() {
+fn a_replica_with_nowhere_to_go_says_so_and_is_rebuilt_once_there_is_a_place() {
     let mut world = World::with_brokers(3);
     world.create_partition(&[A, B, C]);
 
     world.broker(A).disks.iter_mut().for_each(|disk| disk.state = DiskState::Failed);
     world.run_for(seconds(2));
-    assert!(world.status().endangered[0].waiting_for[0].contains("nowhere to go"));
+    assert!(world.status().under_replicated[0].waiting_for[0].contains("nowhere to go"));
 
     world.add_broker(None);
     world.settle();
-    assert_eq!(world.copies_on(D), 1);
+    assert_eq!(world.replicas_on(D), 1);
 }
 
 #[test]
@@ -138,33 +138,33 @@ fn a_mass_outage_starts_no_storm() {
     [A, B, C].into_iter().for_each(|id| world.kill(id));
     world.run_for(seconds(100));
 
-    assert_eq!([A, B, C].map(|id| world.copies_on(id) >= 12), [true; 3]);
+    assert_eq!([A, B, C].map(|id| world.replicas_on(id) >= 12), [true; 3]);
     assert_eq!(moving(&world), []);
 }
 
 #[test]
-fn a_standalone_nodes_default_topics_gain_copies_as_brokers_arrive() {
+fn a_standalone_nodes_default_topics_gain_replicas_as_brokers_arrive() {
     let mut world = World::new(0, 1, 1, Settings { is_standalone: true, ..Settings::default() });
     let default = [world.create_topic(Topic::GROUPS, 4), world.create_topic("scans", 4)].concat();
-    let single = Layout::Counts { partitions: None, copies: Some(1) };
+    let single = Layout::Counts { partitions: None, replicas: Some(1) };
     let topic = world.try_create("scratch", single).unwrap().id.unwrap();
 
-    for copies in [2, 3, 3] {
+    for replicas in [2, 3, 3] {
         world.add_broker(None);
         world.settle();
-        assert!(default.iter().all(|&id| world.nodes(id).len() == copies));
+        assert!(default.iter().all(|&id| world.nodes(id).len() == replicas));
     }
 
-    assert!(default.iter().all(|&id| world.partition(id).min_in_sync == 2));
+    assert!(default.iter().all(|&id| world.partition(id).min_isr == 2));
     assert_eq!(world.nodes(PartitionId { topic, index: 0 }).len(), 1);
 }
 
 #[test]
-fn the_brokers_own_topics_gain_copies_when_the_default_is_raised() {
+fn the_brokers_own_topics_gain_replicas_when_the_default_is_raised() {
     let mut world = World::with_brokers(1);
     let groups = world.create_topic(Topic::GROUPS, 4);
 
-    world.settings.default_copies = 3;
+    world.settings.default_replication_factor = 3;
     let controller = world.active().unwrap();
     world.kill(controller);
     world.start(controller);
@@ -223,7 +223,11 @@ fn the_balancer_waits_for_a_move_that_an_operator_asked_for() {
     world.broker(D).lagging = true;
     let brokers = vec![A, B, D];
     world
-        .operate(Operation::Reassign { partition: large, brokers, may_change_copies: false })
+        .operate(Operation::Reassign {
+            partition: large,
+            brokers,
+            may_change_replication_factor: false,
+        })
         .unwrap();
 
     world.run_for(seconds(200));
@@ -231,7 +235,7 @@ fn the_balancer_waits_for_a_move_that_an_operator_asked_for() {
 
     world.broker(D).lagging = false;
     world.run_for(seconds(200));
-    assert!(world.copies_on(D) > 20);
+    assert!(world.replicas_on(D) > 20);
 }
 
 #[test]
@@ -240,12 +244,12 @@ fn a_rebalance_is_carried_out_even_if_the_balancer_is_off() {
     world.create_topic("scans", 40);
     world.add_broker(None);
     world.run_for(seconds(100));
-    assert_eq!(world.copies_on(D), 0);
+    assert_eq!(world.replicas_on(D), 0);
 
     let plan = world.operate(Operation::Rebalance).unwrap();
     world.settle();
 
-    assert!(plan.moves.len() >= 28 && (28..=30).contains(&world.copies_on(D)));
+    assert!(plan.moves.len() >= 28 && (28..=30).contains(&world.replicas_on(D)));
     assert!(!world.status().rebalancing);
     world.run_for(seconds(15));
     assert_eq!([A, B, C, D].map(|id| world.leaders_on(id)), [10; 4]);
@@ -260,5 +264,5 @@ fn a_filling_disk_is_relieved() {
 
     world.run_for(seconds(200));
 
-    assert_eq!(world.status().brokers[0].disks[0].copies, 9);
+    assert_eq!(world.status().brokers[0].disks[0].replicas, 9);
 }

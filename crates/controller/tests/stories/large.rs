@@ -27,7 +27,7 @@ fn refusals(world: &mut World, request: Request) -> Vec<Option<ErrorCode>> {
 
 fn topic(name: usize, value_bytes: usize) -> NewTopic {
     let settings = [(LIST.to_owned(), "x".repeat(value_bytes))].into();
-    let layout = Layout::Counts { partitions: Some(1), copies: Some(1) };
+    let layout = Layout::Counts { partitions: Some(1), replicas: Some(1) };
     NewTopic { name: name.to_string(), layout, settings }
 }
 

@@ -1,4 +1,4 @@
-//! An operator moves copies, elects leaders, and drains and removes brokers.
+//! An operator moves replicas, elects leaders, and drains and removes brokers.
 
 use hawser_controller::Settings;
 use hawser_model::metadata::Standing::{Behind, InSync};
@@ -9,11 +9,15 @@ use hawser_protocol::peer::admin::{Operation, Place, Reply, Request};
 use crate::world::*;
 
 fn reassign(partition: PartitionId, brokers: &[NodeId]) -> Operation {
-    Operation::Reassign { partition, brokers: brokers.to_vec(), may_change_copies: true }
+    Operation::Reassign {
+        partition,
+        brokers: brokers.to_vec(),
+        may_change_replication_factor: true,
+    }
 }
 
 #[test]
-fn the_old_copy_leaves_only_once_the_new_one_is_in_sync_even_if_the_controller_dies() {
+fn the_old_replica_leaves_only_once_the_new_one_is_in_sync_even_if_the_controller_dies() {
     let mut world = World::new(0, 3, 4, Settings::default());
     let scans = world.create_partition(&[A, B, C]);
     world.broker(D).lagging = true;
@@ -45,7 +49,7 @@ fn a_move_waits_rather_than_lower_the_number_in_sync_and_says_why() {
 fn a_move_is_given_a_new_target_and_then_cancelled() {
     let mut world = World::with_brokers(4);
     let scans = world.create_partition(&[A, B]);
-    let original = world.partition(scans).members.clone();
+    let original = world.partition(scans).replicas.clone();
     [C, D].into_iter().for_each(|id| world.broker(id).lagging = true);
 
     world.operate(reassign(scans, &[A, C])).unwrap();
@@ -53,12 +57,12 @@ fn a_move_is_given_a_new_target_and_then_cancelled() {
     assert_eq!(world.nodes(scans), [A, B, D]);
 
     world.operate(Operation::Cancel(scans)).unwrap();
-    assert_eq!(world.partition(scans).members, original);
+    assert_eq!(world.partition(scans).replicas, original);
     assert!(world.is_at_rest());
 }
 
 #[test]
-fn a_cancelled_move_keeps_a_new_copy_that_has_become_needed() {
+fn a_cancelled_move_keeps_a_new_replica_that_has_become_needed() {
     let mut world = World::with_brokers(4);
     let scans = world.create_partition(&[A, B]);
     world.broker(D).lagging = true;
@@ -75,15 +79,15 @@ fn a_cancelled_move_keeps_a_new_copy_that_has_become_needed() {
 }
 
 #[test]
-fn a_partition_stays_writable_as_it_gains_and_loses_copies() {
+fn a_partition_stays_writable_as_it_gains_and_loses_replicas() {
     let mut world = World::with_brokers(3);
     let scans = world.create_partition(&[A]);
-    for (brokers, min_in_sync) in [(&[A, B, C][..], 2), (&[C], 1)] {
+    for (brokers, min_isr) in [(&[A, B, C][..], 2), (&[C], 1)] {
         world.operate(reassign(scans, brokers)).unwrap();
-        assert!(world.partition(scans).has_enough_in_sync());
+        assert!(world.partition(scans).meets_min_isr());
         world.settle();
         assert_eq!(world.nodes(scans), brokers);
-        assert_eq!(world.partition(scans).min_in_sync, min_in_sync);
+        assert_eq!(world.partition(scans).min_isr, min_isr);
     }
 }
 
@@ -144,12 +148,12 @@ fn a_broker_is_drained_as_its_plan_said_then_stopped_and_removed() {
     let request = Request::Operate { operations: vec![drain.clone()], dry_run: true };
     let Reply::Plans(plans) = world.ask(request) else { panic!() };
     world.settle();
-    assert_eq!((plans[0].as_ref().unwrap().moves.len(), world.copies_on(A)), (30, 30));
+    assert_eq!((plans[0].as_ref().unwrap().moves.len(), world.replicas_on(A)), (30, 30));
 
     world.operate(drain).unwrap();
     world.create_topic("later", 4);
     world.settle();
-    assert_eq!(world.copies_on(A), 0);
+    assert_eq!(world.replicas_on(A), 0);
 
     world.stop_cleanly(A);
     world.operate(Operation::RemoveBroker(A)).unwrap();
@@ -165,7 +169,7 @@ fn a_dead_broker_is_drained_without_waiting_for_its_grace() {
     world.operate(Operation::Drain { broker: A, disk: None }).unwrap();
     world.settle();
 
-    assert_eq!(world.copies_on(A), 0);
+    assert_eq!(world.replicas_on(A), 0);
 }
 
 #[test]
@@ -194,7 +198,7 @@ fn records_are_given_up_only_by_an_unclean_election_which_names_them() {
     world.start(C);
     world.run_for(seconds(100));
     let (before, waiting_for) =
-        (world.partition(scans).clone(), world.status().endangered.remove(0).waiting_for);
+        (world.partition(scans).clone(), world.status().under_replicated.remove(0).waiting_for);
     assert!(waiting_for.len() == 2 && waiting_for[0].contains("broker 1 is down"));
 
     let plan = world.operate(Operation::ElectUnclean(scans)).unwrap();
@@ -202,12 +206,12 @@ fn records_are_given_up_only_by_an_unclean_election_which_names_them() {
     assert!(plan.remarks[0].contains("from offset 7 on are lost"), "{plan:?}");
     assert_eq!(world.standings(scans), [Behind, Behind, InSync]);
     assert!(
-        before.members[..2].iter().all(|old| world.partition(scans).member(old.copy).is_none())
+        before.replicas[..2].iter().all(|old| world.partition(scans).replica(old.id).is_none())
     );
 }
 
 #[test]
-fn a_broker_with_the_only_copy_is_removed_only_after_that_is_given_up() {
+fn a_broker_with_the_only_replica_is_removed_only_after_that_is_given_up() {
     let mut world = World::with_brokers(2);
     let scans = world.create_partition(&[A]);
     world.kill(A);

@@ -22,7 +22,7 @@ fn three_racks(settings: Settings) -> World {
 fn lose_a_rack_past_its_grace(world: &mut World) {
     [C, F].into_iter().for_each(|id| world.kill(id));
     world.run_for(seconds(60));
-    assert_eq!(world.copies_on(C) + world.copies_on(F), 0);
+    assert_eq!(world.replicas_on(C) + world.replicas_on(F), 0);
     [C, F].into_iter().for_each(|id| world.start(id));
 }
 
@@ -104,7 +104,7 @@ fn a_move_between_disks_does_not_ask_for_poor_spread() {
     let mut world = three_racks(Settings::default());
     [C, F].into_iter().for_each(|id| world.kill(id));
     let partition = world.create_topic("scans", 1)[0];
-    let from = world.partition(partition).members[0];
+    let from = world.partition(partition).replicas[0];
     let mut disks = world.cluster().broker(from.node).unwrap().disks.keys().copied();
     let to = Place { broker: from.node, disk: disks.find(|&disk| disk != from.disk).unwrap() };
     world.operate(Operation::MoveToDisk { partition, to }).unwrap();

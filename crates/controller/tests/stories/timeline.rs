@@ -26,14 +26,14 @@ fn a_dead_broker_is_one_line_that_says_why_and_what_came_of_it() {
     world.create_topic("scans", 120);
 
     let told = told_of(&mut world, |world| world.kill(A));
-    let outcome = "20 partitions changed leader; 60 copies fell out of sync";
+    let outcome = "20 partitions changed leader; 60 replicas fell out of sync";
     assert_eq!(told, [format!("broker 1 is down | its process has ended; {outcome}")]);
 
     let told = told_of(&mut world, |world| world.start(A));
     assert!(told.len() <= 4, "{told:#?}");
     assert!(told[0].starts_with("broker 1 started again"), "{told:#?}");
-    assert!(told.iter().any(|line| line.starts_with("60 copies caught up on broker 1")));
-    assert!(told.last().unwrap().starts_with("every partition has all its copies in sync"));
+    assert!(told.iter().any(|line| line.starts_with("60 replicas caught up on broker 1")));
+    assert!(told.last().unwrap().starts_with("every partition has all its replicas in sync"));
 }
 
 #[test]

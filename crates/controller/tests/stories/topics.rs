@@ -12,8 +12,8 @@ use hawser_protocol::peer::control::{AskId, FromBroker};
 
 use crate::world::*;
 
-fn counts(partitions: u32, copies: u16) -> Layout {
-    Layout::Counts { partitions: Some(partitions), copies: Some(copies) }
+fn counts(partitions: u32, replicas: u16) -> Layout {
+    Layout::Counts { partitions: Some(partitions), replicas: Some(replicas) }
 }
 
 #[test]
@@ -52,11 +52,11 @@ fn the_brokers_own_topics_are_compacted_whoever_creates_them() {
 }
 
 #[test]
-fn a_full_cluster_says_which_setting_to_raise_and_has_room_again_after_a_deletion() {
+fn a_full_cluster_says_which_setting_to_raise_and_has_free_space_again_after_a_deletion() {
     for (settings, setting) in [
         (Settings { max_topics: 1, ..Settings::default() }, "max_topics"),
-        (Settings { max_copies: 14, ..Settings::default() }, "max_copies"),
-        (Settings { max_copies_per_broker: 4, ..Settings::default() }, "max_copies_per_broker"),
+        (Settings { max_replicas: 14, ..Settings::default() }, "max_replicas"),
+        (Settings { max_replicas_per_broker: 4, ..Settings::default() }, "max_replicas_per_broker"),
     ] {
         let mut world = World::new(0, 1, 3, settings);
         let scans = world.create_topic("scans", 4)[0].topic;
@@ -74,34 +74,38 @@ fn a_full_cluster_says_which_setting_to_raise_and_has_room_again_after_a_deletio
 }
 
 #[test]
-fn a_default_topic_has_three_copies_even_while_a_broker_is_down() {
-    for (brokers, copies, min_in_sync) in [(3, 3, 2), (5, 3, 2)] {
+fn a_default_topic_has_three_replicas_even_while_a_broker_is_down() {
+    for (brokers, replicas, min_isr) in [(3, 3, 2), (5, 3, 2)] {
         let mut world = World::with_brokers(brokers);
         world.kill(A);
         let scans = world.create_topic("scans", 1)[0];
-        assert_eq!(world.nodes(scans).len(), copies);
-        assert_eq!(world.partition(scans).min_in_sync, min_in_sync);
-        assert!(world.partition(scans).has_enough_in_sync());
+        assert_eq!(world.nodes(scans).len(), replicas);
+        assert_eq!(world.partition(scans).min_isr, min_isr);
+        assert!(world.partition(scans).meets_min_isr());
     }
 }
 
 #[test]
 fn a_default_topic_is_refused_until_there_are_brokers_for_all_its_replicas() {
     let mut world = World::with_brokers(0);
-    let default = || Layout::Counts { partitions: None, copies: None };
+    let default = || Layout::Counts { partitions: None, replicas: None };
     for _ in 0..2 {
         world.add_broker(None);
         world.run_for(seconds(1));
         for name in ["scans", Topic::GROUPS, Topic::TRANSACTIONS] {
             let refusal = world.try_create(name, default()).unwrap_err();
             assert_eq!(refusal.code, ErrorCode::InvalidReplicationFactor.code());
-            assert!(refusal.message.contains("controller.default_copies"), "{}", refusal.message);
+            assert!(
+                refusal.message.contains("controller.default_replication_factor"),
+                "{}",
+                refusal.message
+            );
         }
     }
 
     world.add_broker(None);
     world.run_for(seconds(1));
-    assert_eq!(world.try_create("scans", default()).unwrap().copies, 3);
+    assert_eq!(world.try_create("scans", default()).unwrap().replicas, 3);
 }
 
 #[test]
@@ -111,7 +115,7 @@ fn a_min_isr_that_a_topic_could_never_meet_is_refused_and_not_lowered() {
         |code: Option<i16>| assert_eq!(code, Some(ErrorCode::InvalidConfig.code()), "not refused");
     let (name, four) = ("min.insync.replicas".to_owned(), "4".to_owned());
 
-    let layout = Layout::Counts { partitions: None, copies: None };
+    let layout = Layout::Counts { partitions: None, replicas: None };
     let settings = [(name.clone(), four.clone())].into();
     let topics = vec![NewTopic { name: "routes".to_owned(), layout, settings }];
     let reply = world.ask(Request::CreateTopics { topics, validate_only: false });
@@ -155,14 +159,14 @@ fn a_topic_grows_is_altered_and_is_deleted() {
     assert_eq!(world.ask(Request::AlterTopics { topics, validate_only }), done);
     let cleanup = world.cluster().topic(topic).unwrap().settings.cleanup;
     assert!(cleanup.compact && cleanup.delete);
-    assert_eq!(world.partition(scans).min_in_sync, 3);
+    assert_eq!(world.partition(scans).min_isr, 3);
 
     assert_eq!(world.ask(Request::DeleteTopics(vec![topic])), done);
     assert_ne!(world.create_topic("scans", 1)[0].topic, topic);
 }
 
 #[test]
-fn copies_go_to_different_racks_evenly_and_to_few_peers() {
+fn replicas_go_to_different_racks_evenly_and_to_few_peers() {
     let mut world = World::with_brokers(0);
     (0..60).for_each(|n| world.add_broker(Some(&format!("rack-{}", n % 5))));
     world.run_for(seconds(2));
@@ -175,7 +179,7 @@ fn copies_go_to_different_racks_evenly_and_to_few_peers() {
     for &id in world.brokers.keys() {
         let peers: BTreeSet<_> = sets.iter().filter(|set| set.contains(&id)).flatten().collect();
         assert!((8..=17).contains(&peers.len()), "{id} and its peers are {}", peers.len());
-        assert!((95..=105).contains(&world.copies_on(id)), "{id} has {}", world.copies_on(id));
+        assert!((95..=105).contains(&world.replicas_on(id)), "{id} has {}", world.replicas_on(id));
         assert!((31..=36).contains(&world.leaders_on(id)), "{id} leads {}", world.leaders_on(id));
     }
 }

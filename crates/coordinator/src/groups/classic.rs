@@ -6,7 +6,8 @@
 //! # Invariant
 //!
 //! A generation is written to the log, with its members, before any of them hears of it, and so is
-//! its assignment. No number is ever given to two generations, whichever coordinator ends the round.
+//! its assignment. No number is ever given to two generations, whichever coordinator ends the
+//! round.
 
 mod join;
 mod member;

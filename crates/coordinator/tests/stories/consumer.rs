@@ -12,7 +12,7 @@ use proptest::prelude::*;
 
 use crate::classic::{self, GROUP};
 use crate::offsets::CLIENT;
-use crate::stage::{LINEAGE, SECOND, Stage, at, client, text};
+use crate::stage::{METADATA_LOG_ID, SECOND, Stage, at, client, text};
 
 /// Reads every topic whose name begins with "scans", and may take 30 s to let go of a partition.
 #[derive(Clone, Default)]
@@ -31,7 +31,8 @@ impl Member {
 
     fn request(&self) -> Request {
         let owned = self.owned.iter().map(|partition| {
-            let topic = TopicPartitions::default().with_topic_id(partition.topic.to_uuid(LINEAGE));
+            let topic =
+                TopicPartitions::default().with_topic_id(partition.topic.to_uuid(METADATA_LOG_ID));
             topic.with_partitions(vec![partition.index as i32])
         });
         Request::default()
@@ -54,7 +55,7 @@ impl Stage<Groups> {
         member.interval = Duration::from_millis(response.heartbeat_interval_ms as u64);
         member.owned.clear();
         for listed in response.assignment.into_iter().flat_map(|all| all.topic_partitions) {
-            let topic = TopicId::from_uuid(listed.topic_id, LINEAGE).unwrap();
+            let topic = TopicId::from_uuid(listed.topic_id, METADATA_LOG_ID).unwrap();
             member.owned.extend(listed.partitions.iter().map(|index| at(topic, *index as u32)));
         }
         Ok(())

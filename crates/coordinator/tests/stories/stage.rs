@@ -8,14 +8,14 @@ use hawser_coordinator::groups::Client;
 use hawser_coordinator::{Context, Entry, Machine, Output, Reply, Settings, Ticket};
 use hawser_model::metadata::{Cluster, Partition, Record};
 use hawser_model::{
-    ClusterNow, LeaderEpoch, Lineage, Offset, PartitionId, ProducerId, Timestamp, TopicId,
+    ClusterNow, LeaderEpoch, MetadataLogId, Offset, PartitionId, ProducerId, Timestamp, TopicId,
 };
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::transaction::Delivery;
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
-pub const LINEAGE: Lineage = Lineage::new(7);
+pub const METADATA_LOG_ID: MetadataLogId = MetadataLogId::new(7);
 
 #[derive(Default)]
 pub struct Stage<M> {
@@ -33,7 +33,7 @@ pub struct Stage<M> {
 impl<M: Machine> Stage<M> {
     pub fn new() -> Self {
         let mut stage = Self::default();
-        stage.cluster.apply(&Record::Genesis(LINEAGE));
+        stage.cluster.apply(&Record::Genesis(METADATA_LOG_ID));
         stage
     }
 
@@ -41,14 +41,14 @@ impl<M: Machine> Stage<M> {
     pub fn topic(&mut self, name: &str, partitions: u32) -> TopicId {
         let id = self.cluster.topic_named(name).map_or(self.cluster.next_topic(), |topic| topic.id);
         let settings = Box::default();
-        let (version, epoch, members, floor, written_off) = Default::default();
+        let (version, epoch, replicas, floor, written_off) = Default::default();
         let partition = Partition {
             start: Default::default(),
             version,
             epoch,
             leader: None,
-            members,
-            min_in_sync: 1,
+            replicas,
+            min_isr: 1,
             floor,
             written_off,
             moving: None,

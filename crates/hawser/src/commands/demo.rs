@@ -19,7 +19,7 @@ use indicatif::HumanCount;
 
 use self::fleet::{Fleet, SCANS_PER_SECOND};
 use self::reader::{Billing, Reader};
-use self::scan::{COPIES, PARTITIONS, TOPIC, TRUCKS};
+use self::scan::{PARTITIONS, REPLICAS, TOPIC, TRUCKS};
 use self::stage::{BROKERS, DISKS, Stage};
 use super::verify::{self, Report};
 use crate::remote::Target;
@@ -44,13 +44,13 @@ pub fn run(&Arguments { pause, base_port }: &Arguments) -> Result<()> {
     stage.invite();
 
     stage.scene(&format!("{TRUCKS} trucks send {} scans a second", HumanCount(SCANS_PER_SECOND)));
-    stage.say("Each is acknowledged only when every copy that is in sync has it on disk.");
+    stage.say("Each is acknowledged only when every replica that is in sync has it on disk.");
     stage.say("The group `billing` reads them as they come.");
     stage.wait_for("every truck to write", |_| fleet.is_under_way())?;
     stage.linger()?;
     stage.report_on(&fleet);
 
-    for trouble in [troubles::lose_a_disk, troubles::lose_a_broker, troubles::move_a_busy_copy] {
+    for trouble in [troubles::lose_a_disk, troubles::lose_a_broker, troubles::move_a_busy_replica] {
         trouble(&mut stage)?;
         stage.linger()?;
         stage.report_on(&fleet);
@@ -59,7 +59,7 @@ pub fn run(&Arguments { pause, base_port }: &Arguments) -> Result<()> {
 }
 
 fn create_topic(target: &Target) -> Result<()> {
-    let layout = Layout::Counts { partitions: Some(PARTITIONS), copies: Some(COPIES) };
+    let layout = Layout::Counts { partitions: Some(PARTITIONS), replicas: Some(REPLICAS) };
     let topics = vec![NewTopic { name: TOPIC.to_owned(), layout, settings: [].into() }];
     let reply = target.ask(&Request::CreateTopics { topics, validate_only: false })?;
     // An earlier try may have made it.
@@ -78,11 +78,11 @@ fn prove(stage: &Stage, fleet: Fleet, billing: Billing) -> Result<()> {
     ));
     Reader::read_all(&stage.target)?.check_against(&sent)?;
     stage.say(&format!("A new reader found the same {total}, from the start, byte for byte."));
-    let report = stage.persist("every copy to be read", || {
+    let report = stage.persist("every replica to be read", || {
         let report = verify::compare_topics(&stage.target, &[TOPIC.to_owned()])?;
         Ok(Some(report).filter(Report::is_conclusive))
     })?;
-    ensure!(!report.any_differ, "copies differ:\n{}", report.describe());
+    ensure!(!report.any_differ, "replicas differ:\n{}", report.describe());
     stage.say(&report.describe());
     println!("\nEvery scan arrived exactly once.");
     Ok(())

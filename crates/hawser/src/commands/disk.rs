@@ -16,7 +16,7 @@ use crate::remote::Target;
 pub enum Command {
     /// Add a disk to a running broker, or bring back one that failed and was mended or replaced
     Open(Open),
-    /// Show what a stopped broker's disk holds: its copies, their batches, or their records
+    /// Show what a stopped broker's disk holds: its replicas, their batches, or their records
     Dump(dump::Arguments),
 }
 

@@ -29,7 +29,7 @@ enum Kind {
     /// Fail every operation
     Eio,
     /// Accept writes, but fail syncs
-    FailSync,
+    FailFsync,
     /// Stop the next write halfway, then fail everything
     TornWrite,
     /// Drop what was never synced, and fail syncs
@@ -64,7 +64,7 @@ pub fn run(Arguments { http, disk, kind, login }: Arguments) -> Result<()> {
     let fault = match kind {
         Kind::Heal => Fault::Heal,
         Kind::Eio => Fault::Eio,
-        Kind::FailSync => Fault::FailSync,
+        Kind::FailFsync => Fault::FailFsync,
         Kind::TornWrite => Fault::TornWrite,
         Kind::LoseUnsynced => Fault::LoseUnsynced,
         Kind::Hang => Fault::Hang,

@@ -1,4 +1,4 @@
-//! The commands that move copies: each can show its plan, and follows its moves to the end.
+//! The commands that move replicas: each can show its plan, and follows its moves to the end.
 
 mod progress;
 
@@ -12,11 +12,11 @@ use crate::show;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Move a partition's copies to other brokers, or one copy to another disk
+    /// Move a partition's replicas to other brokers, or one replica to another disk
     Move(Move),
-    /// Move every copy off a broker or one of its disks, dead or alive
+    /// Move every replica off a broker or one of its disks, dead or alive
     Drain(Drain),
-    /// Even out the copies over brokers and disks
+    /// Even out the replicas over brokers and disks
     Rebalance(Manner),
     /// Forget a broker that has been drained and stopped
     RemoveBroker {
@@ -58,10 +58,10 @@ pub struct Move {
     /// The brokers that are to hold it, preferred leader first
     #[arg(long, value_delimiter = ',', value_name = "BROKER")]
     to: Vec<u32>,
-    /// Let --to change the number of copies
+    /// Let --to change the number of replicas
     #[arg(long, requires = "to")]
-    change_copies: bool,
-    /// The broker whose copy is to change disks
+    change_replication_factor: bool,
+    /// The broker whose replica is to change disks
     #[arg(long, requires = "disk")]
     broker: Option<u32>,
     /// That broker's disk, by its path or the end of it
@@ -80,7 +80,7 @@ pub struct Drain {
     /// Only this disk, by its path or the end of it
     #[arg(long)]
     disk: Option<String>,
-    /// Let copies be placed there again
+    /// Let replicas be placed there again
     #[arg(long)]
     undo: bool,
     #[command(flatten)]
@@ -123,7 +123,11 @@ fn move_partition(asked: &Move) -> Result<()> {
             Operation::Cancel(partition)
         } else {
             let brokers = asked.to.iter().copied().map(NodeId::new).collect();
-            Operation::Reassign { partition, brokers, may_change_copies: asked.change_copies }
+            Operation::Reassign {
+                partition,
+                brokers,
+                may_change_replication_factor: asked.change_replication_factor,
+            }
         };
     let is_ours =
         |it: &MoveStatus| it.plan.topic == asked.topic && it.plan.partition == asked.partition;
@@ -147,7 +151,7 @@ fn drain(asked: &Drain) -> Result<()> {
         let disks = status.brokers.iter().flat_map(|it| it.disks.iter().map(|disk| (it.id, disk)));
         disks
             .filter(|&(broker, disk)| is_drained(Place { broker, disk: disk.id }))
-            .all(|(_, disk)| disk.copies == 0)
+            .all(|(_, disk)| disk.replicas == 0)
     })
 }
 
@@ -207,8 +211,8 @@ fn describe(plan: &Plan, only_planned: bool) -> String {
     let bytes = plan.moves.iter().map(|it| it.bytes * it.joining.len() as u64).sum();
     let verb = if only_planned { "Would move" } else { "Moving" };
     text + &match plan.moves.len() {
-        0 if !only_planned => "Done. No copy had to move.".to_owned(),
-        0 => "No copy would move.".to_owned(),
+        0 if !only_planned => "Done. No replica had to move.".to_owned(),
+        0 => "No replica would move.".to_owned(),
         count => {
             format!("{verb} {}, {} in all.", show::count(count, "partition"), show::bytes(bytes))
         }

@@ -1,4 +1,4 @@
-//! `hawser status`: brokers, disks, endangered partitions and moves, and what each waits for.
+//! `hawser status`: brokers, disks, under-replicated partitions and moves, and what each waits for.
 
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -78,9 +78,9 @@ fn health(status: &Status) -> Health {
         broker.state == BrokerState::Live
             && broker.disks.iter().all(|it| !needs_attention(it.state))
     };
-    if status.totals.leaderless + status.totals.unwritable > 0 {
+    if status.totals.offline + status.totals.under_min_isr > 0 {
         Health::Unavailable
-    } else if status.totals.endangered + status.totals.poorly_spread > 0
+    } else if status.totals.under_replicated + status.totals.poorly_spread > 0
         || !status.missing_controllers.is_empty()
         || !status.brokers.iter().all(is_well)
     {
@@ -95,7 +95,8 @@ fn needs_attention(disk: DiskState) -> bool {
 }
 
 fn describe(status: &Status, all_disks: bool) -> String {
-    let sections = [brokers(status), disks(status, all_disks), endangered(status), moves(status)];
+    let sections =
+        [brokers(status), disks(status, all_disks), under_replicated(status), moves(status)];
     let sections = sections.into_iter().filter(|table| table.lines().count() > 1);
     std::iter::once(summary(status)).chain(sections).collect::<Vec<_>>().join("\n")
 }
@@ -111,10 +112,10 @@ fn summary(status: &Status) -> String {
     let partitions = show::count(totals.partitions, "partition");
     let mut text = format!("{verdict}: {topics}, {partitions}");
     for (count, what) in [
-        (totals.leaderless, "without a leader"),
-        (totals.unwritable, "refusing writes"),
-        (totals.endangered, "short of copies"),
-        (totals.unprotected, "unprotected (one copy)"),
+        (totals.offline, "without a leader"),
+        (totals.under_min_isr, "refusing writes"),
+        (totals.under_replicated, "short of replicas"),
+        (totals.unprotected, "unprotected (one replica)"),
         (totals.poorly_spread, "in too few racks"),
         (totals.poorly_spread_on_request, "in too few racks on request"),
         (totals.moving, "moving"),
@@ -151,12 +152,12 @@ fn brokers(status: &Status) -> String {
             broker.address.clone(),
             show::list(&broker.rack),
             format!("{online}/{}", disks.count()),
-            broker.copies.to_string(),
+            broker.replicas.to_string(),
             broker.leaders.to_string(),
             show::bytes(broker.disks.iter().map(|disk| disk.log_bytes).sum()),
         ]
     });
-    table(["BROKER", "STATE", "ADDRESS", "RACK", "DISKS", "COPIES", "LEADERS", "LOG"], rows)
+    table(["BROKER", "STATE", "ADDRESS", "RACK", "DISKS", "REPLICAS", "LEADERS", "LOG"], rows)
 }
 
 fn disks(status: &Status, all: bool) -> String {
@@ -167,25 +168,25 @@ fn disks(status: &Status, all: bool) -> String {
             broker.to_string(),
             disk.path.clone(),
             state(disk.state, disk.draining),
-            disk.copies.to_string(),
+            disk.replicas.to_string(),
             show::bytes(disk.log_bytes),
             show::bytes(disk.free_bytes),
         ]
     });
-    table(["BROKER", "DISK", "STATE", "COPIES", "LOG", "FREE"], rows)
+    table(["BROKER", "DISK", "STATE", "REPLICAS", "LOG", "FREE"], rows)
 }
 
-fn endangered(status: &Status) -> String {
-    let rows = status.endangered.iter().map(|partition| {
+fn under_replicated(status: &Status) -> String {
+    let rows = status.under_replicated.iter().map(|partition| {
         [
             format!("{}-{}", partition.topic, partition.partition),
             show::list(partition.leader),
-            format!("{}/{}", partition.in_sync, partition.copies),
+            format!("{}/{}", partition.in_sync, partition.replicas),
             if partition.writable { "yes" } else { "NO" }.to_owned(),
             partition.waiting_for.join("; "),
         ]
     });
-    table(["ENDANGERED", "LEADER", "IN SYNC", "WRITABLE", "WAITING FOR"], rows)
+    table(["UNDER_REPLICATED", "LEADER", "IN SYNC", "WRITABLE", "WAITING FOR"], rows)
 }
 
 fn moves(status: &Status) -> String {

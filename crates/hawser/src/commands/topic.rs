@@ -30,7 +30,7 @@ enum Command {
         partitions: Option<u32>,
         /// Of each partition [default: the cluster's]
         #[arg(long, short)]
-        copies: Option<u16>,
+        replicas: Option<u16>,
         /// A topic setting, under Kafka's name
         #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_pair)]
         settings: Vec<(String, String)>,
@@ -57,7 +57,7 @@ struct Listed<'a> {
     name: &'a str,
     id: Option<TopicId>,
     partitions: usize,
-    copies: usize,
+    replicas: usize,
 }
 
 #[derive(Serialize)]
@@ -73,11 +73,11 @@ struct Described {
 
 pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
     match command {
-        Command::Create { name, partitions, copies, settings } => {
+        Command::Create { name, partitions, replicas, settings } => {
             let settings = settings.into_iter().collect();
             create(
                 &target,
-                NewTopic { name, layout: Layout::Counts { partitions, copies }, settings },
+                NewTopic { name, layout: Layout::Counts { partitions, replicas }, settings },
             )
         }
         Command::List => list(&target),
@@ -93,12 +93,12 @@ fn create(target: &Target, topic: NewTopic) -> Result<()> {
     let reply = target.ask(&Request::CreateTopics { topics: vec![topic], validate_only: false })?;
     let Reply::Created(results) = &reply else { bail!("unexpected answer: {reply:?}") };
     let created = results[0].as_ref().map_err(|it| anyhow!("{}", it.message))?;
-    let (partitions, copies) = (created.partitions as usize, created.copies.into());
-    target.print(&Listed { name, id: created.id, partitions, copies }, |_| {
+    let (partitions, replicas) = (created.partitions as usize, created.replicas.into());
+    target.print(&Listed { name, id: created.id, partitions, replicas }, |_| {
         format!(
             "Created {name}: {}, on {} each.",
             show::count(partitions, "partition"),
-            show::count(copies, "broker")
+            show::count(replicas, "broker")
         )
     });
     Ok(())
@@ -111,18 +111,18 @@ fn list(target: &Target) -> Result<()> {
         name: remote::name_of(topic),
         id: Some(remote::id_of(topic)),
         partitions: topic.partitions.len(),
-        copies: topic.partitions.iter().map(|it| it.replica_nodes.len()).min().unwrap_or(0),
+        replicas: topic.partitions.iter().map(|it| it.replica_nodes.len()).min().unwrap_or(0),
     });
     target.print(&topics.collect::<Vec<_>>(), |topics| {
         let row = |it: &Listed| {
             [
                 it.name.to_owned(),
                 it.partitions.to_string(),
-                it.copies.to_string(),
+                it.replicas.to_string(),
                 show::list(it.id),
             ]
         };
-        show::table(["TOPIC", "PARTITIONS", "COPIES", "ID"], topics.iter().map(row))
+        show::table(["TOPIC", "PARTITIONS", "REPLICAS", "ID"], topics.iter().map(row))
     });
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! `hawser verify`: reads every in-sync copy of each partition, and compares them.
+//! `hawser verify`: reads every in-sync replica of each partition, and compares them.
 //!
 //! It compares what was committed when it came to each partition, so it can run under load.
 
@@ -33,7 +33,7 @@ pub struct Arguments {
 #[derive(Default, Serialize)]
 pub struct Report {
     partitions: u64,
-    copies: u64,
+    replicas: u64,
     bytes: u64,
     /// What is wrong, by partition.
     problems: BTreeMap<String, String>,
@@ -76,7 +76,7 @@ impl Report {
         self.partitions += 1;
         match found {
             Ok(Finding::Agree { bytes }) => {
-                self.copies += partition.isr_nodes.len() as u64;
+                self.replicas += partition.isr_nodes.len() as u64;
                 self.bytes += bytes;
             }
             Ok(Finding::Differ(how)) => {
@@ -87,16 +87,18 @@ impl Report {
         }
     }
 
-    /// False if the copies that were read agree, but some could not be read.
+    /// False if the replicas that were read agree, but some could not be read.
     pub fn is_conclusive(&self) -> bool {
         self.any_differ || self.problems.is_empty()
     }
 
     pub fn describe(&self) -> String {
-        let Self { partitions, copies, problems, .. } = self;
+        let Self { partitions, replicas, problems, .. } = self;
         if problems.is_empty() {
             let size = show::bytes(self.bytes);
-            return format!("All agree: {copies} copies of {partitions} partitions, {size} read.");
+            return format!(
+                "All agree: {replicas} replicas of {partitions} partitions, {size} read."
+            );
         }
         let rows = problems.iter().map(|(name, problem)| [name.clone(), problem.clone()]);
         show::table(["PARTITION", "PROBLEM"], rows)

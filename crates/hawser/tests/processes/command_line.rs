@@ -141,12 +141,12 @@ fn a_quota_outlasts_a_restart_and_holds_from_the_first_request() -> Result<()> {
 }
 
 #[test]
-fn a_dump_reads_a_crashed_disk_without_changing_it_and_steps_over_rot() -> Result<()> {
+fn a_dump_reads_a_crashed_disk_without_changing_it_and_steps_over_corrupt() -> Result<()> {
     let cluster = one_broker().disks(1).start()?;
     let disk = &cluster.node(1).disks[0];
     let dump = |options: &[&str]| hawser().args(["disk", "dump"]).arg(disk).args(options).output();
     say(&cluster, "topic create scans")?;
-    for line in ["first\n", "rotten\n", "last\n"] {
+    for line in ["first\n", "corrupt\n", "last\n"] {
         feed(&mut command(&cluster, "produce scans"), line)?;
     }
     assert!(String::from_utf8(dump(&[])?.stderr)?.contains("in use"));
@@ -155,15 +155,15 @@ fn a_dump_reads_a_crashed_disk_without_changing_it_and_steps_over_rot() -> Resul
     let before = contents(disk);
     let summary: Value = serde_json::from_slice(&dump(&["--check", "--json"])?.stdout)?;
     assert_eq!(
-        (&summary["closed_cleanly"], &summary["copies"][0]["end"]),
+        (&summary["closed_cleanly"], &summary["replicas"][0]["end"]),
         (&json!(false), &json!(3))
     );
-    let records = ["--copy", &summary["copies"][0]["copy"].to_string(), "--records=%v"];
-    assert_eq!(dump(&records)?.stdout, b"first\nrotten\nlast\n");
+    let records = ["--replica", &summary["replicas"][0]["replica"].to_string(), "--records=%v"];
+    assert_eq!(dump(&records)?.stdout, b"first\ncorrupt\nlast\n");
     assert!(contents(disk) == before);
 
     for (path, bytes) in before {
-        let at = bytes.windows(6).position(|window| window == b"rotten");
+        let at = bytes.windows(6).position(|window| window == b"corrupt");
         at.map(|at| std::fs::write(path, [&bytes[..at], b"R", &bytes[at + 1..]].concat()))
             .transpose()?;
     }

@@ -38,7 +38,7 @@ fn run_duplicate(cluster: &Cluster, id: u32, disks: Disks, addresses: Addresses)
         let folder = |disk: &PathBuf| home.path().join(disk.file_name().unwrap());
         for disk in &node.disks {
             match disks {
-                // A file may vanish meanwhile, as with any copy of a disk that is in use.
+                // A file may vanish meanwhile, as with any replica of a disk that is in use.
                 Disks::Copied => drop(run(Command::new("cp").arg("-r").arg(disk).arg(home.path()))),
                 _ => fs::create_dir(folder(disk))?,
             }
@@ -62,9 +62,9 @@ fn run_duplicate(cluster: &Cluster, id: u32, disks: Disks, addresses: Addresses)
 #[test]
 fn a_second_process_with_a_live_nodes_id_is_refused_and_disturbs_nothing() -> Result<()> {
     // On a busy machine, nothing but the second process may move a leader.
-    let shape = Cluster::builder().set("controller.broker_timeout", "10s");
+    let shape = Cluster::builder().set("controller.broker_session_timeout", "10s");
     let cluster =
-        shape.set("broker.follower_timeout", "10s").set("broker.disk_timeout", "10s").start()?;
+        shape.set("broker.replica_lag_time", "10s").set("broker.disk_timeout", "10s").start()?;
     client::write(cluster.bootstrap(), "before")?;
     let leader = client::leader(cluster.bootstrap())?;
 

@@ -1,4 +1,4 @@
-//! An operator moves copies about with `hawser`, and no record changes.
+//! An operator moves replicas about with `hawser`, and no record changes.
 
 use std::fs;
 
@@ -13,7 +13,8 @@ use crate::shell::{command, feed, numbers, say};
 /// the machine, nothing is suspected.
 fn with_records() -> Result<Cluster> {
     let shape = Cluster::builder().brokers(4).controllers(1).set("testing.fault_injection", true);
-    let timeouts = ["controller.broker_timeout", "broker.disk_timeout", "broker.follower_timeout"];
+    let timeouts =
+        ["controller.broker_session_timeout", "broker.disk_timeout", "broker.replica_lag_time"];
     let cluster = timeouts.into_iter().fold(shape, |shape, key| shape.set(key, "1h")).start()?;
     say(&cluster, "topic create scans --partitions 12")?;
     feed(&mut command(&cluster, "produce scans --partition 0"), numbers(0..1000))?;
@@ -25,24 +26,24 @@ fn lines_of(cluster: &Cluster, words: &str) -> Result<Vec<Value>> {
     Ok(output.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
 }
 
-/// How many copies a broker has on each of its disks, in the order of their paths.
-fn copies_on(cluster: &Cluster, broker: u32) -> Option<Vec<u64>> {
+/// How many replicas a broker has on each of its disks, in the order of their paths.
+fn replicas_on(cluster: &Cluster, broker: u32) -> Option<Vec<u64>> {
     // Its exit code says whether all is well.
     let output = command(cluster, "status --json").output().ok()?;
     let status: Value = serde_json::from_slice(&output.stdout).ok()?;
     let broker = status["brokers"].as_array()?.iter().find(|it| it["id"] == broker)?;
     let disks = broker["disks"].as_array()?.iter().filter(|disk| disk["state"] != "Replaced");
-    disks.map(|disk| disk["copies"].as_u64()).collect()
+    disks.map(|disk| disk["replicas"].as_u64()).collect()
 }
 
 fn nothing_has_changed(cluster: Cluster) -> Result<()> {
-    wait_until("all copies to agree", || say(&cluster, "verify").is_ok())?;
+    wait_until("all replicas to agree", || say(&cluster, "verify").is_ok())?;
     assert_eq!(say(&cluster, "consume scans --until end")?, numbers(0..1000));
     cluster.finish()
 }
 
 #[test]
-fn a_copy_is_moved_and_then_a_broker_is_drained_and_removed() -> Result<()> {
+fn a_replica_is_moved_and_then_a_broker_is_drained_and_removed() -> Result<()> {
     let cluster = with_records()?;
     say(&cluster, "move scans 0 --to 1,2,3")?;
     let plan = lines_of(&cluster, "move scans 0 --to 1,2,4 --plan")?;
@@ -56,7 +57,7 @@ fn a_copy_is_moved_and_then_a_broker_is_drained_and_removed() -> Result<()> {
     for (words, complaint) in [
         ("move scans 0 --to 1,2,9", "there is no broker 9"),
         ("move scans 0 --to 1,2,2", "named twice"),
-        ("move scans 0 --to 1,2", "--change-copies"),
+        ("move scans 0 --to 1,2", "--change-replicas"),
         ("move scans 0 --broker 1 --disk disk-7", "name one of broker 1's disks"),
         ("move scans 0 --cancel", "is not being moved"),
         ("remove-broker 4", "drain it, then stop it"),
@@ -65,7 +66,7 @@ fn a_copy_is_moved_and_then_a_broker_is_drained_and_removed() -> Result<()> {
     }
 
     say(&cluster, "drain 4")?;
-    assert_eq!(copies_on(&cluster, 4), Some(vec![0, 0]));
+    assert_eq!(replicas_on(&cluster, 4), Some(vec![0, 0]));
     cluster.terminate(4)?;
     wait_until("broker 4 to be removed", || say(&cluster, "remove-broker 4").is_ok())?;
     nothing_has_changed(cluster)
@@ -75,16 +76,16 @@ fn a_copy_is_moved_and_then_a_broker_is_drained_and_removed() -> Result<()> {
 fn a_dead_disk_is_healed_from_then_replaced_and_filled_without_a_restart() -> Result<()> {
     let cluster = with_records()?;
     let node = cluster.node(1);
-    let before: u64 = copies_on(&cluster, 1).unwrap().iter().sum();
+    let before: u64 = replicas_on(&cluster, 1).unwrap().iter().sum();
     cluster.hawser(&["fault", "--http", &node.http, "--disk", "0", "eio"])?;
-    wait_until("its copies to be rebuilt", || copies_on(&cluster, 1) == Some(vec![0, before]))?;
+    wait_until("its replicas to be rebuilt", || replicas_on(&cluster, 1) == Some(vec![0, before]))?;
 
     fs::remove_dir_all(&node.disks[0])?;
     cluster.hawser(&["fault", "--http", &node.http, "heal"])?;
     let open = ["disk", "open", "--http", &node.http, node.disks[0].to_str().unwrap()];
     wait_until("the new disk to open", || cluster.hawser(&open).is_ok())?;
-    wait_until("the new disk to be given copies", || {
-        say(&cluster, "rebalance").is_ok() && copies_on(&cluster, 1).is_some_and(|it| it[0] > 0)
+    wait_until("the new disk to be given replicas", || {
+        say(&cluster, "rebalance").is_ok() && replicas_on(&cluster, 1).is_some_and(|it| it[0] > 0)
     })?;
     nothing_has_changed(cluster)
 }

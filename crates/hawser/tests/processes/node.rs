@@ -67,8 +67,8 @@ fn one_node_can_hold_both_roles() -> Result<()> {
 /// With the timeouts out of reach, only a hand-over or a refused connection can move a leader.
 #[test]
 fn a_leader_that_stops_or_dies_is_replaced_without_waiting_for_silence() -> Result<()> {
-    let shape = Cluster::builder().controllers(1).set("controller.broker_timeout", "1h");
-    let mut cluster = shape.set("broker.follower_timeout", "1h").start()?;
+    let shape = Cluster::builder().controllers(1).set("controller.broker_session_timeout", "1h");
+    let mut cluster = shape.set("broker.replica_lag_time", "1h").start()?;
     let bootstrap = cluster.bootstrap().to_owned();
     client::write(&bootstrap, "first")?;
 

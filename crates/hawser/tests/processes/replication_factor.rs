@@ -17,7 +17,10 @@ fn a_topic_asked_for_while_only_one_broker_has_ever_started_waits_for_the_others
     let refusal = cluster
         .hawser(&["topic", "create", "routes", "--bootstrap", cluster.bootstrap()])
         .unwrap_err();
-    assert!(format!("{refusal:#}").contains("controller.default_copies"), "{refusal:#}");
+    assert!(
+        format!("{refusal:#}").contains("controller.default_replication_factor"),
+        "{refusal:#}"
+    );
 
     cluster.restart(2)?;
     cluster.restart(3)?;

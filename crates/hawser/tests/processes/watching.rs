@@ -16,7 +16,8 @@ const GROUP: &str = r#"<i>"billing"\"#;
 
 /// Ten records, of which the group has read three. Only a death moves a leader.
 fn cluster_with_a_lagging_group(shape: Builder, assigned: &[u32]) -> Result<Cluster> {
-    let shape = shape.set("controller.broker_timeout", "1h").set("broker.follower_timeout", "1h");
+    let shape =
+        shape.set("controller.broker_session_timeout", "1h").set("broker.replica_lag_time", "1h");
     let shape = shape.set("broker.disk_timeout", "1h").set("broker.coordinator.partitions", 1);
     let cluster = shape.start()?;
     let topic = json!({ "name": "scans", "layout": { "Assigned": [assigned] }, "settings": {} });
@@ -48,7 +49,10 @@ fn the_console_shows_a_cluster_lose_a_broker_and_then_its_controller() -> Result
     cluster.kill(4)?;
     browser.expect(".verdict", &["Degraded", "1 broker down"])?;
     browser.expect(".broker.bad", &["Broker 4 down"])?;
-    browser.expect("[data-card=endangered]", &["scans-0", "2 of 3 in sync", "Broker 4 is down"])?;
+    browser.expect(
+        "[data-card=under_replicated]",
+        &["scans-0", "2 of 3 in sync", "Broker 4 is down"],
+    )?;
     browser.expect("[data-card=timeline]", &["Broker 4 is down", "changed leader"])?;
 
     cluster.pause(3)?;
@@ -81,9 +85,8 @@ fn lag_is_reported_by_the_groups_coordinator_whoever_leads_the_partition() -> Re
     cluster.kill(1)?;
     let unmeasured = format!("hawser_group_partitions_unmeasured{labels} 1");
     wait_until("the lag to be owned up as unknown", || reports(&unmeasured))?;
-    let leaderless =
-        || cluster.node(1001).metrics().ok()?.sum("hawser_cluster_partitions_leaderless");
-    wait_until("the controller to count it", || leaderless() == Some(1.0))?;
+    let offline = || cluster.node(1001).metrics().ok()?.sum("hawser_cluster_partitions_offline");
+    wait_until("the controller to count it", || offline() == Some(1.0))?;
     cluster.finish()
 }
 

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A copy costs nothing, and a change costs in proportion to one user, however many there are. So
-//! the threads that check passwords can each be handed the latest.
+//! A replica costs nothing, and a change costs in proportion to one user, however many there are.
+//! So the threads that check passwords can each be handed the latest.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -5,13 +5,13 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Incarnation, NodeId, Nonce};
+use crate::{BrokerEpoch, DiskId, NodeId, Nonce};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Broker {
     pub id: NodeId,
-    pub incarnation: Incarnation,
-    /// The process that holds this incarnation.
+    pub broker_epoch: BrokerEpoch,
+    /// The process that holds this broker epoch.
     pub boot: Nonce,
     pub state: BrokerState,
     pub rack: Option<String>,
@@ -27,7 +27,7 @@ pub enum BrokerState {
     Live,
     /// Handing over before a clean stop. It gains no leadership and joins no in-sync set.
     Stopping,
-    /// Dead or silent. The same incarnation becomes live again if it is heard from.
+    /// Dead or silent. The same broker epoch becomes live again if it is heard from.
     Fenced,
 }
 
@@ -35,8 +35,8 @@ pub enum BrokerState {
 pub struct Disk {
     pub path: String,
     pub state: DiskState,
-    /// The incarnation that last attached it. A shutdown mark counts only if it names this one.
-    pub incarnation: Incarnation,
+    /// The broker epoch that last attached it. A shutdown mark counts only if it names this one.
+    pub broker_epoch: BrokerEpoch,
     /// The opening that was attached. The broker uses the disk once it finds its own here.
     pub opening: Nonce,
 }
@@ -44,11 +44,12 @@ pub struct Disk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskState {
     Online,
-    /// Hung or very slow. Its copies lead only if no other can. It may recover.
+    /// Hung or very slow. Its replicas lead only if no other can. It may recover.
     Stalled,
-    /// Not keeping up, through no fault of its own: its broker is out of file descriptors or memory.
+    /// Not keeping up, through no fault of its own: its broker is out of file descriptors or
+    /// memory.
     Starved,
-    /// Serves reads and deletes. Its copies lead only if no other can. It may recover.
+    /// Serves reads and deletes. Its replicas lead only if no other can. It may recover.
     Full,
     /// Its broker has restarted and not opened it yet.
     Absent,

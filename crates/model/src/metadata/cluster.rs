@@ -9,15 +9,15 @@ use uuid::Uuid;
 
 use super::config_bytes::config_bytes_of;
 use super::{
-    Access, Broker, BrokerState, DiskState, Member, Partition, Position, Quotas, Record,
+    Access, Broker, BrokerState, DiskState, Partition, Position, Quotas, Record, Replica,
     ReusedNames, Throttles, Witness,
 };
 use crate::{
-    CopyId, Incarnation, Lineage, NodeId, PartitionId, Recreation, TopicId, TopicSettings,
+    BrokerEpoch, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId, TopicId, TopicSettings,
 };
 
-/// One decision can place a great many copies, and their ids have room to spare.
-const COPIES_PER_SKIP: u64 = 1 << 12;
+/// One decision can place a great many replicas, and their ids have room to spare.
+const REPLICAS_PER_SKIP: u64 = 1 << 12;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cluster {
@@ -25,7 +25,7 @@ pub struct Cluster {
     pub position: Position,
     /// As in a [`Witness`]. `None` while such a change is being applied.
     reshaped: Option<Position>,
-    lineage: Option<Lineage>,
+    metadata_log_id: Option<MetadataLogId>,
     /// In the order of their ids. Nearly every decision looks brokers up, so they are hashed too.
     brokers: IndexMap<NodeId, Broker, FxBuildHasher>,
     topics: BTreeMap<TopicId, Topic>,
@@ -34,9 +34,9 @@ pub struct Cluster {
     throttles: Throttles,
     access: Access,
     quotas: Quotas,
-    last_incarnation: Incarnation,
+    last_broker_epoch: BrokerEpoch,
     last_topic: TopicId,
-    last_copy: CopyId,
+    last_replica: ReplicaId,
     catalog_version: u64,
     config_bytes: usize,
 }
@@ -59,9 +59,9 @@ impl Cluster {
         self.config_bytes += config_bytes_of(record);
         self.config_bytes -= self.config_bytes_replaced_by(record);
         match record {
-            Record::Genesis(lineage) => self.lineage = Some(*lineage),
+            Record::Genesis(metadata_log_id) => self.metadata_log_id = Some(*metadata_log_id),
             Record::Broker(broker) => {
-                self.last_incarnation = self.last_incarnation.max(broker.incarnation);
+                self.last_broker_epoch = self.last_broker_epoch.max(broker.broker_epoch);
                 self.brokers.insert_sorted(broker.id, Broker::clone(broker));
             }
             Record::RemoveBroker(id) => {
@@ -93,9 +93,10 @@ impl Cluster {
 
     /// Passes over the ids that lost decisions may have given out.
     pub fn skip_ids(&mut self, count: u32) {
-        self.last_incarnation = Incarnation::new(self.last_incarnation.get() + count);
+        self.last_broker_epoch = BrokerEpoch::new(self.last_broker_epoch.get() + count);
         self.last_topic = TopicId::new(self.last_topic.get() + count);
-        self.last_copy = CopyId::new(self.last_copy.get() + u64::from(count) * COPIES_PER_SKIP);
+        self.last_replica =
+            ReplicaId::new(self.last_replica.get() + u64::from(count) * REPLICAS_PER_SKIP);
         self.reshaped = None;
     }
 
@@ -122,8 +123,8 @@ impl Cluster {
     }
 
     fn put_partition(&mut self, id: PartitionId, partition: Partition) {
-        let copies = partition.members.iter().map(|member| member.copy);
-        self.last_copy = copies.fold(self.last_copy, CopyId::max);
+        let replicas = partition.replicas.iter().map(|replica| replica.id);
+        self.last_replica = replicas.fold(self.last_replica, ReplicaId::max);
         let topic = self.topics.get_mut(&id.topic).expect("a topic precedes its partitions");
         if id.index as usize == topic.partitions.len() {
             topic.partitions.push(partition);
@@ -133,13 +134,13 @@ impl Cluster {
         }
     }
 
-    pub fn lineage(&self) -> Option<Lineage> {
-        self.lineage
+    pub fn metadata_log_id(&self) -> Option<MetadataLogId> {
+        self.metadata_log_id
     }
 
     pub fn witness(&self) -> Option<Witness> {
         let reshaped = self.reshaped.unwrap_or(self.position);
-        Some(Witness { lineage: self.lineage?, position: self.position, reshaped })
+        Some(Witness { metadata_log_id: self.metadata_log_id?, position: self.position, reshaped })
     }
 
     pub fn broker(&self, id: NodeId) -> Option<&Broker> {
@@ -185,12 +186,12 @@ impl Cluster {
 
     /// By the id that Kafka clients see.
     pub fn topic_with_uuid(&self, uuid: Uuid) -> Option<&Topic> {
-        self.topic(TopicId::from_uuid(uuid, self.lineage?)?)
+        self.topic(TopicId::from_uuid(uuid, self.metadata_log_id?)?)
     }
 
     /// The id that Kafka clients see.
     pub fn uuid_of(&self, topic: TopicId) -> Uuid {
-        topic.to_uuid(self.lineage.unwrap_or_default())
+        topic.to_uuid(self.metadata_log_id.unwrap_or_default())
     }
 
     pub fn topics(&self) -> impl ExactSizeIterator<Item = &Topic> {
@@ -215,27 +216,27 @@ impl Cluster {
         self.topics().flat_map(Topic::partitions)
     }
 
-    /// The state of a member's disk, or `None` if its broker or disk has been removed.
-    pub fn disk_state(&self, member: &Member) -> Option<DiskState> {
-        Some(self.broker(member.node)?.disks.get(&member.disk)?.state)
+    /// The state of a replica's disk, or `None` if its broker or disk has been removed.
+    pub fn disk_state(&self, replica: &Replica) -> Option<DiskState> {
+        Some(self.broker(replica.node)?.disks.get(&replica.disk)?.state)
     }
 
-    /// Whether a member's broker is live and its disk online, as it must be to get in sync.
-    pub fn is_healthy(&self, member: &Member) -> bool {
-        self.broker(member.node).is_some_and(|broker| broker.state == BrokerState::Live)
-            && self.disk_state(member) == Some(DiskState::Online)
+    /// Whether a replica's broker is live and its disk online, as it must be to get in sync.
+    pub fn is_healthy(&self, replica: &Replica) -> bool {
+        self.broker(replica.node).is_some_and(|broker| broker.state == BrokerState::Live)
+            && self.disk_state(replica) == Some(DiskState::Online)
     }
 
-    pub fn next_incarnation(&self) -> Incarnation {
-        self.last_incarnation.next()
+    pub fn next_broker_epoch(&self) -> BrokerEpoch {
+        self.last_broker_epoch.next()
     }
 
     pub fn next_topic(&self) -> TopicId {
         self.last_topic.next()
     }
 
-    pub fn next_copy(&self) -> CopyId {
-        self.last_copy.next()
+    pub fn next_replica(&self) -> ReplicaId {
+        self.last_replica.next()
     }
 }
 

@@ -1,30 +1,30 @@
-//! A partition's copies, and which of them can be trusted with its committed records.
+//! A partition's replicas, and which of them can be trusted with its committed records.
 //!
 //! # Invariant
 //!
-//! Every member that is not [`Standing::Behind`] was given every committed record, durably. We
+//! Every replica that is not [`Standing::Behind`] was given every committed record, durably. We
 //! call those the *holders*. A leader commits nothing that a holder lacks, and a holder is
 //! released only when its leader asks while enough others are in sync (or when its disk is proved
 //! to have lost data). So the controller may suspect whom it likes, as often as it likes: that
-//! alone never costs a copy its claim to lead.
+//! alone never costs a replica its claim to lead.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CopyId, DiskId, LeaderEpoch, LogPosition, NodeId, Offset, PartitionVersion};
+use crate::{DiskId, LeaderEpoch, LogPosition, NodeId, Offset, PartitionEpoch, ReplicaId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
-    pub version: PartitionVersion,
+    pub version: PartitionEpoch,
     pub epoch: LeaderEpoch,
     /// Always in sync.
-    pub leader: Option<CopyId>,
+    pub leader: Option<ReplicaId>,
     /// In order of preference as leader. During a move, the old and the new together; two of
     /// them may then be on one broker.
-    pub members: Vec<Member>,
+    pub replicas: Vec<Replica>,
     /// Nothing new is accepted or committed while fewer brokers than this are in sync.
-    pub min_in_sync: u8,
+    pub min_isr: u8,
     /// The furthest commit that a broker remembered when its disk failed. A holder that is short
     /// of this has lost records.
     pub floor: LogPosition,
@@ -36,7 +36,8 @@ pub struct Partition {
 }
 
 /// Records before `offset` are deleted, if they were written in `epoch` or earlier. The epoch
-/// protects the new records that take those offsets after an unclean election has shortened the log.
+/// protects the new records that take those offsets after an unclean election has shortened the
+/// log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogStart {
     /// The epoch of the leader that proposed it.
@@ -62,10 +63,10 @@ pub struct Truncation {
     pub epoch: LeaderEpoch,
 }
 
-/// One copy of a partition: where it lies, and what it is known to hold.
+/// One replica of a partition: where it lies, and what it is known to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    pub copy: CopyId,
+pub struct Replica {
+    pub id: ReplicaId,
     pub node: NodeId,
     pub disk: DiskId,
     pub standing: Standing,
@@ -84,13 +85,13 @@ pub enum Standing {
     Behind,
 }
 
-/// A change of members that is under way.
+/// A change of replicas that is under way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
-    /// The members to go back to if it is cancelled.
-    pub original: Vec<CopyId>,
-    /// The members once it is done.
-    pub target: Vec<CopyId>,
+    /// The replicas to go back to if it is cancelled.
+    pub original: Vec<ReplicaId>,
+    /// The replicas once it is done.
+    pub target: Vec<ReplicaId>,
     pub reason: MoveReason,
 }
 
@@ -116,12 +117,12 @@ impl Standing {
 }
 
 impl Partition {
-    pub fn member(&self, copy: CopyId) -> Option<&Member> {
-        self.members.iter().find(|member| member.copy == copy)
+    pub fn replica(&self, replica_id: ReplicaId) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.id == replica_id)
     }
 
-    pub fn leading_member(&self) -> Option<&Member> {
-        self.member(self.leader?)
+    pub fn leading_replica(&self) -> Option<&Replica> {
+        self.replica(self.leader?)
     }
 
     /// Whether an unclean election has given up the record at this offset.
@@ -134,41 +135,43 @@ impl Partition {
         self.written_off.as_ref()?.truncation
     }
 
-    pub fn in_sync(&self) -> impl Iterator<Item = &Member> + Clone {
-        self.members.iter().filter(|member| member.standing == Standing::InSync)
+    pub fn in_sync(&self) -> impl Iterator<Item = &Replica> + Clone {
+        self.replicas.iter().filter(|replica| replica.standing == Standing::InSync)
     }
 
-    pub fn has_enough_in_sync(&self) -> bool {
+    pub fn meets_min_isr(&self) -> bool {
         self.are_enough(self.in_sync())
     }
 
     pub fn has_enough_holders(&self) -> bool {
-        self.are_enough(self.members.iter().filter(|member| member.standing.is_holder()))
+        self.are_enough(self.replicas.iter().filter(|replica| replica.standing.is_holder()))
     }
 
     /// Whether it has no holder that `earlier` had not, and has dropped none that it had.
     pub fn trusts_no_more_than(&self, earlier: &Self) -> bool {
-        let is_holder = |member: &&Member| member.standing.is_holder();
-        let was_holder = |member: &Member| earlier.member(member.copy).filter(is_holder).is_some();
-        self.members.iter().filter(is_holder).all(was_holder)
-            && earlier.members.iter().filter(is_holder).all(|it| self.member(it.copy).is_some())
+        let is_holder = |replica: &&Replica| replica.standing.is_holder();
+        let was_holder =
+            |replica: &Replica| earlier.replica(replica.id).filter(is_holder).is_some();
+        self.replicas.iter().filter(is_holder).all(was_holder)
+            && earlier.replicas.iter().filter(is_holder).all(|it| self.replica(it.id).is_some())
     }
 
-    /// How many brokers should be in sync. A partition that is gaining copies is not short of them.
-    pub fn wanted_copies(&self) -> usize {
+    /// How many brokers should be in sync. A partition that is gaining replicas is not short of
+    /// them.
+    pub fn replication_factor(&self) -> usize {
         let moving = self.moving.as_ref();
-        moving.map_or(self.members.len(), |it| it.original.len().min(it.target.len()))
+        moving.map_or(self.replicas.len(), |it| it.original.len().min(it.target.len()))
     }
 
-    fn are_enough<'a>(&self, members: impl Iterator<Item = &'a Member> + Clone) -> bool {
-        count_brokers(members) >= usize::from(self.min_in_sync)
+    fn are_enough<'a>(&self, replicas: impl Iterator<Item = &'a Replica> + Clone) -> bool {
+        count_brokers(replicas) >= usize::from(self.min_isr)
     }
 }
 
-/// Two copies on one broker count once.
-pub fn count_brokers<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> usize {
-    let is_first_on_its_broker = |&(place, member): &(usize, &Member)| {
-        members.clone().take(place).all(|earlier| earlier.node != member.node)
+/// Two replicas on one broker count once.
+pub fn count_brokers<'a>(replicas: impl Iterator<Item = &'a Replica> + Clone) -> usize {
+    let is_first_on_its_broker = |&(place, replica): &(usize, &Replica)| {
+        replicas.clone().take(place).all(|earlier| earlier.node != replica.node)
     };
-    members.clone().enumerate().filter(is_first_on_its_broker).count()
+    replicas.clone().enumerate().filter(is_first_on_its_broker).count()
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{AccessChange, Broker, LogStart, Partition, Quota, Throttle};
-use crate::{Lineage, NodeId, PartitionId, TopicId, TopicSettings};
+use crate::{MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
 
 /// A committed entry's place in the metadata log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -15,11 +15,11 @@ pub struct Position {
 /// A broker's testimony that the metadata log came at least this far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
-    pub lineage: Lineage,
+    pub metadata_log_id: MetadataLogId,
     pub position: Position,
     /// The last change up to there that was more than a failover. Any later one only moved leaders,
-    /// distrusted copies, began moves, advanced log start offsets, or followed the fortunes of known
-    /// brokers and their disks.
+    /// distrusted replicas, began moves, advanced log start offsets, or followed the fortunes of
+    /// known brokers and their disks.
     pub reshaped: Position,
 }
 
@@ -34,7 +34,7 @@ pub struct Change {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// The first record of a log.
-    Genesis(Lineage),
+    Genesis(MetadataLogId),
     Broker(Box<Broker>),
     RemoveBroker(NodeId),
     /// Creates a topic without partitions, or replaces its settings.

@@ -54,10 +54,10 @@ impl ReusedNames {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Incarnation, ProducerId};
+    use crate::{BrokerEpoch, ProducerId};
 
     fn new_producer(names: &ReusedNames) -> ProducerId {
-        ProducerId::issued_by(Incarnation::new(3), names.last(), 7)
+        ProducerId::issued_by(BrokerEpoch::new(3), names.last(), 7)
     }
 
     fn recreate(names: &mut ReusedNames, name: &str) -> Recreation {

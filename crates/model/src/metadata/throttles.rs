@@ -1,4 +1,4 @@
-//! An operator's caps on the history that requested moves copy.
+//! An operator's caps on the history that requested moves replica.
 //!
 //! # Invariant
 //!

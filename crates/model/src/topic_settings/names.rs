@@ -83,8 +83,8 @@ pub const TOPIC_SETTINGS: &[TopicSetting] = &[
     ),
     honoured(
         "min.insync.replicas",
-        |s| s.min_in_sync.to_string(),
-        |s, v| put(&mut s.min_in_sync, positive(v).map_err(|_| "a number from 1 to 255")),
+        |s| s.min_isr.to_string(),
+        |s, v| put(&mut s.min_isr, positive(v).map_err(|_| "a number from 1 to 255")),
     ),
     needless("preallocate", "false", OWN_LAYOUT),
     fixed("remote.storage.enable", "false", NO_TIERS),

@@ -16,13 +16,13 @@ export function view({ cluster }, id) {
   ];
 }
 
-function summary({ id, tone, words, draining, address, rack, copies, leaders, pulse }) {
+function summary({ id, tone, words, draining, address, rack, replicas, leaders, pulse }) {
   const facts = [capital(words), draining && "draining", address, rack].filter(Boolean);
   const latest = (key, format) => (pulse?.latest ? format(pulse.latest[key]) : "–");
   return h(
     "section.summary",
     h("div.verdict", { class: tone }, h("h1", `Broker ${id}`), h("p", facts.join(" · "))),
-    stat("Leads", number(leaders), `of ${number(copies)}`),
+    stat("Leads", number(leaders), `of ${number(replicas)}`),
     stat("Records a second", latest("records_in", compact)),
     stat("In", latest("bytes_in", rate)),
     stat("Commit p99", latest("p99_micros", latency)),
@@ -35,7 +35,7 @@ function disks(broker) {
     broker.disks,
     ["Path", (disk) => h("b", disk.path)],
     ["State", (disk) => [badge(disk.tone, disk.words), disk.draining && badge("move", "draining")]],
-    ["Copies", (disk) => number(disk.copies), "number"],
+    ["Replicas", (disk) => number(disk.replicas), "number"],
     ["Data", (disk) => bytes(disk.log_bytes), "number"],
     ["Space used", (disk) => bar(disk.used, disk.used > 0.85 ? "warn" : "good"), "wide"],
     ["Free", (disk) => bytes(disk.free_bytes), "number"],

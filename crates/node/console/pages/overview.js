@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { bytes, compact, latency, number, rate, sum } from "../format.js";
 import { chart, linear, logarithmic } from "../parts/chart.js";
 import { card, stat } from "../parts/common.js";
-import { endangered } from "../parts/endangered.js";
+import { under_replicated } from "../parts/under_replicated.js";
 import { events } from "../parts/events.js";
 import { isRoomy, map } from "../parts/map.js";
 import { moves } from "../parts/moves.js";
@@ -64,7 +64,7 @@ export function view(state) {
     h(
       "div.split",
       h("div.column", map(state), lists && h("div.pair", lists)),
-      h("div.side.column", moves(cluster), endangered(cluster), timeline),
+      h("div.side.column", moves(cluster), under_replicated(cluster), timeline),
     ),
   ];
 }

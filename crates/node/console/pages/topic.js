@@ -1,4 +1,4 @@
-// One topic: where the copies of each partition are, a page at a time.
+// One topic: where the replicas of each partition are, a page at a time.
 
 import { placeKey } from "../cluster.js";
 import { h } from "../dom.js";
@@ -22,26 +22,26 @@ export function view(state, id, first = 0) {
   if (!topic) return empty("There is no such topic.");
   const turn = (to, words) =>
     to >= 0 && to < topic.partitions && h("a", { href: `#/topic/${id}/${to}` }, words);
-  const copies = (leads) => (it) =>
-    it.copies.filter((copy) => copy.leads === leads).map((copy) => chip(copy, places));
+  const replicas = (leads) => (it) =>
+    it.replicas.filter((replica) => replica.leads === leads).map((replica) => chip(replica, places));
   const partitions = table(
     state.answers[needs(state, id, first)[0]] ?? [],
     ["Partition", (it) => h("b", it.index)],
-    ["Leader", copies(true)],
-    ["Followers", copies(false)],
+    ["Leader", replicas(true)],
+    ["Followers", replicas(false)],
     ["Size", (it) => bytes(it.bytes), "number"],
   );
   const aside = [turn(first - PAGE, "Previous"), turn(first + PAGE, "Next")];
   return [summary(topic), card({ title: "Partitions", aside, name: "partitions" }, partitions)];
 }
 
-function summary({ name, endangered, partitions, copies, bytes: size, bytes_per_second }) {
-  const words = endangered ? `${number(endangered)} short of a copy` : "Every copy is in sync";
+function summary({ name, under_replicated, partitions, replicas, bytes: size, bytes_per_second }) {
+  const words = under_replicated ? `${number(under_replicated)} short of a replica` : "Every replica is in sync";
   return h(
     "section.summary",
-    h("div.verdict", { class: endangered ? "warn" : "good" }, h("h1", name), h("p", words)),
+    h("div.verdict", { class: under_replicated ? "warn" : "good" }, h("h1", name), h("p", words)),
     stat("Partitions", number(partitions)),
-    stat("Copies of each", copies),
+    stat("Replicas of each", replicas),
     stat("Size", bytes(size)),
     stat("Writes", rate(bytes_per_second)),
   );

@@ -19,12 +19,12 @@ export function topicTable(topics, isBrief) {
   if (topics.length === 0)
     return empty(isBrief ? "None yet. Try: hawser topic create scans" : "No topics.");
   const name = (topic) => h("a.name", { href: `#/topic/${topic.id}/0` }, topic.name);
-  const health = ({ endangered }) =>
-    endangered ? badge("warn", `${number(endangered)} endangered`) : badge("good", "in sync");
+  const health = ({ under_replicated }) =>
+    under_replicated ? badge("warn", `${number(under_replicated)} under-replicated`) : badge("good", "in sync");
   const details = [
     ["State", health],
     ["Cleanup", (topic) => (topic.compacted ? "compact" : "delete")],
-    ["Copies", (topic) => topic.copies, "number"],
+    ["Replicas", (topic) => topic.replicas, "number"],
   ];
   return table(
     topics,

@@ -71,7 +71,7 @@ function brokerCard(broker, scale) {
       h("span.name", disk.name),
       h("span.gauge", { "data-place": disk.key }, bar(scale.share(disk), disk.tone)),
       h("span.figure", disk.tone === "good" ? scale.format(scale.figure(disk)) : disk.words),
-      h("span.facts", `${count(disk.copies, "copy", "copies")}${syncTime(disk)}`),
+      h("span.facts", `${count(disk.replicas, "replica", "replicas")}${syncTime(disk)}`),
     );
   const state = badge(tone, draining && tone === "good" ? "draining" : words);
   return h(
@@ -79,7 +79,7 @@ function brokerCard(broker, scale) {
     { href: `#/broker/${id}`, class: tone, "data-broker": id },
     h("header", h("b", `Broker ${id}`), state),
     broker.disks.map(row),
-    h("footer", h("span", `leads ${leaders} of ${broker.copies}`), h("span", traffic)),
+    h("footer", h("span", `leads ${leaders} of ${broker.replicas}`), h("span", traffic)),
   );
 }
 
@@ -108,8 +108,8 @@ function legend({ top, format }) {
 }
 
 function describe(disk) {
-  const { name, words, draining, copies, log_bytes, used } = disk;
-  const facts = [count(copies, "copy", "copies"), bytes(log_bytes), `${percent(used)} used`];
+  const { name, words, draining, replicas, log_bytes, used } = disk;
+  const facts = [count(replicas, "replica", "replicas"), bytes(log_bytes), `${percent(used)} used`];
   return `${name}: ${words}${draining ? ", draining" : ""}\n${facts.join(", ")}${syncTime(disk)}`;
 }
 

@@ -1,4 +1,4 @@
-// The copies that are being moved or rebuilt, with their progress.
+// The replicas that are being moved or rebuilt, with their progress.
 
 import { placeKey } from "../cluster.js";
 import { h } from "../dom.js";

@@ -116,7 +116,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn by_default_one_address_has_room_for_a_whole_fleet_but_cannot_lock_others_out() {
+    fn by_default_one_address_has_free_space_for_a_whole_fleet_but_cannot_lock_others_out() {
         let admission = Admission::new(&ClientLimits::default(), Arc::default());
         let admit = |address: [u8; 4]| admission.try_admit(address.into(), u64::MAX).ok();
         let seats = Vec::from_iter(std::iter::from_fn(|| admit([127, 0, 0, 1])));

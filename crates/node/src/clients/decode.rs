@@ -38,7 +38,7 @@ impl Decoder {
     }
 }
 
-/// Copies out the batches that would keep alive a frame much larger than themselves.
+/// Replicas out the batches that would keep alive a frame much larger than themselves.
 fn unshare(mut request: Request, frame_bytes: usize) -> Request {
     if let RequestBody::Produce(produce) = &mut request.body {
         let batches = produce.partitions.iter_mut().flat_map(|partition| &mut partition.batch);

@@ -4,8 +4,8 @@
 //!
 //! A write takes several steps to commit, so a step must stay short whatever clients ask. Writes,
 //! and small requests from connections that await no other answer, never come here. The rest take
-//! turns by connection, and only so many bytes of them reach one step. After one that fills the lane
-//! by itself, the lane stays shut for longer than that step took.
+//! turns by connection, and only so many bytes of them reach one step. After one that fills the
+//! lane by itself, the lane stays shut for longer than that step took.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};

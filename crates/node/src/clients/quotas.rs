@@ -4,7 +4,8 @@
 //!
 //! A request that overspends is served, and its answer says how long to wait. Whether or not the
 //! client listens, its connection's next request of that kind stays in the socket until then, so a
-//! muted client holds none of the memory that others need. While no quota is set, none of this runs.
+//! muted client holds none of the memory that others need. While no quota is set, none of this
+//! runs.
 
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZeroU64;

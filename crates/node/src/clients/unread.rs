@@ -4,8 +4,8 @@
 //!
 //! A Fetch gets at most a small share of what is free, so the more that some clients leave unread,
 //! the less each further one can take, and nobody ever waits. It always gets one batch. While over
-//! half is taken, a client that stops reading a large answer loses its connection. One that is merely
-//! slow does so only when nothing is left to share.
+//! half is taken, a client that stops reading a large answer loses its connection. One that is
+//! merely slow does so only when nothing is left to share.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -111,10 +111,10 @@ fn times(config: &Config) -> Checked {
         ("process.stop_timeout", process.stop_timeout),
         ("broker.heartbeat_interval", broker.heartbeat_interval),
         ("clients.write_queue_time", clients.write_queue_time),
-        ("broker.follower_timeout", broker.follower_timeout),
+        ("broker.replica_lag_time", broker.replica_lag_time),
         ("broker.disk_timeout", broker.disk_timeout),
         ("broker.producer_expiry", broker.producer_expiry),
-        ("controller.broker_timeout", controller.broker_timeout),
+        ("controller.broker_session_timeout", controller.broker_session_timeout),
         ("controller.election_timeout", controller.election_timeout),
     ];
     let mend = "give a time from a millisecond to a year";

@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A node is open to strangers only on loopback, or where its configuration says that this is meant.
+//! A node is open to strangers only on loopback, or where its configuration says that this is
+//! meant.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;

@@ -18,7 +18,8 @@ const REQUIRED: [(&str, &str); 5] = [
 ];
 
 /// Whoever sets one of these is never given less.
-const REPLICATION: [&str; 2] = ["controller.default_copies", "topic.min.insync.replicas"];
+const REPLICATION: [&str; 2] =
+    ["controller.default_replication_factor", "topic.min.insync.replicas"];
 
 /// Values by their full dotted keys.
 #[derive(Clone, Debug, Default)]

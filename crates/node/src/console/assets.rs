@@ -27,7 +27,7 @@ const FILES: &[(&str, &str)] = embed![
     "pages/topics.js",
     "parts/chart.js",
     "parts/common.js",
-    "parts/endangered.js",
+    "parts/under_replicated.js",
     "parts/events.js",
     "parts/header.js",
     "parts/map.js",

@@ -78,9 +78,17 @@ fn encode_totals(status: &Status, out: &mut DescriptorEncoder) -> fmt::Result {
         ("cluster_controllers_missing", "Not heard from by the active one.", missing),
         ("cluster_topics", "Topics.", totals.topics),
         ("cluster_partitions", "Partitions.", totals.partitions),
-        ("cluster_partitions_endangered", "With a copy out of sync.", totals.endangered),
-        ("cluster_partitions_unwritable", "Led, with too few in sync to write.", totals.unwritable),
-        ("cluster_partitions_leaderless", "Without a leader.", totals.leaderless),
+        (
+            "cluster_partitions_under_replicated",
+            "With a replica out of sync.",
+            totals.under_replicated,
+        ),
+        (
+            "cluster_partitions_under_min_isr",
+            "Led, with too few in sync to write.",
+            totals.under_min_isr,
+        ),
+        ("cluster_partitions_offline", "Without a leader.", totals.offline),
         ("cluster_partitions_poorly_spread", "In too few racks.", totals.poorly_spread),
         ("cluster_moves", "Partitions that are being moved or rebuilt.", totals.moving),
     ];

@@ -15,7 +15,7 @@ pub struct Reading(pub Vitals);
 impl Collector for Reading {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
         self.encode_writes(&mut out)?;
-        self.encode_copies(&mut out)?;
+        self.encode_replicas(&mut out)?;
         self.encode_disks(&mut out)
     }
 }
@@ -40,16 +40,20 @@ impl Reading {
         )
     }
 
-    fn encode_copies(&self, out: &mut DescriptorEncoder) -> fmt::Result {
-        let Vitals { copies, backfilling, leaderless, .. } = self.0;
-        let Vitals { leading, under_replicated, unwritable, moving, .. } = self.0;
+    fn encode_replicas(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let Vitals { replicas, backfilling, offline, .. } = self.0;
+        let Vitals { leading, under_replicated, under_min_isr, moving, .. } = self.0;
         for (name, help, count) in [
-            ("copies", "Copies of partitions held here.", copies),
-            ("copies_backfilling", "Copies that are fetching history.", backfilling),
-            ("copies_leaderless", "Copies whose partition has no leader.", leaderless),
+            ("replicas", "Replicas of partitions held here.", replicas),
+            ("replicas_backfilling", "Replicas that are fetching history.", backfilling),
+            ("replicas_offline", "Replicas whose partition has no leader.", offline),
             ("partitions_led", "Partitions led here.", leading),
-            ("partitions_under_replicated", "Led here, with a copy out of sync.", under_replicated),
-            ("partitions_unwritable", "Led here, with too few in sync to write.", unwritable),
+            (
+                "partitions_under_replicated",
+                "Led here, with a replica out of sync.",
+                under_replicated,
+            ),
+            ("partitions_under_min_isr", "Led here, with too few in sync to write.", under_min_isr),
             ("partitions_moving", "Led here, and being moved.", moving),
         ] {
             out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&count)?;

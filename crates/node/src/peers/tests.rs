@@ -183,12 +183,12 @@ async fn a_node_without_the_secret_neither_speaks_nor_hears() {
 }
 
 #[tokio::test]
-async fn a_damaged_message_ends_its_connection() {
+async fn a_corrupt_message_ends_its_connection() {
     let (a, mut b) = (Node::start("depot", A).await, Node::start("depot", B).await);
     let mut bytes = BytesMut::new();
     a.peers.hello(B, Channel::Control).encode(&mut bytes);
     Message::Quorum("intact".into()).encode(&mut bytes).unwrap();
-    Message::Quorum("damaged".into()).encode(&mut bytes).unwrap();
+    Message::Quorum("corrupt".into()).encode(&mut bytes).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     Message::Quorum("too late".into()).encode(&mut bytes).unwrap();
     let mut stream = TcpStream::connect(b.peers.address.to_string()).await.unwrap();

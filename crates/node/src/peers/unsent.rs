@@ -15,7 +15,7 @@ use hawser_protocol::peer::{Hello, Message, TooLarge};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-/// Anything smaller is quicker to copy than to give to the kernel as a piece of its own.
+/// Anything smaller is quicker to replica than to give to the kernel as a piece of its own.
 const SHARED_BYTES: usize = 16 << 10;
 /// Spares most frames from growing their buffer a field at a time.
 const USUAL_FRAME_BYTES: usize = 16 << 10;
@@ -168,7 +168,7 @@ impl Frames {
 #[cfg(test)]
 mod tests {
     use hawser_model::metadata::{Address, Cluster, Record};
-    use hawser_model::{CopyId, Incarnation, LeaderEpoch, NodeId, Offset, Timestamp};
+    use hawser_model::{BrokerEpoch, LeaderEpoch, NodeId, Offset, ReplicaId, Timestamp};
     use hawser_protocol::batch::Builder;
     use hawser_protocol::peer::Channel;
     use hawser_protocol::peer::pull::{Attempt, Envelope, Feed, Item, Session, Step};
@@ -184,8 +184,8 @@ mod tests {
         };
         let batches = sizes.iter().map(batch).collect();
         let step = Step::Append { batches, committed: Offset::ZERO, start: Offset::ZERO };
-        let items = vec![Item { copy: CopyId::new(1), attempt: Attempt::default(), step }];
-        let session = Session { follower: Incarnation::new(1), serial: 1 };
+        let items = vec![Item { replica_id: ReplicaId::new(1), attempt: Attempt::default(), step }];
+        let session = Session { follower: BrokerEpoch::new(1), serial: 1 };
         let envelope = Envelope { session, number: 1, received: 0, urgent: false };
         Message::Feed(Feed::Items { envelope, items })
     }

@@ -101,7 +101,8 @@ impl<'a> Source for &'a [u8] {
     }
 }
 
-/// Passes over keys and values, and shows them to the digest. An error in the stream reads as its end.
+/// Passes over keys and values, and shows them to the digest. An error in the stream reads as its
+/// end.
 pub struct Skim<R> {
     pub stream: R,
     pub digest: Option<Digest>,

@@ -36,7 +36,7 @@ pub struct Fetched {
     /// Each aborted transaction that overlaps `batches`, with its first offset, ascending.
     /// `None` unless the client reads committed records only.
     pub aborted: Option<Vec<(ProducerId, Offset)>>,
-    /// A copy nearer to the client (KIP-392).
+    /// A replica nearer to the client (KIP-392).
     pub read_from: Option<NodeId>,
 }
 

@@ -102,7 +102,7 @@ pub(super) fn check(request: &RequestBody) -> Result<(), Malformed> {
         }
         DescribeLogDirs(it) => repeated_names!(it.topics.iter().flatten(), topic, partitions),
         AlterClientQuotas(it) => it.entries.iter().try_for_each(|entry| {
-            // Each change carries a copy of the entity's names to the controller.
+            // Each change carries a replica of the entity's names to the controller.
             at_most(entry.ops.len(), MAX_QUOTA_CHANGES, "changes to one entity's quotas")
         }),
         _ => Ok(()),

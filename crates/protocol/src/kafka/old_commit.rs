@@ -20,9 +20,9 @@ pub fn rewrite(mut old: Reader) -> Option<Bytes> {
     new.i32(generation);
     new.string(member.as_deref());
     new.i64(DEFAULT_RETENTION);
-    for _ in 0..copy_count(&mut old, &mut new)? {
+    for _ in 0..replica_count(&mut old, &mut new)? {
         new.string(old.nullable_string()?.as_deref());
-        for _ in 0..copy_count(&mut old, &mut new)? {
+        for _ in 0..replica_count(&mut old, &mut new)? {
             let (index, offset, _time) = (old.i32()?, old.i64()?, old.i64()?);
             new.i32(index);
             new.i64(offset);
@@ -32,6 +32,6 @@ pub fn rewrite(mut old: Reader) -> Option<Bytes> {
     Some(bytes.freeze())
 }
 
-fn copy_count(old: &mut Reader, new: &mut Writer) -> Option<usize> {
+fn replica_count(old: &mut Reader, new: &mut Writer) -> Option<usize> {
     old.count().inspect(|&count| new.length(Some(count)))
 }

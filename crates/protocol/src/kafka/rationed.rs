@@ -49,12 +49,12 @@ impl ByteBuf for Rationed {
         self.bytes.slice(range)
     }
 
-    /// A copy: what the broker keeps of a request must not keep a whole read buffer alive.
+    /// A replica: what the broker keeps of a request must not keep a whole read buffer alive.
     fn get_bytes(&mut self, size: usize) -> Bytes {
-        let copy = Bytes::copy_from_slice(&self.bytes[..size]);
+        let replica_id = Bytes::copy_from_slice(&self.bytes[..size]);
         self.bytes.advance(size);
         self.longest_field = self.longest_field.max(size);
-        copy
+        replica_id
     }
 
     fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::kafka::ErrorCode;
 
 pub use operation::{Operation, Place, Plan, PlannedMove};
-pub use status::{BrokerStatus, DiskStatus, EndangeredPartition, MoveStatus, Status, Totals};
+pub use status::{BrokerStatus, DiskStatus, MoveStatus, Status, Totals, UnderReplicatedPartition};
 pub use status::{ClockStatus, WrongClock};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,8 +108,8 @@ pub struct NewTopic {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Layout {
-    /// The controller places the copies. `None` takes the cluster's default.
-    Counts { partitions: Option<u32>, copies: Option<u16> },
+    /// The controller places the replicas. `None` takes the cluster's default.
+    Counts { partitions: Option<u32>, replicas: Option<u16> },
     /// The brokers of each partition.
     Assigned(Vec<Vec<NodeId>>),
 }
@@ -119,7 +119,7 @@ pub struct CreatedTopic {
     /// `None` if it was only validated.
     pub id: Option<TopicId>,
     pub partitions: u32,
-    pub copies: u16,
+    pub replicas: u16,
     pub settings: TopicSettings,
 }
 

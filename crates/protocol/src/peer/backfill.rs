@@ -1,19 +1,19 @@
-//! History, fetched by range from any copy that has it.
+//! History, fetched by range from any replica that has it.
 //!
-//! Only committed records travel this way. They are the same on every copy, but for what
+//! Only committed records travel this way. They are the same on every replica, but for what
 //! compaction has dropped, so no leader and no epoch is involved.
 
 use std::ops::Range;
 
-use hawser_model::{CompactionMarks, CopyId, Offset};
+use hawser_model::{CompactionMarks, Offset, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeRequest {
-    pub source: CopyId,
-    pub target: CopyId,
+    pub source: ReplicaId,
+    pub target: ReplicaId,
     pub range: Range<Offset>,
     pub max_bytes: u32,
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Address, Change, Cluster, DiskState, Position, Witness};
 use hawser_model::{
-    CopyId, DiskId, Incarnation, Instant, LeaderEpoch, LogPosition, Nonce, Offset, PartitionId,
-    PartitionVersion, Timestamp,
+    BrokerEpoch, DiskId, Instant, LeaderEpoch, LogPosition, Nonce, Offset, PartitionEpoch,
+    PartitionId, ReplicaId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +36,8 @@ pub enum FromController {
     Standby,
     /// The active controller's answer to a heartbeat, and its greeting when it takes over.
     Alive { committed: Position, time: Option<TimeReply> },
-    /// The registration must name this as the incarnation that it replaces.
-    Challenge { boot: Nonce, latest: Incarnation },
+    /// The registration must name this as the broker epoch that it replaces.
+    Challenge { boot: Nonce, latest: BrokerEpoch },
     /// The registration cannot succeed, and the broker exits with this advice.
     Refused { boot: Nonce, reason: String },
     /// All committed metadata, for a broker that has none or is far behind.
@@ -57,12 +57,12 @@ pub struct AskId {
     pub serial: u64,
 }
 
-/// Begins an incarnation. All of the broker's disks are absent until they arrive.
+/// Begins an broker epoch. All of the broker's disks are absent until they arrive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Registration {
     pub boot: Nonce,
     /// Keeps a straggler from an earlier process from displacing a later one.
-    pub replaces: Option<Incarnation>,
+    pub replaces: Option<BrokerEpoch>,
     pub rack: Option<String>,
     pub kafka: Address,
     pub peer: Address,
@@ -99,8 +99,8 @@ pub enum Testimony {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
-    pub incarnation: Incarnation,
-    /// Rises within an incarnation, so that a straggler can be ignored.
+    pub broker_epoch: BrokerEpoch,
+    /// Rises within an broker epoch, so that a straggler can be ignored.
     pub serial: u64,
     /// Also shows a new controller whether this was sent since it took over.
     pub applied: Position,
@@ -116,14 +116,14 @@ pub struct Heartbeat {
     pub disks: Vec<DiskReport>,
     /// The paths that could not be opened.
     pub unreadable: Vec<String>,
-    /// Of each copy on a disk that has failed, until the metadata shows that disk as out of use.
+    /// Of each replica on a disk that has failed, until the metadata shows that disk as out of use.
     pub last_words: Vec<LastWord>,
     /// New ones at once, and unsettled ones again with each periodic heartbeat.
     pub proposals: Vec<Proposal>,
-    /// Every copy here whose partition has no leader.
+    /// Every replica here whose partition has no leader.
     pub candidates: Vec<Candidate>,
-    /// Copies whose figures have changed, about once a second; all of them to a new controller.
-    pub copies: Vec<CopyReport>,
+    /// Replicas whose figures have changed, about once a second; all of them to a new controller.
+    pub replicas: Vec<ReplicaReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,14 +132,14 @@ pub struct Arrival {
     pub path: String,
     pub opening: Nonce,
     pub position: u64,
-    /// The incarnation that closed it cleanly, if nothing was written since.
-    pub closed_by: Option<Incarnation>,
-    /// Its journal was damaged: any of its copies may have lost durable records.
+    /// The broker epoch that closed it cleanly, if nothing was written since.
+    pub closed_by: Option<BrokerEpoch>,
+    /// Its journal was corrupt: any of its replicas may have lost durable records.
     pub lossy: bool,
-    /// Copies that have lost durable records that may have been committed.
-    pub damaged: Vec<CopyId>,
+    /// Replicas that have lost durable records that may have been committed.
+    pub corrupt: Vec<ReplicaId>,
     /// Replicas whose saved producer state is corrupt.
-    pub without_state: Vec<CopyId>,
+    pub without_state: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,10 +153,10 @@ pub struct DiskReport {
     pub free_bytes: u64,
 }
 
-/// What a copy knew to be committed when its disk failed.
+/// What a replica knew to be committed when its disk failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastWord {
-    pub copy: CopyId,
+    pub replica_id: ReplicaId,
     pub committed: LogPosition,
 }
 
@@ -165,32 +165,32 @@ pub struct LastWord {
 /// If `version` is current the controller always answers with a new version, granting as much as
 /// it may. So a leader knows that a proposal is settled exactly when the version has moved.
 ///
-/// In-sync members that are left out become eligible. If enough are then in sync and the leader
+/// In-sync replicas that are left out become eligible. If enough are then in sync and the leader
 /// is among them, all other holders are released. A leader resigns by leaving itself out, which
-/// releases nobody, and is not granted unless another in-sync member can take over.
+/// releases nobody, and is not granted unless another in-sync replica can take over.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub partition: PartitionId,
-    pub version: PartitionVersion,
+    pub version: PartitionEpoch,
     /// A joiner is admitted only if it is healthy, and still the same [`Joiner`].
     pub join: Vec<Joiner>,
-    /// The members that are in sync now and are to stay so.
-    pub keep: Vec<CopyId>,
+    /// The replicas that are in sync now and are to stay so.
+    pub keep: Vec<ReplicaId>,
 }
 
-/// A copy as the leader saw it catch up: in this run of its broker, on this opening of its disk.
+/// A replica as the leader saw it catch up: in this run of its broker, on this opening of its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Joiner {
-    pub copy: CopyId,
-    pub incarnation: Incarnation,
+    pub replica_id: ReplicaId,
+    pub broker_epoch: BrokerEpoch,
     pub opening: Nonce,
 }
 
-/// A copy's position, taken after it learnt that `epoch` has no leader.
+/// A replica's position, taken after it learnt that `epoch` has no leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
     pub partition: PartitionId,
-    pub copy: CopyId,
+    pub replica_id: ReplicaId,
     pub epoch: LeaderEpoch,
     pub position: LogPosition,
     pub committed: LogPosition,
@@ -198,14 +198,14 @@ pub struct Candidate {
     pub complete: bool,
     /// The oldest of its gaps, ascending, up to [`MOST_REPORTED_GAPS`].
     pub gaps: Vec<Range<Offset>>,
-    pub producer_state: ProducerState,
+    pub producer_state_condition: ProducerStateCondition,
 }
 
 pub const MOST_REPORTED_GAPS: usize = 1000;
 
 /// Whether a replica knows its producers and the outcomes of their transactions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ProducerState {
+pub enum ProducerStateCondition {
     #[default]
     Intact,
     /// The saved state was corrupt, and the replica is reading its log to rebuild it.
@@ -216,9 +216,9 @@ pub enum ProducerState {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CopyReport {
+pub struct ReplicaReport {
     pub partition: PartitionId,
-    pub copy: CopyId,
+    pub replica_id: ReplicaId,
     pub bytes: u64,
     pub bytes_per_second: u64,
     pub backfill: Option<BackfillReport>,

@@ -10,7 +10,7 @@
 //! # Invariant
 //!
 //! Every byte is covered by exactly one checksum: the frame's, or its batch's own. So records are
-//! summed once on the way in and not at all on the way out, and decoding does not copy them.
+//! summed once on the way in and not at all on the way out, and decoding does not replica them.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use crc_fast::{CrcAlgorithm, Digest};
@@ -57,7 +57,7 @@ pub enum BadFrame {
     Version(u16),
     #[error("a frame claims an impossible length")]
     Length,
-    #[error("a frame was damaged on its way")]
+    #[error("a frame was corrupt on its way")]
     Checksum,
     #[error("a frame is intact but unreadable; do both nodes run the same release?")]
     Encoding,

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::{CopyId, Incarnation, LeaderEpoch, Nonce, Offset, PartitionId};
+use hawser_model::{BrokerEpoch, LeaderEpoch, Nonce, Offset, PartitionId, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
@@ -16,7 +16,7 @@ use crate::batch::Batch;
 /// A later session of a follower replaces an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Session {
-    pub follower: Incarnation,
+    pub follower: BrokerEpoch,
     pub serial: u64,
 }
 
@@ -38,8 +38,8 @@ pub struct Pull {
     pub envelope: Envelope,
     /// How many bytes the leader may have sent that are not yet known to be received.
     pub credit: u32,
-    /// Only what has changed, by the follower's copy.
-    pub updates: Vec<(CopyId, Update)>,
+    /// Only what has changed, by the follower's replica.
+    pub updates: Vec<(ReplicaId, Update)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,16 +61,16 @@ pub struct Attempt(pub u64);
 pub struct Follow {
     pub partition: PartitionId,
     pub epoch: LeaderEpoch,
-    /// The opening of the disk that the follower's copy lies on.
+    /// The opening of the disk that the follower's replica lies on.
     pub opening: Nonce,
     pub committed: Offset,
     pub end: Offset,
     /// Where each epoch begins, from that of the last committed batch on.
     pub epochs: Vec<(LeaderEpoch, Offset)>,
-    /// The follower's saved state is damaged: it can only start again from a snapshot.
+    /// The follower's saved state is corrupt: it can only start again from a snapshot.
     pub needs_snapshot: bool,
     /// If its disk has none, it is sent no new records.
-    pub has_room: bool,
+    pub has_free_space: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,8 +107,8 @@ impl Feed {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Item {
-    /// The follower's copy.
-    pub copy: CopyId,
+    /// The follower's replica.
+    pub replica_id: ReplicaId,
     pub attempt: Attempt,
     pub step: Step,
 }
@@ -124,7 +124,7 @@ pub enum Step {
     Conflict,
     /// A part of the state that the next jump completes, when that is too large for one step. A
     /// later piece overrides an earlier one.
-    Piece(LedgerState),
+    Piece(ProducerSnapshot),
     /// The pieces so far are of no use. Others follow.
     DiscardPieces,
     /// What the follower needs next is no longer in the leader's memory. It resumes at the
@@ -132,7 +132,7 @@ pub enum Step {
     Jump {
         at: Offset,
         start: Offset,
-        ledger: LedgerState,
+        producer_state: ProducerSnapshot,
     },
     /// The next batches, if any, and the leader's bounds.
     Append {
@@ -158,21 +158,21 @@ pub struct Strain {
 /// What a leader says about compaction. Both are zero on a topic that has never been compacted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CompactionAims {
-    /// Every copy is to be compacted up to here.
+    /// Every replica is to be compacted up to here.
     pub goal: Offset,
-    /// Every member has been.
+    /// Every replica has been.
     pub horizon: Offset,
 }
 
 /// A partition's producers, epochs and transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum LedgerState {
+pub enum ProducerSnapshot {
     Whole(Bytes),
     /// Only what has changed, for a follower that has committed at least this far.
     Since(Offset, Bytes),
 }
 
-impl LedgerState {
+impl ProducerSnapshot {
     pub fn size(&self) -> usize {
         let (Self::Whole(bytes) | Self::Since(_, bytes)) = self;
         bytes.len()

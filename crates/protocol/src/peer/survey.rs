@@ -11,7 +11,7 @@ use std::sync::Arc;
 use hawser_model::{Offset, PartitionId, TopicId};
 use serde::{Deserialize, Serialize};
 
-pub use overview::{CopyView, Entry, Overview, PartitionView, Tone, TopicSummary};
+pub use overview::{Entry, Overview, PartitionView, ReplicaView, Tone, TopicSummary};
 pub use pulse::{DiskPulse, Pulse, Second};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

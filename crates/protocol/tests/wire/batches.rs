@@ -78,9 +78,9 @@ fn lz4_is_read_with_every_option_that_java_knows_in_the_memory_that_it_needs() {
     let bytes = compressed(frame.clone());
     assert!(peak_bytes(|| assert!(check(bytes.clone()).is_ok())) < 16 << 10);
     for at in at::RECORDS..bytes.len() {
-        let mut damaged = bytes.clone();
-        damaged[at] ^= 1;
-        assert!(check(resealed(damaged)).is_err(), "byte {at}");
+        let mut corrupt = bytes.clone();
+        corrupt[at] ^= 1;
+        assert!(check(resealed(corrupt)).is_err(), "byte {at}");
     }
     assert_eq!(check(compressed(frame.block_mode(BlockMode::Linked))), Err(Invalid::Compression));
 }

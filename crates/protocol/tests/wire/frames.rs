@@ -59,7 +59,7 @@ fn a_write_tells_its_timeout_before_its_records_unless_it_wants_no_answer() {
         client::encode_request(request, version, 42, &mut bytes).unwrap();
         bytes
     }
-    let id = TransactionalId(StrBytes::from_static_str("ledger"));
+    let id = TransactionalId(StrBytes::from_static_str("producer_state"));
     let write = ProduceRequest::default().with_timeout_ms(1500).with_transactional_id(Some(id));
     for version in versions(ApiKey::Produce) {
         let frame = framed(&write.clone().with_acks(-1), version);

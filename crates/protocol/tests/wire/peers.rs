@@ -54,10 +54,10 @@ fn no_flipped_bit_gets_through() {
     let mut sent = BytesMut::new();
     range_reply(vec![placed(scans(Compression::None))]).encode(&mut sent).unwrap();
     for bit in 0..8 * sent.len() {
-        let mut damaged = sent.clone();
-        damaged[bit / 8] ^= 1 << (bit % 8);
-        damaged.extend_from_slice(&sent);
-        assert!(!matches!(Message::split(&mut damaged), Ok(Some(_))), "bit {bit}");
+        let mut corrupt = sent.clone();
+        corrupt[bit / 8] ^= 1 << (bit % 8);
+        corrupt.extend_from_slice(&sent);
+        assert!(!matches!(Message::split(&mut corrupt), Ok(Some(_))), "bit {bit}");
     }
 }
 

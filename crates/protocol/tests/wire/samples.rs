@@ -1,7 +1,9 @@
 //! Well-formed input, and the means to spoil it.
 
 use bytes::{Bytes, BytesMut};
-use hawser_model::{CopyId, LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_model::{
+    LeaderEpoch, Offset, ProducerEpoch, ProducerId, ReplicaId, Sequence, Timestamp,
+};
 use hawser_protocol::batch::{Allowance, Batch, Builder, Compression, Invalid, Stamp, Submitted};
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::peer::Message;
@@ -79,7 +81,7 @@ pub fn frame<C: Call>(request: &C, version: i16) -> Bytes {
 
 pub fn range_reply(batches: Vec<Batch>) -> Message {
     let range = Offset::new(100)..Offset::new(103);
-    let (source, target) = (CopyId::new(1), CopyId::new(2));
+    let (source, target) = (ReplicaId::new(1), ReplicaId::new(2));
     let request = RangeRequest { source, target, range: range.clone(), max_bytes: 1 << 20 };
     Message::RangeReply(RangeReply {
         request,

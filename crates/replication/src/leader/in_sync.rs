@@ -18,14 +18,14 @@ use crate::Log;
 /// Commit begins to wait for a joiner that trails by less than this share of the timeout.
 const NEAR_SHARE: u32 = 4;
 
-/// A copy that was put out for being slow stays out for this many timeouts.
+/// A replica that was put out for being slow stays out for this many timeouts.
 const BARRED_TIMEOUTS: u32 = 4;
 
 impl Leader {
     /// A follower that is being fed is not late for the time before its broker's last excuse.
     pub fn excuse_followers(&mut self, excused_at: impl Fn(NodeId) -> Instant) {
         for peer in self.peers.iter_mut().filter(|peer| peer.is_fed()) {
-            peer.lag.excuse(excused_at(peer.member.node));
+            peer.lag.excuse(excused_at(peer.replica.node));
         }
     }
 
@@ -42,7 +42,7 @@ impl Leader {
         if self.proposal.is_some() || self.deposed {
             return None;
         }
-        let needed = !self.has_enough_in_sync();
+        let needed = !self.meets_min_isr();
         for peer in &mut self.peers {
             peer.barred_until.take_if(|until| needed || *until <= now);
             let near = timeout / NEAR_SHARE;
@@ -52,11 +52,11 @@ impl Leader {
         }
         let (keep, join) = if self.is_the_one_at_fault(timeout, now) {
             let followers = self.peers.iter().filter(|peer| peer.is_in_sync());
-            (followers.map(|peer| peer.member.copy).collect(), Vec::new())
+            (followers.map(|peer| peer.replica.id).collect(), Vec::new())
         } else if self.wants_a_change(log, timeout, now) {
             self.bar_the_late(timeout, now);
             let staying = self.peers.iter().filter(|peer| peer.stays(timeout, now));
-            let keep = staying.map(|peer| peer.member.copy).chain([self.copy]).collect();
+            let keep = staying.map(|peer| peer.replica.id).chain([self.replica_id]).collect();
             (keep, self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect())
         } else {
             return None;
@@ -101,8 +101,8 @@ impl Leader {
     /// then they may be just as dead, and it may be the only one that comes back.
     fn may_release(&self) -> bool {
         let is_present = |peer: &Peer| peer.subscription.as_ref().is_some_and(|it| it.is_present());
-        self.peers.iter().any(|peer| peer.member.standing.is_suspect() && !peer.joining)
-            && self.has_enough_in_sync()
+        self.peers.iter().any(|peer| peer.replica.standing.is_suspect() && !peer.joining)
+            && self.meets_min_isr()
             && self.peers.iter().filter(|peer| peer.is_in_sync()).all(is_present)
     }
 
@@ -127,15 +127,15 @@ impl Peer {
     /// Whether the controller would admit it, once it is level.
     fn may_join(&self, cluster: &Cluster) -> bool {
         let Some(subscription) = &self.subscription else { return false };
-        let Joiner { incarnation, opening, .. } = subscription.identity;
+        let Joiner { broker_epoch, opening, .. } = subscription.identity;
         !self.is_in_sync()
             && self.barred_until.is_none()
-            && subscription.has_room
+            && subscription.has_free_space
             && subscription.progress.is_some_and(|progress| progress.adopted && progress.complete)
-            && cluster.is_healthy(&self.member)
-            && cluster.broker(self.member.node).is_some_and(|broker| {
-                broker.incarnation == incarnation
-                    && broker.disks[&self.member.disk].opening == opening
+            && cluster.is_healthy(&self.replica)
+            && cluster.broker(self.replica.node).is_some_and(|broker| {
+                broker.broker_epoch == broker_epoch
+                    && broker.disks[&self.replica.disk].opening == opening
             })
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, Offset};
 
-/// A copy is late at this many times its usual lag, between the timeout and as many times that.
+/// A replica is late at this many times its usual lag, between the timeout and as many times that.
 const TOLERANCE: u32 = 4;
 
 #[derive(Debug, Default)]

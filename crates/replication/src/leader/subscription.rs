@@ -4,7 +4,7 @@
 //!
 //! The steps, taken in order, keep the follower's log a prefix of the leader's. They come from
 //! memory alone: a follower that needs something older jumps ahead and backfills, so it can never
-//! chase a log that grows faster than it copies, and never makes the leader's disk seek.
+//! chase a log that grows faster than it replicas, and never makes the leader's disk seek.
 //!
 //! A follower without room gets no records but those that the leader inherited and cannot commit
 //! without it. It still hears where the log starts, so that it can make room.
@@ -17,7 +17,7 @@ use hawser_protocol::peer::control::Joiner;
 use hawser_protocol::peer::pull::{CompactionAims, Follow, Progress, Step};
 
 use crate::Log;
-use crate::ledger::{Epochs, Transfer};
+use crate::producer_state::{Epochs, Transfer};
 
 /// How far a follower that commit does not wait for may be fed beyond what its disk has taken.
 /// The others need no such limit: the leader's own backlog is theirs.
@@ -27,7 +27,7 @@ const LEARNER_WINDOW_BYTES: usize = 8 << 20;
 pub struct Subscription {
     pub identity: Joiner,
     pub progress: Option<Progress>,
-    pub has_room: bool,
+    pub has_free_space: bool,
     stage: Stage,
     roll_call: RollCall,
     epoch_start: Offset,
@@ -76,13 +76,13 @@ impl Subscription {
         let stage = match keep {
             None => Stage::Refusing,
             Some(_) => {
-                Stage::Accepting { needs_snapshot: follow.needs_snapshot && follow.has_room }
+                Stage::Accepting { needs_snapshot: follow.needs_snapshot && follow.has_free_space }
             }
         };
         Self {
             identity,
             progress: None,
-            has_room: follow.has_room,
+            has_free_space: follow.has_free_space,
             stage,
             roll_call: RollCall::Answered,
             epoch_start,
@@ -143,7 +143,7 @@ impl Subscription {
 
     /// How much of the log the follower is to be sent.
     fn goal(&self, log: &Log, electable: bool) -> Offset {
-        match self.has_room {
+        match self.has_free_space {
             true => log.end(),
             false if electable && self.next >= log.committed() => self.next.max(self.epoch_start),
             false => self.next,
@@ -197,7 +197,7 @@ impl Subscription {
         (Step::Append { batches, committed: self.told.0, start: log.start() }, size)
     }
 
-    /// The next piece of the ledger. The last is the jump itself.
+    /// The next piece of the producer state. The last is the jump itself.
     fn jump(&mut self, log: &mut Log) -> (Step, usize) {
         let mut transfer = match self.transfer.take() {
             Some(transfer) if transfer.is_futile() => {
@@ -205,22 +205,23 @@ impl Subscription {
                 return (Step::DiscardPieces, 0);
             }
             Some(transfer) => transfer,
-            None => log.begin_transfer(self.has_ledger_until(log)),
+            None => log.begin_transfer(self.has_producer_state_until(log)),
         };
-        let (ledger, is_last) = transfer.next_piece(log.ledger());
-        let size = ledger.size();
+        let (producer_state, is_last) = transfer.next_piece(log.producer_state());
+        let size = producer_state.size();
         if !is_last {
             self.transfer = Some(transfer);
-            return (Step::Piece(ledger), size);
+            return (Step::Piece(producer_state), size);
         }
         self.stage = Stage::Streaming;
         self.next = log.committed();
         self.told = (log.committed(), log.start());
-        (Step::Jump { at: log.committed(), start: log.start(), ledger }, size)
+        (Step::Jump { at: log.committed(), start: log.start(), producer_state }, size)
     }
 
-    /// Changes will do if the follower has a ledger, and its log could be compared with ours.
-    fn has_ledger_until(&self, log: &Log) -> Option<Offset> {
+    /// Changes will do if the follower has a producer state, and its log could be compared with
+    /// ours.
+    fn has_producer_state_until(&self, log: &Log) -> Option<Offset> {
         let since = self.told.0;
         (self.is_streaming() && since > log.start()).then_some(since)
     }

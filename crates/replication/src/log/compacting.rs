@@ -16,13 +16,13 @@ impl Log {
         self.compaction.marks
     }
 
-    /// The new goal for all replicas, if the leader's disk finds it worth compacting up to `before`.
-    /// There is none until the leader has reached the last one.
+    /// The new goal for all replicas, if the leader's disk finds it worth compacting up to
+    /// `before`. There is none until the leader has reached the last one.
     ///
     /// It stays out of open transactions. It also stays out of an aborted transaction whose marker
     /// ends the log, because compaction never removes a partition's last record.
     pub fn next_compaction_goal(&self, before: Offset) -> Option<Offset> {
-        let last_aborted = self.ledger.transactions.last_aborted();
+        let last_aborted = self.producer_state.transactions.last_aborted();
         let final_abort = last_aborted.filter(|it| it.marker + 1 == self.committed);
         let limit = final_abort.map_or(Offset::MAX, |it| it.first).min(self.bounds().last_stable);
         let (goal, last_goal) = (before.min(limit), self.compaction.aims.goal);
@@ -47,7 +47,7 @@ impl Log {
             // The markers that decide its transactions may lie beyond its end.
             self.note_commit();
             self.save_beyond(order.dirty.end);
-            let aborted = self.ledger.transactions.aborted_within(order.dirty.clone());
+            let aborted = self.producer_state.transactions.aborted_within(order.dirty.clone());
             order.aborted = aborted.iter().map(|it| (it.producer, it.first..it.marker)).collect();
         }
         if self.marks() != earlier {
@@ -88,7 +88,7 @@ impl Log {
                 self.note_commit();
                 self.save_beyond(before);
                 self.gaps.add(self.start..before);
-                self.changes.push(Change::Forget { copy: self.copy, before });
+                self.changes.push(Change::Forget { replica_id: self.replica_id, before });
             }
             Fit::OwnIsStaleBefore(_) | Fit::SourceIsStale => return false,
         }
@@ -119,7 +119,8 @@ impl Log {
     /// offset of the first batch that each aborted transaction has among them, ascending by offset.
     ///
     /// KafkaJS takes in only one entry of that list at each record. Given the offset of an earlier
-    /// batch, which was written off or is before the fetch, it would fall behind and show aborted records.
+    /// batch, which was written off or is before the fetch, it would fall behind and show aborted
+    /// records.
     ///
     /// A transaction whose marker was purged or written off would seem never to end, so the batches
     /// are cut short where its marker was. The work is one lookup for each batch, however many
@@ -131,7 +132,7 @@ impl Log {
                 return true;
             }
             let Some(Stamp { id, .. }) = header.contents.producer else { return false };
-            if let Some(marker) = self.ledger.transactions.abort_marker_of(id, header.base)
+            if let Some(marker) = self.producer_state.transactions.abort_marker_of(id, header.base)
                 && awaited_markers.insert((marker, id))
             {
                 aborted.push((id, header.base));
@@ -151,6 +152,6 @@ impl Log {
     }
 
     fn note_marks(&mut self) {
-        self.changes.push(Change::Mark { copy: self.copy, marks: self.marks() });
+        self.changes.push(Change::Mark { replica_id: self.replica_id, marks: self.marks() });
     }
 }

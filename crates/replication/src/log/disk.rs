@@ -35,7 +35,7 @@ impl Log {
         self.durability.synced(through);
     }
 
-    pub fn damaged(&mut self, range: Range<Offset>) {
+    pub fn corrupt(&mut self, range: Range<Offset>) {
         self.gaps.add(range.start.max(self.start)..range.end.min(self.end()));
         // Recovery replays the batches since the last save, and these can no longer be read.
         self.save_beyond(range.end);

@@ -6,7 +6,7 @@ use hawser_model::{Offset, ProducerId, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp, Submitted};
 
 use super::Log;
-use crate::ledger::{Ledger, Producer, Verdict};
+use crate::producer_state::{Producer, ProducerState, Verdict};
 use crate::uncommitted::Uncommitted;
 
 /// How many of the latest batches are searched for one that its producer's state does not list.
@@ -18,10 +18,12 @@ impl Log {
         let Some(stamp) = batch.contents.producer else { return Verdict::Next };
         let verdict = match self.producer(stamp.id) {
             Some(producer) => producer.judge(stamp),
-            None => self.ledger.expired.judge(stamp),
+            None => self.producer_state.expired.judge(stamp),
         };
         let verdict = match verdict {
-            Verdict::UnknownProducer if self.ledger.expired.may_have_forgotten(stamp.id) => {
+            Verdict::UnknownProducer
+                if self.producer_state.expired.may_have_forgotten(stamp.id) =>
+            {
                 Verdict::Unverifiable
             }
             verdict => verdict,
@@ -38,26 +40,26 @@ impl Log {
         let is_same = |header: &BatchHeader| {
             header.contents.producer == Some(stamp) && fingerprints.matches(header.fingerprint)
         };
-        let states = [self.producer(stamp.id), self.ledger.producers.get(stamp.id)];
+        let states = [self.producer(stamp.id), self.producer_state.producers.get(stamp.id)];
         let mut latest = self.tail.newest_first().take(MOST_SEARCHED).map(|it| &it.header);
         (states.into_iter().flatten().find_map(|producer| producer.find(fingerprints)))
             .or_else(|| latest.find(|header| is_same(header)).map(|header| header.base))
-            .or_else(|| self.ledger.overtaken.find(fingerprints))
+            .or_else(|| self.producer_state.overtaken.find(fingerprints))
     }
 
     /// Going by the whole log, committed or not.
     pub fn producer(&self, id: ProducerId) -> Option<&Producer> {
-        self.folded().producer(&self.ledger, id)
+        self.folded().producer(&self.producer_state, id)
     }
 
     /// Going by the whole log, committed or not.
     pub fn in_transaction(&self, id: ProducerId) -> bool {
-        self.folded().in_transaction(&self.ledger, id)
+        self.folded().in_transaction(&self.producer_state, id)
     }
 
     /// The producers that have a transaction open, going by the whole log.
     pub(crate) fn producers_in_transaction(&self) -> Vec<Producer> {
-        let committed = self.ledger.transactions.open().map(|(id, _)| id);
+        let committed = self.producer_state.transactions.open().map(|(id, _)| id);
         let ids: BTreeSet<_> = committed.chain(self.folded().writers()).collect();
         let open = ids.into_iter().filter(|&id| self.in_transaction(id));
         open.filter_map(|id| self.producer(id).copied()).collect()
@@ -65,12 +67,13 @@ impl Log {
 
     /// Whether the marker of this transaction is still to come, going by the whole log.
     pub fn awaits_marker(&self, id: ProducerId, serial: TransactionSerial) -> bool {
-        let producer = self.producer(id).copied().or_else(|| self.ledger.expired.recall(id));
+        let producer =
+            self.producer(id).copied().or_else(|| self.producer_state.expired.recall(id));
         producer.and_then(|it| it.last_marker()).is_none_or(|last| serial.is_after(last))
     }
 
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn producer_state(&self) -> &ProducerState {
+        &self.producer_state
     }
 
     fn folded(&self) -> &Uncommitted {

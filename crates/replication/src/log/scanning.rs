@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use hawser_model::Offset;
-use hawser_protocol::peer::control::ProducerState;
+use hawser_protocol::peer::control::ProducerStateCondition;
 use hawser_storage::Headers;
 
 use super::Log;
@@ -29,19 +29,21 @@ impl Log {
         self.scanned = found.end;
     }
 
-    pub fn producer_state(&self) -> ProducerState {
+    pub fn producer_state_condition(&self) -> ProducerStateCondition {
         match &self.rebuild {
-            None => ProducerState::Intact,
-            Some(_) if !self.unscanned().is_empty() => ProducerState::Rebuilding,
-            Some(it) => ProducerState::Rebuilt { hidden_transactions: it.hidden_transactions() },
+            None => ProducerStateCondition::Intact,
+            Some(_) if !self.unscanned().is_empty() => ProducerStateCondition::Rebuilding,
+            Some(it) => {
+                ProducerStateCondition::Rebuilt { hidden_transactions: it.hidden_transactions() }
+            }
         }
     }
 
     /// Only an unclean election makes a leader of a replica that has lost its producer state.
-    pub(crate) fn use_rebuilt_ledger(&mut self) {
+    pub(crate) fn use_rebuilt_producer_state(&mut self) {
         let Some(rebuild) = self.rebuild.take() else { return };
         assert!(self.unscanned().is_empty(), "an unclean election waits for the rebuild");
-        self.ledger = rebuild.finish(self.start..self.committed);
+        self.producer_state = rebuild.finish(self.start..self.committed);
         self.refold_uncommitted();
         self.save();
     }

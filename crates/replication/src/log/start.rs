@@ -38,11 +38,11 @@ impl Log {
         }
         self.start = start;
         self.gaps.remove(Offset::ZERO..start);
-        self.ledger.trim(start);
+        self.producer_state.trim(start);
         self.epochs.trim(start);
         // Recovery replays from the last save, so the disk frees nothing beyond it.
         self.save_beyond(start);
         self.note_commit();
-        self.changes.push(Change::Trim { copy: self.copy, start });
+        self.changes.push(Change::Trim { replica_id: self.replica_id, start });
     }
 }

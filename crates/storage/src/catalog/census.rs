@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 
 use super::Catalog;
 use crate::name::FileId;
@@ -16,7 +16,7 @@ pub struct Census {
 /// The use that is made of one generation.
 #[derive(Default)]
 pub struct Tenancy {
-    pub segments: Vec<(CopyId, FileId)>,
+    pub segments: Vec<(ReplicaId, FileId)>,
     pointed_bytes: u64,
     kept_bytes: u64,
 }
@@ -24,10 +24,10 @@ pub struct Tenancy {
 impl Census {
     pub fn of(catalog: &Catalog) -> Self {
         let mut generations = BTreeMap::<_, Tenancy>::new();
-        for (&copy, log) in catalog.logs() {
+        for (&replica_id, log) in catalog.logs() {
             for (generation, segment) in log.history.pointer_segments() {
                 let tenancy = generations.entry(generation).or_default();
-                tenancy.segments.push((copy, segment.id));
+                tenancy.segments.push((replica_id, segment.id));
                 tenancy.pointed_bytes += segment.pointed_bytes;
             }
         }

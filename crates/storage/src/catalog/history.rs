@@ -1,4 +1,4 @@
-//! Which segment holds which offsets of one copy.
+//! Which segment holds which offsets of one replica.
 //!
 //! # Invariant
 //!

@@ -1,4 +1,4 @@
-//! One copy's log.
+//! One replica's log.
 //!
 //! # Invariant
 //!
@@ -136,9 +136,9 @@ impl Log {
     }
 
     pub fn files(&self) -> impl Iterator<Item = Name> {
-        let copy = self.life.copy;
-        let segments = self.history.segments().values().flat_map(move |it| it.names(copy));
-        segments.chain(self.saved.file.map(|file| Name::State(copy, file.id)))
+        let replica_id = self.life.replica_id;
+        let segments = self.history.segments().values().flat_map(move |it| it.names(replica_id));
+        segments.chain(self.saved.file.map(|file| Name::State(replica_id, file.id)))
     }
 
     pub fn apply(
@@ -253,14 +253,14 @@ impl Log {
 
     /// Forgets all before `floor`. Returns the files left empty, except for any that are growing.
     pub fn release(&mut self, floor: Offset, growing: &[FileId]) -> Vec<Name> {
-        let copy = self.life.copy;
+        let replica_id = self.life.replica_id;
         self.drop_unwritten_before(floor);
         self.corrupt.retain(|_, header| header.end() > floor);
         let placed = self.uncommitted.iter().filter_map(|it| Some(it.placement()?.segment));
         let growing: Vec<_> = placed.chain(self.placing).chain(growing.iter().copied()).collect();
         let segments = self.history.release(floor, &growing).into_iter();
-        let states = self.saved.replaced.drain(..).map(|file| Name::State(copy, file));
-        segments.flat_map(|segment| segment.names(copy)).chain(states).collect()
+        let states = self.saved.replaced.drain(..).map(|file| Name::State(replica_id, file));
+        segments.flat_map(|segment| segment.names(replica_id)).chain(states).collect()
     }
 
     fn drop_unwritten_before(&mut self, end: Offset) {

@@ -1,8 +1,8 @@
-//! Where one copy's saved state is.
+//! Where one replica's saved state is.
 //!
 //! # Invariant
 //!
-//! Unless it is damaged, the state is the pieces in its file and then those still in memory.
+//! Unless it is corrupt, the state is the pieces in its file and then those still in memory.
 
 use bytes::Bytes;
 use hawser_model::Offset;
@@ -17,7 +17,7 @@ const INLINE_BYTES: u64 = 2048;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Saved {
     pub at: Offset,
-    pub damaged: bool,
+    pub corrupt: bool,
     pub file: Option<StateFile>,
     pub unwritten: Vec<Bytes>,
     pub unwritten_bytes: u64,
@@ -37,13 +37,13 @@ impl Saved {
 
     pub fn replace(&mut self, at: Offset, state: Option<Bytes>) {
         self.lose();
-        self.damaged = false;
+        self.corrupt = false;
         self.add(at, state);
     }
 
     pub fn add(&mut self, at: Offset, delta: Option<Bytes>) {
         self.at = at;
-        match delta.filter(|_| !self.damaged) {
+        match delta.filter(|_| !self.corrupt) {
             Some(delta) => {
                 self.unwritten_bytes += delta.len() as u64;
                 self.unwritten.push(delta);
@@ -53,7 +53,7 @@ impl Saved {
     }
 
     pub fn lose(&mut self) {
-        self.damaged = true;
+        self.corrupt = true;
         self.generation += 1;
         self.replaced.extend(self.file.take().map(|file| file.id));
         self.unwritten.clear();

@@ -6,7 +6,7 @@
 //! it. Under heavy load they are many megabytes, and carrying them would be writing them again.
 
 use bytes::Bytes;
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 use hawser_protocol::batch::{Batch, BatchHeader};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use crate::segment::Spot;
 use crate::volume::Volume;
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Tails(Vec<(CopyId, BatchHeader, Whereabouts)>);
+pub struct Tails(Vec<(ReplicaId, BatchHeader, Whereabouts)>);
 
 #[derive(Serialize, Deserialize)]
 enum Whereabouts {
@@ -41,16 +41,16 @@ impl Tails {
             }
         };
         let mut tails = Vec::new();
-        for (&copy, log) in catalog.logs() {
+        for (&replica_id, log) in catalog.logs() {
             for it in log.unwritten() {
-                tails.push((copy, it.batch.header, locate(Some(&it.batch.body), it.spot)));
+                tails.push((replica_id, it.batch.header, locate(Some(&it.batch.body), it.spot)));
             }
             for it in log.uncommitted_entries() {
                 let whereabouts = match &it.body {
                     Body::Journaled(body, spot) => locate(body.as_ref(), *spot),
                     Body::Placed(placement, _) => Whereabouts::Placed(*placement),
                 };
-                tails.push((copy, it.header, whereabouts));
+                tails.push((replica_id, it.header, whereabouts));
             }
         }
         Self(tails)
@@ -71,13 +71,13 @@ impl Tails {
         catalog: &mut Catalog,
         mut read: impl FnMut(Spot, u32) -> Result<Option<Bytes>, E>,
     ) -> Result<(), E> {
-        for (copy, header, whereabouts) in self.0 {
+        for (replica_id, header, whereabouts) in self.0 {
             let body = match whereabouts {
                 Whereabouts::Carried(body) => Body::Journaled(body, None),
                 Whereabouts::Journal { spot, bytes } => Body::Journaled(read(spot, bytes)?, None),
                 Whereabouts::Placed(placement) => Body::Placed(placement, None),
             };
-            catalog.update(copy, |log| put_back(log, header, body));
+            catalog.update(replica_id, |log| put_back(log, header, body));
         }
         Ok(())
     }

@@ -1,20 +1,20 @@
-//! Lets a copy whose appends are large skip the journal, so that they are written only once.
+//! Lets a replica whose appends are large skip the journal, so that they are written only once.
 //!
 //! Its batches go straight into a segment, which is synced, and the round then holds only their
-//! headers and places. That costs a sync for each such copy, so it pays only while appends stay
-//! large. Each change of way begins a segment, so a copy is slow to change.
+//! headers and places. That costs a sync for each such replica, so it pays only while appends stay
+//! large. Each change of way begins a segment, so a replica is slow to change.
 //!
 //! # Invariant
 //!
 //! The journal says when a segment is left, and until then the catalog keeps its file. One that may
-//! hold truncated batches is left at once, so a segment is never cut or overwritten. Each write ends
-//! on a block boundary, so the next one does not touch a block that holds acknowledged data.
+//! hold truncated batches is left at once, so a segment is never cut or overwritten. Each write
+//! ends on a block boundary, so the next one does not touch a block that holds acknowledged data.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 use hawser_protocol::batch::Batch;
 
 use crate::fs::{Access, File, is_full};
@@ -23,15 +23,15 @@ use crate::record::{Entry, LogEntry, Placement, Record};
 use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::Shared;
 
-/// An append counts for one part in this many of its copy's usual size.
+/// An append counts for one part in this many of its replica's usual size.
 const SMOOTHING: u64 = 8;
-/// A copy returns to the journal when its usual append is this many times too small.
+/// A replica returns to the journal when its usual append is this many times too small.
 const HYSTERESIS: u64 = 4;
 
 #[derive(Default)]
 pub struct Bypass {
-    /// Only the copies that have lately had a large append.
-    copies: BTreeMap<CopyId, Watched>,
+    /// Only the replicas that have lately had a large append.
+    replicas: BTreeMap<ReplicaId, Watched>,
     unsynced: BTreeMap<FileId, Arc<dyn File>>,
     has_created: bool,
     pub unsynced_bytes: u64,
@@ -57,7 +57,7 @@ impl Bypass {
     ) -> io::Result<Vec<Record>> {
         let threshold = shared.options.skip_journal_bytes;
         let bytes: usize = records.iter().map(|record| record.payload().len()).sum();
-        if self.copies.is_empty() && (bytes as u64) < threshold {
+        if self.replicas.is_empty() && (bytes as u64) < threshold {
             return Ok(records);
         }
         let mut out = Vec::with_capacity(records.len());
@@ -66,16 +66,16 @@ impl Bypass {
         {
             let mut placed = 0;
             match batch_owner(&run[0]) {
-                Some(copy) if self.weigh(copy, run, threshold, &mut out) && is_open => {
-                    placed = self.place(shared, copy, run, &mut out)?;
+                Some(replica_id) if self.weigh(replica_id, run, threshold, &mut out) && is_open => {
+                    placed = self.place(shared, replica_id, run, &mut out)?;
                 }
                 Some(_) => {}
                 None => self.notice(&run[0].entry, &mut out),
             }
             if placed < run.len()
-                && let Some(copy) = batch_owner(&run[0])
+                && let Some(replica_id) = batch_owner(&run[0])
             {
-                self.leave(copy, &mut out);
+                self.leave(replica_id, &mut out);
             }
             out.extend_from_slice(&run[placed..]);
         }
@@ -100,24 +100,24 @@ impl Bypass {
     /// Whether this append should skip the journal.
     fn weigh(
         &mut self,
-        copy: CopyId,
+        replica_id: ReplicaId,
         run: &[Record],
         threshold: u64,
         out: &mut Vec<Record>,
     ) -> bool {
         let bytes = run.iter().map(|record| record.payload().len() as u64).sum::<u64>();
-        if bytes < threshold && !self.copies.contains_key(&copy) {
+        if bytes < threshold && !self.replicas.contains_key(&replica_id) {
             return false;
         }
-        let watched = self.copies.entry(copy).or_default();
+        let watched = self.replicas.entry(replica_id).or_default();
         // One huge append among small ones is not a trend.
         let counted = bytes.min(threshold.saturating_mul(HYSTERESIS));
         watched.usual_bytes =
             watched.usual_bytes - watched.usual_bytes / SMOOTHING + counted / SMOOTHING;
         watched.skips_journal |= watched.usual_bytes >= threshold;
         if bytes < threshold && watched.usual_bytes < threshold / HYSTERESIS {
-            self.leave(copy, out);
-            self.copies.remove(&copy);
+            self.leave(replica_id, out);
+            self.replicas.remove(&replica_id);
             return false;
         }
         watched.skips_journal
@@ -125,50 +125,53 @@ impl Bypass {
 
     /// Leaves a segment that cannot be continued, or that should be free to go.
     fn notice(&mut self, entry: &Entry, out: &mut Vec<Record>) {
-        let (copy, spoiled_before) = match *entry {
-            Entry::Create(copy, _) | Entry::Delete(copy) => {
-                self.copies.remove(&copy);
+        let (replica_id, spoiled_before) = match *entry {
+            Entry::Create(replica_id, _) | Entry::Delete(replica_id) => {
+                self.replicas.remove(&replica_id);
                 return;
             }
-            Entry::Log(copy, LogEntry::Truncate(_) | LogEntry::Skip(_)) => {
-                return self.leave(copy, out);
+            Entry::Log(replica_id, LogEntry::Truncate(_) | LogEntry::Skip(_)) => {
+                return self.leave(replica_id, out);
             }
-            Entry::Log(copy, LogEntry::Trim(before) | LogEntry::Forget(before)) => (copy, before),
-            Entry::Mark(copy, marks) => (copy, marks.goal),
+            Entry::Log(replica_id, LogEntry::Trim(before) | LogEntry::Forget(before)) => {
+                (replica_id, before)
+            }
+            Entry::Mark(replica_id, marks) => (replica_id, marks.goal),
             _ => return,
         };
-        if self.segment(copy).is_some_and(|segment| segment.start < spoiled_before) {
-            self.leave(copy, out);
+        if self.segment(replica_id).is_some_and(|segment| segment.start < spoiled_before) {
+            self.leave(replica_id, out);
         }
     }
 
-    fn segment(&self, copy: CopyId) -> Option<Segment> {
-        self.copies.get(&copy)?.segment
+    fn segment(&self, replica_id: ReplicaId) -> Option<Segment> {
+        self.replicas.get(&replica_id)?.segment
     }
 
-    fn leave(&mut self, copy: CopyId, out: &mut Vec<Record>) {
-        let left = self.copies.get_mut(&copy).and_then(|watched| watched.segment.take());
-        out.extend(left.map(|_| Record::bare(Entry::Log(copy, LogEntry::Leave))));
+    fn leave(&mut self, replica_id: ReplicaId, out: &mut Vec<Record>) {
+        let left = self.replicas.get_mut(&replica_id).and_then(|watched| watched.segment.take());
+        out.extend(left.map(|_| Record::bare(Entry::Log(replica_id, LogEntry::Leave))));
     }
 
     /// Returns how many of the batches it found room for.
     fn place(
         &mut self,
         shared: &Shared,
-        copy: CopyId,
+        replica_id: ReplicaId,
         run: &[Record],
         out: &mut Vec<Record>,
     ) -> io::Result<usize> {
         let batches: Vec<Batch> = run.iter().filter_map(batch_of).collect();
-        let limits = shared.policy(copy).limits(&shared.options);
+        let limits = shared.policy(replica_id).limits(&shared.options);
         let mut placed = 0;
         while placed < batches.len() {
-            let count = limits.count_admitted(self.segment(copy).as_ref(), &batches[placed..]);
+            let count =
+                limits.count_admitted(self.segment(replica_id).as_ref(), &batches[placed..]);
             if count == 0 {
-                self.leave(copy, out);
+                self.leave(replica_id, out);
                 continue;
             }
-            match self.write(shared, copy, &batches[placed..placed + count], out) {
+            match self.write(shared, replica_id, &batches[placed..placed + count], out) {
                 Ok(true) => placed += count,
                 Err(error) if !is_full(&error) => return Err(error),
                 Ok(false) | Err(_) => break,
@@ -181,7 +184,7 @@ impl Bypass {
     fn write(
         &mut self,
         shared: &Shared,
-        copy: CopyId,
+        replica_id: ReplicaId,
         batches: &[Batch],
         out: &mut Vec<Record>,
     ) -> io::Result<bool> {
@@ -189,20 +192,20 @@ impl Bypass {
         let fresh = || {
             Segment::empty(folder.new_journaled_file_id(), Origin::Bypass, batches[0].header.base)
         };
-        let segment = self.segment(copy).unwrap_or_else(fresh);
-        let Some(file) = self.open(shared, copy, &segment)? else { return Ok(false) };
-        let grown = self.encoder.append(folder, copy, segment, &*file, batches);
+        let segment = self.segment(replica_id).unwrap_or_else(fresh);
+        let Some(file) = self.open(shared, replica_id, &segment)? else { return Ok(false) };
+        let grown = self.encoder.append(folder, replica_id, segment, &*file, batches);
         if grown.is_err() && segment.bytes == 0 {
-            shared.catalog.lock().garbage.extend(segment.names(copy));
+            shared.catalog.lock().garbage.extend(segment.names(replica_id));
         }
         let grown = grown?;
         file.release(segment.bytes..grown.bytes);
         self.unsynced_bytes += grown.bytes - segment.bytes;
-        self.copies.entry(copy).or_default().segment = Some(grown);
+        self.replicas.entry(replica_id).or_default().segment = Some(grown);
         for (batch, frame) in batches.iter().zip(self.encoder.frames()) {
             let (start, end, batch_bytes) = (frame.start, frame.end, batch.size() as u64);
             let placement = Placement { segment: segment.id, start, end, batch_bytes };
-            let entry = Entry::Log(copy, LogEntry::Placed(batch.header, placement));
+            let entry = Entry::Log(replica_id, LogEntry::Placed(batch.header, placement));
             out.push(Record::with(entry, batch.body.clone()));
         }
         Ok(true)
@@ -211,7 +214,7 @@ impl Bypass {
     fn open(
         &mut self,
         shared: &Shared,
-        copy: CopyId,
+        replica_id: ReplicaId,
         segment: &Segment,
     ) -> io::Result<Option<Arc<dyn File>>> {
         if let Some(file) = self.unsynced.get(&segment.id) {
@@ -223,16 +226,20 @@ impl Bypass {
         let access = if shared.options.skip_page_cache { Access::Direct } else { Access::Buffered };
         self.has_created |= segment.bytes == 0;
         let file = match segment.bytes {
-            0 => Some(shared.folder.create(segment.name(copy), access)?),
-            _ => shared.folder.open(segment.name(copy), access)?,
+            0 => Some(shared.folder.create(segment.name(replica_id), access)?),
+            _ => shared.folder.open(segment.name(replica_id), access)?,
         };
         self.unsynced.extend(file.clone().map(|file| (segment.id, file)));
         Ok(file)
     }
 }
 
-fn batch_owner(record: &Record) -> Option<CopyId> {
-    if let Entry::Log(copy, LogEntry::Batch(_)) = record.entry { Some(copy) } else { None }
+fn batch_owner(record: &Record) -> Option<ReplicaId> {
+    if let Entry::Log(replica_id, LogEntry::Batch(_)) = record.entry {
+        Some(replica_id)
+    } else {
+        None
+    }
 }
 
 fn batch_of(record: &Record) -> Option<Batch> {

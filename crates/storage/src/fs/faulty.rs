@@ -28,7 +28,7 @@ pub enum Fault {
     /// Every operation fails.
     Eio,
     /// Writes work, but syncs fail.
-    FailSync,
+    FailFsync,
     /// The next write stops halfway and fails, and then it is as `Eio`.
     TornWrite,
     /// Files lose what was added since their last sync. New writes vanish, and syncs fail.
@@ -137,7 +137,7 @@ impl FaultyFileSystem {
 
     fn admit_sync(&self) -> io::Result<()> {
         match self.admit_transfer()? {
-            Fault::FailSync | Fault::LoseUnsynced => Err(eio()),
+            Fault::FailFsync | Fault::LoseUnsynced => Err(eio()),
             _ => Ok(()),
         }
     }
@@ -242,7 +242,7 @@ impl File for FaultyFile {
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<usize> {
         self.fs.admit_transfer()?;
         let read = self.inner.read_at(position, buffer)?;
-        // Lost data must not pass for rot.
+        // Lost data must not pass for corruption.
         if self.fs.fault() == Fault::LoseUnsynced { Err(eio()) } else { Ok(read) }
     }
 

@@ -155,7 +155,7 @@ mod tests {
         assert!(faults.list().is_err_and(|error| is_shortage(&error)));
         let file = files.create("journal", Access::Buffered).unwrap();
 
-        faults.inject(Fault::FailSync).unwrap();
+        faults.inject(Fault::FailFsync).unwrap();
         assert!(file.sync().is_err() && files.sync_folder().is_err());
     }
 }

@@ -1,4 +1,4 @@
-//! Reads a file that the journal has left, from front to back, in search of rot.
+//! Reads a file that the journal has left, from front to back, in search of corruption.
 //!
 //! # Invariant
 //!

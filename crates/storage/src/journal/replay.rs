@@ -1,4 +1,4 @@
-//! Reads the journal back, and tells a torn tail from rot.
+//! Reads the journal back, and tells a torn tail from corruption.
 //!
 //! # Invariant
 //!

@@ -77,7 +77,7 @@ impl Header {
         salt.seal(position, &mut out[..ROUND_HEADER_BYTES]);
     }
 
-    /// The records of the round at this position of a file. `None` if its entries are damaged.
+    /// The records of the round at this position of a file. `None` if its entries are corrupt.
     pub fn records(&self, file: &[u8], position: u64) -> Option<Vec<Record>> {
         let rest = file.get(position as usize + ROUND_HEADER_BYTES..)?;
         let (mut entries, mut payloads) = rest.split_at_checked(self.entry_bytes as usize)?;

@@ -2,57 +2,58 @@
 
 use std::io;
 
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 
 use crate::remnants::Remnants;
 use crate::shared::Shared;
-use crate::{Recovered, RecoveredCopy, RecoveredState};
+use crate::{Recovered, RecoveredReplica, RecoveredState};
 
 pub fn report(shared: &Shared) -> io::Result<Recovered> {
-    let copies: Vec<CopyId> = shared.catalog.lock().logs().keys().copied().collect();
+    let replicas: Vec<ReplicaId> = shared.catalog.lock().logs().keys().copied().collect();
     let remnants = Remnants::recover(shared)?;
     // Reading comes first, since it may find damage.
-    let states = copies.iter().map(|&copy| read_state(shared, &remnants, copy));
+    let states = replicas.iter().map(|&replica_id| read_state(shared, &remnants, replica_id));
     let states = states.collect::<io::Result<Vec<_>>>()?;
     let catalog = shared.catalog.lock();
-    let copies = catalog.logs().iter().zip(states).map(|((&copy, log), state)| RecoveredCopy {
-        copy,
-        partition: log.partition,
-        start: log.start,
-        committed: log.committed,
-        adopted: log.adopted,
-        marks: log.marks,
-        bytes: log.bytes(),
-        missing: log.missing(log.start..log.committed),
-        state,
-        uncommitted: log.uncommitted().collect(),
-        lost_tail: catalog.lost_tails.contains(&copy),
-    });
+    let replicas =
+        catalog.logs().iter().zip(states).map(|((&replica_id, log), state)| RecoveredReplica {
+            replica_id,
+            partition: log.partition,
+            start: log.start,
+            committed: log.committed,
+            adopted: log.adopted,
+            marks: log.marks,
+            bytes: log.bytes(),
+            missing: log.missing(log.start..log.committed),
+            state,
+            uncommitted: log.uncommitted().collect(),
+            lost_tail: catalog.lost_tails.contains(&replica_id),
+        });
     Ok(Recovered {
         disk: shared.folder.label.disk,
         position: catalog.position,
         closed_by: catalog.closed_by,
         witness: catalog.witness,
         lossy: catalog.lossy,
-        copies: copies.collect(),
+        replicas: replicas.collect(),
     })
 }
 
 fn read_state(
     shared: &Shared,
     remnants: &Remnants,
-    copy: CopyId,
+    replica_id: ReplicaId,
 ) -> io::Result<Option<RecoveredState>> {
     let catalog = shared.catalog.lock();
-    let log = &catalog.logs()[&copy];
-    if log.saved.damaged {
+    let log = &catalog.logs()[&replica_id];
+    if log.saved.corrupt {
         return Ok(None);
     }
     let (file, in_memory) = (log.saved.file, log.saved.unwritten.clone());
     let (life, since_save) = (log.life, log.saved.at..log.committed);
     drop(catalog);
 
-    let stored = file.map_or(Ok(Some(Vec::new())), |file| file.read(&shared.folder, copy))?;
+    let stored = file.map_or(Ok(Some(Vec::new())), |file| file.read(&shared.folder, replica_id))?;
     let replay = remnants.headers(shared, life, since_save)?;
     Ok(stored.zip(replay).map(|(mut saved, replay)| {
         saved.extend(in_memory);

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 use hawser_protocol::batch::BatchHeader;
 
 use crate::catalog::{Body, Catalog, Tails};
@@ -25,15 +25,16 @@ pub fn restore(folder: &Folder, tails: Tails, catalog: &mut Catalog) -> io::Resu
 
 /// Reads the uncommitted batches that skipped the journal. Their segments are not continued.
 pub fn load_placed_tails(shared: &Shared) -> io::Result<()> {
-    let copies: Vec<CopyId> = shared.catalog.lock().logs().keys().copied().collect();
-    for copy in copies {
-        let placed = shared.catalog.lock().update(copy, |log| {
+    let replicas: Vec<ReplicaId> = shared.catalog.lock().logs().keys().copied().collect();
+    for replica_id in replicas {
+        let placed = shared.catalog.lock().update(replica_id, |log| {
             log.placing = None;
             log.uncommitted_mut().map(|it| Some((it.header, it.placement()?))).collect::<Vec<_>>()
         });
-        let read = |placed: Option<_>| placed.map(|it| read_placed(shared, copy, it)).transpose();
+        let read =
+            |placed: Option<_>| placed.map(|it| read_placed(shared, replica_id, it)).transpose();
         let bodies = placed.into_iter().flatten().map(read).collect::<io::Result<Vec<_>>>()?;
-        shared.catalog.lock().update(copy, |log| {
+        shared.catalog.lock().update(replica_id, |log| {
             for (batch, body) in log.uncommitted_mut().zip(bodies) {
                 if let Body::Placed(_, bytes) = &mut batch.body {
                     *bytes = body.flatten();
@@ -47,12 +48,12 @@ pub fn load_placed_tails(shared: &Shared) -> io::Result<()> {
 /// `None` if it has rotted.
 fn read_placed(
     shared: &Shared,
-    copy: CopyId,
+    replica_id: ReplicaId,
     (header, at): (BatchHeader, Placement),
 ) -> io::Result<Option<Bytes>> {
     let segment =
         Segment { bytes: at.end, ..Segment::empty(at.segment, Origin::Bypass, header.base) };
-    let mut scanner = Scanner::open(&shared.folder, copy, segment, Access::Buffered)?;
+    let mut scanner = Scanner::open(&shared.folder, replica_id, segment, Access::Buffered)?;
     (scanner.cursor.position, scanner.read_ahead_bytes) = (at.start, at.end - at.start);
     match scanner.step()? {
         Step::Frame(frame) if frame.header == header => scanner.body(&frame),
@@ -65,9 +66,9 @@ fn read_placed(
 pub fn cut_lost_tails(shared: &Shared) {
     let mut catalog = shared.catalog.lock();
     let mut records = vec![Record::bare(Entry::Seal)];
-    for (&copy, log) in catalog.logs() {
+    for (&replica_id, log) in catalog.logs() {
         let end = log.uncommitted().last().map_or(log.committed, |batch| batch.header.end());
-        records.extend((end < log.end()).then(|| Record::bare(Entry::LostTail(copy, end))));
+        records.extend((end < log.end()).then(|| Record::bare(Entry::LostTail(replica_id, end))));
     }
     for record in &records {
         catalog.apply(record.clone()).expect("any tail may be cut");

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 use hawser_protocol::batch::Batch;
 
 use super::frame::{self, MOST_HEADER_BYTES};
@@ -23,19 +23,19 @@ impl Encoder {
     pub fn append(
         &mut self,
         folder: &Folder,
-        copy: CopyId,
+        replica_id: ReplicaId,
         segment: Segment,
         file: &dyn File,
         batches: &[Batch],
     ) -> io::Result<Segment> {
-        self.append_or_point(folder, copy, segment, file, batches.iter().map(|it| (it, None)))
+        self.append_or_point(folder, replica_id, segment, file, batches.iter().map(|it| (it, None)))
     }
 
     /// The same, but of a batch that comes with its spot it writes only a pointer.
     pub fn append_or_point<'a>(
         &mut self,
         folder: &Folder,
-        copy: CopyId,
+        replica_id: ReplicaId,
         mut segment: Segment,
         file: &dyn File,
         batches: impl ExactSizeIterator<Item = (&'a Batch, Option<Spot>)> + Clone,
@@ -56,7 +56,7 @@ impl Encoder {
             self.frames.push(cursor.position..segment.bytes);
         }
         file.write_at(position, &self.buffer[skip..])?;
-        slots.write(folder, copy)?;
+        slots.write(folder, replica_id)?;
         Ok(segment)
     }
 

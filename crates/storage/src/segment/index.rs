@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
-use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_model::{Offset, ReplicaId, Timestamp};
 
 use super::{Cursor, Segment};
 use crate::checksum::{SEAL_BYTES, Salt};
@@ -56,22 +56,22 @@ impl Slots {
         }
     }
 
-    pub fn write(&self, folder: &Folder, copy: CopyId) -> io::Result<()> {
+    pub fn write(&self, folder: &Folder, replica_id: ReplicaId) -> io::Result<()> {
         if self.bytes.is_empty() {
             return Ok(());
         }
-        let name = Name::Index(copy, self.segment);
+        let name = Name::Index(replica_id, self.segment);
         let existing = folder.open(name, Access::Buffered)?;
         let file = existing.map_or_else(|| folder.create(name, Access::Buffered), Ok)?;
         file.write_at(slot_position(self.first), &self.bytes)
     }
 
-    pub fn are_stored(&self, folder: &Folder, copy: CopyId) -> io::Result<bool> {
+    pub fn are_stored(&self, folder: &Folder, replica_id: ReplicaId) -> io::Result<bool> {
         if self.bytes.is_empty() {
             return Ok(true);
         }
         let mut stored = vec![0; self.bytes.len()];
-        if let Some(file) = folder.open(Name::Index(copy, self.segment), Access::Buffered)? {
+        if let Some(file) = folder.open(Name::Index(replica_id, self.segment), Access::Buffered)? {
             file.read_at(slot_position(self.first), &mut stored)?;
         }
         Ok(stored == self.bytes)
@@ -83,15 +83,15 @@ pub struct Index {
     salt: Salt,
     /// Slots from this one on are not consulted.
     limit: u64,
-    pub is_damaged: bool,
+    pub is_corrupt: bool,
 }
 
 impl Index {
-    pub fn open(folder: &Folder, copy: CopyId, segment: &Segment) -> io::Result<Self> {
+    pub fn open(folder: &Folder, replica_id: ReplicaId, segment: &Segment) -> io::Result<Self> {
         let limit = segment.bytes.div_ceil(folder.label.index_interval_bytes);
-        let name = Name::Index(copy, segment.id);
+        let name = Name::Index(replica_id, segment.id);
         let file = if limit > 1 { folder.open(name, Access::Buffered)? } else { None };
-        Ok(Self { file, salt: folder.salt(segment.id), limit, is_damaged: false })
+        Ok(Self { file, salt: folder.salt(segment.id), limit, is_corrupt: false })
     }
 
     /// The last sound slot before which all may be skipped. `None` means the segment's start.
@@ -119,7 +119,7 @@ impl Index {
             offset: Offset::new(fields.get_u64_le()),
             greatest_time: Timestamp::new(fields.get_i64_le()),
         });
-        self.is_damaged |= cursor.is_none();
+        self.is_corrupt |= cursor.is_none();
         Ok(cursor)
     }
 }

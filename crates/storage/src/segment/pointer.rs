@@ -31,7 +31,7 @@ pub struct Spot {
     pub checksum: u32,
 }
 
-/// Always reads through the page cache, where the copies that share a block can share it.
+/// Always reads through the page cache, where the replicas that share a block can share it.
 pub struct PointerReader<'a> {
     folder: &'a Folder,
     open: Option<(FileId, Option<Arc<dyn File>>)>,

@@ -3,15 +3,15 @@
 //! # Invariant
 //!
 //! Every offset of the segment from where the scan began is in a frame that it yields, in a range
-//! that it reports as damaged, or in a gap that the log really has. A file that is short or gone
-//! is damaged like any other.
+//! that it reports as corrupt, or in a gap that the log really has. A file that is short or gone
+//! is corrupt like any other.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 use serde::{Deserialize, Serialize};
 
@@ -48,25 +48,25 @@ impl Cursor {
 pub enum Step {
     /// Its header is sound. Its body has not been looked at.
     Frame(Frame),
-    Damage(Damage),
+    Corruption(Corruption),
     End,
 }
 
 /// Offsets whose batches cannot be read.
 #[derive(Clone)]
-pub struct Damage {
+pub struct Corruption {
     pub range: Range<Offset>,
     /// Of the first of those batches, if it is still legible.
     pub header: Option<BatchHeader>,
 }
 
-impl Damage {
+impl Corruption {
     pub fn to_body_of(header: BatchHeader) -> Self {
         Self { range: header.base..header.end(), header: Some(header) }
     }
 }
 
-impl From<Range<Offset>> for Damage {
+impl From<Range<Offset>> for Corruption {
     fn from(range: Range<Offset>) -> Self {
         Self { range, header: None }
     }
@@ -90,12 +90,12 @@ pub struct Scanner<'a> {
 impl<'a> Scanner<'a> {
     pub fn open(
         folder: &'a Folder,
-        copy: CopyId,
+        replica_id: ReplicaId,
         segment: Segment,
         access: Access,
     ) -> io::Result<Self> {
         Ok(Self {
-            file: folder.open(segment.name(copy), access)?,
+            file: folder.open(segment.name(replica_id), access)?,
             salt: folder.salt(segment.id),
             segment,
             cursor: Cursor::at_start(&segment),
@@ -126,7 +126,9 @@ impl<'a> Scanner<'a> {
         if self.cursor.position >= self.segment.bytes {
             return Ok(Step::End);
         }
-        let Some(frame) = self.frame_at(self.cursor.position)? else { return self.skip_damage() };
+        let Some(frame) = self.frame_at(self.cursor.position)? else {
+            return self.skip_corruption();
+        };
         self.cursor = Cursor {
             position: frame.end_position(),
             offset: frame.header.end(),
@@ -165,7 +167,7 @@ impl<'a> Scanner<'a> {
         self.pointed.prefetch(&bodies)
     }
 
-    fn skip_damage(&mut self) -> io::Result<Step> {
+    fn skip_corruption(&mut self) -> io::Result<Step> {
         let from = self.cursor;
         let within = self.load(from.position..from.position + MOST_HEADER_BYTES as u64)?;
         let decode = |bytes: &[u8]| frame::decode(self.salt, from.position, bytes);
@@ -179,7 +181,7 @@ impl<'a> Scanner<'a> {
             }
         }
         let range = from.offset..self.cursor.offset;
-        Ok(Step::Damage(Damage { range, header: frame.map(|it| it.header) }))
+        Ok(Step::Corruption(Corruption { range, header: frame.map(|it| it.header) }))
     }
 
     fn frame_at(&mut self, position: u64) -> io::Result<Option<Frame>> {

@@ -9,7 +9,7 @@ use hawser_storage::{
     Change, Command, Compacted, CompactionOrder, Completion, Lane, Options, ReadError,
 };
 
-use crate::rig::{COPY, Rig, deferring, offsets};
+use crate::rig::{REPLICA, Rig, deferring, offsets};
 
 const TRUCK: ProducerId = ProducerId::new(5);
 const EPOCH: ProducerEpoch = ProducerEpoch::new(0);
@@ -55,7 +55,7 @@ fn holding_in<T: AsRef<str>>(mut rig: Rig, log: &[T]) -> (Rig, u64) {
     for text in log {
         let batch = parse(text.as_ref()).place(committed, LeaderEpoch::new(1), TIME);
         committed = batch.header.end();
-        rig.write(Change::Append { copy: COPY, batches: vec![batch], committed });
+        rig.write(Change::Append { replica_id: REPLICA, batches: vec![batch], committed });
     }
     rig.save(committed.get(), b"state");
     (rig, committed.get())
@@ -76,7 +76,7 @@ fn outcome(rig: &mut Rig) -> Option<Compacted> {
 }
 
 fn compact(rig: &mut Rig, order: CompactionOrder) -> Option<Compacted> {
-    rig.submit(Command::Compact { copy: COPY, order });
+    rig.submit(Command::Compact { replica_id: REPLICA, order });
     outcome(rig)
 }
 
@@ -95,7 +95,7 @@ fn only_each_keys_last_record_is_left_and_nothing_beyond_the_order_counts() {
 
     let done = compact(&mut rig, order(0..6, 0));
 
-    assert_eq!(done, Some(Compacted { before: Offset::new(6), has_gravestones: true }));
+    assert_eq!(done, Some(Compacted { before: Offset::new(6), has_tombstones: true }));
     assert_eq!(contents(&mut rig, end), ["b=1", "a=3", "c", "b=2"]);
 }
 
@@ -112,7 +112,7 @@ fn a_purge_keeps_the_last_record_though_it_is_a_tombstone() {
 
         let done = compact(&mut rig, order(end..end, end)).unwrap();
 
-        assert!(!done.has_gravestones);
+        assert!(!done.has_tombstones);
         assert_eq!(contents(&mut rig, end), kept);
     }
 }
@@ -139,17 +139,21 @@ fn an_aborted_record_replaces_nothing_and_a_marker_outlives_its_records() {
 
     let done = compact(&mut rig, order(end..end, end)).unwrap();
     assert_eq!(contents(&mut rig, end), ["a=1", "b=1", "COMMIT", "c=2"]);
-    assert!(!done.has_gravestones);
+    assert!(!done.has_tombstones);
 }
 
 #[test]
 fn what_recovery_must_replay_is_left_alone() {
     let (mut rig, _) = holding(&["a=1", "a=2"]);
     let later = [2, 3].map(|base| parse("a=3").place(Offset::new(base), LeaderEpoch::new(1), TIME));
-    rig.write(Change::Append { copy: COPY, batches: later.into(), committed: Offset::new(4) });
+    rig.write(Change::Append {
+        replica_id: REPLICA,
+        batches: later.into(),
+        committed: Offset::new(4),
+    });
 
     assert_eq!(compact(&mut rig, order(0..4, 0)).unwrap().before, Offset::new(2));
-    assert_eq!(rig.restart().copies[0].state.as_ref().unwrap().replay.len(), 2);
+    assert_eq!(rig.restart().replicas[0].state.as_ref().unwrap().replay.len(), 2);
 }
 
 #[test]
@@ -178,13 +182,13 @@ fn a_power_loss_at_any_step_loses_no_keys_last_record() {
         rig.memory.restore(&image);
         rig.restart();
         rig.memory.die_after(operations);
-        rig.submit(Command::Compact { copy: COPY, order: order(0..end, 0) });
+        rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
         rig.pass(Duration::from_secs(1));
         is_done |=
             rig.heard.iter().any(|it| matches!(it, Completion::Compacted { done: Some(_), .. }));
         let has_died = rig.memory.has_died();
 
-        assert_eq!(rig.restart().copies[0].missing, []);
+        assert_eq!(rig.restart().replicas[0].missing, []);
         let left = contents(&mut rig, end);
         assert!(
             left.ends_with(&log[285..]) && (left.len() == 15 || !is_done),
@@ -199,22 +203,22 @@ fn a_power_loss_at_any_step_loses_no_keys_last_record() {
 #[test]
 fn a_pass_is_given_up_if_history_is_missing_or_the_marks_change() {
     let (mut rig, end) = holding(&long_log());
-    rig.submit(Command::Compact { copy: COPY, order: order(0..end, 0) });
-    (0..2).for_each(|_| _ = rig.work(Lane::Upkeep));
-    rig.queue(vec![Change::Mark { copy: COPY, marks: CompactionMarks::default() }]);
+    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
+    (0..2).for_each(|_| _ = rig.work(Lane::Maintenance));
+    rig.queue(vec![Change::Mark { replica_id: REPLICA, marks: CompactionMarks::default() }]);
     assert_eq!(outcome(&mut rig), None);
     assert_eq!(contents(&mut rig, end), long_log());
 
-    rig.write(Change::Forget { copy: COPY, before: Offset::new(10) });
+    rig.write(Change::Forget { replica_id: REPLICA, before: Offset::new(10) });
     assert_eq!(compact(&mut rig, order(0..end, 0)), None);
     assert_eq!(rig.read(0..end), Err(ReadError::Missing));
-    assert_eq!(rig.restart().copies[0].missing, [offsets(0..10)]);
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(0..10)]);
 }
 
 #[test]
 fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
     let log: Vec<_> = (0..60).map(|scan| format!("parcel={scan}")).collect();
-    for upkeep_turns_per_round in 1..12 {
+    for maintenance_turns_per_round in 1..12 {
         let mut rig = Rig::with(Options { sort_delay: Duration::from_secs(1), ..deferring() });
         rig.pass(rig.options.tick);
         let (mut rig, end) = holding_in(rig, &log);
@@ -225,9 +229,9 @@ fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
 
         // Both become due at once.
         rig.now.instant = rig.now.instant + Duration::from_secs(1);
-        rig.submit(Command::Compact { copy: COPY, order: order(0..end, 0) });
+        rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
         for _ in 0..40 {
-            (0..upkeep_turns_per_round).for_each(|_| _ = rig.work(Lane::Upkeep));
+            (0..maintenance_turns_per_round).for_each(|_| _ = rig.work(Lane::Maintenance));
             rig.work(Lane::Journal);
         }
         assert!(outcome(&mut rig).is_some());

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use hawser_model::{CopyId, Offset};
+use hawser_model::{Offset, ReplicaId};
 use hawser_storage::{Change, Command, Lane, Options, Priority, ReadError, ReadId};
 
-use crate::rig::{COPY, Rig, batches, deferring, offsets, partition};
+use crate::rig::{REPLICA, Rig, batches, deferring, offsets, partition};
 
-const NEIGHBOUR: CopyId = CopyId::new(18);
+const NEIGHBOUR: ReplicaId = ReplicaId::new(18);
 const A_WHILE: Duration = Duration::from_secs(10);
 
 /// It defers from the first record on, and sorts only after this delay.
@@ -17,29 +17,29 @@ fn strained(sort_delay: Duration) -> Rig {
     rig
 }
 
-fn append_slowly(rig: &mut Rig, copy: CopyId, end: u64, at_a_time: u64) {
+fn append_slowly(rig: &mut Rig, replica_id: ReplicaId, end: u64, at_a_time: u64) {
     for start in (0..end).step_by(at_a_time as usize) {
         let (batches, committed) =
             (batches(start..start + at_a_time), Offset::new(start + at_a_time));
-        rig.write(Change::Append { copy, batches, committed });
+        rig.write(Change::Append { replica_id, batches, committed });
     }
 }
 
 #[test]
 fn what_was_written_once_outlasts_checkpoints_and_a_power_loss() {
     let mut rig = strained(Duration::MAX);
-    append_slowly(&mut rig, COPY, 2000, 20);
+    append_slowly(&mut rig, REPLICA, 2000, 20);
     rig.checkpoint();
     assert_eq!(rig.try_find(".segment", 1000), None);
 
-    assert_eq!(rig.restart().copies[0].missing, []);
+    assert_eq!(rig.restart().replicas[0].missing, []);
     assert_eq!(rig.read(0..2000), Ok(batches(0..2000)));
 }
 
 #[test]
 fn once_there_is_time_it_is_sorted_and_the_journal_shrinks_back() {
     let mut rig = strained(Duration::from_secs(1));
-    append_slowly(&mut rig, COPY, 4000, 20);
+    append_slowly(&mut rig, REPLICA, 4000, 20);
     assert!(rig.bytes_in(".journal") > 3 * rig.options.journal_bytes);
 
     rig.options.defer_bytes = 0;
@@ -52,44 +52,44 @@ fn once_there_is_time_it_is_sorted_and_the_journal_shrinks_back() {
 }
 
 #[test]
-fn rot_in_a_batch_left_in_the_journal_costs_only_that_batch() {
+fn corrupt_in_a_batch_left_in_the_journal_costs_only_that_batch() {
     let mut rig = strained(Duration::MAX);
-    append_slowly(&mut rig, COPY, 400, 20);
+    append_slowly(&mut rig, REPLICA, 400, 20);
     rig.checkpoint();
-    rig.rot_record(".journal", 130);
+    rig.corrupt_record(".journal", 130);
 
     assert_eq!(rig.read(100..200), Err(ReadError::Missing));
-    assert_eq!(rig.take_damage(), [offsets(130..131)]);
+    assert_eq!(rig.take_corruption(), [offsets(130..131)]);
     rig.fill(130..131);
     assert_eq!(rig.read(0..400), Ok(batches(0..400)));
 }
 
 #[test]
-fn the_scrub_finds_rot_in_the_journal_and_in_pointers_with_no_reader_to_help() {
+fn the_scrub_finds_corrupt_in_the_journal_and_in_pointers_with_no_reader_to_help() {
     let mut rig = strained(Duration::MAX);
-    append_slowly(&mut rig, COPY, 1000, 20);
+    append_slowly(&mut rig, REPLICA, 1000, 20);
     rig.checkpoint();
-    rig.rot_record(".journal", 130);
+    rig.corrupt_record(".journal", 130);
     rig.pass(6 * A_WHILE);
-    assert_eq!(rig.take_damage(), [offsets(130..131)]);
+    assert_eq!(rig.take_corruption(), [offsets(130..131)]);
 
     let last = rig.files(".segment").pop().unwrap();
     rig.overwrite(&last, 0, &[0; 8]);
     rig.pass(6 * A_WHILE);
-    assert_eq!(rig.take_damage().len(), 1);
+    assert_eq!(rig.take_corruption().len(), 1);
 }
 
 #[test]
 fn where_each_pointer_costs_a_seek_no_piece_of_work_follows_many() {
     let mut rig = strained(Duration::MAX);
-    append_slowly(&mut rig, COPY, 1000, 20);
+    append_slowly(&mut rig, REPLICA, 1000, 20);
     (rig.options.defer_bytes, rig.options.sort_delay) = (0, Duration::from_secs(1));
     rig.checkpoint();
     rig.restart();
     rig.memory.set_time_per_operation(Duration::from_millis(10));
 
     let (id, range, priority) = (ReadId(0), offsets(0..1000), Priority::Bulk);
-    rig.submit(Command::Read { id, copy: COPY, range, max_bytes: 8 << 20, priority });
+    rig.submit(Command::Read { id, replica_id: REPLICA, range, max_bytes: 8 << 20, priority });
     let before = rig.memory.operations();
     rig.work(Lane::Reads);
     assert!(rig.memory.operations() - before < 50);
@@ -100,18 +100,18 @@ fn where_each_pointer_costs_a_seek_no_piece_of_work_follows_many() {
 }
 
 #[test]
-fn a_quiet_copy_cannot_pin_the_room_of_a_deleted_one() {
+fn a_quiet_replica_cannot_pin_the_room_of_a_deleted_one() {
     let mut rig = strained(Duration::MAX);
-    rig.write(Change::Create { copy: NEIGHBOUR, partition: partition(NEIGHBOUR) });
+    rig.write(Change::Create { replica_id: NEIGHBOUR, partition: partition(NEIGHBOUR) });
     for turn in 0..200 {
         rig.append(turn..turn + 1);
         let (batches, committed) =
             (batches(turn * 50..turn * 50 + 50), Offset::new(turn * 50 + 50));
-        rig.write(Change::Append { copy: NEIGHBOUR, batches, committed });
+        rig.write(Change::Append { replica_id: NEIGHBOUR, batches, committed });
     }
     let before = rig.bytes_in(".journal");
 
-    rig.write(Change::Delete { copy: NEIGHBOUR });
+    rig.write(Change::Delete { replica_id: NEIGHBOUR });
     rig.pass(A_WHILE);
     assert!(rig.bytes_in(".journal") < before * 2 / 3, "{} of {before}", rig.bytes_in(".journal"));
     assert_eq!(rig.read(0..200), Ok(batches(0..200)));

@@ -6,7 +6,7 @@ use hawser_model::Offset;
 use hawser_storage::fs::{Fault, FileSystem};
 use hawser_storage::{Change, Completion, SavedState};
 
-use crate::rig::{COPY, Rig, batch, batches};
+use crate::rig::{REPLICA, Rig, batch, batches};
 
 const A_MOMENT: Duration = Duration::from_secs(1);
 
@@ -29,7 +29,7 @@ fn jammed(end: u64) -> Rig {
 
 #[test]
 fn a_failed_write_or_sync_retires_the_disk_and_is_never_retried() {
-    for fault in [Fault::Eio, Fault::FailSync, Fault::TornWrite, Fault::LoseUnsynced] {
+    for fault in [Fault::Eio, Fault::FailFsync, Fault::TornWrite, Fault::LoseUnsynced] {
         let mut rig = Rig::new();
         rig.append(0..20);
         rig.heard.clear();
@@ -71,9 +71,10 @@ fn a_full_disk_serves_reads_and_comes_back_by_itself() {
 
 #[test]
 fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() {
-    for change in
-        [Change::Trim { copy: COPY, start: Offset::new(190) }, Change::Delete { copy: COPY }]
-    {
+    for change in [
+        Change::Trim { replica_id: REPLICA, start: Offset::new(190) },
+        Change::Delete { replica_id: REPLICA },
+    ] {
         // The trim frees 182 batches' room, so the 150 that wait will fit.
         let mut rig = jammed(350);
         rig.write(change);
@@ -91,7 +92,7 @@ fn jammed_with_an_unsaved_trim() -> Rig {
     rig.memory.set_capacity(Some(0));
     (20..40).for_each(|n| rig.append(10 * n..10 * n + 10));
     rig.save(400, b"later state");
-    rig.write(Change::Trim { copy: COPY, start: Offset::new(190) });
+    rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(190) });
     rig.pass(A_MOMENT);
     assert!(!rig.is_all_durable() && rig.try_find(".segment", 100).is_none());
     rig.memory.sync_folder().unwrap();
@@ -103,9 +104,9 @@ fn a_crash_costs_no_state_although_a_full_disk_has_freed_the_batches_that_it_res
     let mut rig = jammed_with_an_unsaved_trim();
 
     for _ in 0..2 {
-        let copy = rig.restart().copies.remove(0);
-        let all = batches(0..copy.committed.get()).into_iter().map(|batch| batch.header);
-        assert!(copy.state.expect("its state is lost").replay.into_iter().eq(all));
+        let replica_id = rig.restart().replicas.remove(0);
+        let all = batches(0..replica_id.committed.get()).into_iter().map(|batch| batch.header);
+        assert!(replica_id.state.expect("its state is lost").replay.into_iter().eq(all));
         rig.memory.set_capacity(None);
         rig.checkpoint();
     }
@@ -120,12 +121,12 @@ fn a_disk_that_has_lost_writes_does_not_replay_the_remnants_of_those() {
 
     let other = batch(Offset::ZERO, &[7], b"another history");
     rig.write(Change::Append {
-        copy: COPY,
+        replica_id: REPLICA,
         batches: vec![other.clone()],
         committed: Offset::new(1),
     });
 
-    assert_eq!(rig.restart().copies.remove(0).state.unwrap().replay, [other.header]);
+    assert_eq!(rig.restart().replicas.remove(0).state.unwrap().replay, [other.header]);
 }
 
 #[test]
@@ -133,7 +134,7 @@ fn a_full_disk_can_be_opened() {
     let mut rig = jammed(400);
     rig.faulty.inject(Fault::Full).unwrap();
 
-    let committed = rig.restart().copies[0].committed.get();
+    let committed = rig.restart().replicas[0].committed.get();
 
     assert!(committed > 200);
     assert_eq!(rig.read(0..committed), Ok(batches(0..committed)));
@@ -144,7 +145,7 @@ fn a_full_disk_can_be_opened() {
 fn a_full_disk_turns_fills_away() {
     let mut rig = Rig::new();
     let (at, start, state) = (Offset::new(10), Offset::ZERO, "state".into());
-    rig.write(Change::Jump { copy: COPY, at, start, state: SavedState::Full(state) });
+    rig.write(Change::Jump { replica_id: REPLICA, at, start, state: SavedState::Full(state) });
     rig.faulty.inject(Fault::Full).unwrap();
 
     rig.fill(0..10);

@@ -1,15 +1,15 @@
-//! Rounds: what they cost, and a torn tail against rot.
+//! Rounds: what they cost, and a torn tail against corruption.
 
 use std::time::Duration;
 
-use hawser_model::{CopyId, Incarnation, Offset};
+use hawser_model::{BrokerEpoch, Offset, ReplicaId};
 use hawser_storage::fs::BLOCK_BYTES;
 use hawser_storage::{Change, Lane, Options};
 
-use crate::rig::{COPY, Rig, batch, batches, offsets, partition};
+use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition};
 
 /// Flips a bit in the header of the round that holds this record.
-fn rot_round(rig: &Rig, offset: u64) {
+fn corrupt_round(rig: &Rig, offset: u64) {
     // One flipped bit would be corrected.
     let (name, at) = rig.find(".journal", offset);
     (0..2).for_each(|bit| rig.memory.flip_bit(&name, (at - at % BLOCK_BYTES as u64) * 8 + bit));
@@ -18,19 +18,23 @@ fn rot_round(rig: &Rig, offset: u64) {
 #[test]
 fn all_that_has_arrived_takes_one_write_and_one_sync() {
     let mut rig = Rig::with(Options::default());
-    for copy in (100..500).map(CopyId::new) {
-        rig.queue(vec![Change::Create { copy, partition: partition(copy) }]);
+    for replica_id in (100..500).map(ReplicaId::new) {
+        rig.queue(vec![Change::Create { replica_id, partition: partition(replica_id) }]);
     }
     rig.run();
-    (0..10).for_each(|n| rig.queue(vec![Change::Delete { copy: CopyId::new(100 + n) }]));
+    (0..10).for_each(|n| rig.queue(vec![Change::Delete { replica_id: ReplicaId::new(100 + n) }]));
     let before = rig.memory.operations();
 
     rig.work(Lane::Journal);
 
     assert!(rig.is_all_durable());
     assert_eq!(rig.memory.operations() - before, 3, "a write, its size, and a sync");
-    assert_eq!(rig.restart().copies.len(), 391);
-    assert_eq!(rig.files("").len(), rig.files(".journal").len() + 3, "empty copies have no files");
+    assert_eq!(rig.restart().replicas.len(), 391);
+    assert_eq!(
+        rig.files("").len(),
+        rig.files(".journal").len() + 3,
+        "empty replicas have no files"
+    );
 }
 
 #[test]
@@ -42,7 +46,7 @@ fn the_journal_starts_small_grows_with_traffic_and_stays_bounded() {
 
     assert!(rig.bytes_in(".journal") > rig.options.checkpoint_bytes);
     assert!(rig.bytes_in(".journal") <= rig.options.journal_bytes);
-    assert_eq!(rig.restart().copies[0].committed, Offset::new(500));
+    assert_eq!(rig.restart().replicas[0].committed, Offset::new(500));
     assert_eq!(rig.read(0..500), Ok(batches(0..500)));
 }
 
@@ -50,10 +54,14 @@ fn the_journal_starts_small_grows_with_traffic_and_stays_bounded() {
 fn a_write_larger_than_the_whole_journal_is_stored() {
     let mut rig = Rig::new();
     let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 1 << 20])];
-    rig.write(Change::Append { copy: COPY, batches: huge.clone(), committed: Offset::ZERO });
+    rig.write(Change::Append {
+        replica_id: REPLICA,
+        batches: huge.clone(),
+        committed: Offset::ZERO,
+    });
 
     assert!(rig.is_all_durable());
-    assert_eq!(rig.restart().copies[0].uncommitted, huge);
+    assert_eq!(rig.restart().replicas[0].uncommitted, huge);
 }
 
 #[test]
@@ -61,74 +69,81 @@ fn a_flawed_last_round_is_a_torn_tail() {
     let mut rig = Rig::new();
     rig.append(0..1);
     rig.append(1..2);
-    rig.rot_record(".journal", 1);
+    rig.corrupt_record(".journal", 1);
 
     let found = rig.restart();
 
     assert!(!found.lossy);
-    assert_eq!((found.copies[0].committed, &found.copies[0].missing), (Offset::new(1), &vec![]));
+    assert_eq!(
+        (found.replicas[0].committed, &found.replicas[0].missing),
+        (Offset::new(1), &vec![])
+    );
 }
 
 #[test]
-fn once_the_disk_has_idled_rot_in_its_last_write_is_not_a_torn_tail() {
+fn once_the_disk_has_idled_corrupt_in_its_last_write_is_not_a_torn_tail() {
     let mut rig = Rig::new();
     rig.append(0..2);
     rig.pass(Duration::from_secs(1));
-    rig.rot_record(".journal", 1);
+    rig.corrupt_record(".journal", 1);
 
     let found = rig.restart();
 
-    assert_eq!(found.copies[0].committed, Offset::new(2));
-    assert_eq!(found.copies[0].missing, [offsets(1..2)]);
+    assert_eq!(found.replicas[0].committed, Offset::new(2));
+    assert_eq!(found.replicas[0].missing, [offsets(1..2)]);
 }
 
 #[test]
-fn nor_is_rot_in_what_a_recovery_has_reported() {
+fn nor_is_corrupt_in_what_a_recovery_has_reported() {
     for last in 0..12 {
         let mut rig = Rig::new();
         (0..=last).for_each(|n| rig.append(n..n + 1));
         rig.restart();
-        rig.rot_record(".journal", last);
+        rig.corrupt_record(".journal", last);
 
         let found = rig.restart();
 
-        assert_eq!(found.copies[0].committed, Offset::new(last + 1));
-        assert_eq!(found.copies[0].missing, [offsets(last..last + 1)]);
+        assert_eq!(found.replicas[0].committed, Offset::new(last + 1));
+        assert_eq!(found.replicas[0].missing, [offsets(last..last + 1)]);
     }
 }
 
 #[test]
-fn a_rotted_committed_batch_costs_only_itself() {
+fn a_corrupted_committed_batch_costs_only_itself() {
     let mut rig = Rig::new();
     rig.append(0..3);
     rig.save(3, b"state");
-    rig.rot_record(".journal", 1);
+    rig.corrupt_record(".journal", 1);
 
     let found = rig.restart();
 
-    assert!(!found.lossy && found.copies[0].state.is_some());
-    assert_eq!(found.copies[0].missing, [offsets(1..2)]);
+    assert!(!found.lossy && found.replicas[0].state.is_some());
+    assert_eq!(found.replicas[0].missing, [offsets(1..2)]);
     rig.fill(1..2);
-    assert_eq!(rig.restart().copies[0].missing, []);
+    assert_eq!(rig.restart().replicas[0].missing, []);
     assert_eq!(rig.read(0..3), Ok(batches(0..3)));
 }
 
 #[test]
-fn a_rotted_uncommitted_batch_is_a_lost_tail_until_the_next_write() {
+fn a_corrupted_uncommitted_batch_is_a_lost_tail_until_the_next_write() {
     let mut rig = Rig::new();
-    rig.write(Change::Append { copy: COPY, batches: batches(0..3), committed: Offset::ZERO });
-    rig.write(Change::Close { incarnation: Incarnation::new(4) });
-    rig.rot_record(".journal", 1);
+    rig.write(Change::Append {
+        replica_id: REPLICA,
+        batches: batches(0..3),
+        committed: Offset::ZERO,
+    });
+    rig.write(Change::Close { broker_epoch: BrokerEpoch::new(4) });
+    rig.corrupt_record(".journal", 1);
 
     for _ in 0..2 {
         let found = rig.restart();
-        assert!(found.copies[0].lost_tail);
-        assert_eq!(found.copies[0].uncommitted, batches(0..1));
+        assert!(found.replicas[0].lost_tail);
+        assert_eq!(found.replicas[0].uncommitted, batches(0..1));
         rig.run();
     }
 
     rig.append(1..4);
-    assert!(!rig.restart().copies[0].lost_tail);
+    assert!(!rig.restart().replicas[0].lost_tail);
     assert_eq!(rig.read(0..4), Ok(batches(0..4)));
 }
 
@@ -143,7 +158,7 @@ fn one_flipped_bit_anywhere_in_a_round_costs_at_most_the_batch_that_it_is_in() {
 
         let mut found = rig.restart();
 
-        let replica = found.copies.remove(0);
+        let replica = found.replicas.remove(0);
         assert!(!found.lossy && replica.committed == Offset::new(6), "byte {byte}");
         assert!(replica.missing.iter().all(|gap| *gap == offsets(2..3)), "byte {byte}");
         assert_eq!(replica.state.unwrap().replay.len(), 6, "byte {byte}");
@@ -151,23 +166,23 @@ fn one_flipped_bit_anywhere_in_a_round_costs_at_most_the_batch_that_it_is_in() {
 }
 
 #[test]
-fn rotted_framing_makes_the_disk_lossy_until_the_next_write() {
-    for rotted in 0..11 {
+fn corrupted_framing_makes_the_disk_lossy_until_the_next_write() {
+    for corrupted in 0..11 {
         let mut rig = Rig::new();
         (0..12).for_each(|n| rig.append(n..n + 1));
-        rot_round(&rig, rotted);
+        corrupt_round(&rig, corrupted);
 
         for _ in 0..2 {
             let found = rig.restart();
             assert!(found.lossy && found.position > 13);
-            assert_eq!(found.copies[0].committed, Offset::new(rotted));
+            assert_eq!(found.replicas[0].committed, Offset::new(corrupted));
         }
 
         // The rounds beyond the damage are never replayed after a new one.
-        rig.append(rotted..rotted + 1);
+        rig.append(corrupted..corrupted + 1);
         let found = rig.restart();
         assert!(!found.lossy);
-        assert_eq!(found.copies[0].committed, Offset::new(rotted + 1));
+        assert_eq!(found.replicas[0].committed, Offset::new(corrupted + 1));
     }
 }
 
@@ -189,11 +204,11 @@ fn a_journal_file_that_is_deleted_shortened_or_blanked_makes_the_disk_lossy() {
 #[test]
 fn a_close_counts_only_while_it_is_the_last_write() {
     let mut rig = Rig::new();
-    let incarnation = Incarnation::new(9);
-    rig.write(Change::Close { incarnation });
-    assert_eq!(rig.restart().closed_by, Some(incarnation));
+    let broker_epoch = BrokerEpoch::new(9);
+    rig.write(Change::Close { broker_epoch });
+    assert_eq!(rig.restart().closed_by, Some(broker_epoch));
     rig.checkpoint();
-    assert_eq!(rig.restart().closed_by, Some(incarnation));
+    assert_eq!(rig.restart().closed_by, Some(broker_epoch));
 
     rig.append(0..1);
     assert_eq!(rig.restart().closed_by, None);

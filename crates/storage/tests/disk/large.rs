@@ -7,12 +7,12 @@ use hawser_model::Offset;
 use hawser_storage::fs::Fault;
 use hawser_storage::{Change, Options};
 
-use crate::rig::{COPY, Rig, batch, batches, until_idle};
+use crate::rig::{REPLICA, Rig, batch, batches, until_idle};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Far more than the threshold, in batches.
 const LARGE: u64 = 40;
-/// Where the log ends once its copy has come to skip the journal.
+/// Where the log ends once its replica has come to skip the journal.
 const WARM: u64 = 5 * LARGE;
 
 fn skipping() -> Rig {
@@ -27,7 +27,7 @@ fn append_large(rig: &mut Rig, range: Range<u64>) {
 
 fn append_uncommitted(rig: &mut Rig, range: Range<u64>) {
     let committed = Offset::new(range.start);
-    rig.write(Change::Append { copy: COPY, batches: batches(range), committed });
+    rig.write(Change::Append { replica_id: REPLICA, batches: batches(range), committed });
 }
 
 #[test]
@@ -37,7 +37,7 @@ fn large_appends_are_written_once_and_survive_a_power_loss() {
     append_uncommitted(&mut rig, WARM + LARGE..WARM + 2 * LARGE);
 
     assert_eq!(rig.try_find(".journal", WARM), None);
-    assert_eq!(rig.restart().copies[0].uncommitted, batches(WARM + LARGE..WARM + 2 * LARGE));
+    assert_eq!(rig.restart().replicas[0].uncommitted, batches(WARM + LARGE..WARM + 2 * LARGE));
     assert_eq!(rig.read(0..WARM + LARGE), Ok(batches(0..WARM + LARGE)));
 }
 
@@ -58,8 +58,8 @@ fn one_small_append_changes_nothing_but_many_return_to_the_journal() {
 fn a_truncated_batch_stays_in_its_segment_but_is_never_served() {
     let mut rig = skipping();
     let lost = vec![batch(Offset::new(WARM), &[0], &[9; 9000])];
-    rig.write(Change::Append { copy: COPY, batches: lost, committed: Offset::new(WARM) });
-    rig.write(Change::Truncate { copy: COPY, end: Offset::new(WARM) });
+    rig.write(Change::Append { replica_id: REPLICA, batches: lost, committed: Offset::new(WARM) });
+    rig.write(Change::Truncate { replica_id: REPLICA, end: Offset::new(WARM) });
     rig.append(WARM..WARM + LARGE);
 
     assert_eq!(rig.read(0..WARM + LARGE), Ok(batches(0..WARM + LARGE)));
@@ -72,21 +72,21 @@ fn trimming_all_that_is_committed_spares_the_uncommitted_batches_beside_it() {
     let mut rig = skipping();
     append_uncommitted(&mut rig, WARM..WARM + LARGE);
     rig.save(WARM, b"state");
-    rig.write(Change::Trim { copy: COPY, start: Offset::new(WARM) });
+    rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(WARM) });
     rig.pass(SECOND);
     rig.append(WARM + LARGE..WARM + 2 * LARGE);
 
-    assert_eq!(rig.restart().copies[0].missing, []);
+    assert_eq!(rig.restart().replicas[0].missing, []);
     assert_eq!(rig.read(WARM..WARM + LARGE), Ok(batches(WARM..WARM + LARGE)));
 }
 
 #[test]
-fn rot_in_an_uncommitted_batch_that_skipped_the_journal_is_a_lost_tail() {
+fn corrupt_in_an_uncommitted_batch_that_skipped_the_journal_is_a_lost_tail() {
     let mut rig = skipping();
     append_uncommitted(&mut rig, WARM..WARM + LARGE);
-    rig.rot_record(".segment", WARM + 2);
+    rig.corrupt_record(".segment", WARM + 2);
 
-    let found = rig.restart().copies.remove(0);
+    let found = rig.restart().replicas.remove(0);
 
     assert!(found.lost_tail);
     assert_eq!(found.uncommitted, batches(WARM..WARM + 2));
@@ -108,8 +108,8 @@ fn without_room_in_its_segment_an_append_goes_to_the_journal_after_all() {
 fn a_large_file_is_removed_a_little_at_a_time() {
     let mut rig = Rig::with(Options::default());
     let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 40 << 20])];
-    rig.write(Change::Append { copy: COPY, batches: huge, committed: Offset::new(1) });
-    rig.queue(vec![Change::Delete { copy: COPY }]);
+    rig.write(Change::Append { replica_id: REPLICA, batches: huge, committed: Offset::new(1) });
+    rig.queue(vec![Change::Delete { replica_id: REPLICA }]);
 
     let mut sizes = vec![rig.bytes_in(".segment")];
     until_idle(|lane| {

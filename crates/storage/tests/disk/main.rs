@@ -1,15 +1,15 @@
 //! A disk, driven from outside: stories, and a seeded comparison with a model.
 
 mod compaction;
+mod corrupt;
 mod deferral;
 mod faults;
 mod journal;
 mod large;
+mod maintenance;
 mod model;
 mod opening;
 mod real;
 mod retention;
 mod rig;
-mod rot;
 mod search;
-mod upkeep;

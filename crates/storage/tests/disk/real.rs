@@ -14,7 +14,7 @@ use hawser_storage::fs::{
 use hawser_storage::{Change, Command, Completion, Disk, Lane, OpenError, Options, Priority};
 use hawser_storage::{ReadId, Ticket, check_owner};
 
-use crate::rig::{COPY, batches, offsets, owner, partition, witness};
+use crate::rig::{REPLICA, batches, offsets, owner, partition, witness};
 
 struct Running<'a> {
     disk: &'a Disk,
@@ -72,11 +72,13 @@ fn a_log_outlives_its_process_beside_files_that_are_not_ours() {
     fs::create_dir(folder.path().join("lost+found")).unwrap();
     fs::write(folder.path().join("notes.txt"), "not ours").unwrap();
     run(RealFileSystem::new(folder.path()), |running| {
-        running.write(1, Change::Create { copy: COPY, partition: partition(COPY) });
+        running.write(1, Change::Create { replica_id: REPLICA, partition: partition(REPLICA) });
         for n in 0..2000 {
             let committed = Offset::new(n);
-            running
-                .write(2 + n, Change::Append { copy: COPY, batches: batches(n..n + 1), committed });
+            running.write(
+                2 + n,
+                Change::Append { replica_id: REPLICA, batches: batches(n..n + 1), committed },
+            );
         }
         running.wait_until_durable(2001);
         let second = check_owner(&RealFileSystem::new(folder.path()), &owner());
@@ -88,7 +90,7 @@ fn a_log_outlives_its_process_beside_files_that_are_not_ours() {
             let (id, range) = (ReadId(1), offsets(0..2000));
             running.disk.submit(Command::Read {
                 id,
-                copy: COPY,
+                replica_id: REPLICA,
                 range,
                 max_bytes: u32::MAX,
                 priority,
@@ -126,7 +128,10 @@ fn a_hung_disk_still_takes_commands_and_does_them_when_it_wakes() {
     run(faulty.clone(), |running| {
         faulty.inject(Fault::Hang).unwrap();
         for ticket in 1..=1000 {
-            running.write(ticket, Change::Create { copy: COPY, partition: partition(COPY) });
+            running.write(
+                ticket,
+                Change::Create { replica_id: REPLICA, partition: partition(REPLICA) },
+            );
         }
         assert!(!running.heard.try_iter().any(|it| matches!(it, Completion::Durable { .. })));
         faulty.inject(Fault::Heal).unwrap();

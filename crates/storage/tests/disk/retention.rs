@@ -6,7 +6,7 @@ use hawser_model::{Compaction, Offset, Retention, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, Lane, Priority, ReadError, ReadId, SavedState};
 
-use crate::rig::{COPY, Rig, batch, batches, offsets};
+use crate::rig::{REPLICA, Rig, batch, batches, offsets};
 
 const SECOND: Duration = Duration::from_secs(1);
 const TEN_DAYS_MS: i64 = 864_000_000;
@@ -15,7 +15,7 @@ const FOR_EVER: Retention =
 
 fn retaining(retention: Retention) -> Rig {
     let mut rig = Rig::new();
-    rig.submit(Command::Retain { copy: COPY, retention, compaction: None });
+    rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
     rig.run();
     rig
 }
@@ -23,7 +23,11 @@ fn retaining(retention: Retention) -> Rig {
 fn append_at(rig: &mut Rig, offset: u64, record_time: i64, broker_time: i64) {
     let mut batch = batch(Offset::new(offset), &[record_time], b"scan");
     batch.header.appended_at = Timestamp::new(broker_time);
-    rig.write(Change::Append { copy: COPY, committed: batch.header.end(), batches: vec![batch] });
+    rig.write(Change::Append {
+        replica_id: REPLICA,
+        committed: batch.header.end(),
+        batches: vec![batch],
+    });
 }
 
 fn expired_within(rig: &mut Rig, duration: Duration) -> Option<u64> {
@@ -61,7 +65,7 @@ fn nor_does_such_a_segment_hold_up_compaction() {
     let (min_age, max_age) = (Duration::ZERO, Duration::MAX);
     let compaction = Compaction { min_age, max_age, tombstone_age: SECOND, dirty_thousandths: 1 };
     let (mut rig, retention) = (Rig::new(), Retention { segment_age: SECOND, ..FOR_EVER });
-    rig.submit(Command::Retain { copy: COPY, retention, compaction: Some(compaction) });
+    rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: Some(compaction) });
     rig.run();
     append_at(&mut rig, 0, 0, TEN_DAYS_MS);
     append_at(&mut rig, 1, 5000, 5000);
@@ -87,7 +91,12 @@ fn missing_history_expires_only_when_no_record_in_it_could_be_younger() {
     const HOUR: Duration = Duration::from_secs(3600);
     let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
     let (at, start) = (Offset::new(5), Offset::ZERO);
-    rig.write(Change::Jump { copy: COPY, at, start, state: SavedState::Full("state".into()) });
+    rig.write(Change::Jump {
+        replica_id: REPLICA,
+        at,
+        start,
+        state: SavedState::Full("state".into()),
+    });
     append_at(&mut rig, 5, 0, 0);
 
     assert_eq!(expired_within(&mut rig, HOUR + 10 * SECOND), None);
@@ -96,7 +105,7 @@ fn missing_history_expires_only_when_no_record_in_it_could_be_younger() {
 
 fn jump_to(rig: &mut Rig, at: u64) {
     let (at, start, state) = (Offset::new(at), Offset::ZERO, SavedState::Full("state".into()));
-    rig.write(Change::Jump { copy: COPY, at, start, state });
+    rig.write(Change::Jump { replica_id: REPLICA, at, start, state });
 }
 
 #[test]
@@ -114,7 +123,7 @@ fn an_empty_segment_dates_neither_itself_nor_the_gap_before_it() {
     let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
     jump_to(&mut rig, 10);
     let chunk = Chunk { range: offsets(5..10), batches: Vec::new() };
-    rig.submit(Command::Fill { copy: COPY, chunk });
+    rig.submit(Command::Fill { replica_id: REPLICA, chunk });
     append_at(&mut rig, 10, 0, 0);
 
     // The last record is out of date by now, but the missing ones may bear later times.
@@ -138,7 +147,7 @@ fn retention_by_size_keeps_at_least_that_size() {
     let mut rig = retaining(Retention { bytes: Some(10_000), segment_bytes: 3000, ..FOR_EVER });
     rig.append(0..100);
     let start = expired_within(&mut rig, SECOND).unwrap();
-    rig.write(Change::Trim { copy: COPY, start: Offset::new(start) });
+    rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(start) });
     assert_eq!(expired_within(&mut rig, SECOND), None);
 
     rig.save(100, b"state");
@@ -154,10 +163,10 @@ fn recovery_replays_from_the_saved_state_although_that_was_trimmed() {
     let mut rig = Rig::new();
     rig.append(0..60);
     rig.save(20, b"state");
-    rig.write(Change::Trim { copy: COPY, start: Offset::new(60) });
+    rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(60) });
     rig.checkpoint();
 
-    let state = rig.restart().copies.remove(0).state.unwrap();
+    let state = rig.restart().replicas.remove(0).state.unwrap();
 
     assert!(state.replay.into_iter().eq(batches(20..60).iter().map(|batch| batch.header)));
 }
@@ -170,9 +179,10 @@ fn sizes_are_reported_when_they_change_and_only_then() {
     let mut sizes_after = |range| {
         rig.append(range);
         rig.pass(SECOND);
-        let sizes = rig
-            .take(|it| if let Completion::Usage { copies, .. } = it { Some(copies) } else { None });
-        assert_eq!(sizes.last().unwrap(), &[(COPY, rig.bytes_in(".segment"))]);
+        let sizes = rig.take(|it| {
+            if let Completion::Usage { replicas, .. } = it { Some(replicas) } else { None }
+        });
+        assert_eq!(sizes.last().unwrap(), &[(REPLICA, rig.bytes_in(".segment"))]);
     };
     sizes_after(0..30);
     sizes_after(30..31);
@@ -190,7 +200,7 @@ fn a_read_over_many_small_segments_of_a_slow_disk_ends_early() {
     rig.memory.set_time_per_operation(Duration::from_millis(10));
 
     let (id, range, priority) = (ReadId(0), offsets(0..100), Priority::Client);
-    rig.submit(Command::Read { id, copy: COPY, range, max_bytes: 1 << 20, priority });
+    rig.submit(Command::Read { id, replica_id: REPLICA, range, max_bytes: 1 << 20, priority });
     let before = rig.memory.operations();
     rig.work(Lane::Reads);
 

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::metadata::{Position, Witness};
-use hawser_model::{CopyId, LeaderEpoch, Lineage, NodeId, Offset, PartitionId, Timestamp, TopicId};
 use hawser_model::{DiskId, Now};
+use hawser_model::{
+    LeaderEpoch, MetadataLogId, NodeId, Offset, PartitionId, ReplicaId, Timestamp, TopicId,
+};
 use hawser_protocol::batch::{Batch, Builder};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::fs::{Access, FaultyFileSystem, FileSystem, MemoryFileSystem};
 use hawser_storage::{Change, Command, Completion, Disk, Lane, OpenError, Options, Owner};
 use hawser_storage::{Priority, ReadError, ReadId, Recovered, SavedState, Ticket};
 
-pub const COPY: CopyId = CopyId::new(17);
+pub const REPLICA: ReplicaId = ReplicaId::new(17);
 
 pub fn owner() -> Owner {
     Owner { cluster: "harbour".into(), node: NodeId::new(1) }
@@ -22,11 +24,11 @@ pub fn owner() -> Owner {
 
 pub fn witness() -> Witness {
     let position = Position::default();
-    Witness { lineage: Lineage::new(7), position, reshaped: position }
+    Witness { metadata_log_id: MetadataLogId::new(7), position, reshaped: position }
 }
 
-pub fn partition(copy: CopyId) -> PartitionId {
-    PartitionId { topic: TopicId::new(1), index: copy.get() as u32 }
+pub fn partition(replica_id: ReplicaId) -> PartitionId {
+    PartitionId { topic: TopicId::new(1), index: replica_id.get() as u32 }
 }
 
 pub fn offsets(range: Range<u64>) -> Range<Offset> {
@@ -76,7 +78,7 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// Holds one empty copy. It neither scrubs nor takes a checkpoint unless it must.
+    /// Holds one empty replica. It neither scrubs nor takes a checkpoint unless it must.
     pub fn new() -> Self {
         let checkpoint_interval = Duration::from_secs(3600);
         Self::with(Options { scrub_bytes_per_second: 0, checkpoint_interval, ..journaling() })
@@ -88,7 +90,7 @@ impl Rig {
         let (now, heard, disk, ticket) = Default::default();
         let mut rig = Self { memory, faulty, options, now, heard, disk, ticket };
         rig.restart();
-        rig.write(Change::Create { copy: COPY, partition: partition(COPY) });
+        rig.write(Change::Create { replica_id: REPLICA, partition: partition(REPLICA) });
         rig
     }
 
@@ -150,17 +152,17 @@ impl Rig {
     /// In one round, and committed.
     pub fn append(&mut self, range: Range<u64>) {
         let committed = Offset::new(range.end);
-        self.write(Change::Append { copy: COPY, batches: batches(range), committed });
+        self.write(Change::Append { replica_id: REPLICA, batches: batches(range), committed });
     }
 
     pub fn save(&mut self, at: u64, state: &[u8]) {
         let state = SavedState::Full(state.to_vec().into());
-        self.write(Change::Save { copy: COPY, at: Offset::new(at), state });
+        self.write(Change::Save { replica_id: REPLICA, at: Offset::new(at), state });
     }
 
     pub fn fill(&mut self, range: Range<u64>) {
         let chunk = Chunk { range: offsets(range.clone()), batches: batches(range) };
-        self.submit(Command::Fill { copy: COPY, chunk });
+        self.submit(Command::Fill { replica_id: REPLICA, chunk });
         self.run();
     }
 
@@ -177,7 +179,7 @@ impl Rig {
             let (id, priority) = (ReadId(0), Priority::Client);
             self.submit(Command::Read {
                 id,
-                copy: COPY,
+                replica_id: REPLICA,
                 range: range.clone(),
                 max_bytes: 2000,
                 priority,
@@ -199,8 +201,8 @@ impl Rig {
         take(&mut self.heard).into_iter().filter_map(pick).collect()
     }
 
-    pub fn take_damage(&mut self) -> Vec<Range<Offset>> {
-        self.take(|it| if let Completion::Damaged { range, .. } = it { Some(range) } else { None })
+    pub fn take_corruption(&mut self) -> Vec<Range<Offset>> {
+        self.take(|it| if let Completion::Corrupt { range, .. } = it { Some(range) } else { None })
     }
 
     pub fn files(&self, kind: &str) -> Vec<String> {
@@ -225,7 +227,7 @@ impl Rig {
         })
     }
 
-    pub fn rot_record(&self, kind: &str, offset: u64) {
+    pub fn corrupt_record(&self, kind: &str, offset: u64) {
         let (name, at) = self.find(kind, offset);
         self.memory.flip_bit(&name, at * 8);
     }

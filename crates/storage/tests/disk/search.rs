@@ -6,7 +6,7 @@ use hawser_model::{Offset, Timestamp};
 use hawser_storage::fs::FileSystem;
 use hawser_storage::{Change, Command, Completion, Lane, Options, Priority, ReadId, TimeQuery};
 
-use crate::rig::{COPY, Rig, batch, journaling, offsets};
+use crate::rig::{REPLICA, Rig, batch, journaling, offsets};
 
 const OPERATION: Duration = Duration::from_millis(50);
 const LATE: i64 = 1_000_000;
@@ -23,11 +23,20 @@ fn with_misleading_index() -> Rig {
 
 fn append(base: u64, times: &[i64]) -> Change {
     let batches = vec![batch(Offset::new(base), times, b"")];
-    Change::Append { copy: COPY, batches, committed: Offset::new(base + times.len() as u64) }
+    Change::Append {
+        replica_id: REPLICA,
+        batches,
+        committed: Offset::new(base + times.len() as u64),
+    }
 }
 
 fn search(rig: &Rig, range: std::ops::Range<u64>, query: TimeQuery) {
-    rig.submit(Command::FindTime { id: ReadId(1), copy: COPY, range: offsets(range), query });
+    rig.submit(Command::FindTime {
+        id: ReadId(1),
+        replica_id: REPLICA,
+        range: offsets(range),
+        query,
+    });
 }
 
 fn found(rig: &mut Rig) -> Vec<(u64, i64)> {
@@ -60,7 +69,7 @@ fn a_read_waits_for_one_piece_of_a_search_however_many_searches_came_before_it()
     let mut rig = with_misleading_index();
     (0..100).for_each(|_| search(&rig, 1..2000, TimeQuery::Greatest));
     let (range, priority) = (offsets(5..6), Priority::Client);
-    rig.submit(Command::Read { id: ReadId(2), copy: COPY, range, max_bytes: 1, priority });
+    rig.submit(Command::Read { id: ReadId(2), replica_id: REPLICA, range, max_bytes: 1, priority });
 
     rig.work(Lane::Reads);
     rig.work(Lane::Reads);

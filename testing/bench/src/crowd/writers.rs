@@ -21,7 +21,8 @@ use crate::wire::{Connection, ensure_success};
 
 const THREADS: usize = 64;
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// As in the depot load. With much smaller events, a copy would never find it worth saving its state.
+/// As in the depot load. With much smaller events, a replica would never find it worth saving its
+/// state.
 const EVENT: [u8; 250] = [7; 250];
 /// One producer in this many sends its latest batches again at the end.
 const RETRY_SAMPLE: usize = 100;

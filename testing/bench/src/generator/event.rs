@@ -83,9 +83,9 @@ mod tests {
         event.write(&mut value);
         assert_eq!(Event::read(&value), Some(event));
         for at in 0..value.len() {
-            let mut damaged = value;
-            damaged[at] ^= 1;
-            assert_eq!(Event::read(&damaged), None, "byte {at}");
+            let mut corrupt = value;
+            corrupt[at] ^= 1;
+            assert_eq!(Event::read(&corrupt), None, "byte {at}");
         }
     }
 }

@@ -72,7 +72,7 @@ impl Reading {
 
     fn admit(&mut self, offset: i64, value: &[u8]) -> Result<Event> {
         let Some(event) = Event::read(value) else {
-            anyhow::bail!("the event at offset {offset} is damaged");
+            anyhow::bail!("the event at offset {offset} is corrupt");
         };
         let expected = self.next_sequences.entry(event.producer).or_default();
         ensure!(

@@ -17,7 +17,7 @@ const ROOT: &str = "/sys/fs/cgroup/blkio";
 pub struct Device {
     group: PathBuf,
     pid: u32,
-    /// The node that has the copy now. It shows what a stream costs, which may be written twice.
+    /// The node that has the replica now. It shows what a stream costs, which may be written twice.
     leaver: u32,
     number: u64,
 }

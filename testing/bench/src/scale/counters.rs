@@ -32,7 +32,7 @@ impl Counters {
         for (before, after) in
             before.into_iter().zip(nodes).filter_map(|(it, http)| it.zip(read(http)))
         {
-            let is_broker = after.0.sum("hawser_copies").is_some();
+            let is_broker = after.0.sum("hawser_replicas").is_some();
             let kind = if is_broker { &mut sum.brokers } else { &mut sum.controllers };
             kind.add(Rates::between(&before, &after).unwrap_or_default());
         }

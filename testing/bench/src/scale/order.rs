@@ -15,7 +15,7 @@ pub struct Order {
     /// The brokers that some fault will strike.
     #[serde(default)]
     pub victims: Vec<u32>,
-    /// Of this part's own copies.
+    /// Of this part's own replicas.
     #[serde(default)]
     pub moves_per_second: f64,
     /// Every producer loses its connection at the start, with a batch unanswered.

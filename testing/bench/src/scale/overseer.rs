@@ -1,4 +1,4 @@
-//! Keeps a part's copies moving, and watches what becomes of its partitions.
+//! Keeps a part's replicas moving, and watches what becomes of its partitions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RACKS;
 use super::order::Order;
-use crate::admin::{COPIES, Layout};
+use crate::admin::{Layout, REPLICAS};
 use crate::generator::Shared;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
@@ -29,7 +29,7 @@ pub struct Overseer<'a> {
 pub struct Course {
     /// That the controller accepted.
     pub moves: u32,
-    /// When, from the start, a partition was first and last seen to lack an in-sync copy.
+    /// When, from the start, a partition was first and last seen to lack an in-sync replica.
     pub short_s: Option<(f64, f64)>,
     /// How many of the partitions that a victim led each broker was the first to take over.
     pub successors: BTreeMap<i32, u32>,
@@ -48,7 +48,7 @@ impl<'a> Overseer<'a> {
             let elapsed_s = start.elapsed().as_secs_f64();
             if next_move < elapsed_s * self.order.moves_per_second {
                 next_move += 1.0;
-                self.course.moves += u32::from(self.move_a_copy().is_some());
+                self.course.moves += u32::from(self.move_a_replica().is_some());
             }
             if !self.order.victims.is_empty() {
                 self.look(elapsed_s);
@@ -60,7 +60,7 @@ impl<'a> Overseer<'a> {
 
     fn look(&mut self, elapsed_s: f64) {
         let Ok(now) = self.shared.admin.layout(&self.shared.topic) else { return };
-        if now.partitions.iter().any(|it| it.isr_nodes.len() < COPIES as usize) {
+        if now.partitions.iter().any(|it| it.isr_nodes.len() < REPLICAS as usize) {
             self.course.short_s.get_or_insert((elapsed_s, elapsed_s)).1 = elapsed_s;
         }
         for (before, now) in self.before.partitions.iter().zip(&now.partitions) {
@@ -74,8 +74,9 @@ impl<'a> Overseer<'a> {
         }
     }
 
-    /// Moves some copy to a broker in a rack that has none. `None` if that cannot be done just now.
-    fn move_a_copy(&self) -> Option<()> {
+    /// Moves some replica to a broker in a rack that has none. `None` if that cannot be done just
+    /// now.
+    fn move_a_replica(&self) -> Option<()> {
         let mut dice = rand::rng();
         let partition = self.before.partitions.iter().choose(&mut dice)?;
         let mut holders = partition.replica_nodes.clone();

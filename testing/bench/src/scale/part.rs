@@ -16,7 +16,7 @@ use super::counters::Counters;
 use super::order::Order;
 use super::overseer::{Overseer, in_another_rack};
 use super::seen::Seen;
-use crate::admin::{Admin, COPIES, persist};
+use crate::admin::{Admin, REPLICAS, persist};
 use crate::generator::{Generator, Pace, Plan};
 use crate::load::{Load, LoadName};
 use crate::traffic;
@@ -68,7 +68,7 @@ impl Part {
         }
         let draw = |_| {
             let mut holders = Vec::new();
-            for _ in 0..COPIES {
+            for _ in 0..REPLICAS {
                 holders.extend(in_another_rack(brokers.iter().copied(), &holders));
             }
             holders

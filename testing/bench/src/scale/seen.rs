@@ -46,7 +46,7 @@ pub struct Figures {
     pub longest_ms: f64,
     #[serde(default)]
     pub slowest: Straggler,
-    /// Of the partitions that had no copy on a victim.
+    /// Of the partitions that had no replica on a victim.
     pub untouched_p99_ms: f64,
     pub read_p99_ms: f64,
     pub stall_ms: f64,
@@ -55,7 +55,7 @@ pub struct Figures {
     pub late_s: f64,
     pub retries: BTreeMap<String, u64>,
     pub moves: u32,
-    /// For how long some partition lacked an in-sync copy.
+    /// For how long some partition lacked an in-sync replica.
     pub short_s: f64,
     /// How many brokers took over from the victims, and the most partitions that one took.
     pub successors: (usize, u32),

@@ -10,7 +10,8 @@ const RECORDS: &str = "50000";
 /// of them. It fails against Kafka too.
 const RACY: &str = "Test848RegexBrokerResolves";
 
-/// It uses no broker. If the collector runs, it closes a decoder that the test is using, which hangs.
+/// It uses no broker. If the collector runs, it closes a decoder that the test is using, which
+/// hangs.
 const HANGS: &str = "TestDecompressPools";
 
 #[test]

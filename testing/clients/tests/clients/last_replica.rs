@@ -1,5 +1,6 @@
-//! Two disks are lost, and the last replica has a flipped bit. An operator does what `hawser status`
-//! says, and then every stock client reads the committed records that survive, and no others.
+//! Two disks are lost, and the last replica has a flipped bit. An operator does what `hawser
+//! status` says, and then every stock client reads the committed records that survive, and no
+//! others.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;

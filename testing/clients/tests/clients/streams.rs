@@ -42,7 +42,7 @@ fn catch_up(cluster: &Subject) -> Result<()> {
 }
 
 #[test]
-fn totals_are_exact_while_brokers_disks_and_instances_die_and_copies_move() -> Result<()> {
+fn totals_are_exact_while_brokers_disks_and_instances_die_and_replicas_move() -> Result<()> {
     let mut cluster = Subject::start(4)?;
     let admin = cluster.admin();
     admin.create_topic("scans", 4)?;

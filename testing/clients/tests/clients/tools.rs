@@ -114,7 +114,7 @@ fn reading_by_offset_and_by_time() -> Result<()> {
 }
 
 #[test]
-fn reading_from_the_copy_in_ones_own_rack() -> Result<()> {
+fn reading_from_the_replica_in_ones_own_rack() -> Result<()> {
     let mut shell = Shell::with_records(1)?;
     let follower = shell.0.admin().leader("scans", 0)? % 3 + 1;
     shell.0.move_to_rack(follower, "west")?;

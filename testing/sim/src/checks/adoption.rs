@@ -1,26 +1,26 @@
-//! What copies say of the epochs that they have adopted.
+//! What replicas say of the epochs that they have adopted.
 //!
 //! # Invariant
 //!
-//! A follower counts toward commit in an epoch only once its disk records that epoch, and stands for
-//! election with no less. To lose a record without these takes an old disk on top of a rare run of
-//! elections, so they are checked where they are claimed.
+//! A follower counts toward commit in an epoch only once its disk records that epoch, and stands
+//! for election with no less. To lose a record without these takes an old disk on top of a rare run
+//! of elections, so they are checked where they are claimed.
 
-use hawser_model::{CopyId, LeaderEpoch};
+use hawser_model::{LeaderEpoch, ReplicaId};
 use hawser_protocol::peer::control::Candidate;
 use hawser_protocol::peer::pull::Update;
 
 use super::Checks;
 
 impl Checks {
-    pub(super) fn update_sent(&mut self, copy: CopyId, update: &Update) {
+    pub(super) fn update_sent(&mut self, replica_id: ReplicaId, update: &Update) {
         match update {
-            Update::Follow(_, follow) => drop(self.followed.insert(copy, follow.epoch)),
+            Update::Follow(_, follow) => drop(self.followed.insert(replica_id, follow.epoch)),
             Update::Progress(progress) if progress.adopted => {
-                let (followed, reach) = (self.followed[&copy], self.reaches.get(&copy));
+                let (followed, reach) = (self.followed[&replica_id], self.reaches.get(&replica_id));
                 assert!(
                     reach.and_then(|it| it.adopted) >= Some(followed),
-                    "copy {copy} counts in epoch {followed}, which its disk does not record"
+                    "replica {replica_id} counts in epoch {followed}, which its disk does not record"
                 );
             }
             _ => {}
@@ -33,7 +33,8 @@ impl Checks {
     }
 
     fn adopted_on_disk(&self, candidate: &Candidate) -> Option<LeaderEpoch> {
-        let member = self.cluster().partition(candidate.partition)?.member(candidate.copy)?;
-        self.durable_log(member.disk, member.copy)?.adopted
+        let replica =
+            self.cluster().partition(candidate.partition)?.replica(candidate.replica_id)?;
+        self.durable_log(replica.disk, replica.id)?.adopted
     }
 }

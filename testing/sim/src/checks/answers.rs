@@ -3,8 +3,8 @@
 //! # Invariant
 //!
 //! All that is acknowledged or served is committed. A batch that is refused as not written was not
-//! written, and one that is called a duplicate is in the log with the very records that were sent. An
-//! earliest or end offset is no lower than any that a client had been told when it asked.
+//! written, and one that is called a duplicate is in the log with the very records that were sent.
+//! An earliest or end offset is no lower than any that a client had been told when it asked.
 
 use bytes::Bytes;
 use hawser_model::{NodeId, Offset, PartitionId, ProducerId, Timestamp, TopicId};
@@ -70,7 +70,7 @@ impl Checks {
     pub fn partition_of(&self, name: &str, id: Uuid, index: i32) -> Option<PartitionId> {
         let cluster = self.cluster();
         let topic = match name {
-            "" => TopicId::from_uuid(id, cluster.lineage()?)?,
+            "" => TopicId::from_uuid(id, cluster.metadata_log_id()?)?,
             name => cluster.topic_named(name).filter(|_| !self.was_deleted(name))?.id,
         };
         let id = PartitionId { topic, index: index.try_into().ok()? };

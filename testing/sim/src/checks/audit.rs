@@ -4,17 +4,17 @@
 
 use std::sync::Arc;
 
-use hawser_model::metadata::{BrokerState, Member, Standing};
-use hawser_model::{CopyId, DiskId, NodeId, Offset, PartitionId};
+use hawser_model::metadata::{BrokerState, Replica, Standing};
+use hawser_model::{DiskId, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::MemoryFileSystem;
-use hawser_storage::{Command, Completion, Disk, Lane, Priority, ReadId, RecoveredCopy};
+use hawser_storage::{Command, Completion, Disk, Lane, Priority, ReadId, RecoveredReplica};
 
 use super::metadata::describe;
 use super::{Entry, History};
 use crate::world::{Bay, Sim, owner};
 
-/// Every broker is live, no move is under way, and every copy is in sync under a leader.
+/// Every broker is live, no move is under way, and every replica is in sync under a leader.
 pub fn is_settled(sim: &Sim) -> Result<(), String> {
     for id in sim.setup.brokers().filter(|id| sim.is_running(*id)) {
         let state = sim.cluster().broker(id).map(|broker| broker.state);
@@ -23,14 +23,14 @@ pub fn is_settled(sim: &Sim) -> Result<(), String> {
         }
     }
     for (id, partition) in sim.cluster().partitions() {
-        let is_sound = |member: &Member| {
-            member.standing == Standing::InSync
-                && sim.is_ready(member.node)
-                && sim.bay_of(member.node, member.disk).is_some_and(|bay| sim.is_in_use(bay))
+        let is_sound = |replica: &Replica| {
+            replica.standing == Standing::InSync
+                && sim.is_ready(replica.node)
+                && sim.bay_of(replica.node, replica.disk).is_some_and(|bay| sim.is_in_use(bay))
         };
         if partition.leader.is_none()
             || partition.moving.is_some()
-            || !partition.members.iter().all(is_sound)
+            || !partition.replicas.iter().all(is_sound)
         {
             return Err(format!("{id} is still {}", describe(partition)));
         }
@@ -38,9 +38,9 @@ pub fn is_settled(sim: &Sim) -> Result<(), String> {
     Ok(())
 }
 
-/// If the power failed now, each disk would hold its members and nothing else, and each member
+/// If the power failed now, each disk would hold its replicas and nothing else, and each replica
 /// exactly its partition's history, less what compaction may take.
-pub fn copies_agree(sim: &mut Sim) -> Result<(), String> {
+pub fn replicas_agree(sim: &mut Sim) -> Result<(), String> {
     for node in sim.setup.brokers() {
         for bay in sim.bays(node) {
             if sim.is_in_use(bay) {
@@ -58,22 +58,22 @@ fn audit_disk(sim: &mut Sim, bay: Bay) -> Result<(), String> {
     let opened = Disk::open(Arc::new(files), &owner(node), DiskId::new(0), options, now);
     let (disk, recovered) = opened.map_err(|error| format!("the disk would not open: {error}"))?;
 
-    let mut copies = recovered.copies;
-    let held: Vec<CopyId> = copies.iter().map(|found| found.copy).collect();
+    let mut replicas = recovered.replicas;
+    let held: Vec<ReplicaId> = replicas.iter().map(|found| found.replica_id).collect();
     for (id, partition) in sim.cluster().partitions() {
-        let here = |member: &&Member| (member.node, member.disk) == (node, recovered.disk);
-        for member in partition.members.iter().filter(here) {
-            let place = copies.iter().position(|found| found.copy == member.copy);
-            let place = place.ok_or_else(|| format!("copy {} does not exist", member.copy))?;
-            compare(sim, id, node, &disk, &copies.swap_remove(place))?;
+        let here = |replica: &&Replica| (replica.node, replica.disk) == (node, recovered.disk);
+        for replica in partition.replicas.iter().filter(here) {
+            let place = replicas.iter().position(|found| found.replica_id == replica.id);
+            let place = place.ok_or_else(|| format!("replica {} does not exist", replica.id))?;
+            compare(sim, id, node, &disk, &replicas.swap_remove(place))?;
         }
     }
-    if let Some(orphan) = copies.first() {
-        return Err(format!("copy {} is an orphan", orphan.copy));
+    if let Some(orphan) = replicas.first() {
+        return Err(format!("replica {} is an orphan", orphan.replica_id));
     }
-    // The files of a copy are named after it.
+    // The files of a replica are named after it.
     let mut names = sim.drive(bay).files.files().into_iter().map(|(name, _)| name);
-    let owner = |name: &str| name.split_once('-')?.0.parse().ok().map(CopyId::new);
+    let owner = |name: &str| name.split_once('-')?.0.parse().ok().map(ReplicaId::new);
     let orphan = names.find(|name| owner(name).is_some_and(|it| !held.contains(&it)));
     orphan.map_or(Ok(()), |name| Err(format!("the file {name} is an orphan")))
 }
@@ -83,28 +83,37 @@ fn compare(
     partition: PartitionId,
     node: NodeId,
     disk: &Disk,
-    found: &RecoveredCopy,
+    found: &RecoveredReplica,
 ) -> Result<(), String> {
-    let (copy, empty) = (found.copy, History::default());
+    let (replica_id, empty) = (found.replica_id, History::default());
     let history = sim.checks.history(partition).unwrap_or(&empty);
     if !found.missing.is_empty() || found.state.is_none() {
-        return Err(format!("copy {copy} has lost its state or lacks {:?}", found.missing));
+        return Err(format!(
+            "replica {replica_id} has lost its state or lacks {:?}",
+            found.missing
+        ));
     }
     let end = found.uncommitted.last().map_or(found.committed, |last| last.header.end());
     if end != history.end() || end < history.told_end || !history.is_gapless() {
-        return Err(format!("copy {copy} ends at {end}, and {partition} at {}", history.end()));
+        return Err(format!(
+            "replica {replica_id} ends at {end}, and {partition} at {}",
+            history.end()
+        ));
     }
     let mut batches = read_committed(sim, node, disk, found)?;
     batches.extend(found.uncommitted.iter().cloned());
     let entries: Vec<Entry> = batches.iter().map(|it| sim.checks.original(partition, it)).collect();
-    assert!(found.start <= history.start, "copy {copy} starts too late: {found:?}");
+    assert!(found.start <= history.start, "replica {replica_id} starts too late: {found:?}");
     let is_due = |it: &&Entry| !sim.checks.may_lack_whole(partition, it) || entries.contains(it);
     let due = history.from(found.start).filter(is_due);
     let lacking = due.clone().find(|it| !entries.contains(it));
-    assert!(lacking.is_none(), "copy {copy} lacks {lacking:?} of {partition}, which ends at {end}");
-    assert!(entries.iter().eq(due), "copy {copy} differs: {entries:?}");
+    assert!(
+        lacking.is_none(),
+        "replica {replica_id} lacks {lacking:?} of {partition}, which ends at {end}"
+    );
+    assert!(entries.iter().eq(due), "replica {replica_id} differs: {entries:?}");
     if sim.checks.is_compacted(partition) {
-        sim.checks.check_compacted_copy(partition, found.start, &batches);
+        sim.checks.check_compacted_replica(partition, found.start, &batches);
     }
     Ok(())
 }
@@ -113,15 +122,15 @@ fn read_committed(
     sim: &Sim,
     node: NodeId,
     disk: &Disk,
-    found: &RecoveredCopy,
+    found: &RecoveredReplica,
 ) -> Result<Vec<Batch>, String> {
-    let (copy, mut batches) = (found.copy, Vec::new());
+    let (replica_id, mut batches) = (found.replica_id, Vec::new());
     let mut next: Offset = found.start;
     while next < found.committed {
         let (range, priority) = (next..found.committed, Priority::Client);
         disk.submit(Command::Read {
             id: ReadId(next.get()),
-            copy,
+            replica_id,
             range,
             max_bytes: 1 << 20,
             priority,
@@ -132,7 +141,8 @@ fn read_committed(
             Completion::Read { result, .. } => result.ok(),
             _ => None,
         });
-        let chunk = chunk.ok_or_else(|| format!("copy {copy} cannot be read at {next}"))?;
+        let chunk =
+            chunk.ok_or_else(|| format!("replica {replica_id} cannot be read at {next}"))?;
         batches.extend(chunk.batches);
         next = chunk.range.end;
     }

@@ -4,9 +4,9 @@
 //!
 //! A record is absent only if its topic has been compacted, it is truly older than
 //! `min.compaction.lag.ms`, and it was aborted, was replaced by a committed record, or is a tombstone
-//! or a marker older than `delete.retention.ms`. A partition's last record stays. All that is present
-//! is as it was written. In the end each copy gives every key its true last value, and holds no
-//! transaction without its marker.
+//! or a marker older than `delete.retention.ms`. A partition's last record stays. All that is
+//! present is as it was written. In the end each replica gives every key its true last value, and
+//! holds no transaction without its marker.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -88,8 +88,8 @@ impl Checks {
             || skipped.peek().is_some() && skipped.all(|entry| self.may_lack_whole(id, entry))
     }
 
-    /// Checks all that a copy holds, given from its start on.
-    pub(super) fn check_compacted_copy(&self, id: PartitionId, start: Offset, held: &[Batch]) {
+    /// Checks all that a replica holds, given from its start on.
+    pub(super) fn check_compacted_replica(&self, id: PartitionId, start: Offset, held: &[Batch]) {
         let history = self.history(id).into_iter().flat_map(|history| history.from(start));
         let all = history.map(|it| (*it, self.written(id, it).to_vec()));
         let held: Vec<_> = held.iter().map(|it| (self.original(id, it), records_of(it))).collect();

@@ -2,17 +2,17 @@
 //!
 //! # Invariant
 //!
-//! A disk reopens with all that it had called durable, followed by a prefix of the rest. If rot
-//! has cost it any of that, it says so. It serves exactly the committed history.
+//! A disk reopens with all that it had called durable, followed by a prefix of the rest. If
+//! corruption has cost it any of that, it says so. It serves exactly the committed history.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use hawser_model::metadata::Position;
-use hawser_model::{CopyId, DiskId, LeaderEpoch, NodeId, Nonce, Offset, PartitionId};
+use hawser_model::{DiskId, LeaderEpoch, NodeId, Nonce, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, ReadId, Recovered, RecoveredCopy, Ticket};
+use hawser_storage::{Change, Command, Completion, ReadId, Recovered, RecoveredReplica, Ticket};
 
-use super::shadow_log::{Log, apply, copy_of};
+use super::shadow_log::{Log, apply, replica_of};
 use super::{Checks, Entry};
 
 #[derive(Default)]
@@ -20,13 +20,13 @@ pub struct Shadow {
     node: NodeId,
     openings: Vec<Nonce>,
     /// With every change that the disk has been given.
-    given: BTreeMap<CopyId, Log>,
-    durable: BTreeMap<CopyId, Log>,
+    given: BTreeMap<ReplicaId, Log>,
+    durable: BTreeMap<ReplicaId, Log>,
     /// Without the last round that it called durable, and then that round's changes.
-    last_round: (BTreeMap<CopyId, Log>, Vec<Change>),
+    last_round: (BTreeMap<ReplicaId, Log>, Vec<Change>),
     writing: VecDeque<(Ticket, Position, Vec<Change>)>,
     reading: BTreeMap<ReadId, PartitionId>,
-    deleted: Vec<CopyId>,
+    deleted: Vec<ReplicaId>,
     /// The latest metadata that it has durably noted.
     witnessed: Position,
     tampering: Tampering,
@@ -38,14 +38,14 @@ pub enum Tampering {
     #[default]
     None,
     /// It may lose data, but must say so.
-    Rot,
-    /// The same, except for its last round, where rot cannot be told from a torn write.
-    JournalRot,
+    Corrupt,
+    /// The same, except for its last round, where corruption cannot be told from a torn write.
+    JournalCorruption,
     /// It may hold less than it said, and not know.
     Anything,
 }
 
-/// How far a copy has ever come, whatever has befallen it since.
+/// How far a replica has ever come, whatever has befallen it since.
 #[derive(Clone, Copy, Default)]
 pub struct Reach {
     /// What its disk has durably noted as committed.
@@ -56,24 +56,29 @@ pub struct Reach {
 }
 
 impl Shadow {
-    fn check_reopening(&self, found: &BTreeMap<CopyId, Log>) {
+    fn check_reopening(&self, found: &BTreeMap<ReplicaId, Log>) {
         let (mut logs, last_round) = match self.tampering {
-            Tampering::JournalRot => self.last_round.clone(),
+            Tampering::JournalCorruption => self.last_round.clone(),
             _ => (self.durable.clone(), Vec::new()),
         };
-        let fits = |logs: &BTreeMap<CopyId, Log>, copy| match (logs.get(copy), found.get(copy)) {
+        let fits = |logs: &BTreeMap<ReplicaId, Log>, replica_id| match (
+            logs.get(replica_id),
+            found.get(replica_id),
+        ) {
             (Some(log), Some(found)) => log.may_reopen_as(found),
             (log, found) => log.is_none() && found.is_none(),
         };
-        let mut unexplained: Vec<&CopyId> = self.durable.keys().chain(found.keys()).collect();
-        unexplained.retain(|copy| !fits(&logs, copy));
+        let mut unexplained: Vec<&ReplicaId> = self.durable.keys().chain(found.keys()).collect();
+        unexplained.retain(|replica_id| !fits(&logs, replica_id));
         for change in last_round.iter().chain(self.writing.iter().flat_map(|write| &write.2)) {
             apply(&mut logs, change);
-            unexplained.retain(|copy| !fits(&logs, copy));
+            unexplained.retain(|replica_id| !fits(&logs, replica_id));
         }
-        if let Some(copy) = unexplained.first() {
-            let (was, is) = (self.durable.get(copy), found.get(copy));
-            panic!("a disk had called copy {copy} durable as {was:?}, but reopened it as {is:?}");
+        if let Some(replica_id) = unexplained.first() {
+            let (was, is) = (self.durable.get(replica_id), found.get(replica_id));
+            panic!(
+                "a disk had called replica {replica_id} durable as {was:?}, but reopened it as {is:?}"
+            );
         }
     }
 }
@@ -82,7 +87,8 @@ impl Checks {
     pub fn tampered(&mut self, disk: DiskId, tampering: Tampering) {
         let so_far = &mut self.disks.entry(disk).or_default().tampering;
         // A second flaw may hide the round that would have shown up the first.
-        let again = (*so_far, tampering) == (Tampering::JournalRot, Tampering::JournalRot);
+        let again =
+            (*so_far, tampering) == (Tampering::JournalCorruption, Tampering::JournalCorruption);
         *so_far = if again { Tampering::Anything } else { tampering.max(*so_far) };
     }
 
@@ -98,31 +104,34 @@ impl Checks {
         self.disks.get(&disk).map_or(&[], |shadow| &shadow.openings)
     }
 
-    /// The end of what a copy's disk has reported durable.
-    pub fn durable_end(&self, disk: DiskId, copy: CopyId) -> Option<Offset> {
-        self.durable_log(disk, copy).map(Log::end)
+    /// The end of what a replica's disk has reported durable.
+    pub fn durable_end(&self, disk: DiskId, replica_id: ReplicaId) -> Option<Offset> {
+        self.durable_log(disk, replica_id).map(Log::end)
     }
 
-    pub(crate) fn given_log(&self, disk: DiskId, copy: CopyId) -> Option<&Log> {
-        self.disks.get(&disk)?.given.get(&copy)
+    pub(crate) fn given_log(&self, disk: DiskId, replica_id: ReplicaId) -> Option<&Log> {
+        self.disks.get(&disk)?.given.get(&replica_id)
     }
 
-    pub(crate) fn durable_log(&self, disk: DiskId, copy: CopyId) -> Option<&Log> {
-        self.disks.get(&disk)?.durable.get(&copy)
+    pub(crate) fn durable_log(&self, disk: DiskId, replica_id: ReplicaId) -> Option<&Log> {
+        self.disks.get(&disk)?.durable.get(&replica_id)
     }
 
     /// What a broker may mean by an offset, likeliest first: the committed batch, those in its own
-    /// logs, and, since its copy may be gone by the time that it answers, those in any other.
+    /// logs, and, since its replica may be gone by the time that it answers, those in any other.
     pub(super) fn batches_at(&self, node: NodeId, id: PartitionId, base: Offset) -> Vec<Entry> {
         let committed = self.history(id).and_then(|history| history.from(base).next());
-        let is_holder = |copy| {
-            let member = self.cluster().partition(id).and_then(|it| it.member(copy));
-            member.is_some_and(|it| it.standing.is_holder())
+        let is_holder = |replica_id| {
+            let replica = self.cluster().partition(id).and_then(|it| it.replica(replica_id));
+            replica.is_some_and(|it| it.standing.is_holder())
         };
         let mut logs = Vec::new();
         for shadow in self.disks.values() {
             let given = shadow.given.iter().filter(|(_, log)| log.partition == id);
-            logs.extend(given.map(|(copy, log)| ((shadow.node != node, !is_holder(*copy)), log)));
+            logs.extend(
+                given
+                    .map(|(replica_id, log)| ((shadow.node != node, !is_holder(*replica_id)), log)),
+            );
         }
         logs.sort_by_key(|(rank, _)| *rank);
         let uncommitted = logs.into_iter().flat_map(|(_, log)| &log.uncommitted);
@@ -130,20 +139,24 @@ impl Checks {
     }
 
     pub(crate) fn disk_opened(&mut self, node: NodeId, opening: Nonce, recovered: &Recovered) {
-        let found = recovered.copies.iter().map(|copy| (copy.copy, Log::recovered(copy)));
-        let found: BTreeMap<CopyId, Log> = found.collect();
+        let found = recovered
+            .replicas
+            .iter()
+            .map(|replica_id| (replica_id.replica_id, Log::recovered(replica_id)));
+        let found: BTreeMap<ReplicaId, Log> = found.collect();
         let shadow = self.disks.entry(recovered.disk).or_default();
-        // A full disk removes a deleted copy's files before it can note the deletion.
-        let is_hurt = |copy: &RecoveredCopy| {
-            copy.lost_tail || copy.state.is_none() && !shadow.deleted.contains(&copy.copy)
+        // A full disk removes a deleted replica's files before it can note the deletion.
+        let is_hurt = |replica_id: &RecoveredReplica| {
+            replica_id.lost_tail
+                || replica_id.state.is_none() && !shadow.deleted.contains(&replica_id.replica_id)
         };
-        let hurt = recovered.lossy || recovered.copies.iter().any(is_hurt);
-        assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone damaged {recovered:?}");
+        let hurt = recovered.lossy || recovered.replicas.iter().any(is_hurt);
+        assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone corrupt {recovered:?}");
         if !hurt && shadow.tampering < Tampering::Anything {
             shadow.check_reopening(&found);
         }
         // What was found may again be the journal's last round.
-        if shadow.tampering == Tampering::JournalRot {
+        if shadow.tampering == Tampering::JournalCorruption {
             shadow.tampering = Tampering::Anything;
         }
         shadow.last_round = (found.clone(), Vec::new());
@@ -154,11 +167,13 @@ impl Checks {
         shadow.openings.push(opening);
         (shadow.given, shadow.durable) = (found.clone(), found.clone());
         (shadow.writing, shadow.reading) = Default::default();
-        for (copy, log) in found {
+        for (replica_id, log) in found {
             self.start_claimed(log.partition, log.start);
             let history = self.histories.entry(log.partition).or_default();
-            log.uncommitted.iter().for_each(|entry| history.keepers(entry).push((node, copy)));
-            self.note_reach(recovered.disk, copy);
+            log.uncommitted
+                .iter()
+                .for_each(|entry| history.keepers(entry).push((node, replica_id)));
+            self.note_reach(recovered.disk, replica_id);
         }
     }
 
@@ -169,15 +184,15 @@ impl Checks {
                 shadow.writing.push_back((*ticket, witness.position, changes.clone()));
                 changes.iter().for_each(|change| self.change_given(disk, change));
             }
-            Command::Read { id, copy, .. } => {
-                shadow.reading.extend(shadow.given.get(copy).map(|log| (*id, log.partition)));
+            Command::Read { id, replica_id, .. } => {
+                shadow.reading.extend(shadow.given.get(replica_id).map(|log| (*id, log.partition)));
             }
             Command::Compact { order, .. } => {
                 self.coverage.count_if(order.purge_before > Offset::ZERO, "compaction: purged");
                 self.coverage.count_if(!order.aborted.is_empty(), "compaction: met an abort");
             }
-            Command::Fill { copy, chunk } => {
-                if let Some(partition) = shadow.given.get(copy).map(|log| log.partition) {
+            Command::Fill { replica_id, chunk } => {
+                if let Some(partition) = shadow.given.get(replica_id).map(|log| log.partition) {
                     self.check_chunk(partition, chunk);
                 }
             }
@@ -187,15 +202,16 @@ impl Checks {
 
     fn change_given(&mut self, disk: DiskId, change: &Change) {
         let logs = &mut self.disks.entry(disk).or_default().given;
-        let Some(copy) = copy_of(change) else { return };
-        let cut = logs.get(&copy).map(|log| (log.partition, log.uncommitted.clone()));
+        let Some(replica_id) = replica_of(change) else { return };
+        let cut = logs.get(&replica_id).map(|log| (log.partition, log.uncommitted.clone()));
         let cut = cut.filter(|_| matches!(change, Change::Truncate { .. }));
         let committed = apply(logs, change);
-        let Some(partition) = logs.get(&copy).map(|log| log.partition) else {
-            let is_member = self.cluster().partitions().any(|(_, it)| it.member(copy).is_some());
-            assert!(!is_member, "copy {copy} was deleted while a member");
-            self.disks.entry(disk).or_default().deleted.push(copy);
-            return self.coverage.count("log: copy deleted");
+        let Some(partition) = logs.get(&replica_id).map(|log| log.partition) else {
+            let is_replica =
+                self.cluster().partitions().any(|(_, it)| it.replica(replica_id).is_some());
+            assert!(!is_replica, "replica {replica_id} was deleted while a replica");
+            self.disks.entry(disk).or_default().deleted.push(replica_id);
+            return self.coverage.count("log: replica deleted");
         };
         match *change {
             Change::Append { ref batches, .. } => {
@@ -203,7 +219,7 @@ impl Checks {
             }
             Change::Truncate { end, .. } => {
                 let cut = cut.into_iter().flat_map(|(_, entries)| entries);
-                self.truncated(partition, copy, cut.filter(|entry| entry.base >= end));
+                self.truncated(partition, replica_id, cut.filter(|entry| entry.base >= end));
             }
             Change::Jump { start, .. } => self.trimmed(partition, start, "log: jumped"),
             Change::Forget { .. } => self.coverage.count("compaction: stale history forgotten"),
@@ -211,17 +227,22 @@ impl Checks {
             _ => {}
         }
         committed.into_iter().for_each(|entry| self.committed(partition, entry));
-        self.note_reach(disk, copy);
+        self.note_reach(disk, replica_id);
     }
 
-    fn truncated(&mut self, id: PartitionId, copy: CopyId, cut: impl Iterator<Item = Entry>) {
+    fn truncated(
+        &mut self,
+        id: PartitionId,
+        replica_id: ReplicaId,
+        cut: impl Iterator<Item = Entry>,
+    ) {
         self.coverage.count("log: truncated");
-        let member = self.metadata.cluster.partition(id).and_then(|it| it.member(copy));
+        let replica = self.metadata.cluster.partition(id).and_then(|it| it.replica(replica_id));
         let history = self.histories.entry(id).or_default();
-        for entry in cut.filter(|_| member.is_some_and(|it| it.standing.is_holder())) {
+        for entry in cut.filter(|_| replica.is_some_and(|it| it.standing.is_holder())) {
             let is_kept = entry.end() > history.start;
             let lost = is_kept && history.from(entry.base).next() == Some(&entry);
-            assert!(!lost, "{member:?} of {id} truncated {entry:?}, which is committed");
+            assert!(!lost, "{replica:?} of {id} truncated {entry:?}, which is committed");
         }
     }
 
@@ -240,18 +261,19 @@ impl Checks {
                     self.check_chunk(partition, chunk);
                 }
             }
-            Completion::Filled { copy, range, stored: true } => {
-                let logs = [&mut shadow.given, &mut shadow.durable].map(|it| it.get_mut(copy));
+            Completion::Filled { replica_id, range, stored: true } => {
+                let logs =
+                    [&mut shadow.given, &mut shadow.durable].map(|it| it.get_mut(replica_id));
                 logs.into_iter().flatten().for_each(|log| log.fill(range.clone()));
-                self.note_reach(disk, *copy);
+                self.note_reach(disk, *replica_id);
                 self.coverage.count("log: backfilled a chunk");
             }
-            Completion::Damaged { copy, range } => {
+            Completion::Corrupt { replica_id, range } => {
                 assert!(
                     shadow.tampering > Tampering::None,
-                    "{range:?} of copy {copy} is damaged without cause"
+                    "{range:?} of replica {replica_id} is corrupt without cause"
                 );
-                self.coverage.count("disk: found rot");
+                self.coverage.count("disk: found corruption");
             }
             Completion::Compacted { done: Some(_), .. } => self.coverage.count("compaction: done"),
             Completion::Compacted { done: None, .. } => self.coverage.count("compaction: given up"),
@@ -272,24 +294,27 @@ impl Checks {
             shadow.last_round.1.extend(changes.iter().cloned());
             for change in &changes {
                 apply(&mut shadow.durable, change);
-                changed.extend(copy_of(change));
-                if let Change::Append { copy, batches, .. } = change {
-                    let history = self.histories.entry(shadow.durable[copy].partition).or_default();
+                changed.extend(replica_of(change));
+                if let Change::Append { replica_id, batches, .. } = change {
+                    let history =
+                        self.histories.entry(shadow.durable[replica_id].partition).or_default();
                     for batch in batches {
-                        history.keepers(&Entry::of(batch)).push((shadow.node, *copy));
+                        history.keepers(&Entry::of(batch)).push((shadow.node, *replica_id));
                     }
                 }
             }
         }
-        changed.into_iter().for_each(|copy| self.note_reach(disk, copy));
+        changed.into_iter().for_each(|replica_id| self.note_reach(disk, replica_id));
     }
 
-    fn note_reach(&mut self, disk: DiskId, copy: CopyId) {
+    fn note_reach(&mut self, disk: DiskId, replica_id: ReplicaId) {
         let shadow = &self.disks[&disk];
-        let (Some(log), Some(given)) = (shadow.durable.get(&copy), shadow.given.get(&copy)) else {
+        let (Some(log), Some(given)) =
+            (shadow.durable.get(&replica_id), shadow.given.get(&replica_id))
+        else {
             return;
         };
-        let reach = self.reaches.entry(copy).or_default();
+        let reach = self.reaches.entry(replica_id).or_default();
         reach.adopted = reach.adopted.max(log.adopted);
         reach.committed = reach.committed.max(log.committed);
         if log.missing.iter().all(|gap| gap.is_empty() || gap.end <= given.start) {

@@ -3,8 +3,9 @@
 //! # Invariant
 //!
 //! An offset never goes back: no read returns a commit that had been acknowledged before a later
-//! acknowledged one was even sent. A commit that was refused for good is never read. An offset
-//! is gone only once its last commit is truly older than `offset_retention`. A generation has one leader.
+//! acknowledged one was even sent. A commit that was refused for good is never read. An offset is
+//! gone only once its last commit is truly older than `offset_retention`. A generation has one
+//! leader.
 
 use std::collections::BTreeMap;
 

@@ -3,14 +3,16 @@
 //!
 //! # Invariant
 //!
-//! All those claims agree. When the first is made of a batch, every copy that may lead has had it
-//! on disk, on enough brokers. [`super::producers`] checks that each commits once and in order.
+//! All those claims agree. When the first is made of a batch, every replica that may lead has had
+//! it on disk, on enough brokers. [`super::producers`] checks that each commits once and in order.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
-use hawser_model::{CopyId, LeaderEpoch, Map, NodeId, Offset, PartitionId, ProducerId, Timestamp};
+use hawser_model::{
+    LeaderEpoch, Map, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
+};
 use hawser_protocol::batch::{Batch, Contents, Kind};
 use rustc_hash::FxBuildHasher;
 
@@ -35,8 +37,8 @@ pub struct Entry {
     pub fingerprint: Fingerprint,
 }
 
-/// The copies that have had a batch on disk.
-type Keepers = Vec<(NodeId, CopyId)>;
+/// The replicas that have had a batch on disk.
+type Keepers = Vec<(NodeId, ReplicaId)>;
 
 /// A batch as its leader appended it, before any compaction.
 pub struct Appended {
@@ -63,11 +65,12 @@ pub struct History {
     pub told_end: Offset,
     /// A client or an operator has asked that all before this be given up.
     pub(super) deleted_end: Offset,
-    /// The latest start that a disk was given or a client told. [`super::retention`] has allowed it.
+    /// The latest start that a disk was given or a client told. [`super::retention`] has allowed
+    /// it.
     pub(super) start: Offset,
     /// A client has been told that all before this is gone.
     pub told_start: Offset,
-    /// An unclean election may choose a copy with gaps up to here. Only a story sets this.
+    /// An unclean election may choose a replica with gaps up to here. Only a story sets this.
     pub(super) given_up: Option<Offset>,
 }
 
@@ -184,7 +187,7 @@ impl Checks {
             && batch.records().is_ok_and(|records| records.iter().next().is_none())
     }
 
-    /// Some copy has been told to store this.
+    /// Some replica has been told to store this.
     pub(super) fn appended(&mut self, partition: PartitionId, batch: &Batch) {
         let (entry, at) = (Entry::of(batch), self.time.now());
         let appended = &mut self.histories.entry(partition).or_default().appended;
@@ -241,9 +244,9 @@ impl Checks {
             brokers.len() >= self.metadata.least_required(id),
             "{entry:?} of {id} committed while only {brokers:?} had it on disk"
         );
-        for holder in partition.members.iter().filter(|member| member.standing.is_holder()) {
-            let has_it = keepers.contains(&(holder.node, holder.copy))
-                || self.reaches.get(&holder.copy).is_some_and(|it| it.committed >= entry.end());
+        for holder in partition.replicas.iter().filter(|replica| replica.standing.is_holder()) {
+            let has_it = keepers.contains(&(holder.node, holder.id))
+                || self.reaches.get(&holder.id).is_some_and(|it| it.committed >= entry.end());
             assert!(has_it, "{entry:?} of {id} committed before {holder:?} had it on disk");
         }
     }

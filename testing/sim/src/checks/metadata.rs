@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hawser_model::metadata::{Change, Cluster, Member, Partition, Position, Record, Standing};
-use hawser_model::{Incarnation, Map, NodeId, Offset, PartitionId, Set};
+use hawser_model::metadata::{Change, Cluster, Partition, Position, Record, Replica, Standing};
+use hawser_model::{BrokerEpoch, Map, NodeId, Offset, PartitionId, Set};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
 use tracing::info;
@@ -23,7 +23,7 @@ pub struct Metadata {
     changes: BTreeMap<u64, Arc<Change>>,
     /// The cluster after each change, by index.
     states: BTreeMap<u64, Cluster>,
-    applied: Map<Incarnation, Position>,
+    applied: Map<BrokerEpoch, Position>,
     /// The fewest replicas that each partition's writes have ever needed.
     minimums: Map<PartitionId, usize>,
     /// The latest for each partition.
@@ -67,17 +67,17 @@ impl Checks {
     }
 
     /// The holders that no proposal on its way to the controller could release.
-    pub fn firm_holders(&self, id: PartitionId) -> impl Iterator<Item = &Member> {
+    pub fn firm_holders(&self, id: PartitionId) -> impl Iterator<Item = &Replica> {
         let partition = self.cluster().partition(id).expect("a known partition");
         let open = self.metadata.proposals.get(&id).filter(|it| it.version >= partition.version);
-        partition.members.iter().filter(move |member| {
-            member.standing.is_holder() && open.is_none_or(|it| it.keep.contains(&member.copy))
+        partition.replicas.iter().filter(move |replica| {
+            replica.standing.is_holder() && open.is_none_or(|it| it.keep.contains(&replica.id))
         })
     }
 
     pub(super) fn heartbeat_sent(&mut self, heartbeat: &Heartbeat) {
         let (now, metadata) = (heartbeat.applied, &mut self.metadata);
-        if let Some(before) = metadata.applied.insert(heartbeat.incarnation, now) {
+        if let Some(before) = metadata.applied.insert(heartbeat.broker_epoch, now) {
             assert!(now.index >= before.index, "a broker went back from {before:?} to {now:?}");
         }
         for proposal in &heartbeat.proposals {
@@ -87,7 +87,7 @@ impl Checks {
                 latest.clone_from(proposal);
             }
         }
-        let applied = metadata.cluster.brokers().map(|it| metadata.applied.get(&it.incarnation));
+        let applied = metadata.cluster.brokers().map(|it| metadata.applied.get(&it.broker_epoch));
         let applied: Vec<Position> = applied.map(|it| it.copied().unwrap_or_default()).collect();
         let reached = applied.iter().filter(|it| it.term == metadata.cluster.position.term).count();
         self.follow_handover(2 * reached > applied.len());
@@ -135,7 +135,7 @@ impl Checks {
         let before = std::mem::replace(&mut self.metadata.cluster, next.clone());
         assert!(next.position.term >= before.position.term, "the metadata's term went back");
         assert!(
-            before.lineage().is_none_or(|it| Some(it) == next.lineage()),
+            before.metadata_log_id().is_none_or(|it| Some(it) == next.metadata_log_id()),
             "a new lineage began"
         );
         if next.position.term > before.position.term {
@@ -153,7 +153,7 @@ impl Checks {
             self.note_removal(broker.id);
         }
         for (id, partition) in next.partitions() {
-            let due = self.min_in_sync_due(id, partition);
+            let due = self.min_isr_due(id, partition);
             let minimum = self.metadata.minimums.entry(id).or_insert(due);
             *minimum = due.min(*minimum);
             let Some(before) = before.partition(id) else { continue };
@@ -172,10 +172,10 @@ impl Checks {
     }
 
     /// `min.insync.replicas`, or all the replicas if the partition has, or is moving to, fewer.
-    fn min_in_sync_due(&self, id: PartitionId, partition: &Partition) -> usize {
+    fn min_isr_due(&self, id: PartitionId, partition: &Partition) -> usize {
         let (policy, _) = self.policies(id.topic).last().expect("the topic has been noted");
         let moving = partition.moving.as_ref().map(|it| it.original.len().min(it.target.len()));
-        policy.min_in_sync.min(moving.unwrap_or(partition.members.len()))
+        policy.min_isr.min(moving.unwrap_or(partition.replicas.len()))
     }
 
     fn note_removal(&mut self, broker: NodeId) {
@@ -193,38 +193,39 @@ impl Checks {
         let least_epoch =
             if after.leader == before.leader { before.epoch } else { before.epoch.next() };
         assert!(after.epoch >= least_epoch, "two leaders share an epoch: {}", change());
-        let standing = after.leading_member().map(|leader| leader.standing);
+        let standing = after.leading_replica().map(|leader| leader.standing);
         assert!(standing == after.leader.map(|_| Standing::InSync), "a bad leader: {}", change());
 
         if after.moving.is_none() {
-            let brokers: Set<NodeId> = after.members.iter().map(|member| member.node).collect();
+            let brokers: Set<NodeId> = after.replicas.iter().map(|replica| replica.node).collect();
             assert!(
-                brokers.len() == after.members.len(),
-                "two copies share a broker: {}",
+                brokers.len() == after.replicas.len(),
+                "two replicas share a broker: {}",
                 change()
             );
         }
         if let Some(moving) = before.moving.as_ref().filter(|_| after.moving.is_none()) {
-            let holds =
-                |it: &Partition, copy| it.member(copy).is_some_and(|it| it.standing.is_holder());
-            let mut new = after.members.iter().filter(|it| !moving.original.contains(&it.copy));
-            let arrived = new.all(|it| holds(before, it.copy) || holds(after, it.copy));
-            assert!(arrived, "a move ended before its new copies were in sync: {}", change());
+            let holds = |it: &Partition, replica_id| {
+                it.replica(replica_id).is_some_and(|it| it.standing.is_holder())
+            };
+            let mut new = after.replicas.iter().filter(|it| !moving.original.contains(&it.id));
+            let arrived = new.all(|it| holds(before, it.id) || holds(after, it.id));
+            assert!(arrived, "a move ended before its new replicas were in sync: {}", change());
         }
 
         let committed = self.history(id).map_or(Offset::ZERO, super::History::end);
         let given_up = self.history(id).and_then(|history| history.given_up);
         let survivor =
             after.leader.filter(|_| given_up.is_some() && after.written_off != before.written_off);
-        let holders = after.members.iter().filter(|member| member.standing.is_holder());
-        for member in holders.filter(|member| Some(member.copy) != survivor) {
-            let was_holder = before.member(member.copy).is_some_and(|it| it.standing.is_holder());
-            let whole = self.reaches.get(&member.copy).map_or(Offset::ZERO, |reach| reach.whole);
+        let holders = after.replicas.iter().filter(|replica| replica.standing.is_holder());
+        for replica in holders.filter(|replica| Some(replica.id) != survivor) {
+            let was_holder = before.replica(replica.id).is_some_and(|it| it.standing.is_holder());
+            let whole = self.reaches.get(&replica.id).map_or(Offset::ZERO, |reach| reach.whole);
             let is_salvaged =
-                self.metadata.has_lost_decisions && member.standing == Standing::Doubtful;
+                self.metadata.has_lost_decisions && replica.standing == Standing::Doubtful;
             assert!(
                 was_holder || is_salvaged || whole >= committed,
-                "{member:?} became a holder with {whole} of {committed} offsets: {}",
+                "{replica:?} became a holder with {whole} of {committed} offsets: {}",
                 change()
             );
         }
@@ -232,21 +233,21 @@ impl Checks {
 
     fn count_partition(&mut self, before: &Partition, after: &Partition) {
         let coverage = &mut self.coverage;
-        let was = |member: &Member| before.member(member.copy).map(|it| it.standing);
-        match after.leading_member().filter(|_| after.epoch != before.epoch).map(was) {
+        let was = |replica: &Replica| before.replica(replica.id).map(|it| it.standing);
+        match after.leading_replica().filter(|_| after.epoch != before.epoch).map(was) {
             Some(Some(Standing::Doubtful)) => coverage.count("election: by comparison"),
-            Some(Some(Standing::Eligible)) => coverage.count("election: of an eligible copy"),
-            Some(_) => coverage.count("election: of an in-sync copy"),
+            Some(Some(Standing::Eligible)) => coverage.count("election: of an eligible replica"),
+            Some(_) => coverage.count("election: of an in-sync replica"),
             None => coverage.count_if(after.leader != before.leader, "election: left no leader"),
         }
-        for member in &after.members {
-            match (was(member).map(Standing::is_holder), member.standing.is_holder()) {
+        for replica in &after.replicas {
+            match (was(replica).map(Standing::is_holder), replica.standing.is_holder()) {
                 (Some(true), false) => coverage.count("in-sync set: holder released"),
-                (Some(false), true) => coverage.count("in-sync set: copy joined"),
+                (Some(false), true) => coverage.count("in-sync set: replica joined"),
                 _ => {}
             }
         }
-        let fell_short = before.has_enough_in_sync() && !after.has_enough_in_sync();
+        let fell_short = before.meets_min_isr() && !after.meets_min_isr();
         coverage.count_if(fell_short, "in-sync set: fell below the minimum");
         match (&before.moving, &after.moving) {
             (None, Some(_)) => coverage.count("move: begun"),
@@ -265,20 +266,21 @@ fn log(record: &Record) {
         Record::Partition(id, partition) => info!("metadata: {id} {}", describe(partition)),
         Record::Broker(broker) => {
             let disks = broker.disks.iter().map(|(id, disk)| format!(" {id}:{:?}", disk.state));
-            let (id, incarnation, state) = (broker.id, broker.incarnation, broker.state);
-            info!("metadata: broker {id} #{incarnation} {state:?}{}", disks.collect::<String>());
+            let (id, broker_epoch, state) = (broker.id, broker.broker_epoch, broker.state);
+            info!("metadata: broker {id} #{broker_epoch} {state:?}{}", disks.collect::<String>());
         }
         record => info!("metadata: {record:?}"),
     }
 }
 
-/// As in `v7 e3 [*4@1 InSync, 5@2 Behind]`, where copy 4, on broker 1, leads.
+/// As in `v7 e3 [*4@1 InSync, 5@2 Behind]`, where replica 4, on broker 1, leads.
 pub fn describe(partition: &Partition) -> String {
-    let members = partition.members.iter().map(|Member { copy, node, standing, .. }| {
-        let mark = if partition.leader == Some(*copy) { "*" } else { "" };
-        format!("{mark}{copy}@{node} {standing:?}")
-    });
-    let members = members.collect::<Vec<_>>().join(", ");
+    let replicas =
+        partition.replicas.iter().map(|Replica { id: replica_id, node, standing, .. }| {
+            let mark = if partition.leader == Some(*replica_id) { "*" } else { "" };
+            format!("{mark}{replica_id}@{node} {standing:?}")
+        });
+    let replicas = replicas.collect::<Vec<_>>().join(", ");
     let moving = partition.moving.as_ref().map_or(String::new(), |it| format!(" {it:?}"));
-    format!("v{} e{} [{members}]{moving}", partition.version, partition.epoch)
+    format!("v{} e{} [{replicas}]{moving}", partition.version, partition.epoch)
 }

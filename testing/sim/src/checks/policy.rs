@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A policy is read from a topic's settings under Kafka's names and with the documented defaults, not from
-//! what a node made of them. It holds from when it is published until every broker has reported a
-//! later one, since a broker cannot follow a change that it has not heard of.
+//! A policy is read from a topic's settings under Kafka's names and with the documented defaults,
+//! not from what a node made of them. It holds from when it is published until every broker has
+//! reported a later one, since a broker cannot follow a change that it has not heard of.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +19,7 @@ const DAY: Duration = seconds(24 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Policy {
-    pub min_in_sync: usize,
+    pub min_isr: usize,
     pub deletes: bool,
     pub compacts: bool,
     pub retention: Option<Duration>,
@@ -50,7 +50,7 @@ impl Policy {
         let interval = |name| limit(name).map(|millis| millis.map(Duration::from_millis));
         let cleanup = given("cleanup.policy").unwrap_or("delete");
         Self {
-            min_in_sync: number("min.insync.replicas").unwrap_or(2) as usize,
+            min_isr: number("min.insync.replicas").unwrap_or(2) as usize,
             deletes: cleanup.contains("delete"),
             compacts: cleanup.contains("compact"),
             retention: interval("retention.ms").unwrap_or(Some(7 * DAY)),
@@ -79,7 +79,7 @@ impl Checks {
                 Some(last) => {
                     last.replaced_at = Some(cluster.position.index);
                     let keeps_the_same =
-                        Policy { min_in_sync: last.policy.min_in_sync, ..policy } == last.policy;
+                        Policy { min_isr: last.policy.min_isr, ..policy } == last.policy;
                     self.coverage.count_if(!keeps_the_same, "retention: a topic's policy changed");
                 }
                 None => {}

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A producer's batches commit once and in order, and none commits after a later epoch has. The only
-//! excuse is that the producer had truly been silent in the partition for `producer_expiry`.
+//! A producer's batches commit once and in order, and none commits after a later epoch has. The
+//! only excuse is that the producer had truly been silent in the partition for `producer_expiry`.
 
 use hawser_model::{Offset, PartitionId, ProducerEpoch, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;

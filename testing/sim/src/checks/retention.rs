@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! No start is published, given to a disk or told to a client that passes a record unless a client asked for
-//! its deletion, it is truly older than `retention.ms`, or at least `retention.bytes` follow it.
-//! What a disk or a broker says has expired counts for nothing.
+//! No start is published, given to a disk or told to a client that passes a record unless a client
+//! asked for its deletion, it is truly older than `retention.ms`, or at least `retention.bytes`
+//! follow it. What a disk or a broker says has expired counts for nothing.
 
 use std::time::Duration;
 

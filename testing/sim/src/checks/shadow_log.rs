@@ -1,4 +1,4 @@
-//! What a copy on a disk must look like, going by the changes that it was given.
+//! What a replica on a disk must look like, going by the changes that it was given.
 //!
 //! # Invariant
 //!
@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use hawser_model::{CopyId, LeaderEpoch, Offset, PartitionId};
-use hawser_storage::{Change, RecoveredCopy};
+use hawser_model::{LeaderEpoch, Offset, PartitionId, ReplicaId};
+use hawser_storage::{Change, RecoveredReplica};
 
 use super::Entry;
 
@@ -23,10 +23,17 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn recovered(copy: &RecoveredCopy) -> Self {
-        let RecoveredCopy { partition, start, committed, adopted, .. } = *copy;
-        let uncommitted = copy.uncommitted.iter().map(Entry::of).collect();
-        Self { partition, start, committed, adopted, uncommitted, missing: copy.missing.clone() }
+    pub fn recovered(replica_id: &RecoveredReplica) -> Self {
+        let RecoveredReplica { partition, start, committed, adopted, .. } = *replica_id;
+        let uncommitted = replica_id.uncommitted.iter().map(Entry::of).collect();
+        Self {
+            partition,
+            start,
+            committed,
+            adopted,
+            uncommitted,
+            missing: replica_id.missing.clone(),
+        }
     }
 
     pub fn end(&self) -> Offset {
@@ -61,30 +68,32 @@ impl Log {
     }
 }
 
-pub fn copy_of(change: &Change) -> Option<CopyId> {
+pub fn replica_of(change: &Change) -> Option<ReplicaId> {
     match *change {
-        Change::Create { copy, .. }
-        | Change::Append { copy, .. }
-        | Change::Truncate { copy, .. }
-        | Change::Adopt { copy, .. }
-        | Change::Save { copy, .. }
-        | Change::Jump { copy, .. }
-        | Change::Trim { copy, .. }
-        | Change::Mark { copy, .. }
-        | Change::Forget { copy, .. }
-        | Change::Delete { copy } => Some(copy),
+        Change::Create { replica_id, .. }
+        | Change::Append { replica_id, .. }
+        | Change::Truncate { replica_id, .. }
+        | Change::Adopt { replica_id, .. }
+        | Change::Save { replica_id, .. }
+        | Change::Jump { replica_id, .. }
+        | Change::Trim { replica_id, .. }
+        | Change::Mark { replica_id, .. }
+        | Change::Forget { replica_id, .. }
+        | Change::Delete { replica_id } => Some(replica_id),
         Change::Close { .. } => None,
     }
 }
 
 /// Returns the batches that the change says are committed.
-pub fn apply(logs: &mut BTreeMap<CopyId, Log>, change: &Change) -> Vec<Entry> {
-    let Some(copy) = copy_of(change) else { return Vec::new() };
+pub fn apply(logs: &mut BTreeMap<ReplicaId, Log>, change: &Change) -> Vec<Entry> {
+    let Some(replica_id) = replica_of(change) else { return Vec::new() };
     if let Change::Create { partition, .. } = *change {
-        let earlier = logs.insert(copy, Log::recovered(&RecoveredCopy::empty(copy, partition)));
-        assert!(earlier.is_none(), "copy {copy} was created over {earlier:?}");
+        let earlier = logs
+            .insert(replica_id, Log::recovered(&RecoveredReplica::empty(replica_id, partition)));
+        assert!(earlier.is_none(), "replica {replica_id} was created over {earlier:?}");
     }
-    let log = logs.get_mut(&copy).unwrap_or_else(|| panic!("{change:?} is for no known copy"));
+    let log =
+        logs.get_mut(&replica_id).unwrap_or_else(|| panic!("{change:?} is for no known replica"));
     match *change {
         Change::Append { ref batches, committed, .. } => {
             for entry in batches.iter().map(Entry::of) {
@@ -105,7 +114,7 @@ pub fn apply(logs: &mut BTreeMap<CopyId, Log>, change: &Change) -> Vec<Entry> {
             log.uncommitted.retain(|entry| entry.base < end);
         }
         Change::Trim { start, .. } => log.trim(start),
-        Change::Delete { .. } => drop(logs.remove(&copy)),
+        Change::Delete { .. } => drop(logs.remove(&replica_id)),
         Change::Forget { before, .. } => log.missing.push(log.start..before),
         Change::Adopt { epoch, .. } => log.adopted = Some(epoch),
         Change::Create { .. } | Change::Mark { .. } | Change::Close { .. } => {}

@@ -4,8 +4,8 @@
 //!
 //! While a majority of the registered brokers and the active controller has right clocks, nothing
 //! may count as older than it truly is, beyond the error of a right clock. While no majority has,
-//! the cluster's time may gain 1/64 of that interval, and up to five minutes with each new active controller.
-//! A cluster that has yet to commit anything may take a wrong majority's word in full.
+//! the cluster's time may gain 1/64 of that interval, and up to five minutes with each new active
+//! controller. A cluster that has yet to commit anything may take a wrong majority's word in full.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +21,8 @@ pub const RIGHT_CLOCK_ERROR_MILLIS: i64 = 50;
 const RIGHT_CLOCKS_DIFFER_BY: Duration = millis(2 * RIGHT_CLOCK_ERROR_MILLIS as u64 + 2);
 const GAIN_ONE_IN: u32 = 64;
 const GAIN_PER_CONTROLLER: Duration = seconds(300);
-/// A new active controller may have compared the clocks this long before it first publishes anything.
+/// A new active controller may have compared the clocks this long before it first publishes
+/// anything.
 const UNSEEN_HANDOVER: Duration = seconds(1);
 
 #[derive(Default)]
@@ -85,7 +86,8 @@ impl Checks {
         self.count_right_clocks();
     }
 
-    /// To be called when the clocks or the brokers have changed. Any controller may be the active one.
+    /// To be called when the clocks or the brokers have changed. Any controller may be the active
+    /// one.
     pub(super) fn count_right_clocks(&mut self) {
         let is_wrong = |node: &NodeId| self.time.wrong_clocks.contains_key(node);
         let brokers: Vec<NodeId> = self.cluster().brokers().map(|broker| broker.id).collect();

@@ -3,8 +3,8 @@
 //! # Invariant
 //!
 //! All witnesses agree, so no transaction is torn and no aborted record is read. One commits only
-//! if its producer asked for that before it was known to be fenced. In the end none is left open.
-//! A transactional id is forgotten only once it has truly been unused for `transactional_id_expiry`.
+//! if its producer asked for that before it was known to be fenced. In the end none is left open. A
+//! transactional id is forgotten only once it has truly been unused for `transactional_id_expiry`.
 
 use std::collections::BTreeMap;
 
@@ -97,7 +97,8 @@ impl Checks {
         }
     }
 
-    /// A coordinator has granted `producer` in answer to a request that was first sent at `sent_at`.
+    /// A coordinator has granted `producer` in answer to a request that was first sent at
+    /// `sent_at`.
     pub fn transactional_id_used(&mut self, name: &StrBytes, producer: ProducerId, sent_at: Time) {
         let uses = self.transactions.uses.entry(name.clone()).or_default();
         if let Some(used_at) = uses.get_mut(&producer) {

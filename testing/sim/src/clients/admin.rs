@@ -1,4 +1,5 @@
-//! Creates the workload's topics, changes what they keep, and keeps creating, growing and deleting others.
+//! Creates the workload's topics, changes what they keep, and keeps creating, growing and deleting
+//! others.
 //!
 //! # Invariant
 //!
@@ -34,7 +35,7 @@ const TOPIC_RESOURCE: i8 = 2;
 pub struct TopicPlan {
     pub name: String,
     pub partitions: i32,
-    pub copies: i16,
+    pub replicas: i16,
     /// If there are any, the brokers of the one partition.
     pub brokers: Vec<NodeId>,
     /// Under Kafka's names.
@@ -50,7 +51,7 @@ impl TopicPlan {
         let topic =
             CreatableTopic::default().with_name(name(&self.name)).with_configs(settings.collect());
         let topic = if self.brokers.is_empty() {
-            topic.with_num_partitions(self.partitions).with_replication_factor(self.copies)
+            topic.with_num_partitions(self.partitions).with_replication_factor(self.replicas)
         } else {
             let brokers = self.brokers.iter().map(|node| node.to_wire().into()).collect();
             let assignment = CreatableReplicaAssignment::default().with_broker_ids(brokers);

@@ -1,4 +1,4 @@
-//! Moves copies all day, with no regard for what else is going on.
+//! Moves replicas all day, with no regard for what else is going on.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ pub(super) const MINIMUMS: [&str; 3] = ["2", "2", "3"];
 pub struct Operator {
     /// The mean time between its commands.
     pause: Duration,
-    /// Whether it changes how many copies a partition has. It never goes below two.
+    /// Whether it changes how many replicas a partition has. It never goes below two.
     resizes: bool,
     /// What lifts each drain that it has ordered.
     undrains: Vec<Operation>,
@@ -28,13 +28,13 @@ impl Operator {
     fn choose(&mut self, sim: &mut Sim) -> Option<Operation> {
         let cluster = sim.cluster().clone();
         let (id, partition) = sim.dice.pick(cluster.partitions())?;
-        let member = *sim.dice.pick(&partition.members)?;
-        let broker = member.node;
+        let replica = *sim.dice.pick(&partition.replicas)?;
+        let broker = replica.node;
         let disk = *sim.dice.pick(cluster.broker(broker)?.disks.keys())?;
-        let copies =
-            partition.moving.as_ref().map_or(partition.members.len(), |it| it.target.len());
+        let replicas =
+            partition.moving.as_ref().map_or(partition.replicas.len(), |it| it.target.len());
         Some(match sim.dice.number(0..=15) {
-            0..=5 => self.reassignment(sim, id, copies),
+            0..=5 => self.reassignment(sim, id, replicas),
             6..=8 => Operation::MoveToDisk { partition: id, to: Place { broker, disk } },
             9..=11 => {
                 let moving = cluster.partitions().filter(|(_, it)| it.moving.is_some());
@@ -55,11 +55,11 @@ impl Operator {
         Operation::Drain { broker, disk }
     }
 
-    fn reassignment(&self, sim: &mut Sim, partition: PartitionId, copies: usize) -> Operation {
+    fn reassignment(&self, sim: &mut Sim, partition: PartitionId, replicas: usize) -> Operation {
         let mut brokers = sim.dice.shuffled(sim.setup.brokers());
-        let resizes = self.resizes && copies > 1 && sim.dice.chance(0.3);
-        brokers.truncate(if resizes { sim.dice.number(2..=4) } else { copies });
-        Operation::Reassign { partition, brokers, may_change_copies: resizes }
+        let resizes = self.resizes && replicas > 1 && sim.dice.chance(0.3);
+        brokers.truncate(if resizes { sim.dice.number(2..=4) } else { replicas });
+        Operation::Reassign { partition, brokers, may_change_replication_factor: resizes }
     }
 }
 
@@ -87,7 +87,7 @@ fn ask(sim: &mut Sim, request: Request) {
 impl Client for Operator {
     fn tick(&mut self, port: &mut Port) -> Duration {
         if port.is_finishing() {
-            // The storm may have swallowed one, and left a lost copy with nowhere to be rebuilt.
+            // The storm may have swallowed one, and left a lost replica with nowhere to be rebuilt.
             self.undrains.iter().for_each(|undrain| operate(port.sim, undrain.clone()));
         } else if port.sim.dice.chance(0.05) {
             change_a_minimum(port.sim);

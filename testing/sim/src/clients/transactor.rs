@@ -3,8 +3,9 @@
 //!
 //! # Invariant
 //!
-//! It does nothing that a stock client would not, so the only final errors it may get are that
-//! it was fenced, by a rival or after its whole timeout, or forgotten after a true silence. All that it is told goes to [`crate::checks::Transactions`].
+//! It does nothing that a stock client would not, so the only final errors it may get are that it
+//! was fenced, by a rival or after its whole timeout, or forgotten after a true silence. All that
+//! it is told goes to [`crate::checks::Transactions`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;

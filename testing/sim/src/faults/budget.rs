@@ -4,9 +4,9 @@
 //! once. Faults that may cost a disk its contents are rationed, partition by partition:
 //!
 //! - Every partition keeps a holder that is unharmed, or whose disk has merely failed and will
-//!   come back intact. During a move it keeps one among the old copies and one among the new.
-//! - A *silent* harm (an older disk put back, or rot) can pass for a sound copy, and only a
-//!   comparison shows it up. So while one is outstanding, the copies on other brokers are spared,
+//!   come back intact. During a move it keeps one among the old replicas and one among the new.
+//! - A *silent* harm (an older disk put back, or corruption) can pass for a sound replica, and only a
+//!   comparison shows it up. So while one is outstanding, the replicas on other brokers are spared,
 //!   and it is done only when they are all unharmed. But an older disk may be put back while they have
 //!   failed, if one of their brokers knew of a commit that it lacks, or if it lacks nothing.
 //! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
@@ -16,11 +16,11 @@
 //!   but only while most brokers have the latest metadata on disk, and so can bear witness to it.
 //!   One of three goes for good only once the others have joined: an empty one waits for both.
 //!
-//! A failure or an older disk is forgiven once the copy is in sync again. Rot may lie undiscovered
-//! for any time, so it is held against a copy for as long as that is a member.
+//! A failure or an older disk is forgiven once the replica is in sync again. Corruption may lie
+//! undiscovered for any time, so it is held against a replica for as long as that is a replica.
 
-use hawser_model::metadata::{Broker, DiskState, Member, Partition, Standing};
-use hawser_model::{CopyId, DiskId, NodeId, PartitionId};
+use hawser_model::metadata::{Broker, DiskState, Partition, Replica, Standing};
+use hawser_model::{DiskId, NodeId, PartitionId, ReplicaId};
 
 use crate::checks::Checks;
 use crate::setup::Setup;
@@ -30,7 +30,7 @@ pub enum Harm {
     Failure,
     Wipe,
     PutBack,
-    Rot,
+    Corrupt,
 }
 
 pub struct Budget {
@@ -43,15 +43,15 @@ pub struct Budget {
 struct Debt {
     harm: Harm,
     disk: DiskId,
-    /// Later copies on the disk are unharmed, if it opens at all.
-    next_copy: CopyId,
+    /// Later replicas on the disk are unharmed, if it opens at all.
+    next_replica: ReplicaId,
     /// How often the disk had been opened before.
     openings: usize,
 }
 
 impl Harm {
     fn is_silent(self) -> bool {
-        matches!(self, Self::PutBack | Self::Rot)
+        matches!(self, Self::PutBack | Self::Corrupt)
     }
 }
 
@@ -63,13 +63,13 @@ impl Debt {
         disk.is_some_and(|disk| later_openings.contains(&disk.opening))
     }
 
-    fn weighs_on(&self, member: &Member, checks: &Checks) -> bool {
+    fn weighs_on(&self, replica: &Replica, checks: &Checks) -> bool {
         let is_sound_again =
-            self.has_reopened(member.node, checks) && member.standing == Standing::InSync;
-        member.disk == self.disk
+            self.has_reopened(replica.node, checks) && replica.standing == Standing::InSync;
+        replica.disk == self.disk
             && match self.harm {
                 Harm::Failure | Harm::PutBack => !is_sound_again,
-                Harm::Rot => member.copy < self.next_copy || !is_sound_again,
+                Harm::Corrupt => replica.id < self.next_replica || !is_sound_again,
                 Harm::Wipe => true,
             }
     }
@@ -77,7 +77,7 @@ impl Debt {
 
 impl Budget {
     /// `wipes_overlap` allows wipes on several of a partition's brokers, which is safe only if
-    /// every topic has three copies or more, and keeps them.
+    /// every topic has three replicas or more, and keeps them.
     pub fn new(wipes_overlap: bool) -> Self {
         Self { wipes_overlap, debts: Vec::new(), scapegoat: None }
     }
@@ -96,8 +96,8 @@ impl Budget {
         harmless: &[PartitionId],
     ) -> bool {
         let cluster = checks.cluster();
-        let (next_copy, openings) = (cluster.next_copy(), checks.openings(disk).len());
-        self.debts.push(Debt { harm, disk, next_copy, openings });
+        let (next_replica, openings) = (cluster.next_replica(), checks.openings(disk).len());
+        self.debts.push(Debt { harm, disk, next_replica, openings });
         let mut partitions = cluster.partitions();
         let affordable = partitions
             .all(|(id, it)| self.covers(checks, id, it, harmless.contains(&id)))
@@ -132,7 +132,7 @@ impl Budget {
                 broker.disks.get(&debt.disk).is_some_and(|disk| match debt.harm {
                     Harm::Wipe => disk.state != DiskState::Replaced,
                     Harm::PutBack => !debt.has_reopened(broker.id, checks),
-                    Harm::Failure | Harm::Rot => false,
+                    Harm::Failure | Harm::Corrupt => false,
                 })
             })
         };
@@ -146,11 +146,11 @@ impl Budget {
         partition: &Partition,
         may_have_failures: bool,
     ) -> bool {
-        let harms = |member: Member| {
-            let debts = self.debts.iter().filter(move |debt| debt.weighs_on(&member, checks));
-            debts.map(move |debt| (member.node, debt.harm))
+        let harms = |replica: Replica| {
+            let debts = self.debts.iter().filter(move |debt| debt.weighs_on(&replica, checks));
+            debts.map(move |debt| (replica.node, debt.harm))
         };
-        let all: Vec<(NodeId, Harm)> = partition.members.iter().copied().flat_map(harms).collect();
+        let all: Vec<(NodeId, Harm)> = partition.replicas.iter().copied().flat_map(harms).collect();
         let clashes = |&(node, harm): &(NodeId, Harm)| {
             let mut elsewhere = all.iter().filter(|(other, _)| *other != node);
             elsewhere.any(|&(_, other)| {
@@ -160,10 +160,12 @@ impl Budget {
                     || !self.wipes_overlap && (harm, other) == (Harm::Wipe, Harm::Wipe)
             })
         };
-        let is_intact = |member: &&Member| harms(**member).all(|(_, harm)| harm == Harm::Failure);
-        let survivors: Vec<CopyId> =
-            checks.firm_holders(id).filter(is_intact).map(|it| it.copy).collect();
-        let has_survivor = |copies: &[CopyId]| survivors.iter().any(|it| copies.contains(it));
+        let is_intact =
+            |replica: &&Replica| harms(**replica).all(|(_, harm)| harm == Harm::Failure);
+        let survivors: Vec<ReplicaId> =
+            checks.firm_holders(id).filter(is_intact).map(|it| it.id).collect();
+        let has_survivor =
+            |replicas: &[ReplicaId]| survivors.iter().any(|it| replicas.contains(it));
         let survives = match &partition.moving {
             Some(moving) => has_survivor(&moving.original) && has_survivor(&moving.target),
             None => !survivors.is_empty(),

@@ -17,14 +17,14 @@ use crate::world::{Backup, Bay, Death, Pace, Sim};
 pub struct Losses {
     budget: Budget,
     backups: BTreeMap<Bay, Backup>,
-    rotten: Vec<Bay>,
+    corrupt: Vec<Bay>,
     /// The one disk that is never mended.
     dead: Option<Bay>,
 }
 
 impl Losses {
     pub fn new(budget: Budget) -> Self {
-        Self { budget, backups: BTreeMap::new(), rotten: Vec::new(), dead: None }
+        Self { budget, backups: BTreeMap::new(), corrupt: Vec::new(), dead: None }
     }
 
     fn can_afford(&mut self, sim: &mut Sim, bay: Bay, harm: Harm) -> bool {
@@ -49,7 +49,7 @@ impl Losses {
             return;
         }
         sim.coverage().count("fault: disk failure");
-        let fault = sim.dice.one_of([Fault::Eio, Fault::FailSync, Fault::TornWrite]);
+        let fault = sim.dice.one_of([Fault::Eio, Fault::FailFsync, Fault::TornWrite]);
         sim.break_disk(bay, fault);
         sim.after(lasts, move |sim| {
             sim.heal_disk(bay);
@@ -61,7 +61,7 @@ impl Losses {
         });
     }
 
-    /// For good. Its copies must find room on the broker's other disks, or elsewhere.
+    /// For good. Its replicas must find room on the broker's other disks, or elsewhere.
     pub fn destroy(&mut self, sim: &mut Sim, bay: Bay) {
         let can_be_spared = match bay {
             Bay::Store(node) => !sim.is_awaited_by_a_new_controller(node),
@@ -91,14 +91,14 @@ impl Losses {
         may_go
     }
 
-    pub fn rot(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
-        if !self.can_afford(sim, bay, Harm::Rot) {
+    pub fn corrupt(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
+        if !self.can_afford(sim, bay, Harm::Corrupt) {
             return;
         }
-        count(sim, bay, "fault: rot", "fault: rot on a controller");
-        self.rotten.push(bay);
-        // The scrub finds some rot, and recovery the rest. A controller's would lie in wait, and
-        // cost it all that it wrote meanwhile.
+        count(sim, bay, "fault: corruption", "fault: corruption on a controller");
+        self.corrupt.push(bay);
+        // The scrub finds some corruption, and recovery the rest. A controller's would lie in wait,
+        // and cost it all that it wrote meanwhile.
         if matches!(bay, Bay::Store(_)) || sim.dice.chance(0.4) {
             take_down(sim, bay.node(), lasts);
         }
@@ -107,7 +107,7 @@ impl Losses {
             let kind = sim.dice.one_of(kinds);
             // A controller's spare file is never read.
             let is_any_of_a_store = kind.is_empty() && matches!(bay, Bay::Store(_));
-            sim.rot(bay, if is_any_of_a_store { ".log" } else { kind });
+            sim.corrupt(bay, if is_any_of_a_store { ".log" } else { kind });
         }
     }
 
@@ -154,7 +154,7 @@ impl Losses {
     }
 
     /// Goes back so little that the controller cannot tell, and often takes every other node down
-    /// with it, so that only a comparison of the copies can.
+    /// with it, so that only a comparison of the replicas can.
     fn rewind(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
         let (backup, lost) = (sim.back_up(bay), sim.dice.time(millis(5)..seconds(2)));
         sim.run_for(lost);
@@ -175,7 +175,7 @@ impl Losses {
         let is_plain = |bay: &Bay| {
             sim.bays(node).any(|it| it == *bay)
                 && !self.backups.contains_key(bay)
-                && !self.rotten.contains(bay)
+                && !self.corrupt.contains(bay)
         };
         // Until both have arrived, each looks like a disk that has been replaced.
         if bays.iter().all(is_plain)
@@ -204,15 +204,15 @@ impl Losses {
         sim.ask(asked, Request::Operate { operations, dry_run: false });
     }
 
-    /// Undoes what can be undone, and replaces a disk that is too rotten to open.
+    /// Undoes what can be undone, and replaces a disk that is too corrupt to open.
     pub fn mend(&self, sim: &mut Sim, bay: Bay) {
         sim.heal_disk(bay);
         let drive = sim.drive(bay);
         drive.pace = Pace::Normal;
         drive.files.set_capacity(None);
-        if self.rotten.contains(&bay) && drive.is_unreadable {
-            info!("{bay:?} is too rotten to open");
-            sim.coverage().count("disk: replaced, as too rotten to open");
+        if self.corrupt.contains(&bay) && drive.is_unreadable {
+            info!("{bay:?} is too corrupt to open");
+            sim.coverage().count("disk: replaced, as too corrupt to open");
             sim.kill(bay.node(), Death::Crash);
             sim.wipe(bay);
         }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use hawser_model::{CopyId, LeaderEpoch, Offset, PartitionId, Timestamp};
+use hawser_model::{LeaderEpoch, Offset, PartitionId, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Batch, Builder, Submitted};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, RecoveredCopy, RecoveredState};
+use hawser_storage::{Change, Command, Completion, RecoveredReplica, RecoveredState};
 
 use super::BATCH_BYTES;
 use crate::agenda::Time;
@@ -51,13 +51,18 @@ impl Pattern {
         self.0.clone().place(base, LeaderEpoch::default(), Timestamp::default())
     }
 
-    pub fn history(&self, copy: CopyId, partition: PartitionId, batches: u64) -> RecoveredCopy {
+    pub fn history(
+        &self,
+        replica_id: ReplicaId,
+        partition: PartitionId,
+        batches: u64,
+    ) -> RecoveredReplica {
         let last = self.batch(batches - 1).header;
-        RecoveredCopy {
+        RecoveredReplica {
             committed: last.end(),
             bytes: batches * BATCH_BYTES,
             state: Some(RecoveredState { saved: Vec::new(), replay: vec![last] }),
-            ..RecoveredCopy::empty(copy, partition)
+            ..RecoveredReplica::empty(replica_id, partition)
         }
     }
 
@@ -82,9 +87,9 @@ impl Pattern {
                 let bytes = chunk.size() as u64;
                 (Completion::Read { id, result: Ok(chunk) }, bytes)
             }
-            Command::Fill { copy, chunk } => {
+            Command::Fill { replica_id, chunk } => {
                 let bytes = chunk.size() as u64;
-                (Completion::Filled { copy, range: chunk.range, stored: true }, bytes)
+                (Completion::Filled { replica_id, range: chunk.range, stored: true }, bytes)
             }
             _ => return None,
         })

@@ -16,7 +16,7 @@ use hawser_protocol::kafka::{Header, Request, RequestBody, Response, TopicRef, p
 use hawser_protocol::peer::pull::{Feed, Step};
 use hawser_protocol::peer::{Channel, Message, admin};
 use hawser_storage::fs::MemoryFileSystem;
-use hawser_storage::{Command, Completion, Recovered, RecoveredCopy};
+use hawser_storage::{Command, Completion, Recovered, RecoveredReplica};
 
 use super::model_disk::{Pattern, Queue};
 use super::{BATCH_BYTES, LongMove};
@@ -120,16 +120,16 @@ impl Rig {
 
     /// Each of the partition's brokers comes back as if it had been written so many batches.
     pub fn restart_with_history(&mut self, id: PartitionId, batches: u64) {
-        for member in self.cluster().partition(id).expect("it was created").members.clone() {
-            let config = self.setup.broker_config(member.node, Nonce::new(self.dice.seed()));
-            self.machine(member.node).broker = Broker::new(config, self.clocks());
-            self.open_disk(member.node, vec![self.pattern.history(member.copy, id, batches)]);
+        for replica in self.cluster().partition(id).expect("it was created").replicas.clone() {
+            let config = self.setup.broker_config(replica.node, Nonce::new(self.dice.seed()));
+            self.machine(replica.node).broker = Broker::new(config, self.clocks());
+            self.open_disk(replica.node, vec![self.pattern.history(replica.id, id, batches)]);
         }
     }
 
     /// Open loop, at moments spread evenly over each batch's share of the time.
     pub fn write_steadily(&mut self, id: PartitionId, bytes_per_s: u64) {
-        let leader = self.cluster().partition(id).and_then(|it| it.leading_member());
+        let leader = self.cluster().partition(id).and_then(|it| it.leading_replica());
         let leader = leader.expect("it has a leader").node;
         let client = Ipv4Addr::LOCALHOST.into();
         self.step_broker(
@@ -156,11 +156,11 @@ impl Rig {
         self.at(next, move |rig| rig.write_on(leader, mean_pause, serial + 1));
     }
 
-    fn open_disk(&mut self, node: NodeId, copies: Vec<RecoveredCopy>) {
+    fn open_disk(&mut self, node: NodeId, replicas: Vec<RecoveredReplica>) {
         let (path, opening) = ("/disk".to_owned(), Nonce::new(self.dice.seed()));
         let disk = DiskId::new(node.get().into());
         let recovered =
-            Recovered { disk, position: 0, closed_by: None, witness: None, lossy: false, copies };
+            Recovered { disk, position: 0, closed_by: None, witness: None, lossy: false, replicas };
         let found = Box::new(Found::new(recovered, &self.setup.broker));
         for event in [DiskEvent::Opening { path, opening }, DiskEvent::Opened(found)] {
             self.step_broker(node, Some(Event::Disk { slot: SLOT, event }));

@@ -65,7 +65,7 @@ impl Sim {
         let role = self.process(node).controller.as_mut()?;
         let mut effects = Vec::new();
         let deadline = role.machine.step(now, role.inbox.drain(..), &mut effects);
-        let has_metadata = role.machine.cluster().lineage().is_some();
+        let has_metadata = role.machine.cluster().metadata_log_id().is_some();
         self.node(node).has_joined |= has_metadata;
         for effect in effects {
             match effect {

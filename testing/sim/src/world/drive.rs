@@ -97,8 +97,8 @@ impl Drive {
     }
 
     pub(super) fn note_opening(&mut self, opened: bool) {
-        let has_room = self.files.space().is_ok_and(|space| space.free_bytes > AMPLE_BYTES);
-        self.is_unreadable = !opened && has_room && self.faults.fault() == Fault::Heal;
+        let has_free_space = self.files.space().is_ok_and(|space| space.free_bytes > AMPLE_BYTES);
+        self.is_unreadable = !opened && has_free_space && self.faults.fault() == Fault::Heal;
     }
 
     /// The simulator's one thread cannot wait, so a shortage is lifted for the second attempt.
@@ -176,7 +176,7 @@ impl Sim {
         self.report(node, slot, DiskEvent::Opening { path: bay.path(), opening });
         let queueing = self.dice.time(millis(1)..millis(100));
         self.in_process(node, queueing, move |sim| {
-            sim.use_drive(bay, Lane::Upkeep, move |sim| sim.recover(bay, slot, opening));
+            sim.use_drive(bay, Lane::Maintenance, move |sim| sim.recover(bay, slot, opening));
         });
     }
 
@@ -245,11 +245,11 @@ impl Sim {
         let lane = match command {
             Command::Write { .. } => Lane::Journal,
             Command::Read { .. } | Command::FindTime { .. } => Lane::Reads,
-            _ => Lane::Upkeep,
+            _ => Lane::Maintenance,
         };
         self.broker(node).disks[&slot].disk.submit(command);
         self.rouse(node, slot, lane);
-        self.rouse(node, slot, Lane::Upkeep);
+        self.rouse(node, slot, Lane::Maintenance);
     }
 
     fn poll(&mut self, node: NodeId, slot: DiskSlot) {

@@ -90,12 +90,12 @@ impl Sim {
     }
 
     /// Flips a bit of some file whose name contains `kind`. False if there is none.
-    pub fn rot(&mut self, bay: Bay, kind: &str) -> bool {
+    pub fn corrupt(&mut self, bay: Bay, kind: &str) -> bool {
         let files = self.drive(bay).files.clone();
         let named =
             files.files().into_iter().filter(|(name, size)| name.contains(kind) && *size > 0);
         let Some((name, _)) = self.dice.pick(named) else { return false };
-        // Much of a journal is padding, where rot is harmless.
+        // Much of a journal is padding, where corruption is harmless.
         let bytes = files.read(&name).unwrap_or_default();
         let written = bytes.iter().enumerate().filter(|(_, byte)| **byte != 0);
         let written: Vec<usize> = written.map(|(position, _)| position).collect();
@@ -105,7 +105,7 @@ impl Sim {
     }
 
     /// Flips a bit of `text`, where it lies in a file whose name contains `kind`.
-    pub fn rot_within(&mut self, bay: Bay, kind: &str, text: &[u8]) {
+    pub fn corrupt_within(&mut self, bay: Bay, kind: &str, text: &[u8]) {
         let files = self.drive(bay).files.clone();
         let mut named = files.files().into_iter().filter(|(name, _)| name.contains(kind));
         let found = named.find_map(|(name, _)| {
@@ -117,12 +117,16 @@ impl Sim {
     }
 
     pub fn flip_bit(&mut self, bay: Bay, name: &str, position: usize) {
-        info!("rot byte {position} of {name} on {bay:?}");
+        info!("corruption byte {position} of {name} on {bay:?}");
         let bit = position as u64 * 8 + self.dice.number(0..=7);
         self.drive(bay).files.flip_bit(name, bit);
         self.confess(
             bay,
-            if name.ends_with(".journal") { Tampering::JournalRot } else { Tampering::Rot },
+            if name.ends_with(".journal") {
+                Tampering::JournalCorruption
+            } else {
+                Tampering::Corrupt
+            },
         );
     }
 

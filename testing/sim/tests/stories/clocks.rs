@@ -48,7 +48,7 @@ fn no_wrong_clock_deletes_a_record_then_or_later() {
 #[test]
 fn no_wrong_clock_makes_a_partition_forget_a_producer() {
     for (nodes, error) in clock_faults(&Sim::with(Setup::default())) {
-        let (mut sim, scans, mut truck) = three_copies();
+        let (mut sim, scans, mut truck) = three_replicas();
         let mut van = sim.sender(scans);
         let before = truck.pack("before");
         sim.write(&before);
@@ -75,7 +75,7 @@ fn no_wrong_clock_expires_a_committed_offset() {
         setup
     };
     for (nodes, error) in clock_faults(&Sim::with(setup())) {
-        let (mut sim, scans, _) = three_copies_in(setup());
+        let (mut sim, scans, _) = three_replicas_in(setup());
         let offsets = coordinate(&mut sim, Topic::GROUPS);
         let coordinator = sim.leader(offsets).unwrap();
         commit_offset(&mut sim, coordinator, scans, 1).unwrap();

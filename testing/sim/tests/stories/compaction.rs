@@ -1,4 +1,4 @@
-//! Compaction keeps each key's last value on every copy, and never lets a deleted key come back.
+//! Compaction keeps each key's last value on every replica, and never lets a deleted key come back.
 
 use crate::stage::*;
 
@@ -110,7 +110,7 @@ fn nothing_is_compacted_sooner_than_the_topic_allows_or_later_than_it_demands() 
 }
 
 #[test]
-fn a_tombstone_waits_for_a_copy_that_is_away() {
+fn a_tombstone_waits_for_a_replica_that_is_away() {
     let (mut sim, parcels, mut depot) = compacted(&EAGER);
     write(&mut sim, &mut depot, &["a=1", "b=1"]);
     lose_follower(&mut sim, parcels, C);
@@ -165,7 +165,7 @@ fn a_disk_from_before_a_purged_tombstone_does_not_bring_its_key_back() {
 }
 
 #[test]
-fn a_compacted_copy_moves_while_keys_are_deleted_and_still_knows_its_producers() {
+fn a_compacted_replica_moves_while_keys_are_deleted_and_still_knows_its_producers() {
     let (mut sim, parcels, mut depot) = compacted(&EAGER);
     let mut quiet = sim.sender(parcels);
     let replaced = quiet.pack_keyed("a", Some("0"));

@@ -8,7 +8,7 @@ const CONTROLLERS: [NodeId; 3] = [NodeId::new(1001), NodeId::new(1002), NodeId::
 
 #[test]
 fn traffic_goes_on_while_every_controller_is_down() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
     sim.run_for(seconds(60));
 
@@ -18,7 +18,7 @@ fn traffic_goes_on_while_every_controller_is_down() {
 
 #[test]
 fn with_one_controller_gone_for_good_another_can_still_restart() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let [gone, restarted, _] = CONTROLLERS;
     sim.kill(gone, PowerLoss);
     sim.run_for(seconds(5));

@@ -1,6 +1,6 @@
-//! Disks that fail, hang, fill, rot, or come back without what they had.
+//! Disks that fail, hang, fill, corruption, or come back without what they had.
 
-use hawser_model::metadata::{DiskState, Member};
+use hawser_model::metadata::{DiskState, Replica};
 use hawser_protocol::peer::admin::Request;
 
 use crate::stage::*;
@@ -17,7 +17,7 @@ fn two_disks() -> (Sim, PartitionId, PartitionId) {
 fn a_failed_sync_retires_its_disk_for_good_and_no_other() {
     let (mut sim, hurt, spared) = two_disks();
     let (disk, mut truck) = (sim.disk_holding(hurt, A), sim.sender(hurt));
-    sim.break_disk(disk, Fault::FailSync);
+    sim.break_disk(disk, Fault::FailFsync);
     let scan = truck.pack("once");
     assert!(sim.write_at(A, &scan).is_err());
 
@@ -33,7 +33,7 @@ fn a_failed_sync_retires_its_disk_for_good_and_no_other() {
 
 #[test]
 fn a_shortage_of_file_descriptors_on_every_broker_costs_no_disk() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("before"));
     for node in [A, B, C] {
         sim.run_short_of_files(node, seconds(5));
@@ -49,15 +49,15 @@ fn a_shortage_of_file_descriptors_on_every_broker_costs_no_disk() {
 
 #[test]
 fn a_disk_that_waits_for_a_descriptor_hands_over_its_leaders_and_is_not_blamed() {
-    let (mut sim, scans, mut truck) = three_copies();
-    let member = sim.member_on(scans, A).unwrap();
+    let (mut sim, scans, mut truck) = three_replicas();
+    let replica = sim.replica_on(scans, A).unwrap();
     sim.run_short_of_files(A, seconds(8));
     while sim.leader(scans) == Some(A) && sim.now() < seconds(60) {
         sim.write(&truck.pack(&"parcel".repeat(5000)));
     }
-    assert_eq!(sim.cluster().disk_state(&member), Some(DiskState::Starved));
+    assert_eq!(sim.cluster().disk_state(&replica), Some(DiskState::Starved));
 
-    sim.run_until(|sim| sim.cluster().disk_state(&member) == Some(DiskState::Online));
+    sim.run_until(|sim| sim.cluster().disk_state(&replica) == Some(DiskState::Online));
     sim.audit();
 }
 
@@ -82,7 +82,7 @@ fn a_hung_disk_loses_its_leaders_while_its_broker_serves_on() {
 
 #[test]
 fn a_full_disk_sheds_its_leaders_and_comes_back_by_itself() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let disk = sim.disk_holding(scans, A);
     let files = sim.drive(disk).files.clone();
     files.set_capacity(Some(files.used_bytes()));
@@ -95,14 +95,14 @@ fn a_full_disk_sheds_its_leaders_and_comes_back_by_itself() {
 }
 
 #[test]
-fn a_rotten_journal_is_not_taken_for_a_torn_tail() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn a_corrupt_journal_is_not_taken_for_a_torn_tail() {
+    let (mut sim, scans, mut truck) = three_replicas();
     lose_follower(&mut sim, scans, C);
     let history = write_history(&mut sim, &mut truck, 10);
     sim.kill(A, Blackout);
 
     let disk = sim.disk_holding(scans, A);
-    sim.rot_within(disk, ".journal", history[3].as_bytes());
+    sim.corrupt_within(disk, ".journal", history[3].as_bytes());
     sim.nodes().filter(|node| *node != B).for_each(|node| sim.start(node));
     sim.run_for(seconds(60));
     assert_eq!(sim.leader(scans), None);
@@ -113,33 +113,33 @@ fn a_rotten_journal_is_not_taken_for_a_torn_tail() {
 }
 
 #[test]
-fn a_copy_that_rots_while_its_deletion_waits_for_the_disk_is_deleted_all_the_same() {
-    let (mut sim, scans, mut truck) = three_copies();
-    let Member { disk, copy, .. } = sim.member_on(scans, A).unwrap();
+fn a_replica_that_is_corrupted_while_its_deletion_waits_for_the_disk_is_deleted_all_the_same() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let Replica { disk, id: replica_id, .. } = sim.replica_on(scans, A).unwrap();
     let bay = sim.disk_holding(scans, A);
-    strand(&mut sim, A, &truck.pack("rotten"));
+    strand(&mut sim, A, &truck.pack("corrupt"));
     strand(&mut sim, A, &truck.pack("sound"));
     sim.drive(bay).pace = Pace::Hung;
     sim.ask(A, Request::DeleteTopics(vec![scans.topic]));
     sim.run_for(millis(500));
 
     sim.kill(A, Crash);
-    sim.rot_within(bay, ".journal", b"rotten");
+    sim.corrupt_within(bay, ".journal", b"corrupt");
     sim.drive(bay).pace = Pace::Normal;
     sim.start(A);
 
-    sim.run_until(|sim| sim.checks.durable_end(disk, copy).is_none());
+    sim.run_until(|sim| sim.checks.durable_end(disk, replica_id).is_none());
     sim.audit();
 }
 
 #[test]
-fn rot_in_any_kind_of_file_is_never_served_and_is_repaired() {
+fn corrupt_in_any_kind_of_file_is_never_served_and_is_repaired() {
     for kind in [".segment", ".index", ".checkpoint", ".journal"] {
-        let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+        let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
         let history = write_history(&mut sim, &mut truck, 40);
         sim.run_for(seconds(5));
         let disk = sim.disk_holding(scans, A);
-        assert!(sim.rot(disk, kind));
+        assert!(sim.corrupt(disk, kind));
 
         assert_eq!(sim.consume(scans), history);
         sim.audit();
@@ -147,25 +147,25 @@ fn rot_in_any_kind_of_file_is_never_served_and_is_repaired() {
 }
 
 #[test]
-fn the_scrub_repairs_rot_that_nobody_reads() {
-    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+fn the_scrub_repairs_corrupt_that_nobody_reads() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     let history = write_history(&mut sim, &mut truck, 40);
     sim.run_for(seconds(5));
     let disk = sim.disk_holding(scans, B);
-    sim.rot_within(disk, ".segment", history[3].as_bytes());
+    sim.corrupt_within(disk, ".segment", history[3].as_bytes());
 
     sim.audit();
-    assert!(sim.coverage().times("disk: found rot") > 0);
+    assert!(sim.coverage().times("disk: found corruption") > 0);
 }
 
 #[test]
-fn copies_that_rot_in_different_places_mend_one_another() {
-    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+fn replicas_that_corrupt_in_different_places_mend_one_another() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     let history = write_history(&mut sim, &mut truck, 40);
     sim.run_for(seconds(5));
     for (node, record) in [(A, 3), (B, 4), (C, 5)] {
         let disk = sim.disk_holding(scans, node);
-        sim.rot_within(disk, ".segment", history[record].as_bytes());
+        sim.corrupt_within(disk, ".segment", history[record].as_bytes());
     }
 
     assert_eq!(sim.consume(scans), history);
@@ -193,7 +193,7 @@ fn a_power_cut_at_any_step_of_a_disks_work_loses_nothing() {
 #[test]
 fn what_a_crashed_process_left_unsynced_is_not_reported_until_it_is_safe() {
     for operations in 0..4 {
-        let (mut sim, scans, mut truck) = three_copies();
+        let (mut sim, scans, mut truck) = three_replicas();
         let disk = sim.disk_holding(scans, B);
         sim.doom(disk, operations, Crash);
         sim.send(A, &truck.pack("in the page cache"));
@@ -214,10 +214,10 @@ fn what_a_crashed_process_left_unsynced_is_not_reported_until_it_is_safe() {
 }
 
 #[test]
-fn an_emptied_disk_gets_new_copies_that_must_catch_up() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn an_emptied_disk_gets_new_replicas_that_must_catch_up() {
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));
-    let (old, disk) = (sim.member_on(scans, A).unwrap(), sim.disk_holding(scans, A));
+    let (old, disk) = (sim.replica_on(scans, A).unwrap(), sim.disk_holding(scans, A));
     sim.kill(A, Blackout);
     sim.wipe(disk);
     sim.nodes().filter(|node| ![B, C].contains(node)).for_each(|node| sim.start(node));
@@ -226,14 +226,14 @@ fn an_emptied_disk_gets_new_copies_that_must_catch_up() {
 
     start_all(&mut sim);
     sim.audit();
-    assert_ne!(sim.member_on(scans, A).unwrap().copy, old.copy);
+    assert_ne!(sim.replica_on(scans, A).unwrap().id, old.id);
     assert_eq!(sim.consume(scans), ["kept"]);
 }
 
 #[test]
 fn a_disk_that_fails_and_will_not_reopen_is_retired_though_the_first_report_was_lost() {
-    let (mut sim, scans, mut truck) = three_copies();
-    let (disk, member) = (sim.disk_holding(scans, B), sim.member_on(scans, B).unwrap());
+    let (mut sim, scans, mut truck) = three_replicas();
+    let (disk, replica) = (sim.disk_holding(scans, B), sim.replica_on(scans, B).unwrap());
     let unheard = sim.lose(|packet| {
         packet.from == B && packet.message.as_ref().is_some_and(Message::is_for_controller)
     });
@@ -244,5 +244,5 @@ fn a_disk_that_fails_and_will_not_reopen_is_retired_though_the_first_report_was_
     sim.run_for(millis(100));
     sim.clear(unheard);
 
-    sim.run_until(|sim| sim.cluster().disk_state(&member) == Some(DiskState::Failed));
+    sim.run_until(|sim| sim.cluster().disk_state(&replica) == Some(DiskState::Failed));
 }

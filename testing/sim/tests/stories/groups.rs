@@ -51,7 +51,7 @@ pub fn commit_offset(
 
 /// A partition to read, the group's own, and who leads that.
 fn billing() -> (Sim, PartitionId, PartitionId, NodeId) {
-    let (mut sim, scans, _) = three_copies_in(setup());
+    let (mut sim, scans, _) = three_replicas_in(setup());
     let offsets = coordinate(&mut sim, Topic::GROUPS);
     let coordinator = sim.leader(offsets).unwrap();
     (sim, scans, offsets, coordinator)
@@ -69,7 +69,7 @@ fn split_off_with_an_ally(
     offsets: PartitionId,
     old: NodeId,
 ) -> (NodeId, ObstacleId) {
-    let [ally, heir] = brokers_of(sim, offsets)[1..] else { panic!("it has three copies") };
+    let [ally, heir] = brokers_of(sim, offsets)[1..] else { panic!("it has three replicas") };
     (heir, sim.lose(move |it| [old, ally].contains(&it.from) != [old, ally].contains(&it.to)))
 }
 
@@ -123,7 +123,7 @@ fn a_member_carries_on_with_the_next_coordinator_in_the_same_generation() {
 }
 
 #[test]
-fn offsets_get_three_copies_though_a_broker_is_down_at_first_use() {
+fn offsets_get_three_replicas_though_a_broker_is_down_at_first_use() {
     let mut sim = Sim::with(setup());
     sim.kill(C, Crash);
     sim.run_for(seconds(3));
@@ -133,7 +133,7 @@ fn offsets_get_three_copies_though_a_broker_is_down_at_first_use() {
 }
 
 #[test]
-fn offsets_get_three_copies_though_two_brokers_start_after_first_use() {
+fn offsets_get_three_replicas_though_two_brokers_start_after_first_use() {
     let mut sim = Sim::new(setup(), hawser_sim::Dice::new(0));
     let unheard = [B, C].map(|node| cut_off(&mut sim, node));
     sim.run_until(|sim| sim.is_ready(A));
@@ -144,7 +144,7 @@ fn offsets_get_three_copies_though_two_brokers_start_after_first_use() {
     let offsets = coordinate(&mut sim, Topic::GROUPS);
     sim.run_until(|sim| sim.partition(offsets).in_sync().count() == 3);
     sim.audit();
-    assert_eq!(sim.partition(offsets).min_in_sync, 2);
+    assert_eq!(sim.partition(offsets).min_isr, 2);
 }
 
 #[test]
@@ -177,7 +177,7 @@ fn a_heartbeat_waits_for_a_loading_coordinator_and_is_never_told_what_may_be_fal
     let (mut sim, scans, offsets, old) = billing();
     commit_offset(&mut sim, old, scans, 10).unwrap();
     sim.run_for(seconds(1));
-    let [ally, heir] = brokers_of(&sim, offsets)[1..] else { panic!("it has three copies") };
+    let [ally, heir] = brokers_of(&sim, offsets)[1..] else { panic!("it has three replicas") };
     let split = sim.lose(move |it| [old, ally].contains(&it.from) != [old, ally].contains(&it.to));
     sim.run_until(|sim| sim.leader(offsets) == Some(heir));
     sim.run_for(seconds(1));
@@ -188,7 +188,7 @@ fn a_heartbeat_waits_for_a_loading_coordinator_and_is_never_told_what_may_be_fal
     assert_eq!(code, ErrorCode::CoordinatorNotAvailable.code());
 
     sim.clear(split);
-    sim.run_until(|sim| sim.partition(offsets).has_enough_in_sync());
+    sim.run_until(|sim| sim.partition(offsets).meets_min_isr());
     let code = sim.request(heir, &beat, 3).unwrap().error_code;
     assert_eq!(code, ErrorCode::UnknownMemberId.code());
 }
@@ -214,7 +214,7 @@ fn a_coordinator_is_silent_while_its_predecessors_last_writes_could_still_come_b
 fn one_request_deletes_only_so_many_large_groups_and_its_retry_deletes_the_rest() {
     let mut setup = setup();
     setup.broker.coordinator.tombstone_batch_bytes = 1000;
-    let (mut sim, scans, _) = three_copies_in(setup);
+    let (mut sim, scans, _) = three_replicas_in(setup);
     let offsets = coordinate(&mut sim, Topic::GROUPS);
     let coordinator = sim.leader(offsets).unwrap();
     let groups = ["a", "b"].map(|letter| StrBytes::from(letter.repeat(10_000)));

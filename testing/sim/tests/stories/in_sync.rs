@@ -7,8 +7,8 @@ use hawser_protocol::kafka::messages::ElectLeadersRequest;
 use crate::stage::*;
 
 #[test]
-fn a_copy_joins_only_with_all_that_earlier_leaders_committed() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn a_replica_joins_only_with_all_that_earlier_leaders_committed() {
+    let (mut sim, scans, mut truck) = three_replicas();
     lose_follower(&mut sim, scans, C);
     sim.write(&truck.pack("kept"));
 
@@ -22,7 +22,7 @@ fn a_copy_joins_only_with_all_that_earlier_leaders_committed() {
 
 #[test]
 fn commit_waits_for_a_joiner_whose_admission_is_in_doubt() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     lose_follower(&mut sim, scans, C);
     let proposal = sim.hold(proposes_a_joiner);
     sim.start(C);
@@ -42,7 +42,7 @@ fn commit_waits_for_a_joiner_whose_admission_is_in_doubt() {
 
 #[test]
 fn a_late_proposal_does_not_admit_a_broker_that_has_since_lost_its_data() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let disk = sim.disk_holding(scans, C);
     let empty_log = sim.back_up(disk);
     lose_follower(&mut sim, scans, C);
@@ -66,7 +66,7 @@ fn a_late_proposal_does_not_admit_a_broker_that_has_since_lost_its_data() {
 
 #[test]
 fn a_leader_that_cannot_hear_resigns_and_evicts_nobody() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.lose(|packet| packet.to == A && is_pull(packet));
     sim.send(A, &truck.pack("slow"));
 
@@ -78,8 +78,8 @@ fn a_leader_that_cannot_hear_resigns_and_evicts_nobody() {
 }
 
 #[test]
-fn the_last_in_sync_copy_does_not_win_with_a_shortened_log() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn the_last_in_sync_replica_does_not_win_with_a_shortened_log() {
+    let (mut sim, scans, mut truck) = three_replicas();
     let disk = sim.disk_holding(scans, A);
     lose_follower(&mut sim, scans, C);
     let empty_log = sim.back_up(disk);
@@ -104,8 +104,8 @@ fn the_last_in_sync_copy_does_not_win_with_a_shortened_log() {
 }
 
 #[test]
-fn lowering_the_minimum_takes_the_claim_from_a_copy_that_is_left_behind() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn lowering_the_minimum_takes_the_claim_from_a_replica_that_is_left_behind() {
+    let (mut sim, scans, mut truck) = three_replicas();
     lose_follower(&mut sim, scans, C);
     sim.kill(B, Crash);
     sim.run_until(|sim| sim.standing(scans, B) == Some(Eligible));
@@ -123,7 +123,7 @@ fn lowering_the_minimum_takes_the_claim_from_a_copy_that_is_left_behind() {
 
 #[test]
 fn neither_a_busy_follower_nor_an_idle_one_is_put_out() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let version = sim.partition(scans).version;
 
     // Writes come faster than C syncs, so it is never level with the leader's end.
@@ -141,8 +141,8 @@ fn neither_a_busy_follower_nor_an_idle_one_is_put_out() {
 }
 
 #[test]
-fn the_third_copy_wins_when_two_are_wiped() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn the_third_replica_wins_when_two_are_wiped() {
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));
     sim.kill(A, Blackout);
     for node in [A, B] {
@@ -156,8 +156,8 @@ fn the_third_copy_wins_when_two_are_wiped() {
 }
 
 #[test]
-fn a_partition_waits_rather_than_follow_a_copy_that_was_behind() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn a_partition_waits_rather_than_follow_a_replica_that_was_behind() {
+    let (mut sim, scans, mut truck) = three_replicas();
     lose_follower(&mut sim, scans, C);
     sim.write(&truck.pack("on A and B"));
     for node in [A, B] {
@@ -172,9 +172,9 @@ fn a_partition_waits_rather_than_follow_a_copy_that_was_behind() {
 }
 
 #[test]
-fn a_cleanly_stopped_copy_leads_at_once_but_a_crashed_one_is_compared_first() {
+fn a_cleanly_stopped_replica_leads_at_once_but_a_crashed_one_is_compared_first() {
     for (clean, standing) in [(true, InSync), (false, Doubtful)] {
-        let (mut sim, scans, _) = three_copies();
+        let (mut sim, scans, _) = three_replicas();
         lose_follower(&mut sim, scans, C);
         if clean {
             sim.stop(B)
@@ -192,7 +192,7 @@ fn a_cleanly_stopped_copy_leads_at_once_but_a_crashed_one_is_compared_first() {
 
 #[test]
 fn a_new_leader_serves_the_gap_of_a_follower_that_knows_more_to_be_committed() {
-    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     lose_follower(&mut sim, scans, C);
     write_history(&mut sim, &mut truck, 5);
 
@@ -208,9 +208,9 @@ fn a_new_leader_serves_the_gap_of_a_follower_that_knows_more_to_be_committed() {
 }
 
 #[test]
-fn kafkas_unclean_election_discards_nothing_while_every_copy_is_down() {
+fn kafkas_unclean_election_discards_nothing_while_every_replica_is_down() {
     const UNCLEAN: i8 = 1;
-    let (mut sim, scans, mut truck) = three_copies_in(Setup { brokers: 4, ..Setup::default() });
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
     sim.write(&truck.pack("kept"));
     [A, B, C].into_iter().for_each(|node| sim.kill(node, Crash));
     sim.run_for(seconds(5));
@@ -225,8 +225,8 @@ fn kafkas_unclean_election_discards_nothing_while_every_copy_is_down() {
 }
 
 #[test]
-fn a_suspect_copy_is_not_let_go_on_the_word_of_one_that_has_died_silently() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn a_suspect_replica_is_not_let_go_on_the_word_of_one_that_has_died_silently() {
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));
     sim.run_for(seconds(2));
     cut_off(&mut sim, B);

@@ -128,7 +128,9 @@ impl Story {
     fn flip(&mut self, flip: Flip, batches: &[Batch]) {
         let disk = self.sim.disk_holding(self.scans, C);
         let (batch, bytes_before_body) = match flip {
-            Flip::Anywhere(kind) => return assert!(self.sim.rot(disk, kind), "there is no {kind}"),
+            Flip::Anywhere(kind) => {
+                return assert!(self.sim.corrupt(disk, kind), "there is no {kind}");
+            }
             Flip::Body(place) => (&batches[place], vec![0]),
             Flip::FrameHeader(place) => (&batches[place], vec![1 + place]),
             Flip::BeyondRecognition(place) => (&batches[place], vec![1, 2]),
@@ -175,7 +177,9 @@ impl Story {
         for _ in 0..40 {
             self.sim.run_for(seconds(1));
             let Some(Reply::Status(status)) = self.ask(Request::Status) else { continue };
-            let Some(ours) = status.endangered.iter().find(|it| it.topic == name) else { return };
+            let Some(ours) = status.under_replicated.iter().find(|it| it.topic == name) else {
+                return;
+            };
             advice = ours.waiting_for.concat();
             if advice.contains(&command) {
                 self.elect_unclean();

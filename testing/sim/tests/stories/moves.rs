@@ -1,4 +1,4 @@
-//! Moves end, whatever dies on the way, and cost neither records nor in-sync copies.
+//! Moves end, whatever dies on the way, and cost neither records nor in-sync replicas.
 
 use hawser_protocol::peer::admin::{Place, Request};
 use hawser_sim::LongMove;
@@ -8,7 +8,7 @@ use crate::stage::*;
 
 /// A partition on [`A`], [`B`] and [`C`] with a history to move, and [`D`] standing by.
 fn ready_to_move() -> (Sim, PartitionId, Sender, Vec<String>) {
-    let (mut sim, scans, mut truck) = three_copies_in(short_memory(4));
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
     let history = write_history(&mut sim, &mut truck, 30);
     sim.run_for(seconds(1));
     (sim, scans, truck, history)
@@ -47,7 +47,7 @@ fn a_move_ends_although_writes_outrun_its_backfill() {
 }
 
 #[test]
-fn an_old_copy_stays_until_every_new_one_is_in_sync() {
+fn an_old_replica_stays_until_every_new_one_is_in_sync() {
     let (mut sim, scans, ..) = ready_to_move();
     lose_follower(&mut sim, scans, B);
     reassign(&mut sim, scans, [A, B, D]);
@@ -60,8 +60,8 @@ fn an_old_copy_stays_until_every_new_one_is_in_sync() {
 }
 
 #[test]
-fn cancelling_keeps_a_new_copy_for_as_long_as_it_is_needed() {
-    let (mut sim, scans, mut truck) = three_copies_in(short_memory(5));
+fn cancelling_keeps_a_new_replica_for_as_long_as_it_is_needed() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(5));
     write_history(&mut sim, &mut truck, 30);
     sim.hold(|packet| packet.to == E && is_backfill(packet));
     reassign(&mut sim, scans, [A, D, E]);
@@ -92,7 +92,7 @@ fn cancelling_a_redirected_move_goes_back_to_where_it_began() {
 }
 
 #[test]
-fn late_news_of_a_removal_spares_the_copy_that_came_back() {
+fn late_news_of_a_removal_spares_the_replica_that_came_back() {
     let (mut sim, scans, _, history) = ready_to_move();
     let delay =
         sim.hold(|packet| packet.to == C && matches!(packet.message, Some(Message::ToBroker(_))));
@@ -151,17 +151,21 @@ fn survives_any_death_at(step: &'static str) {
 
 fn survives(step: &'static str, victim: Victim, target: NodeId) {
     let (mut sim, scans, mut truck, mut history) = ready_to_move();
-    let (old, from) = (sim.member_on(scans, C).unwrap(), sim.disk_holding(scans, C));
+    let (old, from) = (sim.replica_on(scans, C).unwrap(), sim.disk_holding(scans, C));
     let operation = if target == C {
         let mut disks = sim.cluster().broker(C).unwrap().disks.keys();
         let disk = *disks.find(|disk| **disk != old.disk).unwrap();
         Operation::MoveToDisk { partition: scans, to: Place { broker: C, disk } }
     } else {
-        Operation::Reassign { partition: scans, brokers: vec![A, B, D], may_change_copies: false }
+        Operation::Reassign {
+            partition: scans,
+            brokers: vec![A, B, D],
+            may_change_replication_factor: false,
+        }
     };
     sim.ask(B, Request::Operate { operations: vec![operation], dry_run: false });
     sim.run_until(|sim| sim.partition(scans).moving.is_some());
-    let new = *sim.partition(scans).members.iter().max_by_key(|member| member.copy).unwrap();
+    let new = *sim.partition(scans).replicas.iter().max_by_key(|replica| replica.id).unwrap();
     let to = sim.bay_of(new.node, new.disk).unwrap();
     sim.run_until(|sim| sim.checks.coverage.times(step) > 0);
 
@@ -184,9 +188,9 @@ fn survives(step: &'static str, victim: Victim, target: NodeId) {
 
     sim.audit();
     assert_eq!(sim.consume(scans), history);
-    assert_eq!(sim.partition(scans).members.len(), 3);
+    assert_eq!(sim.partition(scans).replicas.len(), 3);
     let was_replanned = matches!(victim, Victim::TargetDisk);
-    assert!(was_replanned || sim.partition(scans).member(new.copy).is_some());
+    assert!(was_replanned || sim.partition(scans).replica(new.id).is_some());
 }
 
 #[test]
@@ -195,7 +199,7 @@ fn a_move_survives_any_death_as_it_begins() {
 }
 
 #[test]
-fn a_move_survives_any_death_as_the_new_copy_takes_its_snapshot() {
+fn a_move_survives_any_death_as_the_new_replica_takes_its_snapshot() {
     survives_any_death_at("log: jumped");
 }
 
@@ -205,22 +209,22 @@ fn a_move_survives_any_death_during_the_backfill() {
 }
 
 #[test]
-fn a_move_survives_any_death_as_the_new_copy_is_proposed() {
+fn a_move_survives_any_death_as_the_new_replica_is_proposed() {
     survives_any_death_at("in-sync set: join proposed");
 }
 
 #[test]
-fn a_move_survives_any_death_as_the_old_copy_leaves() {
+fn a_move_survives_any_death_as_the_old_replica_leaves() {
     survives_any_death_at("move: ended");
 }
 
 #[test]
-fn a_move_survives_any_death_as_the_old_copy_is_deleted() {
-    survives_any_death_at("log: copy deleted");
+fn a_move_survives_any_death_as_the_old_replica_is_deleted() {
+    survives_any_death_at("log: replica deleted");
 }
 
 #[test]
-fn a_large_busy_copy_arrives_even_with_a_fifth_of_the_bandwidth_to_spare() {
+fn a_large_busy_replica_arrives_even_with_a_fifth_of_the_bandwidth_to_spare() {
     const MB: u64 = 1_000_000;
     // Live writes take 50 MB/s of the link, and 100 MB/s of each disk. The history
     // has grown to 13 GB by the time that the move begins.
@@ -244,7 +248,7 @@ fn a_partition_with_more_producers_than_fit_in_a_frame_gets_a_new_replica_while_
     const FRAME_LIMIT_BYTES: usize = 2000;
     let mut setup = short_memory(4);
     setup.broker.piece_entries = 4;
-    let (mut sim, scans, _) = three_copies_in(setup);
+    let (mut sim, scans, _) = three_replicas_in(setup);
     let mut trucks = Vec::from_iter((0..200).map(|_| sim.sender(scans)));
     let mut latest = Vec::new();
     for (number, truck) in trucks.iter_mut().enumerate() {
@@ -283,7 +287,7 @@ fn a_partition_with_more_producers_than_fit_in_a_frame_gets_a_new_replica_while_
 fn a_new_replica_that_crashes_between_two_pieces_of_producer_state_still_learns_all_of_it() {
     let mut setup = short_memory(4);
     setup.broker.piece_entries = 2;
-    let (mut sim, scans, _) = three_copies_in(setup);
+    let (mut sim, scans, _) = three_replicas_in(setup);
     let parcels = Vec::from_iter((0..60).map(|n| sim.sender(scans).pack(&format!("scan {n}"))));
     let offsets = Vec::from_iter(parcels.iter().map(|parcel| sim.write(parcel)));
 

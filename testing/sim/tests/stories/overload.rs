@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_model::PartitionVersion;
+use hawser_model::PartitionEpoch;
 
 use crate::stage::*;
 
@@ -40,7 +40,7 @@ impl Busy {
     }
 
     /// One of these rises with any election, and any change to an in-sync set.
-    fn versions(&self) -> Vec<PartitionVersion> {
+    fn versions(&self) -> Vec<PartitionEpoch> {
         self.partitions.iter().map(|&id| self.sim.partition(id).version).collect()
     }
 
@@ -77,7 +77,7 @@ fn every_disk_crawls() {
 }
 
 #[test]
-fn all_copies_of_one_partition_stall_while_other_disks_keep_up() {
+fn all_replicas_of_one_partition_stall_while_other_disks_keep_up() {
     Busy::new().rides_out(|busy| {
         for node in [A, B, C] {
             let disk = busy.sim.disk_holding(busy.partitions[0], node);
@@ -124,7 +124,7 @@ fn a_backlog_does_not_excuse_a_follower_that_gets_no_feed() {
 
 #[test]
 fn a_partition_takes_no_more_while_a_write_that_timed_out_is_still_waiting() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let disks = [A, B, C].map(|node| sim.disk_holding(scans, node));
     disks.into_iter().for_each(|disk| sim.drive(disk).pace = Pace::Hung);
     let (first, second) = (truck.pack("first"), truck.pack("second"));

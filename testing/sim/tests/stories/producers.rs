@@ -4,7 +4,7 @@ use crate::stage::*;
 
 #[test]
 fn a_retry_after_disk_loss_lands_exactly_once() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let scan = truck.pack("parcel-17");
     assert_eq!(sim.write(&scan), 0);
 
@@ -17,7 +17,7 @@ fn a_retry_after_disk_loss_lands_exactly_once() {
 }
 
 #[test]
-fn a_moved_copy_knows_producers_whose_batches_have_aged_out() {
+fn a_moved_replica_knows_producers_whose_batches_have_aged_out() {
     let mut sim = Sim::with(short_memory(4));
     let scans = sim.create_partition_with([A, B, C], &[("retention.bytes", "1")]);
     let (mut old, mut van) = (sim.sender(scans), sim.sender(scans));
@@ -42,7 +42,7 @@ fn a_moved_copy_knows_producers_whose_batches_have_aged_out() {
 
 #[test]
 fn a_second_batch_is_not_taken_in_place_of_the_first() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let (first, second) = (truck.pack("first"), truck.pack("second"));
 
     assert_eq!(sim.write_at(B, &first), Err(ErrorCode::NotLeaderOrFollower));
@@ -54,7 +54,7 @@ fn a_second_batch_is_not_taken_in_place_of_the_first() {
 
 #[test]
 fn a_batch_that_overtakes_another_on_the_way_to_a_new_leader_may_try_again() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let [first, second, third] = ["first", "second", "third"].map(|value| truck.pack(value));
     sim.kill(A, Crash);
     let leader = sim.run_until_led_by_another_than(scans, A);
@@ -72,7 +72,7 @@ fn a_batch_that_overtakes_another_on_the_way_to_a_new_leader_may_try_again() {
 fn producers_expire_by_the_brokers_clock_and_not_by_their_records() {
     let mut setup = Setup::default();
     setup.broker.producer_expiry = seconds(60);
-    let (mut sim, scans, mut truck) = three_copies_in(setup);
+    let (mut sim, scans, mut truck) = three_replicas_in(setup);
     let mut van = sim.sender(scans);
     let scan = truck.pack("two days old");
     sim.write(&scan);
@@ -85,7 +85,7 @@ fn producers_expire_by_the_brokers_clock_and_not_by_their_records() {
 
 #[test]
 fn a_duplicate_is_not_acknowledged_before_its_original_commits() {
-    let (mut sim, _, mut truck) = three_copies();
+    let (mut sim, _, mut truck) = three_replicas();
     let scan = truck.pack("once");
     let delay = sim.hold(is_feed);
     let original = sim.send(A, &scan);
@@ -100,7 +100,7 @@ fn a_duplicate_is_not_acknowledged_before_its_original_commits() {
 
 #[test]
 fn a_batch_that_was_truncated_is_not_mistaken_for_a_duplicate() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let mut van = sim.sender(scans);
     let scan = truck.pack("cut, then retried");
     strand(&mut sim, A, &scan);
@@ -134,7 +134,7 @@ fn retention_stops_at_the_high_watermark_and_keeps_the_sequences() {
 fn all_five_batches_in_flight_are_known_after_a_power_cut() {
     let mut setup = Setup::default();
     setup.broker.replay_bytes = 1;
-    let (mut sim, scans, mut truck) = three_copies_in(setup);
+    let (mut sim, scans, mut truck) = three_replicas_in(setup);
     let five = ["1", "2", "3", "4", "5"].map(|value| truck.pack(value));
     five.iter().for_each(|scan| _ = sim.write(scan));
 
@@ -150,7 +150,7 @@ fn all_five_batches_in_flight_are_known_after_a_power_cut() {
 
 #[test]
 fn a_deposed_leader_does_not_call_a_correct_batch_out_of_order() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("first"));
     cut_off(&mut sim, A);
     sim.run_until_led_by_another_than(scans, A);
@@ -164,7 +164,7 @@ fn a_deposed_leader_does_not_call_a_correct_batch_out_of_order() {
 
 #[test]
 fn a_leader_that_is_deposed_after_appending_never_says_not_written() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let deafness = sim.lose(|packet| packet.to == A && is_pull(packet));
     let pending = sim.send(A, &truck.pack("written"));
     sim.run_until_led_by_another_than(scans, A);

@@ -1,4 +1,4 @@
-//! Records go when they expire or are deleted: never sooner, and from every copy.
+//! Records go when they expire or are deleted: never sooner, and from every replica.
 
 use hawser_model::Offset;
 use hawser_model::metadata::DiskState;
@@ -19,8 +19,8 @@ fn take_all_room(sim: &mut Sim, partition: PartitionId) {
 /// A disk that had deferred makes room by sorting. That room is taken too.
 fn fill_every_disk(sim: &mut Sim, partition: PartitionId) {
     let all_are_full = |sim: &Sim| {
-        let mut members = sim.partition(partition).members.iter();
-        members.all(|member| sim.cluster().disk_state(member) == Some(DiskState::Full))
+        let mut replicas = sim.partition(partition).replicas.iter();
+        replicas.all(|replica| sim.cluster().disk_state(replica) == Some(DiskState::Full))
     };
     for _ in 0..10 {
         take_all_room(sim, partition);
@@ -33,7 +33,7 @@ fn fill_every_disk(sim: &mut Sim, partition: PartitionId) {
 }
 
 #[test]
-fn a_copy_that_lacks_its_history_does_not_take_it_for_expired() {
+fn a_replica_that_lacks_its_history_does_not_take_it_for_expired() {
     let mut sim = Sim::with(short_memory(4));
     let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "86400000")]);
     let batch = Builder::new().record(sim.true_wall_time(), None, Some(b"of today")).finish();
@@ -103,7 +103,7 @@ fn what_a_follower_once_took_for_expired_is_not_deleted_when_it_comes_to_lead() 
 
 #[test]
 fn an_earliest_offset_that_no_disk_has_recorded_survives_a_crash_of_every_node() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     write_history(&mut sim, &mut truck, 10);
     sim.run_for(seconds(2));
     for node in [A, B, C] {
@@ -133,7 +133,7 @@ fn tells_the_log_start(packet: &Packet) -> bool {
 /// The simulator found this as seed 70107385.
 #[test]
 fn a_replica_that_joins_while_another_is_stopped_does_not_bring_deleted_records_back() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     write_history(&mut sim, &mut truck, 10);
     sim.run_for(seconds(2));
     lose_follower(&mut sim, scans, C);
@@ -184,7 +184,7 @@ fn a_move_does_not_bring_back_records_that_a_client_was_told_are_gone() {
 
 #[test]
 fn deleting_records_frees_the_full_disks_of_followers_too() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     write_history(&mut sim, &mut truck, 300);
     sim.run_for(seconds(5));
     fill_every_disk(&mut sim, scans);
@@ -202,7 +202,7 @@ fn deleting_records_frees_the_full_disks_of_followers_too() {
 
 #[test]
 fn a_leader_that_cannot_learn_its_high_watermark_still_deletes_records_to_make_room() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     write_history(&mut sim, &mut truck, 300);
     sim.run_for(seconds(5));
     let scan = truck.pack("stranded");
@@ -223,7 +223,7 @@ fn a_leader_that_cannot_learn_its_high_watermark_still_deletes_records_to_make_r
 
 #[test]
 fn a_new_leader_learns_its_high_watermark_though_every_disk_is_full() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let mut history = write_history(&mut sim, &mut truck, 10);
     history.push("stranded".into());
     strand(&mut sim, A, &truck.pack("stranded"));
@@ -238,7 +238,7 @@ fn a_new_leader_learns_its_high_watermark_though_every_disk_is_full() {
 
 #[test]
 fn what_was_acknowledged_can_be_read_after_a_power_cut_on_full_disks() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let mut history = write_history(&mut sim, &mut truck, 10);
     sim.run_for(seconds(5));
     history.push("the last".into());
@@ -253,7 +253,7 @@ fn what_was_acknowledged_can_be_read_after_a_power_cut_on_full_disks() {
 #[test]
 fn a_power_cut_while_jammed_disks_are_making_room_needs_no_operator() {
     for moment in (0..2000).step_by(200).map(millis) {
-        let (mut sim, scans, mut truck) = three_copies();
+        let (mut sim, scans, mut truck) = three_replicas();
         let history = write_history(&mut sim, &mut truck, 300);
         sim.run_for(seconds(5));
 
@@ -272,7 +272,7 @@ fn a_power_cut_while_jammed_disks_are_making_room_needs_no_operator() {
 
         // With the journals used up, no end offset can be known. What was committed can be read.
         sim.run_for(seconds(5));
-        let leader = sim.leader(scans).expect("no copy may lead");
+        let leader = sim.leader(scans).expect("no replica may lead");
         assert!(!sim.fetch_at(leader, scans, 299).unwrap().is_empty());
 
         for node in [A, B, C] {

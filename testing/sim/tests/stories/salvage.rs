@@ -6,7 +6,8 @@ use crate::stage::*;
 
 const CONTROLLERS: [NodeId; 3] = [NodeId::new(1001), NodeId::new(1002), NodeId::new(1003)];
 
-/// Stops one controller, once even a slow one is up to date. Returns the two that then decide alone.
+/// Stops one controller, once even a slow one is up to date. Returns the two that then decide
+/// alone.
 fn leave_one_behind(sim: &mut Sim) -> [NodeId; 2] {
     let [first, second, behind] = CONTROLLERS;
     sim.run_for(seconds(3));
@@ -50,7 +51,7 @@ fn what_two_emptied_controllers_decided_alone_is_taken_back_from_the_brokers() {
 
 #[test]
 fn every_controller_may_lose_its_disk_while_the_brokers_run_and_again_afterwards() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     for value in ["first", "second"] {
         lose(&mut sim, &CONTROLLERS);
         sim.write(&truck.pack(value));
@@ -67,8 +68,8 @@ fn every_controller_may_lose_its_disk_while_the_brokers_run_and_again_afterwards
 }
 
 #[test]
-fn a_copy_that_a_lost_decision_let_go_does_not_lead() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn a_replica_that_a_lost_decision_let_go_does_not_lead() {
+    let (mut sim, scans, mut truck) = three_replicas();
     let pair = leave_one_behind(&mut sim);
     sim.stop(A);
     sim.run_until(|sim| sim.standing(scans, A) == Some(Behind) && !sim.is_running(A));
@@ -91,7 +92,7 @@ fn a_copy_that_a_lost_decision_let_go_does_not_lead() {
 fn a_repair_that_lost_decisions_had_only_begun_needs_no_operator() {
     let mut setup = Setup::default();
     setup.controller.self_heal = true;
-    let (mut sim, scans, mut truck) = three_copies_in(Setup { brokers: 4, ..setup });
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..setup });
     sim.write(&truck.pack("before"));
     let pair = leave_one_behind(&mut sim);
     let no_catching_up = sim.lose(|packet| is_pull(packet) && ![A, B].contains(&packet.from));
@@ -109,13 +110,13 @@ fn a_repair_that_lost_decisions_had_only_begun_needs_no_operator() {
 }
 
 #[test]
-fn no_incarnation_that_a_lost_decision_gave_out_is_given_again() {
+fn no_broker_epoch_that_a_lost_decision_gave_out_is_given_again() {
     let mut sim = Sim::with_brokers(3);
     let pair = leave_one_behind(&mut sim);
     sim.kill(A, Crash);
     sim.start(A);
     sim.run_for(seconds(2));
-    let unused = sim.cluster().next_incarnation();
+    let unused = sim.cluster().next_broker_epoch();
 
     black_out_brokers(&mut sim);
     lose(&mut sim, &pair);
@@ -123,12 +124,12 @@ fn no_incarnation_that_a_lost_decision_gave_out_is_given_again() {
     assert!(carries_on(&mut sim));
 
     sim.run_until_settled();
-    assert!(sim.cluster().brokers().all(|broker| broker.incarnation >= unused));
+    assert!(sim.cluster().brokers().all(|broker| broker.broker_epoch >= unused));
 }
 
 #[test]
 fn a_broker_that_may_know_more_is_waited_for() {
-    let (mut sim, ..) = three_copies();
+    let (mut sim, ..) = three_replicas();
     lose(&mut sim, &CONTROLLERS);
     sim.kill(C, PowerLoss);
     CONTROLLERS.into_iter().for_each(|node| sim.start(node));
@@ -141,7 +142,7 @@ fn a_broker_that_may_know_more_is_waited_for() {
 
 #[test]
 fn but_not_one_that_was_already_known_to_be_dead() {
-    let (mut sim, ..) = three_copies();
+    let (mut sim, ..) = three_replicas();
     sim.kill(C, PowerLoss);
     sim.run_until(|sim| sim.cluster().broker(C).unwrap().state == BrokerState::Fenced);
     sim.run_for(seconds(1));
@@ -156,7 +157,7 @@ fn but_not_one_that_was_already_known_to_be_dead() {
 
 #[test]
 fn a_controller_that_is_gone_for_good_is_given_an_empty_disk_to_free_an_emptied_one() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let [emptied, gone, _] = CONTROLLERS;
     lose(&mut sim, &[emptied, gone]);
     sim.start(emptied);
@@ -171,7 +172,7 @@ fn a_controller_that_is_gone_for_good_is_given_an_empty_disk_to_free_an_emptied_
 
 #[test]
 fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very_loss() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));
     let pair = leave_one_behind(&mut sim);
     let forgotten = sim.create_partition([A, B, C]);
@@ -194,11 +195,11 @@ fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very
 }
 
 #[test]
-fn a_copy_of_one_controllers_disk_is_good_for_its_very_last_decision() {
+fn a_replica_of_one_controllers_disk_is_good_for_its_very_last_decision() {
     let mut sim = Sim::with_brokers(3);
     let [copied, _] = leave_one_behind(&mut sim);
     let scans = sim.create_partition([A, B, C]);
-    let copy = sim.back_up(Bay::Store(copied));
+    let replica_id = sim.back_up(Bay::Store(copied));
     CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
     start_all(&mut sim);
     assert!(carries_on(&mut sim));
@@ -209,7 +210,7 @@ fn a_copy_of_one_controllers_disk_is_good_for_its_very_last_decision() {
 
     black_out_brokers(&mut sim);
     lose(&mut sim, &CONTROLLERS);
-    sim.put_back(Bay::Store(copied), &copy);
+    sim.put_back(Bay::Store(copied), &replica_id);
     start_all(&mut sim);
     assert!(carries_on(&mut sim));
     assert_eq!(sim.consume(scans), ["kept"]);

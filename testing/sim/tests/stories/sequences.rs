@@ -12,7 +12,7 @@ fn is_retriable(answer: Result<u64, ErrorCode>) -> bool {
 fn with_expired_producers(count: usize) -> (Sim, PartitionId, Sender, Vec<Sender>) {
     let mut setup = Setup::default();
     setup.broker.producer_expiry = seconds(8);
-    let (mut sim, scans, unused) = three_copies_in(setup);
+    let (mut sim, scans, unused) = three_replicas_in(setup);
     let mut sleepers: Vec<_> = (0..count).map(|_| sim.sender(scans)).collect();
     for (number, sleeper) in sleepers.iter_mut().enumerate() {
         sim.write(&sleeper.pack(&format!("sleeper {number}")));
@@ -27,7 +27,7 @@ fn with_expired_producers(count: usize) -> (Sim, PartitionId, Sender, Vec<Sender
 
 #[test]
 fn other_records_under_a_used_sequence_are_never_called_stored() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let mut restarted = truck;
     let history = write_history(&mut sim, &mut truck, 8);
 
@@ -40,7 +40,7 @@ fn other_records_under_a_used_sequence_are_never_called_stored() {
 
 #[test]
 fn batches_left_with_an_old_leader_are_known_after_many_more_went_to_the_new_one() {
-    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     let left = ["1", "2", "3", "4"].map(|value| truck.pack(value));
     left.iter().for_each(|scan| _ = sim.write(scan));
     sim.kill(A, Crash);
@@ -55,7 +55,7 @@ fn batches_left_with_an_old_leader_are_known_after_many_more_went_to_the_new_one
 
 #[test]
 fn batches_that_hundreds_of_producers_left_with_an_old_leader_are_all_known() {
-    let (mut sim, scans, _) = three_copies_in(short_memory(3));
+    let (mut sim, scans, _) = three_replicas_in(short_memory(3));
     let mut fleet: Vec<_> = (0..300).map(|_| sim.sender(scans)).collect();
     let mut write_five_each = |sim: &mut Sim, round: &str| {
         let mut written = Vec::new();
@@ -109,7 +109,7 @@ fn an_expired_producer_goes_on_exactly_where_it_stopped() {
 
 #[test]
 fn a_producer_writes_on_in_order_when_its_topic_is_re_created_on_other_brokers() {
-    let (mut sim, scans, mut truck) = three_copies_in(Setup { brokers: 5, ..Setup::default() });
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 5, ..Setup::default() });
     write_history(&mut sim, &mut truck, 3);
     let scans = sim.recreate_partition(scans, [D, E]);
     let mut truck = truck.carried_over_to(scans);
@@ -125,7 +125,7 @@ fn a_producer_writes_on_in_order_when_its_topic_is_re_created_on_other_brokers()
 
 #[test]
 fn a_producer_that_is_younger_than_a_re_created_topic_starts_at_zero() {
-    let (mut sim, scans, _) = three_copies();
+    let (mut sim, scans, _) = three_replicas();
     let scans = sim.recreate_partition(scans, [A, B, C]);
     let mut truck = sim.sender(scans);
     let (first, second) = (truck.pack("first"), truck.pack("second"));

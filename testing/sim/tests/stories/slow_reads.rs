@@ -20,7 +20,7 @@ fn seconds_led(sim: &mut Sim, scans: PartitionId, truck: &mut Sender, most: usiz
 }
 
 fn with_a_search_that_does_not_end() -> (Sim, PartitionId, Sender) {
-    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     write_history(&mut sim, &mut truck, 10);
     let disk = sim.disk_holding(scans, A);
     sim.drive(disk).pace = Pace::LaneHung(Lane::Reads);
@@ -42,7 +42,7 @@ fn a_disk_whose_reads_hang_for_good_stops_leading_though_it_writes() {
 
 #[test]
 fn a_partition_that_one_list_offsets_names_twice_is_not_searched() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("parcel"));
     let mut request = requests::list_offset(&sim.target(scans), GREATEST_TIMESTAMP);
     request.topics.push(request.topics[0].clone());
@@ -54,7 +54,7 @@ fn a_partition_that_one_list_offsets_names_twice_is_not_searched() {
 
 #[test]
 fn a_partition_that_one_fetch_names_many_times_is_read_once() {
-    let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     write_history(&mut sim, &mut truck, 10);
     let (target, want) =
         (sim.target(scans), Want { offset: Offset::ZERO, leader_epoch: NO_EPOCH, max_bytes: 1 });

@@ -15,11 +15,11 @@ pub use hawser_sim::{Setup, Sim};
 pub use hawser_storage::fs::Fault;
 
 /// Three brokers, one partition that [`A`] leads, and a producer for it.
-pub fn three_copies() -> (Sim, PartitionId, Sender) {
-    three_copies_in(Setup::default())
+pub fn three_replicas() -> (Sim, PartitionId, Sender) {
+    three_replicas_in(Setup::default())
 }
 
-pub fn three_copies_in(setup: Setup) -> (Sim, PartitionId, Sender) {
+pub fn three_replicas_in(setup: Setup) -> (Sim, PartitionId, Sender) {
     let mut sim = Sim::with(setup);
     let scans = sim.create_partition([A, B, C]);
     let truck = sim.sender(scans);
@@ -71,7 +71,8 @@ pub fn lead_again(sim: &mut Sim, partition: PartitionId, preferred: NodeId) {
 
 pub fn reassign<const N: usize>(sim: &mut Sim, partition: PartitionId, brokers: [NodeId; N]) {
     let brokers = brokers.into();
-    sim.operate(Operation::Reassign { partition, brokers, may_change_copies: false }).unwrap();
+    sim.operate(Operation::Reassign { partition, brokers, may_change_replication_factor: false })
+        .unwrap();
 }
 
 /// Changes a topic setting through the broker `via`.
@@ -84,7 +85,7 @@ pub fn configure(sim: &mut Sim, via: NodeId, partition: PartitionId, name: &str,
 }
 
 pub fn brokers_of(sim: &Sim, partition: PartitionId) -> Vec<NodeId> {
-    sim.partition(partition).members.iter().map(|member| member.node).collect()
+    sim.partition(partition).replicas.iter().map(|replica| replica.node).collect()
 }
 
 pub fn start_all(sim: &mut Sim) {

@@ -7,7 +7,7 @@ use crate::stage::*;
 
 #[test]
 fn a_restarted_follower_keeps_what_it_did_not_know_was_committed() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));
 
     // The followers have it on disk, but lose power before they hear that it committed.
@@ -22,7 +22,7 @@ fn a_restarted_follower_keeps_what_it_did_not_know_was_committed() {
 
 #[test]
 fn a_follower_drops_an_epoch_that_its_leader_never_saw() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let mut van = sim.sender(scans);
     sim.write(&truck.pack("first"));
 
@@ -44,7 +44,7 @@ fn a_follower_drops_an_epoch_that_its_leader_never_saw() {
 
 #[test]
 fn a_follower_that_slept_through_two_elections_still_compares_logs() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let mut van = sim.sender(scans);
 
     // Only A and C get this. Then C falls asleep, and A dies.
@@ -69,7 +69,7 @@ fn a_follower_that_slept_through_two_elections_still_compares_logs() {
 
 #[test]
 fn a_long_diverged_log_does_not_count_as_progress() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let mut van = sim.sender(scans);
     for value in ["one", "two", "three"] {
         strand(&mut sim, A, &truck.pack(value));
@@ -79,7 +79,7 @@ fn a_long_diverged_log_does_not_count_as_progress() {
     sim.clear_all();
     sim.run_until(|sim| sim.standing(scans, A) == Some(Behind));
 
-    // The new leader's record waits for a second copy, and A returns with a longer log.
+    // The new leader's record waits for a second replica, and A returns with a longer log.
     let other = if leader == B { C } else { B };
     let pending = strand(&mut sim, leader, &van.pack("kept"));
     sim.kill(other, Crash);
@@ -95,7 +95,7 @@ fn a_long_diverged_log_does_not_count_as_progress() {
 
 #[test]
 fn a_late_answer_from_an_old_leader_truncates_nothing() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
 
     // C restarts, and A's answer, that their logs agree up to 0, is held up.
     lose_follower(&mut sim, scans, C);
@@ -115,7 +115,7 @@ fn a_late_answer_from_an_old_leader_truncates_nothing() {
 
 #[test]
 fn records_that_were_cut_while_on_their_way_are_never_stored() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     let delay = sim.hold(|packet| packet.from == A && is_feed(packet));
     sim.send(A, &truck.pack("cut"));
     sim.run_until(|sim| sim.on_disk(scans, A) == 1);
@@ -135,7 +135,7 @@ fn records_that_were_cut_while_on_their_way_are_never_stored() {
 
 #[test]
 fn a_new_leader_gives_no_end_offset_until_it_knows_it() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("seen"));
 
     // Nobody else has heard that it committed, and the successor cannot find out.
@@ -150,7 +150,7 @@ fn a_new_leader_gives_no_end_offset_until_it_knows_it() {
 
 #[test]
 fn a_deposed_leader_gives_no_stale_end_offset() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("first"));
     cut_off(&mut sim, A);
     sim.run_until_led_by_another_than(scans, A);
@@ -164,7 +164,7 @@ fn a_deposed_leader_gives_no_stale_end_offset() {
 /// put is not yet out of time when it goes unanswered, which random runs hardly ever arrange.
 #[test]
 fn a_deposed_leader_does_not_take_the_controllers_silence_for_confirmation() {
-    let (mut sim, scans, mut truck) = three_copies();
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("first"));
     cut_off(&mut sim, A);
     sim.run_until_led_by_another_than(scans, A);

@@ -1,4 +1,4 @@
-//! An operator gives a partition to the copy that is left, though that has gaps.
+//! An operator gives a partition to the replica that is left, though that has gaps.
 
 use hawser_model::Offset;
 use hawser_protocol::peer::admin::{Reply, Request};
@@ -6,7 +6,7 @@ use hawser_protocol::peer::admin::{Reply, Request};
 use crate::stage::*;
 
 /// [`C`] comes back, jumps over what it has missed, and gets one more record before the others go.
-fn leave_only_a_copy_with_a_gap(sim: &mut Sim, partition: PartitionId) {
+fn leave_only_a_replica_with_a_gap(sim: &mut Sim, partition: PartitionId) {
     let gap_end = sim.on_disk(partition, A);
     sim.lose(is_backfill);
     sim.start(C);
@@ -36,12 +36,12 @@ pub fn elect_unclean(sim: &mut Sim, partition: PartitionId) -> String {
 #[test]
 fn an_unclean_election_names_the_gap_that_it_gives_up_and_the_partition_carries_on() {
     for power_cut_after in [None, Some(0), Some(1), Some(2), Some(4), Some(8)] {
-        let (mut sim, scans, mut truck) = three_copies_in(short_memory(3));
+        let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
         sim.write(&truck.pack("before the gap"));
         sim.run_for(seconds(2));
         lose_follower(&mut sim, scans, C);
         write_history(&mut sim, &mut truck, 10);
-        leave_only_a_copy_with_a_gap(&mut sim, scans);
+        leave_only_a_replica_with_a_gap(&mut sim, scans);
 
         let told = elect_unclean(&mut sim, scans);
         assert!(told.contains("10 records between offsets 1 and 11 are lost"), "{told}");

@@ -26,9 +26,9 @@ fn fail_disks(sim: &mut Sim, partition: PartitionId, nodes: [NodeId; 2]) -> [Bay
     let disks = nodes.map(|node| sim.disk_holding(partition, node));
     disks.into_iter().for_each(|disk| sim.break_disk(disk, Fault::Eio));
     sim.send(A, &Parcel::plain(partition, "the last straw"));
-    let members = nodes.map(|node| sim.member_on(partition, node).unwrap());
+    let replicas = nodes.map(|node| sim.replica_on(partition, node).unwrap());
     sim.run_until(|sim| {
-        members.iter().all(|it| sim.cluster().disk_state(it) == Some(DiskState::Failed))
+        replicas.iter().all(|it| sim.cluster().disk_state(it) == Some(DiskState::Failed))
     });
     disks
 }
@@ -41,8 +41,8 @@ fn mend(sim: &mut Sim, disks: [Bay; 2]) {
 }
 
 /// Two records are acknowledged. Then `old` forgets the second, and the disks of `others` fail.
-fn left_with_an_old_copy(old: NodeId, others: [NodeId; 2]) -> (Sim, PartitionId, [Bay; 2]) {
-    let (mut sim, scans, mut truck) = three_copies();
+fn left_with_an_old_replica(old: NodeId, others: [NodeId; 2]) -> (Sim, PartitionId, [Bay; 2]) {
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("first"));
     let backup = back_up_unnoticed(&mut sim, scans, old);
     sim.write(&truck.pack("second"));
@@ -54,9 +54,9 @@ fn left_with_an_old_copy(old: NodeId, others: [NodeId; 2]) -> (Sim, PartitionId,
 }
 
 #[test]
-fn an_old_copy_does_not_lead_while_brokers_whose_disks_failed_remember_more() {
+fn an_old_replica_does_not_lead_while_brokers_whose_disks_failed_remember_more() {
     for (old, others) in [(A, [B, C]), (C, [A, B])] {
-        let (mut sim, scans, failed) = left_with_an_old_copy(old, others);
+        let (mut sim, scans, failed) = left_with_an_old_replica(old, others);
 
         mend(&mut sim, failed);
 
@@ -67,7 +67,7 @@ fn an_old_copy_does_not_lead_while_brokers_whose_disks_failed_remember_more() {
 
 #[test]
 fn what_they_remembered_outlives_them_and_their_disks_and_the_status_tells_it() {
-    let (mut sim, scans, failed) = left_with_an_old_copy(A, [B, C]);
+    let (mut sim, scans, failed) = left_with_an_old_replica(A, [B, C]);
     sim.kill(A, Blackout);
     for disk in failed {
         sim.heal_disk(disk);
@@ -79,13 +79,13 @@ fn what_they_remembered_outlives_them_and_their_disks_and_the_status_tells_it() 
     let id = sim.ask(A, Request::Status);
     sim.run_until(|sim| sim.answer_to(id).is_some());
     let Some(Some(Reply::Status(status))) = sim.answer_to(id) else { panic!("no status") };
-    let why = status.endangered[0].waiting_for.concat();
+    let why = status.under_replicated[0].waiting_for.concat();
     assert!(why.contains("offset 2 was acknowledged") && why.ends_with("ends at 1"), "{why}");
     assert_eq!(sim.leader(scans), None);
 }
 
 #[test]
-fn one_copy_that_is_shown_to_be_old_discredits_the_others_on_its_disk() {
+fn one_replica_that_is_shown_to_be_old_discredits_the_others_on_its_disk() {
     let mut sim = Sim::with(Setup { disks_per_broker: 1, ..Setup::default() });
     let [quiet, busy] = [(); 2].map(|()| sim.create_partition([A, B, C]));
     let backup = back_up_unnoticed(&mut sim, busy, A);
@@ -113,8 +113,8 @@ fn one_copy_that_is_shown_to_be_old_discredits_the_others_on_its_disk() {
 }
 
 #[test]
-fn a_sound_copy_leads_alone_though_the_failed_disks_had_more_that_was_not_committed() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn a_sound_replica_leads_alone_though_the_failed_disks_had_more_that_was_not_committed() {
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));
     let leaders_disk = sim.disk_holding(scans, A);
     sim.drive(leaders_disk).pace = Pace::Hung;
@@ -132,8 +132,8 @@ fn a_sound_copy_leads_alone_though_the_failed_disks_had_more_that_was_not_commit
 }
 
 #[test]
-fn a_copy_that_may_not_lead_still_shows_up_an_old_one() {
-    let (mut sim, scans, mut truck) = three_copies();
+fn a_replica_that_may_not_lead_still_shows_up_an_old_one() {
+    let (mut sim, scans, mut truck) = three_replicas();
     lose_follower(&mut sim, scans, C);
     let backup = back_up_unnoticed(&mut sim, scans, A);
     sim.write(&truck.pack("kept"));

@@ -22,9 +22,9 @@ pub struct Facts<'a> {
     pub writes: BTreeMap<&'a Tag, Write<'a>>,
     pub served: BTreeMap<&'a Partition, Served<'a>>,
     /// Those of the topics that the recorder made.
-    pub copies: Vec<Copy<'a>>,
+    pub replicas: Vec<Copy<'a>>,
     /// Those of other topics, such as the coordinators' own, by partition.
-    pub other_copies: BTreeMap<Partition, Vec<Copy<'a>>>,
+    pub other_replicas: BTreeMap<Partition, Vec<Copy<'a>>>,
     pub deleted_topics: BTreeSet<&'a str>,
     pub lifetimes: BTreeMap<&'a Partition, Vec<Lifetime<'a>>>,
     pub producer_expiry: Duration,
@@ -156,11 +156,11 @@ impl<'a> Facts<'a> {
                 let read = served.map_or(entry.at, |served| entry.at.min(served + LATEST_DUMP));
                 let name = self.topics.get(topic);
                 let partition = Partition::new(name.unwrap_or(&&*format!("topic-{topic}")), *index);
-                let copies = match name {
-                    Some(_) => &mut self.copies,
-                    None => self.other_copies.entry(partition.clone()).or_default(),
+                let replicas = match name {
+                    Some(_) => &mut self.replicas,
+                    None => self.other_replicas.entry(partition.clone()).or_default(),
                 };
-                copies.push(Copy {
+                replicas.push(Copy {
                     read,
                     partition,
                     broker: *broker,
@@ -198,9 +198,14 @@ impl<'a> Facts<'a> {
             read,
             log,
         });
-        served.chain(self.copies.iter().map(|copy @ &Copy { ref partition, read, log, .. }| {
-            FinalLog { name: copy.name(), partition, read, log }
-        }))
+        served.chain(self.replicas.iter().map(
+            |replica_id @ &Copy { ref partition, read, log, .. }| FinalLog {
+                name: replica_id.name(),
+                partition,
+                read,
+                log,
+            },
+        ))
     }
 
     /// Goes through the history, and dates whatever `judge` has to say.

@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! This goes by what clients sent and were told, and by the true time. It never looks at a log, its
-//! start or a broker's clock. Where the history leaves doubt, it takes the earliest moment possible.
+//! start or a broker's clock. Where the history leaves doubt, it takes the earliest moment
+//! possible.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -87,7 +88,8 @@ impl<'a> Traffic<'_, 'a> {
                 overwritten.insert(write.key, write.sent.min(needless.unwrap_or(write.sent)));
             }
             let compactable = |it: &Policy| it.compacts.then(|| aged(it.compaction_lag));
-            // The lag holds back only the first pass over a tombstone, which may be under other configs.
+            // The lag holds back only the first pass over a tombstone, which may be under other
+            // configs.
             let first_pass = earliest(&compactable).filter(|_| write.digest.is_none());
             let purgeable = |it: &Policy| it.compacts.then(|| aged(it.tombstone_retention));
             lifetimes.push(Lifetime {

@@ -25,7 +25,7 @@ impl Summary {
         }
         let repeats = facts.writes.values().map(|write| write.acks.len().saturating_sub(1) as u64);
         summary.counts.insert("repeats", repeats.sum());
-        summary.counts.insert("copies", facts.copies.len() as u64);
+        summary.counts.insert("replicas", facts.replicas.len() as u64);
         for Served { log, .. } in facts.served.values() {
             let holes = log.end - log.start - log.records.len() as i64;
             *summary.counts.entry("compacted").or_default() += holes.max(0) as u64;

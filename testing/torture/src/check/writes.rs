@@ -6,7 +6,7 @@ use super::facts::{Facts, FinalLog, Write};
 use super::lifetimes::Lifetime;
 use crate::history::{Content, Entry, Event, Moment, Stored, Tag};
 
-/// Every acknowledged record is at its offset, in the served log and in each copy, unless its
+/// Every acknowledged record is at its offset, in the served log and in each replica, unless its
 /// lifetime had ended when that log was read.
 pub fn lost(facts: &Facts) -> Vec<String> {
     let unread = facts.lifetimes.keys().filter(|partition| !facts.served.contains_key(*partition));

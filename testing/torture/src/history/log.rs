@@ -1,4 +1,4 @@
-//! The whole contents of a partition, or of one copy of it.
+//! The whole contents of a partition, or of one replica of it.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ pub struct Log {
     /// In the order found.
     pub records: Vec<Stored>,
     /// Why it could not all be read.
-    pub damage: Vec<String>,
+    pub corruption: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::{DiskAt, FileKind, Mishap, Nemesis, folder};
 
-const ROTTEN_BITS: u32 = 3;
+const CORRUPT_BITS: u32 = 3;
 
 impl Nemesis {
     /// Duplicates a running broker's disk as a crash would leave it.
@@ -40,11 +40,15 @@ impl Nemesis {
     }
 
     pub(super) fn back_up(&mut self, id: u32, from_clean_stop: bool) -> Result<()> {
-        let copy = |this: &Self| {
+        let replica_id = |this: &Self| {
             let mut disks = this.cluster.node(id).disks.iter();
             disks.try_for_each(|disk| folder::mirror(disk, &folder::backup_of(disk)))
         };
-        if from_clean_stop { self.service(id, copy) } else { self.while_paused(id, || copy(self)) }
+        if from_clean_stop {
+            self.service(id, replica_id)
+        } else {
+            self.while_paused(id, || replica_id(self))
+        }
     }
 
     pub(super) fn restore(&mut self, id: u32) -> Result<()> {
@@ -56,9 +60,9 @@ impl Nemesis {
     }
 
     /// Does nothing if the disk has no such data yet. A running node flips the bits itself.
-    pub(super) fn rot(&mut self, disk: DiskAt, kind: FileKind, seed: u64) -> Result<()> {
-        let (pattern, count) = (kind.suffix().to_owned(), ROTTEN_BITS);
-        let has_rotted = if self.stopped.contains(&disk.node) {
+    pub(super) fn corrupt(&mut self, disk: DiskAt, kind: FileKind, seed: u64) -> Result<()> {
+        let (pattern, count) = (kind.suffix().to_owned(), CORRUPT_BITS);
+        let is_corrupt = if self.stopped.contains(&disk.node) {
             let files = FaultyFileSystem::new(Arc::new(RealFileSystem::new(self.path(disk))));
             files.inject(storage::Fault::FlipBits { pattern, count, seed }).is_ok()
         } else {
@@ -66,13 +70,13 @@ impl Nemesis {
             self.try_disk_command(disk, &["flip-bits", "--pattern", &pattern, &count, &seed])
                 .is_ok()
         };
-        self.rots += usize::from(has_rotted);
+        self.is_corrupted += usize::from(is_corrupt);
         Ok(())
     }
 
-    /// How many times rot has found something to spoil.
-    pub fn rots(&self) -> usize {
-        self.rots
+    /// How many times corruption has found something to spoil.
+    pub fn is_corrupted(&self) -> usize {
+        self.is_corrupted
     }
 
     fn while_paused(&self, id: u32, work: impl FnOnce() -> Result<()>) -> Result<()> {

@@ -50,13 +50,13 @@ pub enum Fault {
         node: u32,
         from_clean_stop: bool,
     },
-    Rot {
+    Corrupt {
         disk: DiskAt,
         kind: FileKind,
         seed: u64,
     },
     /// The broker is killed if the seed is even, and stopped cleanly if it is odd.
-    RotWhileDown {
+    CorruptWhileDown {
         disk: DiskAt,
         kind: FileKind,
         seed: u64,
@@ -91,7 +91,7 @@ pub enum Cut {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Misbehaviour {
     Eio,
-    FailSync,
+    FailFsync,
     TornWrite,
     LoseUnsynced,
     Hang,
@@ -115,7 +115,8 @@ pub enum FileKind {
 }
 
 impl Fault {
-    /// Whether it can destroy data that was synced. Two such faults together may exceed the promises.
+    /// Whether it can destroy data that was synced. Two such faults together may exceed the
+    /// promises.
     pub fn destroys_data(&self) -> bool {
         matches!(
             self,
@@ -124,12 +125,12 @@ impl Fault {
                 | Self::WipeControllers(_)
                 | Self::Rewind { .. }
                 | Self::Remove { .. }
-        ) || self.rotten_disk().is_some()
+        ) || self.corrupt_disk().is_some()
     }
 
-    pub fn rotten_disk(&self) -> Option<DiskAt> {
+    pub fn corrupt_disk(&self) -> Option<DiskAt> {
         match *self {
-            Self::Rot { disk, .. } | Self::RotWhileDown { disk, .. } => Some(disk),
+            Self::Corrupt { disk, .. } | Self::CorruptWhileDown { disk, .. } => Some(disk),
             _ => None,
         }
     }
@@ -147,14 +148,14 @@ impl Fault {
 impl Misbehaviour {
     pub const ALL: [Self; 9] = {
         use Misbehaviour::*;
-        [Eio, FailSync, TornWrite, LoseUnsynced, Hang, Sluggish, Slow, Crawl, Full]
+        [Eio, FailFsync, TornWrite, LoseUnsynced, Hang, Sluggish, Slow, Crawl, Full]
     };
 
     /// As `hawser fault` takes it.
     pub fn arguments(self) -> Vec<&'static str> {
         match self {
             Self::Eio => vec!["eio"],
-            Self::FailSync => vec!["fail-sync"],
+            Self::FailFsync => vec!["fail-sync"],
             Self::TornWrite => vec!["torn-write"],
             Self::LoseUnsynced => vec!["lose-unsynced"],
             Self::Hang => vec!["hang"],
@@ -166,7 +167,7 @@ impl Misbehaviour {
     }
 
     pub fn retires_the_disk(self) -> bool {
-        matches!(self, Self::Eio | Self::FailSync | Self::TornWrite | Self::LoseUnsynced)
+        matches!(self, Self::Eio | Self::FailFsync | Self::TornWrite | Self::LoseUnsynced)
     }
 }
 

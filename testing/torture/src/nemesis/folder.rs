@@ -20,7 +20,8 @@ pub fn backup_of(disk: &Path) -> PathBuf {
     disk.with_extension("backup")
 }
 
-/// Makes `to` hold, durably, just what `from` does. The folder itself stays: it may be a mount point.
+/// Makes `to` hold, durably, just what `from` does. The folder itself stays: it may be a mount
+/// point.
 pub fn mirror(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir_all(to)?;
     run(Command::new("find").arg(to).args(["-mindepth", "1", "-delete"]))?;

@@ -1,4 +1,4 @@
-//! A restless operator, who moves copies, changes their mind, and calls elections all the time.
+//! A restless operator, who moves replicas, changes their mind, and calls elections all the time.
 //!
 //! It uses Kafka's own requests. Any of them may be refused or get lost; none may do harm.
 
@@ -27,7 +27,7 @@ use crate::record::Pen;
 use crate::wire::{Survey, topic_name};
 
 const LONGEST_PAUSE_MS: u64 = 800;
-const BROKER_TIMEOUT_MS: i32 = 1_000;
+const BROKER_SESSION_TIMEOUT_MS: i32 = 1_000;
 
 pub struct Operator {
     survey: Survey,
@@ -75,7 +75,7 @@ impl Operator {
         sleep(Duration::from_millis(self.rng.random_range(0..10_u64).pow(2))).await;
     }
 
-    /// Never to fewer than three copies.
+    /// Never to fewer than three replicas.
     async fn move_anywhere(&mut self, partition: &Partition) -> Result<()> {
         let mut brokers: Vec<i32> = self.survey.brokers().into_keys().collect();
         brokers.shuffle(&mut self.rng);
@@ -92,7 +92,7 @@ impl Operator {
             .with_name(topic_name(&partition.topic))
             .with_partitions(vec![target]);
         let request = AlterPartitionReassignmentsRequest::default()
-            .with_timeout_ms(BROKER_TIMEOUT_MS)
+            .with_timeout_ms(BROKER_SESSION_TIMEOUT_MS)
             .with_topics(vec![topic]);
         let response = self.survey.connect_to_any().call(0, request).await?;
         let mut answers = response.responses.iter().flat_map(|topic| &topic.partitions);
@@ -106,7 +106,7 @@ impl Operator {
 
     async fn move_between_disks(&mut self, partition: &Partition) -> Result<()> {
         let brokers = self.survey.placement(partition).context("it has gone")?.brokers;
-        let broker = *brokers.choose(&mut self.rng).context("it has no copy")?;
+        let broker = *brokers.choose(&mut self.rng).context("it has no replica")?;
         let mut connection =
             self.survey.connect(self.survey.brokers().get(&broker).context("unknown")?);
         let disks = connection.call(2, DescribeLogDirsRequest::default()).await?.results;
@@ -127,7 +127,7 @@ impl Operator {
     async fn elect_preferred_leaders(&self) -> Result<()> {
         let request = ElectLeadersRequest::default()
             .with_topic_partitions(None)
-            .with_timeout_ms(BROKER_TIMEOUT_MS);
+            .with_timeout_ms(BROKER_SESSION_TIMEOUT_MS);
         self.survey.connect_to_any().call(2, request).await?;
         Ok(())
     }

@@ -26,7 +26,7 @@ pub enum Step {
     Sleep(Duration),
     /// Every partition must take a write.
     Progress,
-    /// Every partition must get back to three sound copies.
+    /// Every partition must get back to three sound replicas.
     Heal,
     /// The controllers must be able to make a change.
     Quorum,
@@ -187,8 +187,8 @@ impl Planner {
             0 => Fault::Wipe(node),
             1..3 => Fault::Rewind { node, from_clean_stop: self.rng.random() },
             3 => Fault::WipeDisk(disk),
-            4..6 => Fault::Rot { disk, kind, seed },
-            _ => Fault::RotWhileDown { disk, kind, seed },
+            4..6 => Fault::Corrupt { disk, kind, seed },
+            _ => Fault::CorruptWhileDown { disk, kind, seed },
         }
     }
 
@@ -235,7 +235,7 @@ mod tests {
 
     #[test]
     fn the_cluster_heals_between_any_two_destructive_faults_and_every_fault_is_lifted() {
-        let (mut active, mut is_damaged) = (Vec::new(), false);
+        let (mut active, mut is_corrupt) = (Vec::new(), false);
         let stacked =
             [vec![Step::Heal], draw(1, Scope { stacks: true, turnover: true, ..SCOPE }, 2000)]
                 .concat();
@@ -243,8 +243,8 @@ mod tests {
             match step {
                 Step::Inject(Fault::WrongClock { .. }) | Step::Lift(Fault::WrongClock { .. }) => {}
                 Step::Inject(fault) => {
-                    assert!(!(is_damaged && fault.destroys_data()));
-                    is_damaged |= fault.destroys_data();
+                    assert!(!(is_corrupt && fault.destroys_data()));
+                    is_corrupt |= fault.destroys_data();
                     active.push(fault);
                 }
                 Step::Lift(fault) => {
@@ -252,7 +252,7 @@ mod tests {
                 }
                 Step::Heal => {
                     assert!(active.iter().all(|it| matches!(it, Fault::Drain { .. })));
-                    is_damaged = false;
+                    is_corrupt = false;
                 }
                 Step::Sleep(_) | Step::Progress | Step::Quorum => {}
             }

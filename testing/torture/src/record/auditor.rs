@@ -15,7 +15,8 @@ use crate::history::{Event, Moment, Partition};
 use crate::wire::Connection;
 
 pub const INTERVAL: Duration = Duration::from_millis(100);
-/// Shorter than an fsync on a busy disk, so that a start that is named before it is durable is seen.
+/// Shorter than an fsync on a busy disk, so that a start that is named before it is durable is
+/// seen.
 const START_INTERVAL: Duration = Duration::from_millis(20);
 /// Short, so that the question that waits for a paused broker is never an old one.
 pub const FRESHNESS: Duration = Duration::from_millis(700);

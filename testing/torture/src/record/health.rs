@@ -4,13 +4,13 @@ use super::topics;
 use crate::history::Moment;
 use crate::wire::{Placement, Survey, View};
 
-const COPIES: usize = 3;
+const REPLICAS: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
-    /// Each partition has a leader and three copies in sync, so it can afford to lose one.
+    /// Each partition has a leader and three replicas in sync, so it can afford to lose one.
     Protected,
-    /// Besides, no copy is out of sync, and the brokers agree on where they all are.
+    /// Besides, no replica is out of sync, and the brokers agree on where they all are.
     Settled,
 }
 
@@ -38,7 +38,7 @@ impl Health {
 }
 
 fn is_protected(placement: &Placement) -> bool {
-    placement.leader.is_some() && placement.in_sync.len() >= COPIES
+    placement.leader.is_some() && placement.in_sync.len() >= REPLICAS
 }
 
 fn is_whole(placement: &Placement) -> bool {

@@ -1,4 +1,4 @@
-//! Which disk holds which copy, by each broker's own account.
+//! Which disk holds which replica, by each broker's own account.
 //!
 //! Metadata does not show a move between two disks of one broker. This does.
 
@@ -15,10 +15,10 @@ const DESCRIBE_LOG_DIRS_VERSION: i16 = 2;
 /// Longer than the balancer waits in a trial.
 const REST: Duration = Duration::from_secs(3);
 
-/// Each copy: its broker's address, its partition and its disk.
+/// Each replica: its broker's address, its partition and its disk.
 type Layout = BTreeSet<(String, Partition, String)>;
 
-/// Watches for the copies to stay where they are.
+/// Watches for the replicas to stay where they are.
 #[derive(Default)]
 pub struct Rest(Option<(Layout, Instant)>);
 
@@ -35,7 +35,7 @@ impl Rest {
     }
 }
 
-/// One may wait for seconds with every copy in sync, and the balancer waits for it.
+/// One may wait for seconds with every replica in sync, and the balancer waits for it.
 async fn expect_no_reassignment(survey: &Survey) -> Result<()> {
     let request = ListPartitionReassignmentsRequest::default().with_topics(None);
     let response = survey.connect_to_any().call(0, request).await?;
@@ -52,9 +52,9 @@ async fn describe(survey: &Survey) -> Result<Layout> {
         {
             ensure!(disk.error_code == 0, "{} of {address} has failed by itself", disk.log_dir);
             for topic in &disk.topics {
-                for copy in &topic.partitions {
-                    let partition = Partition::new(&topic.name, copy.partition_index);
-                    ensure!(!copy.is_future_key, "{partition} is moving to {}", disk.log_dir);
+                for replica_id in &topic.partitions {
+                    let partition = Partition::new(&topic.name, replica_id.partition_index);
+                    ensure!(!replica_id.is_future_key, "{partition} is moving to {}", disk.log_dir);
                     layout.insert((address.clone(), partition, disk.log_dir.to_string()));
                 }
             }

@@ -29,7 +29,7 @@ pub const BALANCES: &str = "balances";
 const DRAWN: [&str; 6] = ["drawn-0", "drawn-1", "drawn-2", "drawn-3", "drawn-4", "drawn-5"];
 pub const DRAWN_PARTITIONS: i32 = 2;
 
-const COPIES: i16 = 3;
+const REPLICAS: i16 = 3;
 const CREATE_TOPICS_VERSION: i16 = 5;
 const ALTER_CONFIGS_VERSION: i16 = 1;
 pub const TOPIC_RESOURCE: i8 = 2;
@@ -155,7 +155,7 @@ pub(super) async fn create_plain(
     let topic = CreatableTopic::default()
         .with_name(topic_name(name))
         .with_num_partitions(partitions)
-        .with_replication_factor(COPIES);
+        .with_replication_factor(REPLICAS);
     create_one(connection, topic).await
 }
 
@@ -183,7 +183,7 @@ impl Topic {
         let topic = CreatableTopic::default()
             .with_name(topic_name(self.name))
             .with_num_partitions(self.partitions)
-            .with_replication_factor(COPIES)
+            .with_replication_factor(REPLICAS)
             .with_configs(configs.iter().map(config).collect());
         create_one(&mut connection, topic).await?;
         let view = View::ask(&mut connection).await?;

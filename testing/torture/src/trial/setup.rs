@@ -31,7 +31,8 @@ const CRAMPED: &[(&str, &str)] = &[
     ("controller.repair_grace", "3s"),
 ];
 
-/// A replica is rebuilt here in a fraction of a second. Retention must still get to look at it meanwhile.
+/// A replica is rebuilt here in a fraction of a second. Retention must still get to look at it
+/// meanwhile.
 const QUICK_TICK: (&str, &str) = ("storage.tick", "20ms");
 
 #[derive(Clone, Debug)]
@@ -42,7 +43,7 @@ pub struct Setup {
     /// Without root they are folders.
     pub disks: Disks,
     pub root: Root,
-    /// The seed of an operator who keeps moving copies.
+    /// The seed of an operator who keeps moving replicas.
     pub moves: Option<u64>,
     /// The seed of a client that sends oversized requests.
     pub oversized: Option<u64>,

@@ -42,7 +42,8 @@ pub enum Variety {
     Crowded,
     /// Every codec, and transactions on a compacted topic that stock clients keep reading whole
     Compacting,
-    /// Topics come, grow and go, and brokers or most of the controllers are replaced, while disks defer
+    /// Topics come, grow and go, and brokers or most of the controllers are replaced, while disks
+    /// defer
     Changing,
     /// TLS on every link, and clients that need a password and ACLs
     Secure,

@@ -1,4 +1,5 @@
-//! Lies about what may be gone: a log start that is early or goes back, and things forgotten too soon.
+//! Lies about what may be gone: a log start that is early or goes back, and things forgotten too
+//! soon.
 
 use std::time::Duration;
 
@@ -6,7 +7,7 @@ use hawser_torture::check::Promise::*;
 use hawser_torture::history::Event;
 
 use crate::story::*;
-use crate::{allows, catches, catches_in_one_copy};
+use crate::{allows, catches, catches_in_one_replica};
 
 /// A broker says so, and the final logs agree.
 fn start_at(story: &mut Story, topic: usize, start: i64) {
@@ -31,7 +32,7 @@ fn a_start_that_passes_a_young_record_is_caught_even_if_the_record_is_old_by_the
     allows(expire(AGE_SECONDS, 0));
     catches(NothingIsDeletedEarly, expire(AGE_SECONDS / 2, AGE_SECONDS));
     catches(AcknowledgedWritesSurvive, expire(0, 0));
-    catches_in_one_copy(NothingIsDeletedEarly, |log| log.start = 1);
+    catches_in_one_replica(NothingIsDeletedEarly, |log| log.start = 1);
 }
 
 #[test]
@@ -239,6 +240,6 @@ fn a_replica_of_a_coordinators_topic_may_lack_only_what_is_overwritten() {
         }
     };
     allows(third_replica(0, 0));
-    catches(EveryCopyIsWholeAndAlike, third_replica(1, 0));
-    catches(EveryCopyIsWholeAndAlike, third_replica(0, 2));
+    catches(EveryReplicaIsWholeAndAlike, third_replica(1, 0));
+    catches(EveryReplicaIsWholeAndAlike, third_replica(0, 2));
 }

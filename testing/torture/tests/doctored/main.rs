@@ -27,7 +27,7 @@ fn allows(doctor: impl FnOnce(&mut Story)) {
     assert_eq!(broken_after(doctor), []);
 }
 
-/// The ending opens with `scans` as served, then its three copies.
+/// The ending opens with `scans` as served, then its three replicas.
 #[track_caller]
 fn catches_in_the_ending(promise: Promise, doctor: impl FnOnce(&mut Vec<Event>)) {
     let story = Story::sound();
@@ -38,10 +38,10 @@ fn catches_in_the_ending(promise: Promise, doctor: impl FnOnce(&mut Vec<Event>))
 }
 
 #[track_caller]
-fn catches_in_one_copy(promise: Promise, doctor: impl FnOnce(&mut Log)) {
+fn catches_in_one_replica(promise: Promise, doctor: impl FnOnce(&mut Log)) {
     catches_in_the_ending(promise, |ending| match &mut ending[2] {
         Event::Copy { log, .. } => doctor(log),
-        other => panic!("{other:?} is not a copy"),
+        other => panic!("{other:?} is not a replica"),
     });
 }
 
@@ -51,9 +51,9 @@ fn a_sound_history_passes() {
 }
 
 #[test]
-fn a_lost_write_is_caught_even_in_one_copy() {
+fn a_lost_write_is_caught_even_in_one_replica() {
     catches(AcknowledgedWritesSurvive, |story| drop(story.logs[SCANS].records.pop()));
-    catches_in_one_copy(AcknowledgedWritesSurvive, |log| drop(log.records.remove(0)));
+    catches_in_one_replica(AcknowledgedWritesSurvive, |log| drop(log.records.remove(0)));
     catches_in_the_ending(AcknowledgedWritesSurvive, |ending| drop(ending.remove(0)));
 }
 
@@ -133,7 +133,7 @@ fn a_record_that_was_never_sent_or_is_altered_or_astray_or_was_refused_is_caught
     catches(NothingAppearsThatWasNotWritten, |story| {
         _ = story.store(RECENT, data("truck#0", DIGEST))
     });
-    catches_in_one_copy(NothingAppearsThatWasNotWritten, |log| {
+    catches_in_one_replica(NothingAppearsThatWasNotWritten, |log| {
         log.records[0].content = data("truck#0", Some(8))
     });
     catches(NothingAppearsThatWasNotWritten, |story| {
@@ -171,7 +171,7 @@ fn a_rejection_is_caught_even_if_the_client_hides_it_behind_a_new_epoch() {
 #[test]
 fn an_acknowledgement_in_an_outage_is_caught() {
     allows(|story| story.say(Event::Outage { since: story.now() }));
-    catches(TooFewCopiesMeansNoAcknowledgement, |story| {
+    catches(TooFewReplicasMeansNoAcknowledgement, |story| {
         story.say(Event::Outage { since: Moment(0) })
     });
 }
@@ -255,25 +255,27 @@ fn offsets_in_a_transaction_share_its_fate() {
 }
 
 #[test]
-fn a_copy_that_differs_in_any_way_is_caught() {
-    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.records[2].leader_epoch = 2);
-    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.records.swap(0, 1));
-    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| drop(log.records.remove(1)));
-    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.end -= 1);
-    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.start += 1);
-    catches_in_one_copy(EveryCopyIsWholeAndAlike, |log| log.damage.push("rot".into()));
+fn a_replica_that_differs_in_any_way_is_caught() {
+    catches_in_one_replica(EveryReplicaIsWholeAndAlike, |log| log.records[2].leader_epoch = 2);
+    catches_in_one_replica(EveryReplicaIsWholeAndAlike, |log| log.records.swap(0, 1));
+    catches_in_one_replica(EveryReplicaIsWholeAndAlike, |log| drop(log.records.remove(1)));
+    catches_in_one_replica(EveryReplicaIsWholeAndAlike, |log| log.end -= 1);
+    catches_in_one_replica(EveryReplicaIsWholeAndAlike, |log| log.start += 1);
+    catches_in_one_replica(EveryReplicaIsWholeAndAlike, |log| {
+        log.corruption.push("corrupt".into())
+    });
 }
 
 #[test]
-fn a_missing_copy_and_an_orphan_are_caught() {
-    catches_in_the_ending(EveryCopyIsWholeAndAlike, |ending| drop(ending.remove(1)));
-    catches_in_the_ending(EveryCopyIsWholeAndAlike, |ending| ending.push(ending[1].clone()));
+fn a_missing_replica_and_an_orphan_are_caught() {
+    catches_in_the_ending(EveryReplicaIsWholeAndAlike, |ending| drop(ending.remove(1)));
+    catches_in_the_ending(EveryReplicaIsWholeAndAlike, |ending| ending.push(ending[1].clone()));
 }
 
 #[test]
-fn a_copy_that_outlives_its_topic_is_caught() {
+fn a_replica_that_outlives_its_topic_is_caught() {
     let deleted = || Event::Deleted { topic: "scans".into() };
-    catches(EveryCopyIsWholeAndAlike, |story| story.say(deleted()));
+    catches(EveryReplicaIsWholeAndAlike, |story| story.say(deleted()));
     let mut story = Story::sound();
     story.say(deleted());
     let mut ending = story.ending();
@@ -282,8 +284,8 @@ fn a_copy_that_outlives_its_topic_is_caught() {
 }
 
 #[test]
-fn copies_of_the_coordinators_topics_are_compared_with_one_another() {
-    let copies = |epochs: &'static [i32]| {
+fn replicas_of_the_coordinators_topics_are_compared_with_one_another() {
+    let replicas = |epochs: &'static [i32]| {
         move |story: &mut Story| {
             for (broker, &epoch) in (1..).zip(epochs) {
                 let (mut log, disk) = (story.logs[SCANS].clone(), "disk-0".into());
@@ -292,9 +294,9 @@ fn copies_of_the_coordinators_topics_are_compared_with_one_another() {
             }
         }
     };
-    allows(copies(&[1, 1, 1]));
-    catches(EveryCopyIsWholeAndAlike, copies(&[1, 1, 2]));
-    catches(EveryCopyIsWholeAndAlike, copies(&[1, 1]));
+    allows(replicas(&[1, 1, 1]));
+    catches(EveryReplicaIsWholeAndAlike, replicas(&[1, 1, 2]));
+    catches(EveryReplicaIsWholeAndAlike, replicas(&[1, 1]));
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn each_controllers_disk_hangs() -> Result<()> {
 
 #[test]
 fn each_controllers_sync_fails() -> Result<()> {
-    do_without_each(Setup::default(), |node| misbehave(node, Misbehaviour::FailSync))
+    do_without_each(Setup::default(), |node| misbehave(node, Misbehaviour::FailFsync))
 }
 
 #[test]

@@ -44,12 +44,12 @@ fn deferring_disks_fill_up_and_then_lose_power() -> Result<()> {
 }
 
 #[test]
-fn pointers_rot_and_so_do_the_batches_that_they_lead_to() -> Result<()> {
+fn pointers_corrupt_and_so_do_the_batches_that_they_lead_to() -> Result<()> {
     let disk = |node| DiskAt { node, index: 0 };
     let faults = [
-        Fault::Rot { disk: disk(1), kind: FileKind::Segment, seed: 1 },
-        Fault::RotWhileDown { disk: disk(2), kind: FileKind::Journal, seed: 2 },
-        Fault::Rot { disk: disk(3), kind: FileKind::Journal, seed: 3 },
+        Fault::Corrupt { disk: disk(1), kind: FileKind::Segment, seed: 1 },
+        Fault::CorruptWhileDown { disk: disk(2), kind: FileKind::Journal, seed: 2 },
+        Fault::Corrupt { disk: disk(3), kind: FileKind::Journal, seed: 3 },
     ];
     tell(varied(Setup::default(), Variety::Deferring), |trial| {
         trial.sleep(seconds(5))?;
@@ -58,6 +58,6 @@ fn pointers_rot_and_so_do_the_batches_that_they_lead_to() -> Result<()> {
             trial.lift(fault)?;
             trial.heal()?;
         }
-        trial.expect_rots(faults.len())
+        trial.expect_is_corrupted(faults.len())
     })
 }

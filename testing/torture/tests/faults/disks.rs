@@ -21,7 +21,7 @@ fn a_disk_fails_every_operation() -> Result<()> {
 
 #[test]
 fn a_sync_fails() -> Result<()> {
-    misbehave(Misbehaviour::FailSync)
+    misbehave(Misbehaviour::FailFsync)
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn a_broker_starts_with_a_dead_disk() -> Result<()> {
 }
 
 #[test]
-fn the_copies_of_a_dead_disk_are_rebuilt_while_its_broker_serves_on() -> Result<()> {
+fn the_replicas_of_a_dead_disk_are_rebuilt_while_its_broker_serves_on() -> Result<()> {
     let fault = Fault::Misbehave(DISK, Misbehaviour::Eio);
     tell(Setup::default(), |trial| {
         trial.inject(&fault)?;

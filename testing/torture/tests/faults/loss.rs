@@ -1,4 +1,4 @@
-//! Data that vanishes: by power loss, with a disk that is emptied or put back, or by rot.
+//! Data that vanishes: by power loss, with a disk that is emptied or put back, or by corruption.
 
 use std::time::Duration;
 
@@ -102,7 +102,7 @@ fn a_broker_with_older_disks_waits_for_those_that_outlive_their_disks_and_rememb
 }
 
 #[test]
-fn when_two_of_three_copies_are_wiped_the_third_wins() -> Result<()> {
+fn when_two_of_three_replicas_are_wiped_the_third_wins() -> Result<()> {
     let wipes = [1, 2].map(Fault::Wipe);
     tell(Setup::default(), |trial| {
         trial.sleep(seconds(2))?;
@@ -113,7 +113,7 @@ fn when_two_of_three_copies_are_wiped_the_third_wins() -> Result<()> {
 }
 
 #[test]
-fn when_two_copies_are_wiped_the_third_wins_though_it_crashed_too() -> Result<()> {
+fn when_two_replicas_are_wiped_the_third_wins_though_it_crashed_too() -> Result<()> {
     let faults = [Fault::PowerLoss(vec![3]), Fault::Wipe(1), Fault::Wipe(2)];
     tell(Setup::default(), |trial| {
         trial.sleep(seconds(2))?;
@@ -126,7 +126,7 @@ fn when_two_copies_are_wiped_the_third_wins_though_it_crashed_too() -> Result<()
 }
 
 #[test]
-fn an_empty_copy_and_one_that_fell_behind_wait_for_the_one_that_has_it_all() -> Result<()> {
+fn an_empty_replica_and_one_that_fell_behind_wait_for_the_one_that_has_it_all() -> Result<()> {
     let (behind, whole, empty) = (Fault::Kill(3), Fault::Kill(2), Fault::Wipe(1));
     tell(Setup::default(), |trial| {
         trial.inject(&behind)?;
@@ -135,19 +135,19 @@ fn an_empty_copy_and_one_that_fell_behind_wait_for_the_one_that_has_it_all() -> 
         trial.inject(&empty)?;
         trial.lift(&behind)?;
         trial.lift(&empty)?;
-        // Longer than the controller waits for a copy that it could do without.
+        // Longer than the controller waits for a replica that it could do without.
         trial.outage(seconds(35))?;
         trial.lift(&whole)
     })
 }
 
 /// On a running broker, a killed one, and one that stopped cleanly.
-fn rot(kind: FileKind) -> Result<()> {
+fn corrupt(kind: FileKind) -> Result<()> {
     let disk = |node| DiskAt { node, index: 0 };
     let faults = [
-        Fault::Rot { disk: disk(1), kind, seed: 1 },
-        Fault::RotWhileDown { disk: disk(2), kind, seed: 2 },
-        Fault::RotWhileDown { disk: disk(3), kind, seed: 3 },
+        Fault::Corrupt { disk: disk(1), kind, seed: 1 },
+        Fault::CorruptWhileDown { disk: disk(2), kind, seed: 2 },
+        Fault::CorruptWhileDown { disk: disk(3), kind, seed: 3 },
     ];
     // Only a large state gets a file of its own.
     let load = Load { producers: 2500, rounds_per_second: 500, ..Load::default() };
@@ -159,44 +159,45 @@ fn rot(kind: FileKind) -> Result<()> {
             trial.lift(fault)?;
             trial.heal()?;
         }
-        trial.expect_rots(faults.len())
+        trial.expect_is_corrupted(faults.len())
     })
 }
 
 #[test]
-fn segments_rot() -> Result<()> {
-    rot(FileKind::Segment)
+fn segments_corrupt() -> Result<()> {
+    corrupt(FileKind::Segment)
 }
 
 #[test]
-fn indexes_rot() -> Result<()> {
-    rot(FileKind::Index)
+fn indexes_corrupt() -> Result<()> {
+    corrupt(FileKind::Index)
 }
 
 #[test]
-fn saved_states_rot() -> Result<()> {
-    rot(FileKind::State)
+fn saved_states_corrupt() -> Result<()> {
+    corrupt(FileKind::State)
 }
 
 #[test]
-fn journals_rot() -> Result<()> {
-    rot(FileKind::Journal)
+fn journals_corrupt() -> Result<()> {
+    corrupt(FileKind::Journal)
 }
 
 #[test]
-fn a_checkpoint_rots() -> Result<()> {
-    rot(FileKind::FirstCheckpoint)
+fn a_checkpoint_is_corrupted() -> Result<()> {
+    corrupt(FileKind::FirstCheckpoint)
 }
 
 #[test]
-fn a_disk_whose_checkpoints_have_both_rotted_is_given_up_and_its_copies_rebuilt() -> Result<()> {
-    let first = Fault::RotWhileDown { disk: DISK, kind: FileKind::FirstCheckpoint, seed: 2 };
-    let second = Fault::Rot { disk: DISK, kind: FileKind::SecondCheckpoint, seed: 2 };
+fn a_disk_whose_checkpoints_have_both_corrupted_is_given_up_and_its_replicas_rebuilt() -> Result<()>
+{
+    let first = Fault::CorruptWhileDown { disk: DISK, kind: FileKind::FirstCheckpoint, seed: 2 };
+    let second = Fault::Corrupt { disk: DISK, kind: FileKind::SecondCheckpoint, seed: 2 };
     tell(Setup::default(), |trial| {
         trial.sleep(seconds(3))?;
         trial.inject(&first)?;
         trial.inject(&second)?;
-        trial.expect_rots(2)?;
+        trial.expect_is_corrupted(2)?;
         trial.lift(&first)?;
         trial.protected_without(&[])?;
         trial.inject(&Fault::WipeDisk(DISK))?;

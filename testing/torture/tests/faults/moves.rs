@@ -1,4 +1,4 @@
-//! Copies on the move while things die. The random mixes move copies all the time too.
+//! Replicas on the move while things die. The random mixes move replicas all the time too.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ fn a_dead_broker_is_drained_and_keeps_no_orphans_when_it_returns() -> Result<()>
 }
 
 #[test]
-fn copies_keep_moving_through_one_blackout_after_another() -> Result<()> {
+fn replicas_keep_moving_through_one_blackout_after_another() -> Result<()> {
     let blackout = Fault::PowerLoss((1..=4).chain(CONTROLLERS).collect());
     tell(Setup { moves: Some(1), ..four_brokers() }, |trial| {
         (0..5).try_for_each(|_| {

@@ -55,7 +55,7 @@ fn with_two_of_three_brokers_paused_nothing_is_acknowledged() -> Result<()> {
 }
 
 #[test]
-fn the_copies_of_a_broker_that_stays_away_are_rebuilt_elsewhere() -> Result<()> {
+fn the_replicas_of_a_broker_that_stays_away_are_rebuilt_elsewhere() -> Result<()> {
     tell(Setup { brokers: 4, ..Setup::default() }, |trial| {
         trial.inject(&Fault::Kill(1))?;
         trial.protected_without(&[1])?;

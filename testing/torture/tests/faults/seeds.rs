@@ -1,4 +1,4 @@
-//! Random mixes of every fault, while an operator keeps moving copies.
+//! Random mixes of every fault, while an operator keeps moving replicas.
 
 const ROUNDS: u32 = 8;
 

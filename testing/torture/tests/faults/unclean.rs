@@ -20,13 +20,13 @@ struct Scene(Cluster);
 
 #[test]
 fn the_loss_of_the_newest_records_is_named() -> Result<()> {
-    let scene = Scene::with_one_copy_behind()?;
+    let scene = Scene::with_one_replica_behind()?;
     scene.lose_the_others_and_count_the_cost(MISSED.end)
 }
 
 #[test]
 fn so_is_a_gap_that_the_survivor_had_yet_to_fill() -> Result<()> {
-    let mut scene = Scene::with_one_copy_behind()?;
+    let mut scene = Scene::with_one_replica_behind()?;
     for broker in OTHERS {
         let http = &scene.0.node(broker).http;
         scene.0.hawser(&["fault", "--http", http, "--disk=0", "slow", "--delay-ms=100"])?;
@@ -40,7 +40,7 @@ fn so_is_a_gap_that_the_survivor_had_yet_to_fill() -> Result<()> {
 }
 
 impl Scene {
-    fn with_one_copy_behind() -> Result<Self> {
+    fn with_one_replica_behind() -> Result<Self> {
         let shape = Cluster::builder().disks(1).set("testing.fault_injection", true);
         let shape =
             shape.set("broker.tail_bytes", 262_144).set("broker.backfill_chunk_bytes", 4096);

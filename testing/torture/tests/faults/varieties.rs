@@ -14,7 +14,7 @@ fn moving(brokers: u32, variety: Variety) -> Setup {
 }
 
 #[test]
-fn transactions_are_compacted_while_copies_move_and_are_rebuilt() -> Result<()> {
+fn transactions_are_compacted_while_replicas_move_and_are_rebuilt() -> Result<()> {
     ride_out(moving(3, Variety::Compacting), &[Fault::Kill(1), Fault::Wipe(2)])
 }
 

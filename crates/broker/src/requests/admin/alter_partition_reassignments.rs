@@ -21,10 +21,11 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
         return broker.respond(id, refusal.with_error_code(why.code));
     }
     controller::with_fresh_metadata(broker, move |broker, freshness| {
-        let may_change_copies = request.allow_replication_factor_change;
+        let may_change_replication_factor = request.allow_replication_factor_change;
         let asked = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |p| (it, p)));
-        let operations =
-            asked.map(|(topic, asked)| operation(broker, &topic.name, asked, may_change_copies));
+        let operations = asked.map(|(topic, asked)| {
+            operation(broker, &topic.name, asked, may_change_replication_factor)
+        });
         let operations = operations.map(|it| freshness.qualify(it)).collect();
         controller::operate(broker, operations, request.timeout_ms, move |broker, results| {
             broker.respond(id, response(request, results));
@@ -36,11 +37,15 @@ fn operation(
     broker: &Broker,
     topic: &StrBytes,
     asked: &ReassignablePartition,
-    may_change_copies: bool,
+    may_change_replication_factor: bool,
 ) -> Checked<Operation> {
     let partition = controller::partition_id(broker, topic, asked.partition_index)?;
     let Some(brokers) = &asked.replicas else { return Ok(Operation::Cancel(partition)) };
-    Ok(Operation::Reassign { partition, brokers: controller::nodes(brokers)?, may_change_copies })
+    Ok(Operation::Reassign {
+        partition,
+        brokers: controller::nodes(brokers)?,
+        may_change_replication_factor,
+    })
 }
 
 fn response(request: Request, results: Vec<Checked<Plan>>) -> Response {

@@ -1,4 +1,4 @@
-//! AlterReplicaLogDirs: moves copies between this broker's disks.
+//! AlterReplicaLogDirs: moves replicas between this broker's disks.
 
 use hawser_access::Operation::Alter;
 use hawser_access::Resource;

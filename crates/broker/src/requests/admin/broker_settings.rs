@@ -39,7 +39,7 @@ pub fn fixed(broker: &Broker) -> Vec<(&'static str, String)> {
         ("log.dirs", paths.join(",")),
         ("node.id", config.id.to_string()),
         ("producer.id.expiration.ms", settings.producer_expiry.as_millis().to_string()),
-        ("replica.lag.time.max.ms", settings.follower_timeout.as_millis().to_string()),
+        ("replica.lag.time.max.ms", settings.replica_lag_time.as_millis().to_string()),
         ("unclean.leader.election.enable", false.to_string()),
     ]
 }

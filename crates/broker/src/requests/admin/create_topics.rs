@@ -45,14 +45,17 @@ fn new_topic(rights: &Rights, asked: &CreatableTopic) -> Checked<NewTopic> {
 }
 
 fn layout(asked: &CreatableTopic) -> Checked<Layout> {
-    let (partitions, copies) = (asked.num_partitions, i32::from(asked.replication_factor));
+    let (partitions, replicas) = (asked.num_partitions, i32::from(asked.replication_factor));
     if asked.assignments.is_empty() {
         let partitions = count(partitions, ErrorCode::InvalidPartitions, "partitions")?;
-        let copies = count(copies, ErrorCode::InvalidReplicationFactor, "copies")?;
-        return Ok(Layout::Counts { partitions, copies: copies.map(|copies| copies as u16) });
+        let replicas = count(replicas, ErrorCode::InvalidReplicationFactor, "replicas")?;
+        return Ok(Layout::Counts {
+            partitions,
+            replicas: replicas.map(|replicas| replicas as u16),
+        });
     }
-    if (partitions, copies) != (-1, -1) {
-        let advice = "give either an assignment, or the numbers of partitions and copies";
+    if (partitions, replicas) != (-1, -1) {
+        let advice = "give either an assignment, or the numbers of partitions and replicas";
         return Err(Rejection::new(ErrorCode::InvalidRequest, advice));
     }
     let mut assignments: Vec<_> = asked.assignments.iter().collect();
@@ -90,7 +93,7 @@ fn row(
         return row.with_topic_config_error_code(code.code());
     }
     row.with_num_partitions(created.partitions as i32)
-        .with_replication_factor(created.copies as i16)
+        .with_replication_factor(created.replicas as i16)
         .with_configs(Some(configs(&created.settings)))
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hawser_access::Operation::Delete;
 use hawser_access::Rights;
-use hawser_model::{CopyId, Instant, Offset};
+use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::kafka::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
@@ -57,17 +57,19 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteRecordsRequest)
 impl Deletion {
     fn begin(self, broker: &mut Broker, rights: &Rights) {
         match self.leader(broker, rights) {
-            Ok(copy) => broker.when_confirmed(copy, move |broker, confirmed| {
-                match self.wanted_start(broker, copy, confirmed) {
-                    Ok(start) => self.propose(broker, copy, start),
-                    Err(code) => self.finish(broker, Err(code)),
-                }
-            }),
+            Ok(replica_id) => {
+                broker.when_confirmed(replica_id, move |broker, confirmed| {
+                    match self.wanted_start(broker, replica_id, confirmed) {
+                        Ok(start) => self.propose(broker, replica_id, start),
+                        Err(code) => self.finish(broker, Err(code)),
+                    }
+                })
+            }
             Err(code) => self.finish(broker, Err(code)),
         }
     }
 
-    fn leader(&self, broker: &Broker, rights: &Rights) -> Result<CopyId, ErrorCode> {
+    fn leader(&self, broker: &Broker, rights: &Rights) -> Result<ReplicaId, ErrorCode> {
         let named =
             broker.find_for(rights, Delete, &TopicRef::Name(self.topic.clone()), self.index)?;
         if named.topic.is_internal() {
@@ -76,16 +78,16 @@ impl Deletion {
         if !named.topic.settings.cleanup.delete {
             return Err(ErrorCode::PolicyViolation);
         }
-        Ok(broker.leading(named.partition)?.copy)
+        Ok(broker.leading(named.partition)?.replica_id)
     }
 
     fn wanted_start(
         &self,
         broker: &mut Broker,
-        copy: CopyId,
+        replica_id: ReplicaId,
         confirmed: bool,
     ) -> Result<Offset, ErrorCode> {
-        let leading = broker.as_leading(copy).filter(|_| confirmed);
+        let leading = broker.as_leading(replica_id).filter(|_| confirmed);
         let Leading { leader, log, .. } = leading.ok_or(ErrorCode::NotLeaderOrFollower)?;
         let (asked, committed) = (Offset::from_wire(self.before), log.committed());
         match asked {
@@ -93,7 +95,7 @@ impl Deletion {
             _ if !leader.knows_high_watermark(log) => {
                 // On full disks it can find out only once this much has made room.
                 if asked.map_or(self.before == HIGH_WATERMARK, |offset| offset <= log.end()) {
-                    broker.propose_log_start(copy, committed, DeleteRecords, |_| {});
+                    broker.propose_log_start(replica_id, committed, DeleteRecords, |_| {});
                 }
                 Err(ErrorCode::NotLeaderOrFollower)
             }
@@ -102,16 +104,18 @@ impl Deletion {
         }
     }
 
-    fn propose(self, broker: &mut Broker, copy: CopyId, start: Offset) {
-        broker.propose_log_start(copy, start, DeleteRecords, move |broker| {
+    fn propose(self, broker: &mut Broker, replica_id: ReplicaId, start: Offset) {
+        broker.propose_log_start(replica_id, start, DeleteRecords, move |broker| {
             let now = broker.clock.now();
-            match broker.as_leading(copy).map(|it| it.log.start()) {
+            match broker.as_leading(replica_id).map(|it| it.log.start()) {
                 None => self.finish(broker, Err(ErrorCode::NotLeaderOrFollower)),
                 Some(granted) if granted >= start => self.finish(broker, Ok(granted)),
                 Some(_) if now >= self.deadline => {
                     self.finish(broker, Err(ErrorCode::RequestTimedOut));
                 }
-                Some(_) => _ = broker.timers.set(now + TICK, move |b| self.propose(b, copy, start)),
+                Some(_) => {
+                    _ = broker.timers.set(now + TICK, move |b| self.propose(b, replica_id, start))
+                }
             }
         });
     }

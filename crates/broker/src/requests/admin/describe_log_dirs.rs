@@ -1,11 +1,11 @@
-//! DescribeLogDirs: this broker's disks, and the copies on each.
+//! DescribeLogDirs: this broker's disks, and the replicas on each.
 
 use std::collections::BTreeSet;
 
 use hawser_access::Operation::Describe;
 use hawser_access::Resource;
 use hawser_model::metadata::{DiskState, Standing};
-use hawser_model::{CopyId, PartitionId};
+use hawser_model::{PartitionId, ReplicaId};
 use hawser_protocol::kafka::messages::describe_log_dirs_response::{
     DescribeLogDirsPartition, DescribeLogDirsResult, DescribeLogDirsTopic,
 };
@@ -46,10 +46,12 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeLogDirsReques
 
 fn describe_disk(broker: &Broker, report: DiskReport, asked: &Asked) -> DescribeLogDirsResult {
     let slot = broker.disks.working(report.disk);
-    let mut copies = slot.map(|slot| broker.copies.on_disk(slot)).unwrap_or_default();
-    copies.retain(|(id, _)| asked.as_ref().is_none_or(|asked| asked.contains(id)));
-    copies.sort_unstable();
-    let rows = copies.into_iter().filter_map(|(id, copy)| describe_copy(broker, id, copy));
+    let mut replicas = slot.map(|slot| broker.replicas.on_disk(slot)).unwrap_or_default();
+    replicas.retain(|(id, _)| asked.as_ref().is_none_or(|asked| asked.contains(id)));
+    replicas.sort_unstable();
+    let rows = replicas
+        .into_iter()
+        .filter_map(|(id, replica_id)| describe_replica(broker, id, replica_id));
     let topics = by_topic(rows).map(|(name, rows)| {
         DescribeLogDirsTopic::default().with_name(TopicName(name)).with_partitions(rows)
     });
@@ -59,22 +61,23 @@ fn describe_disk(broker: &Broker, report: DiskReport, asked: &Asked) -> Describe
         .with_usable_bytes(report.free_bytes as i64)
 }
 
-fn describe_copy(
+fn describe_replica(
     broker: &Broker,
     id: PartitionId,
-    copy: CopyId,
+    replica_id: ReplicaId,
 ) -> Option<(StrBytes, DescribeLogDirsPartition)> {
     let (topic, partition) = (broker.cluster.topic(id.topic)?, broker.cluster.partition(id)?);
-    let held = broker.copies.get(copy)?;
-    // Of two copies here, Kafka calls the one that will stay the future one.
-    let here = partition.members.iter().filter(|member| member.node == broker.config.id);
-    let staying = |it: CopyId| partition.moving.as_ref().is_some_and(|to| to.target.contains(&it));
-    let is_future = here.count() > 1 && staying(copy);
-    let lacking: u64 = held.replica.log.gaps().iter().map(|gap| gap.end - gap.start).sum();
-    let is_in_sync = partition.member(copy)?.standing == Standing::InSync;
+    let hosted = broker.replicas.get(replica_id)?;
+    // Of two replicas here, Kafka calls the one that will stay the future one.
+    let here = partition.replicas.iter().filter(|replica| replica.node == broker.config.id);
+    let staying =
+        |it: ReplicaId| partition.moving.as_ref().is_some_and(|to| to.target.contains(&it));
+    let is_future = here.count() > 1 && staying(replica_id);
+    let lacking: u64 = hosted.replica.log.gaps().iter().map(|gap| gap.end - gap.start).sum();
+    let is_in_sync = partition.replica(replica_id)?.standing == Standing::InSync;
     let row = DescribeLogDirsPartition::default()
         .with_partition_index(id.index as i32)
-        .with_partition_size(held.bytes as i64)
+        .with_partition_size(hosted.bytes as i64)
         .with_offset_lag(if is_in_sync { 0 } else { lacking as i64 })
         .with_is_future_key(is_future);
     Some((text(&topic.name), row))

@@ -1,5 +1,5 @@
-//! ElectLeaders: hands partitions to their preferred copies, or, on an operator's explicit word,
-//! to whatever copy is running.
+//! ElectLeaders: hands partitions to their preferred replicas, or, on an operator's explicit word,
+//! to whatever replica is running.
 
 use hawser_access::Operation::Alter;
 use hawser_access::Resource;
@@ -56,7 +56,7 @@ fn rows(asked: Vec<(StrBytes, i32)>, results: Vec<Checked<Plan>>) -> Vec<Replica
 /// A request that names none means all that need it.
 fn partitions(broker: &Broker, request: &ElectLeadersRequest) -> Vec<(StrBytes, i32)> {
     let needs_it = |partition: &Partition| match request.election_type {
-        PREFERRED => partition.leader != partition.members.first().map(|member| member.copy),
+        PREFERRED => partition.leader != partition.replicas.first().map(|replica| replica.id),
         _ => partition.leader.is_none(),
     };
     let mut found = Vec::new();

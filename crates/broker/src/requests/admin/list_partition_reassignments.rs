@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_access::Operation::Describe;
 use hawser_access::Resource;
-use hawser_model::CopyId;
+use hawser_model::ReplicaId;
 use hawser_model::metadata::{Cluster, Partition, Topic};
 use hawser_protocol::kafka::messages::list_partition_reassignments_response::{
     OngoingPartitionReassignment, OngoingTopicReassignment,
@@ -56,9 +56,10 @@ fn moves_in(topic: &Topic, is_asked: impl Fn(i32) -> bool) -> Option<OngoingTopi
 /// A move between the disks of one broker is no reassignment. DescribeLogDirs shows those.
 fn move_of(partition: &Partition) -> Option<OngoingPartitionReassignment> {
     let moving = partition.moving.as_ref()?;
-    let brokers =
-        |copies: &[CopyId]| broker_ids(copies.iter().filter_map(|&it| partition.member(it)));
-    let all = broker_ids(partition.members.iter());
+    let brokers = |replicas: &[ReplicaId]| {
+        broker_ids(replicas.iter().filter_map(|&it| partition.replica(it)))
+    };
+    let all = broker_ids(partition.replicas.iter());
     let not_in = |some: Vec<BrokerId>| -> Vec<_> {
         all.iter().filter(|id| !some.contains(id)).copied().collect()
     };

@@ -5,7 +5,7 @@
 //! The answer keeps within the client's limits, except that the first partition with records
 //! gives at least one batch, so that a large batch cannot hold a consumer up for ever.
 
-use hawser_model::{CopyId, Offset};
+use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, PartitionResult, Refusal, Response};
@@ -23,8 +23,8 @@ enum Source {
     Known(Result<Fetched, Refusal>),
     Memory(Records, Vec<Batch>),
     Disk(Records, Share),
-    /// To be said only if this copy is confirmed as leader.
-    IfLeading(CopyId, Result<Fetched, Refusal>),
+    /// To be said only if this replica is confirmed as leader.
+    IfLeading(ReplicaId, Result<Fetched, Refusal>),
 }
 
 /// One partition's share of the answer's bytes.
@@ -115,16 +115,19 @@ fn source_for(broker: &Broker, look: Look, share: Share, in_doubt: bool) -> Sour
     match look {
         Look::Now(result) => Source::Known(result),
         Look::NotYet(_) => Source::Known(Err(ErrorCode::NotLeaderOrFollower.into())),
-        Look::PastTheEnd(copy) => Source::IfLeading(copy, Err(ErrorCode::OffsetOutOfRange.into())),
-        Look::Nothing { bounds, leader: Some(copy), .. } if in_doubt => {
-            Source::IfLeading(copy, nothing(bounds))
+        Look::PastTheEnd(replica_id) => {
+            Source::IfLeading(replica_id, Err(ErrorCode::OffsetOutOfRange.into()))
+        }
+        Look::Nothing { bounds, leader: Some(replica_id), .. } if in_doubt => {
+            Source::IfLeading(replica_id, nothing(bounds))
         }
         Look::Nothing { bounds, .. } => Source::Known(nothing(bounds)),
         Look::Records(records) if share.bytes == 0 && !share.is_first => {
             Source::Known(nothing(records.bounds))
         }
         Look::Records(records) => {
-            let log = &broker.copies.get(records.copy).expect("it was just seen").replica.log;
+            let log =
+                &broker.replicas.get(records.replica_id).expect("it was just seen").replica.log;
             match log.in_memory(records.range.clone()) {
                 Some(found) => Source::Memory(records, share.of(up_to_bytes(found, share.bytes))),
                 None => Source::Disk(records, share),
@@ -167,16 +170,18 @@ impl Reply {
         match source {
             Source::Known(result) => self.send(broker, result),
             Source::Memory(records, batches) => self.send_batches(broker, &records, batches),
-            Source::IfLeading(copy, result) => broker.when_confirmed(copy, |broker, confirmed| {
-                let deposed = Err(ErrorCode::NotLeaderOrFollower.into());
-                self.send(broker, if confirmed { result } else { deposed });
-            }),
+            Source::IfLeading(replica_id, result) => {
+                broker.when_confirmed(replica_id, |broker, confirmed| {
+                    let deposed = Err(ErrorCode::NotLeaderOrFollower.into());
+                    self.send(broker, if confirmed { result } else { deposed });
+                })
+            }
             Source::Disk(records, share) => self.read_from_disk(broker, records, share),
         }
     }
 
     fn read_from_disk(self, broker: &mut Broker, records: Records, share: Share) {
-        let (copy, range) = (records.copy, records.range.clone());
+        let (replica_id, range) = (records.replica_id, records.range.clone());
         let then = move |broker: &mut Broker, read: Result<Chunk, _>| match read {
             Ok(mut chunk) => {
                 if chunk.batches.is_empty() {
@@ -188,7 +193,7 @@ impl Reply {
             Err(ReadError::Gone) => self.send_batches(broker, &records, Vec::new()),
             Err(ReadError::Missing) => self.send(broker, Err(ErrorCode::KafkaStorageError.into())),
         };
-        broker.read_from_disk(copy, range, share.bytes as u32, Priority::Client, then);
+        broker.read_from_disk(replica_id, range, share.bytes as u32, Priority::Client, then);
     }
 
     fn send_batches(self, broker: &mut Broker, records: &Records, mut batches: Vec<Batch>) {
@@ -196,7 +201,7 @@ impl Reply {
         if self.committed_only {
             let from = records.range.start;
             // A trim during the read may have taken the list of what was aborted with it.
-            let log = broker.copies.get(records.copy).map(|held| &held.replica.log);
+            let log = broker.replicas.get(records.replica_id).map(|hosted| &hosted.replica.log);
             match log.filter(|log| log.start() <= from) {
                 Some(log) => aborted = Some(log.aborted_among(&mut batches)),
                 None => batches.clear(),
@@ -219,6 +224,6 @@ impl Reply {
 fn way_past_write_off(broker: &Broker, records: &Records, end: Offset) -> Option<Batch> {
     let last = Offset::new(end.get().checked_sub(1)?);
     broker.cluster.partition(records.partition).filter(|it| it.has_written_off(last))?;
-    let epoch = broker.copies.get(records.copy)?.replica.log.epochs().at(last);
+    let epoch = broker.replicas.get(records.replica_id)?.replica.log.epochs().at(last);
     Some(Batch::empty_at(last, epoch.unwrap_or_default()))
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use hawser_access::Operation::Read;
 use hawser_model::metadata::Standing;
-use hawser_model::{CopyId, NodeId, Offset, PartitionId};
+use hawser_model::{NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
 use hawser_replication::{Follower, Log};
@@ -20,16 +20,16 @@ use crate::lookup::Named;
 
 pub enum Look {
     Records(Records),
-    /// The reader is at the end. `leader` is the copy that says so, if it leads.
+    /// The reader is at the end. `leader` is the replica that says so, if it leads.
     Nothing {
         partition: PartitionId,
         bounds: Bounds,
-        leader: Option<CopyId>,
+        leader: Option<ReplicaId>,
     },
     /// The reader is at the end of what a new leader knows to be committed, which may not be all.
     NotYet(PartitionId),
-    /// Out of range, if this copy really leads.
-    PastTheEnd(CopyId),
+    /// Out of range, if this replica really leads.
+    PastTheEnd(ReplicaId),
     /// An answer that cannot improve by waiting.
     Now(Result<Fetched, Refusal>),
 }
@@ -37,7 +37,7 @@ pub enum Look {
 #[derive(Clone)]
 pub struct Records {
     pub partition: PartitionId,
-    pub copy: CopyId,
+    pub replica_id: ReplicaId,
     pub range: Range<Offset>,
     pub bounds: Bounds,
 }
@@ -45,7 +45,7 @@ pub struct Records {
 impl Records {
     /// Counts until `enough`. History on disk is taken to be enough.
     pub fn size_up_to(&self, broker: &Broker, enough: usize) -> usize {
-        let log = &broker.copies.get(self.copy).expect("it was just looked at").replica.log;
+        let log = &broker.replicas.get(self.replica_id).expect("it was just looked at").replica.log;
         let Some(mut batches) = log.in_memory(self.range.clone()) else { return enough };
         let mut size = 0;
         while size < enough
@@ -78,9 +78,9 @@ fn look_at(
     let leading = match broker.leading(named.partition) {
         Ok(leading) => leading,
         Err(code) => {
-            let (copy, log) = readable_follower(broker, named, reader).ok_or(code)?;
+            let (replica_id, log) = readable_follower(broker, named, reader).ok_or(code)?;
             let has_it = (log.start()..=log.end()).contains(&offset) && log.is_complete();
-            return has_it.then(|| from(offset, named, copy, log, reader)).ok_or(code);
+            return has_it.then(|| from(offset, named, replica_id, log, reader)).ok_or(code);
         }
     };
     let log = leading.log;
@@ -88,26 +88,30 @@ fn look_at(
         return Err(ErrorCode::OffsetOutOfRange);
     }
     if offset > log.end() {
-        return Ok(Look::PastTheEnd(leading.copy));
+        return Ok(Look::PastTheEnd(leading.replica_id));
     }
     if let Some(nearer) = nearer_broker(broker, named, reader) {
         let redirect =
             Fetched { bounds: log.bounds(), read_from: Some(nearer), ..Fetched::default() };
         return Ok(Look::Now(Ok(redirect)));
     }
-    Ok(match from(offset, named, leading.copy, log, reader) {
+    Ok(match from(offset, named, leading.replica_id, log, reader) {
         Look::Nothing { .. } if !leading.leader.knows_high_watermark(log) => Look::NotYet(named.id),
         look => look,
     })
 }
 
-fn from(offset: Offset, named: Named, copy: CopyId, log: &Log, reader: &Reader) -> Look {
+fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: &Reader) -> Look {
     let (partition, bounds) = (named.id, log.bounds());
     let end = if reader.committed_only { bounds.last_stable } else { bounds.high_watermark };
     if offset < end {
-        return Look::Records(Records { partition, copy, range: offset..end, bounds });
+        return Look::Records(Records { partition, replica_id, range: offset..end, bounds });
     }
-    Look::Nothing { partition, bounds, leader: named.partition.leader.filter(|&it| it == copy) }
+    Look::Nothing {
+        partition,
+        bounds,
+        leader: named.partition.leader.filter(|&it| it == replica_id),
+    }
 }
 
 fn is_in_readers_rack(broker: &Broker, node: NodeId, reader: &Reader) -> bool {
@@ -118,7 +122,7 @@ fn is_in_readers_rack(broker: &Broker, node: NodeId, reader: &Reader) -> bool {
 /// An in-sync follower in the reader's rack, if the leader is not (KIP-392).
 fn nearer_broker(broker: &Broker, named: Named, reader: &Reader) -> Option<NodeId> {
     let is_near = |&node: &NodeId| is_in_readers_rack(broker, node, reader);
-    let mut in_sync = named.partition.in_sync().map(|member| member.node);
+    let mut in_sync = named.partition.in_sync().map(|replica| replica.node);
     in_sync.find(is_near).filter(|_| !is_near(&broker.config.id))
 }
 
@@ -127,14 +131,14 @@ fn readable_follower<'a>(
     broker: &'a Broker,
     named: Named,
     reader: &Reader,
-) -> Option<(CopyId, &'a Log)> {
+) -> Option<(ReplicaId, &'a Log)> {
     let own = broker.config.id;
-    let here = named.partition.members.iter().filter(|member| member.node == own);
-    let member = here.max_by_key(|member| member.standing == Standing::InSync)?;
-    let replica = &broker.copies.get(member.copy)?.replica;
-    let is_nearby = member.standing == Standing::InSync
-        && replica.follower().is_some_and(Follower::is_accepted)
+    let here = named.partition.replicas.iter().filter(|replica| replica.node == own);
+    let replica = here.max_by_key(|replica| replica.standing == Standing::InSync)?;
+    let local = &broker.replicas.get(replica.id)?.replica;
+    let is_nearby = replica.standing == Standing::InSync
+        && local.follower().is_some_and(Follower::is_accepted)
         && is_in_readers_rack(broker, own, reader)
         && !broker.controller.is_out_of_touch(broker.clock.now());
-    (is_nearby || reader.is_inspector).then_some((member.copy, &replica.log))
+    (is_nearby || reader.is_inspector).then_some((replica.id, &local.log))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Cluster, DiskState, Member, Partition, Topic};
+use hawser_model::metadata::{Cluster, DiskState, Partition, Replica, Topic};
 use hawser_protocol::kafka::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
@@ -66,18 +66,18 @@ fn describe_topic(cluster: &Cluster, topic: &Topic) -> MetadataResponseTopic {
 }
 
 fn describe_partition(cluster: &Cluster, partition: &Partition) -> MetadataResponsePartition {
-    let is_reachable = |member: &&Member| {
-        cluster.is_up(member.node) && cluster.disk_state(member).is_some_and(DiskState::is_in_use)
+    let is_reachable = |replica: &&Replica| {
+        cluster.is_up(replica.node) && cluster.disk_state(replica).is_some_and(DiskState::is_in_use)
     };
-    let replicas = broker_ids(partition.members.iter());
-    let reachable = broker_ids(partition.members.iter().filter(is_reachable));
+    let replicas = broker_ids(partition.replicas.iter());
+    let reachable = broker_ids(partition.replicas.iter().filter(is_reachable));
     let offline = replicas.iter().filter(|id| !reachable.contains(id)).copied().collect();
     let described = MetadataResponsePartition::default()
         .with_leader_epoch(partition.epoch.to_wire())
         .with_replica_nodes(replicas)
         .with_isr_nodes(broker_ids(partition.in_sync()))
         .with_offline_replicas(offline);
-    match partition.leading_member().filter(|leader| cluster.is_up(leader.node)) {
+    match partition.leading_replica().filter(|leader| cluster.is_up(leader.node)) {
         Some(leader) => described.with_leader_id(broker_id(leader.node)),
         None => described
             .with_leader_id(BrokerId(-1))

@@ -1,11 +1,11 @@
 //! What a leader does with one batch.
 //!
 //! A retry is recognised before the leader asks whether it could take a new batch, so one that is
-//! in the log already is answered even while too few copies are in sync or the disk is full.
+//! in the log already is answered even while too few replicas are in sync or the disk is full.
 
 use std::time::Duration;
 
-use hawser_model::{CopyId, LeaderEpoch, Offset, TimestampKind};
+use hawser_model::{LeaderEpoch, Offset, ReplicaId, TimestampKind};
 use hawser_protocol::batch::{Kind, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::Verdict;
@@ -20,16 +20,16 @@ const CHANGEOVER: Duration = Duration::from_secs(10);
 /// What the leader makes of a batch.
 pub enum Decision {
     Append {
-        copy: CopyId,
+        replica_id: ReplicaId,
         timestamps: TimestampKind,
     },
     AlreadyThere {
-        copy: CopyId,
+        replica_id: ReplicaId,
         base: Offset,
     },
-    /// Final, if this copy really leads.
+    /// Final, if this replica really leads.
     Reject {
-        copy: CopyId,
+        replica_id: ReplicaId,
         code: ErrorCode,
     },
     /// As its predecessor on the connection was.
@@ -45,7 +45,8 @@ pub fn decide(
     let named = broker.find(&reply.topic, reply.index)?;
     check_against_topic(batch, named)?;
     let leading = broker.leading(named.partition)?;
-    let (copy, partition, timestamps) = (leading.copy, named.id, named.topic.settings.timestamps);
+    let (replica_id, partition, timestamps) =
+        (leading.replica_id, named.id, named.topic.settings.timestamps);
     let verdict = match leading.log.judge(batch) {
         Verdict::UnknownProducer if may_have_lost_past(reply, named) => Verdict::Unverifiable,
         Verdict::Duplicate(base) if named.partition.has_written_off(base) => Verdict::SequenceUsed,
@@ -57,24 +58,24 @@ pub fn decide(
         return Ok(Decision::TryAgain(code));
     }
     Ok(match verdict {
-        Verdict::Duplicate(base) => Decision::AlreadyThere { copy, base },
-        Verdict::Fenced => Decision::Reject { copy, code: ErrorCode::InvalidProducerEpoch },
+        Verdict::Duplicate(base) => Decision::AlreadyThere { replica_id, base },
+        Verdict::Fenced => Decision::Reject { replica_id, code: ErrorCode::InvalidProducerEpoch },
         _ if leading.leader.is_cut_off() => {
             broker.connections.doubted(now);
             return Err(ErrorCode::NotLeaderOrFollower);
         }
-        _ if !leading.leader.has_enough_in_sync() => return Err(ErrorCode::NotEnoughReplicas),
-        _ if let Err(code) = broker.takes_records(copy) => return Err(code),
+        _ if !leading.leader.meets_min_isr() => return Err(ErrorCode::NotEnoughReplicas),
+        _ if let Err(code) = broker.takes_records(replica_id) => return Err(code),
         Verdict::OutOfOrder | Verdict::UnknownProducer if may_have_overtaken(broker, &leading) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         Verdict::OutOfOrder | Verdict::UnknownProducer | Verdict::SequenceUsed => {
-            Decision::Reject { copy, code: ErrorCode::OutOfOrderSequenceNumber }
+            Decision::Reject { replica_id, code: ErrorCode::OutOfOrderSequenceNumber }
         }
         _ if batch.contents.kind == Kind::Plain
             && reply.stamp.is_some_and(|stamp| leading.log.in_transaction(stamp.id)) =>
         {
-            Decision::Reject { copy, code: ErrorCode::InvalidTxnState }
+            Decision::Reject { replica_id, code: ErrorCode::InvalidTxnState }
         }
         Verdict::Unverifiable
             if let Some(stamp) = reply.stamp
@@ -82,7 +83,7 @@ pub fn decide(
         {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
-        Verdict::Next | Verdict::Unverifiable => Decision::Append { copy, timestamps },
+        Verdict::Next | Verdict::Unverifiable => Decision::Append { replica_id, timestamps },
     })
 }
 
@@ -96,8 +97,8 @@ fn may_have_lost_past(reply: &Reply, Named { topic, partition, .. }: Named) -> b
 /// Whether the batches before this one may still be on their way back from an earlier leader.
 /// They may even if others have arrived, since each comes back by itself.
 fn may_have_overtaken(broker: &Broker, leading: &Leading) -> bool {
-    let Leading { copy, leader, .. } = *leading;
-    let assigned_at = broker.copies.get(copy).map(|held| held.leading_since);
+    let Leading { replica_id, leader, .. } = *leading;
+    let assigned_at = broker.replicas.get(replica_id).map(|hosted| hosted.leading_since);
     leader.epoch() > LeaderEpoch::default()
         && assigned_at.is_some_and(|since| broker.clock.now() - since < CHANGEOVER)
 }

@@ -1,8 +1,8 @@
 //! Finds out where a producer's sequence resumes, when the leader cannot know.
 //!
 //! That is so in a re-created topic, after an unclean election, and where producer state was lost.
-//! To take whichever batch comes first would be wrong: an earlier one may have been refused, or have
-//! gone to another broker, and could then never be written. So the leader refuses once, with a
+//! To take whichever batch comes first would be wrong: an earlier one may have been refused, or
+//! have gone to another broker, and could then never be written. So the leader refuses once, with a
 //! retriable error.
 //!
 //! # Invariant

@@ -1,6 +1,6 @@
 //! Answers one partition of a Produce, and remembers a refusal for the batches behind it.
 
-use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::produce::{PartitionResult, Refusal, Written};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
@@ -26,11 +26,12 @@ impl Reply {
     pub fn acknowledge(
         self,
         broker: &mut Broker,
-        copy: CopyId,
+        replica_id: ReplicaId,
         base: Offset,
         time: Option<Timestamp>,
     ) {
-        let log_start = broker.copies.get(copy).map_or(base, |held| held.replica.log.start());
+        let log_start =
+            broker.replicas.get(replica_id).map_or(base, |hosted| hosted.replica.log.start());
         self.send(broker, Ok(Written { base, log_start, log_append_time: time }));
     }
 

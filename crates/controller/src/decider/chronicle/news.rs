@@ -104,8 +104,9 @@ impl News {
             .with(others)
     }
 
-    pub fn topic_created(name: &str, partitions: usize, copies: usize) -> Self {
-        let shape = [count(partitions, "partition", "partitions"), count(copies, "copy", "copies")];
+    pub fn topic_created(name: &str, partitions: usize, replicas: usize) -> Self {
+        let shape =
+            [count(partitions, "partition", "partitions"), count(replicas, "replica", "replicas")];
         Self::new(Tone::Routine, format!("topic {name} was created"), shape.join(", "))
     }
 
@@ -132,7 +133,7 @@ impl News {
     }
 
     pub(super) fn whole_again(after: Duration) -> Self {
-        let title = "every partition has all its copies in sync".to_owned();
+        let title = "every partition has all its replicas in sync".to_owned();
         Self::new(Tone::Recovery, title, format!("after {after:.1?}"))
     }
 }

@@ -47,15 +47,15 @@ impl Shifts {
     }
 
     pub fn observe(&mut self, id: PartitionId, old: &Partition, new: &Partition) {
-        for member in &new.members {
-            let was_in_sync = old.member(member.copy).map(|it| it.standing == Standing::InSync);
-            let is_newcomer = old.moving.iter().any(|it| !it.original.contains(&member.copy));
-            let shift = match (was_in_sync, member.standing == Standing::InSync) {
+        for replica in &new.replicas {
+            let was_in_sync = old.replica(replica.id).map(|it| it.standing == Standing::InSync);
+            let is_newcomer = old.moving.iter().any(|it| !it.original.contains(&replica.id));
+            let shift = match (was_in_sync, replica.standing == Standing::InSync) {
                 (Some(true), false) => Shift::FellBehind,
                 (Some(false), true) if !is_newcomer => Shift::CaughtUp,
                 _ => continue,
             };
-            self.note(shift, Some(id), Some(member.node));
+            self.note(shift, Some(id), Some(replica.node));
         }
         for shift in leadership_shift(old, new).into_iter().chain(move_shift(old, new)) {
             self.note(shift, Some(id), None);
@@ -126,7 +126,8 @@ impl Shift {
     fn words(self, times: usize, brokers: &[NodeId]) -> (Tone, String) {
         let (brokers, partitions) =
             (name_brokers(brokers), count(times, "partition", "partitions"));
-        let (copies, moves) = (count(times, "copy", "copies"), count(times, "move", "moves"));
+        let (replicas, moves) =
+            (count(times, "replica", "replicas"), count(times, "move", "moves"));
         let disks = format!("{} of {brokers}", count(times, "disk", "disks"));
         match self {
             Self::BrokerJoined => (Tone::Routine, format!("{brokers} joined")),
@@ -136,13 +137,15 @@ impl Shift {
             Self::LostLeader => (Tone::Failure, format!("{partitions} left without a leader")),
             Self::FoundLeader => (Tone::Recovery, format!("{partitions} got a leader again")),
             Self::ChangedLeader => (Tone::Routine, format!("{partitions} changed leader")),
-            Self::FellBehind => (Tone::Warning, format!("{copies} fell out of sync")),
-            Self::RepairBegan => (Tone::Routine, format!("rebuilding lost copies of {partitions}")),
+            Self::FellBehind => (Tone::Warning, format!("{replicas} fell out of sync")),
+            Self::RepairBegan => {
+                (Tone::Routine, format!("rebuilding lost replicas of {partitions}"))
+            }
             Self::DrainBegan => (Tone::Routine, format!("{moves} began, for a drain")),
             Self::BalanceBegan => (Tone::Routine, format!("{moves} began, to even out the load")),
             Self::SpreadBegan => (Tone::Routine, format!("{moves} began, to restore rack spread")),
             Self::RequestBegan => (Tone::Routine, format!("{moves} began, on request")),
-            Self::CaughtUp => (Tone::Routine, format!("{copies} caught up on {brokers}")),
+            Self::CaughtUp => (Tone::Routine, format!("{replicas} caught up on {brokers}")),
             Self::MoveEnded => (Tone::Routine, format!("{moves} ended")),
         }
     }

@@ -37,7 +37,7 @@ impl Draft {
         }
     }
 
-    /// Copy ids that the trial drew are simply never used.
+    /// Replica ids that the trial drew are simply never used.
     pub fn end_trial(&mut self, trial: Trial) {
         let undo = std::mem::replace(&mut self.undo, trial.outer).expect("a trial is under way");
         for Undo { record, vacancy, displaced } in undo.into_iter().rev() {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::metadata::{Address, Cluster, DiskState, Member, Partition, Standing, Witness};
-use hawser_model::{CopyId, DiskId, Incarnation, Instant, LogPosition, NodeId, Nonce, Offset};
+use hawser_model::metadata::{Address, Cluster, DiskState, Partition, Replica, Standing, Witness};
+use hawser_model::{BrokerEpoch, DiskId, Instant, LogPosition, NodeId, Nonce, Offset, ReplicaId};
 use hawser_model::{LeaderEpoch, PartitionId};
 use hawser_protocol::peer::control::ClockReading;
 use hawser_protocol::peer::control::*;
@@ -20,7 +20,7 @@ pub struct Broker {
     pub witness: Option<Witness>,
     /// Where each of its logs ends.
     pub log_end: u64,
-    /// Its copies never catch up while this is set.
+    /// Its replicas never catch up while this is set.
     pub lagging: bool,
     pub run: Option<Run>,
 }
@@ -31,7 +31,7 @@ pub struct Disk {
     pub opening: Nonce,
     pub state: DiskState,
     pub position: u64,
-    pub closed_by: Option<Incarnation>,
+    pub closed_by: Option<BrokerEpoch>,
     pub total_bytes: u64,
 }
 
@@ -44,14 +44,14 @@ pub struct Run {
     pub refusal: Option<String>,
     pub active: Option<NodeId>,
     pub next_heartbeat: Instant,
-    replaces: Option<Incarnation>,
+    replaces: Option<BrokerEpoch>,
     serial: u64,
     answered_at: Instant,
 }
 
 /// What a stand-in broker would otherwise learn by replicating.
 pub struct Data<'a> {
-    pub can_catch_up: &'a dyn Fn(&Member) -> bool,
+    pub can_catch_up: &'a dyn Fn(&Replica) -> bool,
     pub sizes: &'a BTreeMap<PartitionId, u64>,
 }
 
@@ -61,9 +61,9 @@ impl Broker {
         self.run = Some(Run { boot, answered_at: now, next_heartbeat: now, ..Run::default() });
     }
 
-    pub fn incarnation(&self) -> Option<Incarnation> {
+    pub fn broker_epoch(&self) -> Option<BrokerEpoch> {
         let run = self.run.as_ref()?;
-        run.cluster.broker(self.id).filter(|it| it.boot == run.boot).map(|it| it.incarnation)
+        run.cluster.broker(self.id).filter(|it| it.boot == run.boot).map(|it| it.broker_epoch)
     }
 
     pub fn receive(&mut self, now: Instant, from: NodeId, message: FromController) {
@@ -98,7 +98,7 @@ impl Broker {
         let to = run.active.filter(|_| now - run.answered_at < CALL_EVERYONE_AFTER);
         let testimony = Testimony::Seen(self.witness);
         let clock = ClockReading { wall: super::at(now).wall, boot: run.boot, taken_at: now };
-        let Some(incarnation) = self.incarnation() else {
+        let Some(broker_epoch) = self.broker_epoch() else {
             let address = Address { host: self.host.clone(), port: 1 };
             let (boot, replaces, rack) = (run.boot, run.replaces, self.rack.clone());
             let (kafka, peer) = (address.clone(), address);
@@ -106,7 +106,7 @@ impl Broker {
             return (to, FromBroker::Register(Box::new(registration)));
         };
         let mut heartbeat = Heartbeat {
-            incarnation,
+            broker_epoch,
             serial: run.serial,
             applied: run.cluster.position,
             unanswered_for: now - run.answered_at,
@@ -119,9 +119,9 @@ impl Broker {
             last_words: Vec::new(),
             proposals: Vec::new(),
             candidates: Vec::new(),
-            copies: Vec::new(),
+            replicas: Vec::new(),
         };
-        self.describe_copies(&run.cluster, data, &mut heartbeat);
+        self.describe_replicas(&run.cluster, data, &mut heartbeat);
         self.describe_disks(&run.cluster, data, &mut heartbeat);
         (to, FromBroker::Heartbeat(Box::new(heartbeat)))
     }
@@ -147,7 +147,7 @@ impl Broker {
             } else if state == DiskState::Failed {
                 heartbeat.unreadable.push(path);
             } else {
-                let (lossy, damaged) = (false, Vec::new());
+                let (lossy, corrupt) = (false, Vec::new());
                 let arrival = Arrival {
                     disk: id,
                     path,
@@ -155,7 +155,7 @@ impl Broker {
                     position,
                     closed_by,
                     lossy,
-                    damaged,
+                    corrupt,
                     without_state: Vec::new(),
                 };
                 heartbeat.arrivals.push(arrival);
@@ -164,29 +164,31 @@ impl Broker {
     }
 
     fn holds(&self, partition: &Partition, disk: &Disk) -> bool {
-        partition.members.iter().any(|member| member.node == self.id && member.disk == disk.id)
+        partition.replicas.iter().any(|replica| replica.node == self.id && replica.disk == disk.id)
     }
 
-    fn describe_copies(&self, cluster: &Cluster, data: &Data, heartbeat: &mut Heartbeat) {
+    fn describe_replicas(&self, cluster: &Cluster, data: &Data, heartbeat: &mut Heartbeat) {
         for (id, partition) in cluster.partitions() {
-            for &Member { copy, .. } in partition.members.iter().filter(|it| it.node == self.id) {
-                if partition.leader == Some(copy) {
+            for &Replica { id: replica_id, .. } in
+                partition.replicas.iter().filter(|it| it.node == self.id)
+            {
+                if partition.leader == Some(replica_id) {
                     heartbeat.proposals.extend(propose(cluster, id, partition, data));
                     heartbeat
-                        .copies
-                        .extend(data.sizes.get(&id).map(|&bytes| figures(id, copy, bytes)));
+                        .replicas
+                        .extend(data.sizes.get(&id).map(|&bytes| figures(id, replica_id, bytes)));
                 } else if partition.leader.is_none() {
                     let end = Offset::new(self.log_end);
                     let position = LogPosition { epoch: LeaderEpoch::default(), end };
                     let (epoch, complete) = (partition.epoch, true);
                     heartbeat.candidates.push(Candidate {
                         partition: id,
-                        copy,
+                        replica_id,
                         epoch,
                         position,
                         committed: LogPosition::default(),
                         gaps: Vec::new(),
-                        producer_state: Default::default(),
+                        producer_state_condition: Default::default(),
                         complete,
                     });
                 }
@@ -195,10 +197,10 @@ impl Broker {
     }
 }
 
-fn figures(partition: PartitionId, copy: CopyId, bytes: u64) -> CopyReport {
-    CopyReport {
+fn figures(partition: PartitionId, replica_id: ReplicaId, bytes: u64) -> ReplicaReport {
+    ReplicaReport {
         partition,
-        copy,
+        replica_id,
         bytes,
         bytes_per_second: 0,
         backfill: None,
@@ -213,20 +215,20 @@ fn propose(
     partition: &Partition,
     data: &Data,
 ) -> Option<Proposal> {
-    let outside = partition.members.iter().filter(|member| member.standing != Standing::InSync);
-    let joiner = |member: &Member| {
-        let broker = cluster.broker(member.node)?;
-        let opening = broker.disks.get(&member.disk)?.opening;
-        (cluster.is_healthy(member) && (data.can_catch_up)(member)).then_some(Joiner {
-            copy: member.copy,
-            incarnation: broker.incarnation,
+    let outside = partition.replicas.iter().filter(|replica| replica.standing != Standing::InSync);
+    let joiner = |replica: &Replica| {
+        let broker = cluster.broker(replica.node)?;
+        let opening = broker.disks.get(&replica.disk)?.opening;
+        (cluster.is_healthy(replica) && (data.can_catch_up)(replica)).then_some(Joiner {
+            replica_id: replica.id,
+            broker_epoch: broker.broker_epoch,
             opening,
         })
     };
     let join: Vec<_> = outside.clone().filter_map(joiner).collect();
     let may_release =
-        partition.has_enough_in_sync() && outside.clone().any(|it| it.standing.is_holder());
-    let keep = partition.in_sync().map(|member| member.copy).collect();
+        partition.meets_min_isr() && outside.clone().any(|it| it.standing.is_holder());
+    let keep = partition.in_sync().map(|replica| replica.id).collect();
     (may_release || !join.is_empty()).then_some(Proposal {
         partition: id,
         version: partition.version,

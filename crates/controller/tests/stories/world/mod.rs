@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_controller::{Controller, Effect, Event, Settings, Store, Write};
-use hawser_model::metadata::{Change, Member};
+use hawser_model::metadata::{Change, Replica};
 use hawser_model::{Instant, NodeId, Nonce, Now, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::Reply;
@@ -201,8 +201,8 @@ impl World {
 
     /// Has a broker say what it would say now, and leaves it to the caller to deliver that.
     pub fn next_words(&mut self, id: NodeId) -> (Option<NodeId>, FromBroker) {
-        let can_catch_up = |member: &Member| {
-            self.brokers.get(&member.node).is_some_and(|it| it.run.is_some() && !it.lagging)
+        let can_catch_up = |replica: &Replica| {
+            self.brokers.get(&replica.node).is_some_and(|it| it.run.is_some() && !it.lagging)
         };
         let data = Data { can_catch_up: &can_catch_up, sizes: &self.sizes };
         let words = self.brokers[&id].speak(self.now, &data);

@@ -34,8 +34,8 @@ pub const fn millis(millis: u64) -> Duration {
 impl World {
     /// One controller, and brokers with two disks each, all running.
     pub fn with_brokers(brokers: u32) -> Self {
-        let default_copies = if let 1..3 = brokers { brokers as u16 } else { 3 };
-        Self::new(0, 1, brokers, Settings { default_copies, ..Settings::default() })
+        let default_replication_factor = if let 1..3 = brokers { brokers as u16 } else { 3 };
+        Self::new(0, 1, brokers, Settings { default_replication_factor, ..Settings::default() })
     }
 
     pub fn new(seed: u64, controllers: u32, brokers: u32, settings: Settings) -> Self {
@@ -100,10 +100,10 @@ impl World {
         self.brokers.get_mut(&id).expect("the broker exists")
     }
 
-    /// The disk under a broker's copy of a partition.
+    /// The disk under a broker's replica of a partition.
     pub fn disk(&mut self, broker: NodeId, id: PartitionId) -> &mut Disk {
-        let member = *self.partition(id).members.iter().find(|it| it.node == broker).unwrap();
-        self.broker(broker).disks.iter_mut().find(|disk| disk.id == member.disk).unwrap()
+        let replica = *self.partition(id).replicas.iter().find(|it| it.node == broker).unwrap();
+        self.broker(broker).disks.iter_mut().find(|disk| disk.id == replica.disk).unwrap()
     }
 
     pub fn wipe(&mut self, id: NodeId) {
@@ -115,9 +115,9 @@ impl World {
     pub fn stop_cleanly(&mut self, id: NodeId) {
         self.broker(id).run.as_mut().unwrap().stopping = true;
         self.run_for(millis(300));
-        let incarnation = self.broker(id).incarnation();
+        let broker_epoch = self.broker(id).broker_epoch();
         self.kill(id);
-        self.broker(id).disks.iter_mut().for_each(|disk| disk.closed_by = incarnation);
+        self.broker(id).disks.iter_mut().for_each(|disk| disk.closed_by = broker_epoch);
     }
 
     pub fn controller_ids(&self) -> Vec<NodeId> {
@@ -145,28 +145,28 @@ impl World {
     }
 
     pub fn leader(&self, id: PartitionId) -> Option<NodeId> {
-        self.partition(id).leading_member().map(|member| member.node)
+        self.partition(id).leading_replica().map(|replica| replica.node)
     }
 
     pub fn standings(&self, id: PartitionId) -> Vec<Standing> {
-        self.partition(id).members.iter().map(|member| member.standing).collect()
+        self.partition(id).replicas.iter().map(|replica| replica.standing).collect()
     }
 
     pub fn nodes(&self, id: PartitionId) -> Vec<NodeId> {
-        self.partition(id).members.iter().map(|member| member.node).collect()
+        self.partition(id).replicas.iter().map(|replica| replica.node).collect()
     }
 
     pub fn leaders_on(&self, broker: NodeId) -> usize {
         self.cluster().partitions().filter(|&(id, _)| self.leader(id) == Some(broker)).count()
     }
 
-    pub fn copies_on(&self, broker: NodeId) -> usize {
-        let members = self.cluster().partitions().flat_map(|(_, partition)| &partition.members);
-        members.filter(|member| member.node == broker).count()
+    pub fn replicas_on(&self, broker: NodeId) -> usize {
+        let replicas = self.cluster().partitions().flat_map(|(_, partition)| &partition.replicas);
+        replicas.filter(|replica| replica.node == broker).count()
     }
 
     pub fn is_at_rest(&self) -> bool {
-        let is_whole = |it: &Partition| it.in_sync().count() == it.members.len();
+        let is_whole = |it: &Partition| it.in_sync().count() == it.replicas.len();
         self.cluster().partitions().all(|(_, it)| it.moving.is_none() && is_whole(it))
     }
 
@@ -221,7 +221,7 @@ impl World {
     }
 
     pub fn create_topic(&mut self, name: &str, partitions: u32) -> Vec<PartitionId> {
-        let layout = Layout::Counts { partitions: Some(partitions), copies: None };
+        let layout = Layout::Counts { partitions: Some(partitions), replicas: None };
         let topic = self.try_create(name, layout).unwrap().id.unwrap();
         (0..partitions).map(|index| PartitionId { topic, index }).collect()
     }

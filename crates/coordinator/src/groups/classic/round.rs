@@ -34,7 +34,7 @@ impl Classic {
     /// everything, and would hear of the others only at its next heartbeat.
     pub(super) fn extend_gathering(&mut self, scope: &mut Scope) {
         if self.generation.phase == Phase::Empty || self.gathered_at.is_some() {
-            let pause_ends = scope.now.instant + scope.settings.gathering_pause;
+            let pause_ends = scope.now.instant + scope.settings.initial_rebalance_delay;
             scope.wake_by(*self.gathered_at.insert(pause_ends));
         }
     }

@@ -1,8 +1,8 @@
 //! Members that speak the classic protocol, in a group whose partitions the broker assigns.
 //!
-//! A guest's generation is its member epoch. Its JoinGroup says what it owns, and is one step toward
-//! its target; SyncGroup fetches the result; Heartbeat asks it to join again when a step is due.
-//! No guest is ever told that it leads, so none assigns.
+//! A guest's generation is its member epoch. Its JoinGroup says what it owns, and is one step
+//! toward its target; SyncGroup fetches the result; Heartbeat asks it to join again when a step is
+//! due. No guest is ever told that it leads, so none assigns.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

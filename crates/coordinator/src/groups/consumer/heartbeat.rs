@@ -156,7 +156,7 @@ fn flaw(version: i16, request: &Request) -> Option<&'static str> {
 fn owned(request: &Request, cluster: &Cluster) -> Option<BTreeSet<PartitionId>> {
     let mut owned = BTreeSet::new();
     for listed in request.topic_partitions.as_ref()? {
-        if let Some(topic) = TopicId::from_uuid(listed.topic_id, cluster.lineage()?) {
+        if let Some(topic) = TopicId::from_uuid(listed.topic_id, cluster.metadata_log_id()?) {
             let indexes = listed.partitions.iter().map(|index| index.cast_unsigned());
             owned.extend(indexes.map(|index| PartitionId { topic, index }));
         }

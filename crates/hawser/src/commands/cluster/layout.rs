@@ -16,7 +16,7 @@ use super::manifest::{Manifest, Node};
 
 const FIRST_CONTROLLER_ID: u32 = 1001;
 const PORTS_PER_NODE: u32 = 3;
-const USUAL_COPIES: i64 = 3;
+const USUAL_REPLICAS: i64 = 3;
 
 /// Settings that differ between nodes, or follow from the shape.
 const OWN_KEYS: [&str; 7] =
@@ -109,10 +109,10 @@ fn describe(source: &mut Source, node: &Node, manifest: &Manifest) {
 /// A cluster of one or two brokers keeps a replica on each, and more as it gains brokers. A number
 /// that the operator chose stays.
 fn fit_replication(source: &mut Source, manifest: &Manifest, before: Option<&Manifest>) {
-    const KEY: &str = "controller.default_copies";
-    let fitting = |manifest: &Manifest| USUAL_COPIES.min(manifest.brokers().count() as i64);
-    let given = source.get(KEY).map_or(Some(USUAL_COPIES), |value| value.as_integer());
-    if given == Some(before.map_or(USUAL_COPIES, fitting)) && given != Some(fitting(manifest)) {
+    const KEY: &str = "controller.default_replication_factor";
+    let fitting = |manifest: &Manifest| USUAL_REPLICAS.min(manifest.brokers().count() as i64);
+    let given = source.get(KEY).map_or(Some(USUAL_REPLICAS), |value| value.as_integer());
+    if given == Some(before.map_or(USUAL_REPLICAS, fitting)) && given != Some(fitting(manifest)) {
         source.set(KEY, fitting(manifest));
     }
 }
@@ -129,7 +129,7 @@ fn write(node: &Node, source: &Source) -> std::io::Result<()> {
 
 impl Shape {
     fn choose(wishes: &Wishes, before: Option<&Manifest>) -> Result<Self> {
-        let old = before.map(|manifest| Self::of(manifest).context("cluster.json is damaged"));
+        let old = before.map(|manifest| Self::of(manifest).context("cluster.json is corrupt"));
         let old = old.transpose()?;
         let fallback = old.unwrap_or(DEFAULT_SHAPE);
         let shape = Self {

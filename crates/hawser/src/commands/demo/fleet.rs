@@ -1,4 +1,5 @@
-//! The trucks: each a thread, with its own producer id and connections, that writes to one partition.
+//! The trucks: each a thread, with its own producer id and connections, that writes to one
+//! partition.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};

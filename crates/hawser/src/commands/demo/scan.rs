@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 pub const TRUCKS: usize = 40;
 pub const TOPIC: &str = "scans";
 pub const PARTITIONS: u32 = 24;
-pub const COPIES: u16 = 3;
+pub const REPLICAS: u16 = 3;
 const SCAN_BYTES: usize = 500;
 
 /// Its bytes follow from its two numbers, so a reader can tell if any has changed.
@@ -43,7 +43,7 @@ impl Default for Tally {
 impl Tally {
     /// Fails unless it is the very next scan of its truck.
     pub fn count(&mut self, record: &[u8]) -> Result<()> {
-        let Scan { truck, serial } = Scan::parse(record).context("a scan is damaged")?;
+        let Scan { truck, serial } = Scan::parse(record).context("a scan is corrupt")?;
         let due = self.0[truck];
         ensure!(serial == due, "truck {truck}'s scan {serial} came where scan {due} was due");
         self.0[truck] += 1;
@@ -71,13 +71,13 @@ mod tests {
     }
 
     #[test]
-    fn a_scan_that_is_lost_repeated_reordered_or_damaged_fails_the_count() {
+    fn a_scan_that_is_lost_repeated_reordered_or_corrupt_fails_the_count() {
         assert!(check(&[0, 1, 2], 3).is_ok());
         for serials in [&[0, 2][..], &[0, 1], &[0, 1, 1, 2], &[0, 2, 1], &[0, 1, 2, 3]] {
             assert!(check(serials, 3).is_err(), "{serials:?} passed");
         }
-        let mut damaged = Scan { truck: 0, serial: 0 }.text().into_bytes();
-        damaged[SCAN_BYTES - 1] ^= 1;
-        assert!(Tally::default().count(&damaged).is_err());
+        let mut corrupt = Scan { truck: 0, serial: 0 }.text().into_bytes();
+        corrupt[SCAN_BYTES - 1] ^= 1;
+        assert!(Tally::default().count(&corrupt).is_err());
     }
 }

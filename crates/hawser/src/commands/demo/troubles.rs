@@ -11,14 +11,14 @@ use hawser_protocol::peer::admin::{BrokerStatus, Operation, Plan, Reply, Request
 use hawser_storage::fs::Fault;
 
 use super::fleet::BUSY_PARTITION;
-use super::scan::{COPIES, TOPIC};
+use super::scan::{REPLICAS, TOPIC};
 use super::stage::{BROKERS, Stage};
 use crate::remote::http;
 use crate::show;
 
 pub fn lose_a_disk(stage: &mut Stage) -> Result<()> {
     stage.scene("A disk dies");
-    let (id, status) = (busy_copies(stage)?[0], stage.wait_for("calm", is_whole)?);
+    let (id, status) = (busy_replicas(stage)?[0], stage.wait_for("calm", is_whole)?);
     let disks = broker(&status, id).disks.iter().enumerate();
     let (index, disk) = disks.max_by_key(|(_, it)| it.log_bytes).context("it has no disks")?;
     let node = stage.launch.manifest.brokers().find(|it| it.id == id.get()).context("no node")?;
@@ -32,14 +32,18 @@ pub fn lose_a_disk(stage: &mut Stage) -> Result<()> {
         "Noticed after {}. The broker serves on from its other disks.",
         since(began)
     ));
-    stage.wait_for("its copies to be rebuilt", is_whole)?;
-    stage.say(&format!("Its {} copies were rebuilt unasked, after {}.", disk.copies, since(began)));
+    stage.wait_for("its replicas to be rebuilt", is_whole)?;
+    stage.say(&format!(
+        "Its {} replicas were rebuilt unasked, after {}.",
+        disk.replicas,
+        since(began)
+    ));
     Ok(())
 }
 
 pub fn lose_a_broker(stage: &mut Stage) -> Result<()> {
     stage.scene("A broker dies");
-    let (id, status) = (busy_copies(stage)?[0], stage.wait_for("calm", is_whole)?);
+    let (id, status) = (busy_replicas(stage)?[0], stage.wait_for("calm", is_whole)?);
     let began = Instant::now();
     stage.launch.kill(id.get())?;
     let led = broker(&status, id).leaders;
@@ -47,7 +51,7 @@ pub fn lose_a_broker(stage: &mut Stage) -> Result<()> {
         "kill -9 to broker {id}, which led {led} partitions, the busiest among them."
     ));
     stage.wait_for("new leaders", |status| {
-        broker(status, id).state == BrokerState::Fenced && status.totals.leaderless == 0
+        broker(status, id).state == BrokerState::Fenced && status.totals.offline == 0
     })?;
     stage.say(&format!("Others led them all after {}.", since(began)));
     stage.linger()?;
@@ -64,19 +68,20 @@ pub fn lose_a_broker(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-pub fn move_a_busy_copy(stage: &mut Stage) -> Result<()> {
+pub fn move_a_busy_replica(stage: &mut Stage) -> Result<()> {
     stage.scene("The busiest partition moves");
-    let (mut brokers, status) = (busy_copies(stage)?, stage.wait_for("calm", is_whole)?);
+    let (mut brokers, status) = (busy_replicas(stage)?, stage.wait_for("calm", is_whole)?);
     let from = brokers[0];
     let others = (1..=BROKERS).map(NodeId::new).filter(|id| !brokers.contains(id));
     let is_in_its_rack = |id: &NodeId| broker(&status, *id).rack == broker(&status, from).rack;
-    brokers[0] = others.max_by_key(is_in_its_rack).context("every broker has a copy")?;
+    brokers[0] = others.max_by_key(is_in_its_rack).context("every broker has a replica")?;
     let (to, partition) = (brokers[0], stage.target.partition(TOPIC, BUSY_PARTITION)?);
-    let operation = Operation::Reassign { partition, brokers, may_change_copies: false };
+    let operation =
+        Operation::Reassign { partition, brokers, may_change_replication_factor: false };
 
     let bytes = operate(stage, &operation, true)?.moves.iter().map(|it| it.bytes).sum();
     let size = show::bytes(bytes);
-    stage.say(&format!("Its leader's copy, of {size}, goes from broker {from} to broker {to}."));
+    stage.say(&format!("Its leader's replica, of {size}, goes from broker {from} to broker {to}."));
     if let Some(cap) = bytes.checked_div(stage.pause.as_secs()).and_then(NonZeroU64::new) {
         let throttle = Throttle { broker: None, flow: Flow::In, bytes_per_second: Some(cap) };
         let request = Request::SetThrottles(vec![throttle]);
@@ -94,7 +99,7 @@ pub fn move_a_busy_copy(stage: &mut Stage) -> Result<()> {
 }
 
 /// The brokers that hold the busy partition, its leader first.
-fn busy_copies(stage: &Stage) -> Result<Vec<NodeId>> {
+fn busy_replicas(stage: &Stage) -> Result<Vec<NodeId>> {
     stage.persist("the busy partition to be at rest", || {
         let partitions = stage.target.topic(TOPIC)?.partitions;
         let busy = partitions.into_iter().find(|it| it.partition_index == BUSY_PARTITION as i32);
@@ -102,7 +107,7 @@ fn busy_copies(stage: &Stage) -> Result<Vec<NodeId>> {
         busy.replica_nodes.sort_by_key(|id| *id != busy.leader_id);
         let brokers = busy.replica_nodes.iter().filter_map(|id| NodeId::from_wire(id.0));
         let is_at_rest =
-            [busy.replica_nodes.len(), busy.isr_nodes.len()] == [usize::from(COPIES); 2];
+            [busy.replica_nodes.len(), busy.isr_nodes.len()] == [usize::from(REPLICAS); 2];
         Ok(is_at_rest.then(|| brokers.collect()))
     })
 }
@@ -116,7 +121,7 @@ fn operate(stage: &Stage, operation: &Operation, dry_run: bool) -> Result<Plan> 
 }
 
 fn is_whole(status: &Status) -> bool {
-    status.totals.endangered == 0 && status.totals.moving == 0
+    status.totals.under_replicated == 0 && status.totals.moving == 0
 }
 
 fn broker(status: &Status, id: NodeId) -> &BrokerStatus {

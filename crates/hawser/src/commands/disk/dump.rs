@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use hawser_model::{CopyId, DiskId, NodeId, Offset, TopicId};
+use hawser_model::{DiskId, NodeId, Offset, ReplicaId, TopicId};
 use hawser_protocol::batch::{Batch, Kind};
-use hawser_storage::{Inspection, RecoveredCopy};
+use hawser_storage::{Inspection, RecoveredReplica};
 use indicatif::ProgressBar;
 use serde::Serialize;
 
@@ -18,16 +18,16 @@ use crate::show::{self, Format};
 pub struct Arguments {
     /// The disk's folder
     path: PathBuf,
-    /// Read every batch, in search of rot
-    #[arg(long, conflicts_with = "copy")]
+    /// Read every batch, in search of corruption
+    #[arg(long, conflicts_with = "replica")]
     check: bool,
-    /// List this copy's batches
+    /// List this replica's batches
     #[arg(long)]
-    copy: Option<u64>,
-    #[arg(long, value_name = "OFFSET", requires = "copy", default_value_t = 0)]
+    replica: Option<u64>,
+    #[arg(long, value_name = "OFFSET", requires = "replica", default_value_t = 0)]
     from: u64,
     /// Its records instead, as in `hawser consume --uncommitted`
-    #[arg(long, value_name = "FORMAT", requires = "copy")]
+    #[arg(long, value_name = "FORMAT", requires = "replica")]
     #[arg(num_args = 0..=1, default_missing_value = "%o%t%k%t%v")]
     records: Option<Format>,
     /// Print JSON, one value to a line
@@ -43,12 +43,12 @@ struct Summary<'a> {
     closed_cleanly: bool,
     /// Damage to the journal has cost writes, and it is not known whose.
     lossy: bool,
-    copies: Vec<Held>,
+    replicas: Vec<Held>,
 }
 
 #[derive(Serialize)]
 struct Held {
-    copy: CopyId,
+    replica_id: ReplicaId,
     topic_id: TopicId,
     partition: u32,
     start: Offset,
@@ -63,11 +63,15 @@ struct Held {
 pub fn run(asked: &Arguments) -> Result<ExitCode> {
     let disk = Inspection::of(&asked.path);
     let disk = disk.with_context(|| format!("cannot read the disk {}", asked.path.display()))?;
-    let is_whole = match asked.copy.map(CopyId::new) {
+    let is_whole = match asked.replica.map(ReplicaId::new) {
         None => summarise(&disk, asked)?,
         Some(id) => {
-            let copy = disk.recovered.copies.iter().find(|held| held.copy == id);
-            list(&disk, copy.context("it has no such copy; leave out --copy to see them")?, asked)?
+            let replica_id = disk.recovered.replicas.iter().find(|held| held.replica_id == id);
+            list(
+                &disk,
+                replica_id.context("it has no such replica; leave out --replica to see them")?,
+                asked,
+            )?
         }
     };
     Ok(ExitCode::from(if is_whole { 0 } else { 2 }))
@@ -75,15 +79,16 @@ pub fn run(asked: &Arguments) -> Result<ExitCode> {
 
 fn summarise(disk: &Inspection, asked: &Arguments) -> Result<bool> {
     let Inspection { owner, recovered, .. } = disk;
-    let (bar, mut copies) = (ProgressBar::new(recovered.copies.len() as u64), Vec::new());
-    for held in bar.wrap_iter(recovered.copies.iter()) {
-        let &RecoveredCopy { copy, partition, start, committed, bytes, lost_tail, .. } = held;
+    let (bar, mut replicas) = (ProgressBar::new(recovered.replicas.len() as u64), Vec::new());
+    for held in bar.wrap_iter(recovered.replicas.iter()) {
+        let &RecoveredReplica { replica_id, partition, start, committed, bytes, lost_tail, .. } =
+            held;
         let missing =
             if asked.check { disk.read(held, start, |_| {})? } else { held.missing.clone() };
         let end = held.uncommitted.last().map_or(committed, |batch| batch.header.end());
         let (topic_id, partition) = (partition.topic, partition.index);
-        copies.push(Held {
-            copy,
+        replicas.push(Held {
+            replica_id,
             topic_id,
             partition,
             start,
@@ -101,26 +106,28 @@ fn summarise(disk: &Inspection, asked: &Arguments) -> Result<bool> {
         disk: recovered.disk,
         closed_cleanly: recovered.closed_by.is_some(),
         lossy: recovered.lossy,
-        copies,
+        replicas,
     };
     let text = if asked.json { serde_json::to_string(&summary)? } else { describe(&summary) };
     println!("{}", text.trim_end());
-    Ok(!summary.lossy && summary.copies.iter().all(|it| it.missing.is_empty() && !it.lost_tail))
+    Ok(!summary.lossy && summary.replicas.iter().all(|it| it.missing.is_empty() && !it.lost_tail))
 }
 
-fn describe(Summary { cluster, broker, disk, closed_cleanly, lossy, copies }: &Summary) -> String {
+fn describe(
+    Summary { cluster, broker, disk, closed_cleanly, lossy, replicas }: &Summary,
+) -> String {
     let state = match (lossy, closed_cleanly) {
-        (true, _) => "Its journal is DAMAGED, and its last writes are lost",
+        (true, _) => "Its journal is CORRUPT, and its last writes are lost",
         (false, true) => "It was closed cleanly",
         (false, false) => "It was not closed cleanly",
     };
-    let rows = copies.iter().map(|it| {
+    let rows = replicas.iter().map(|it| {
         let tail = it.lost_tail.then(|| format!("{} on", it.end));
         let missing = show::list(it.missing.iter().map(offsets).chain(tail));
         let [start, committed, end] = [it.start, it.committed, it.end].map(|it| it.to_string());
         let (topic, partition) = (it.topic_id.to_string(), it.partition.to_string());
         [
-            it.copy.to_string(),
+            it.replica_id.to_string(),
             topic,
             partition,
             start,
@@ -131,31 +138,31 @@ fn describe(Summary { cluster, broker, disk, closed_cleanly, lossy, copies }: &S
         ]
     });
     let headings =
-        ["COPY", "TOPIC ID", "PARTITION", "START", "COMMITTED", "END", "SIZE", "MISSING"];
+        ["REPLICA", "TOPIC ID", "PARTITION", "START", "COMMITTED", "END", "SIZE", "MISSING"];
     let table = show::table(headings, rows);
     format!("Disk {disk} of broker {broker} in cluster {cluster}. {state}.\n\n{table}")
 }
 
-fn list(disk: &Inspection, copy: &RecoveredCopy, asked: &Arguments) -> Result<bool> {
+fn list(disk: &Inspection, replica_id: &RecoveredReplica, asked: &Arguments) -> Result<bool> {
     let mut outcome = Ok(());
-    let missing = disk.read(copy, Offset::new(asked.from), |batch| {
+    let missing = disk.read(replica_id, Offset::new(asked.from), |batch| {
         if outcome.is_ok() {
-            outcome =
-                lines(batch, copy, asked).and_then(|text| Ok(crate::output::write_data(&text)?));
+            outcome = lines(batch, replica_id, asked)
+                .and_then(|text| Ok(crate::output::write_data(&text)?));
         }
     })?;
     outcome?;
-    missing.iter().for_each(|gap| eprintln!("missing or damaged: {}", offsets(gap)));
+    missing.iter().for_each(|gap| eprintln!("missing or corrupt: {}", offsets(gap)));
     Ok(missing.is_empty())
 }
 
-fn lines(batch: &Batch, copy: &RecoveredCopy, asked: &Arguments) -> Result<Vec<u8>> {
+fn lines(batch: &Batch, replica_id: &RecoveredReplica, asked: &Arguments) -> Result<Vec<u8>> {
     let Some(format) = &asked.records else {
         let line =
             if asked.json { serde_json::to_string(&batch.header)? } else { describe_batch(batch) };
         return Ok((line + "\n").into_bytes());
     };
-    let (partition, mut text) = (copy.partition.index as i32, Vec::new());
+    let (partition, mut text) = (replica_id.partition.index as i32, Vec::new());
     if !matches!(batch.header.contents.kind, Kind::Marker { .. }) {
         for record in batch.records()?.iter().filter(|record| record.offset.get() >= asked.from) {
             format.write(asked.json, partition, &record, &mut text);

@@ -1,6 +1,6 @@
-//! Reads one partition's in-sync copies side by side, batch by batch.
+//! Reads one partition's in-sync replicas side by side, batch by batch.
 //!
-//! Copies of a compacted topic may have dropped different records, but never differ in one.
+//! Replicas of a compacted topic may have dropped different records, but never differ in one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -16,7 +16,7 @@ use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, TopicName};
 use crate::remote::{self, Brokers, Connection, Resource};
 use crate::show;
 
-/// Asks a broker for its own copy, whether it leads or not.
+/// Asks a broker for its own replica, whether it leads or not.
 const INSPECTOR: BrokerId = BrokerId(-2);
 const FETCH_VERSION: i16 = 12;
 const FETCH_BYTES: i32 = 4 << 20;
@@ -27,7 +27,7 @@ pub enum Finding {
     Differ(String),
 }
 
-/// One copy, read from start to end.
+/// One replica, read from start to end.
 struct Cursor {
     broker: BrokerId,
     next: Offset,
@@ -51,7 +51,7 @@ pub fn compare(
         for cursor in cursors.iter_mut().filter(|it| it.batches.is_empty() && it.next < end) {
             let fetched = fetch(brokers.connection(cursor.broker)?, &name, index, cursor.next)?;
             cursor.batches = Batch::parse_all(fetched.records.unwrap_or_default())?.into();
-            let last = cursor.batches.back().context("a copy lags")?;
+            let last = cursor.batches.back().context("a replica lags")?;
             cursor.next = last.header.end();
             cursor.batches.retain(|batch| batch.header.base < end);
             bytes += cursor.batches.iter().map(Batch::size).sum::<usize>() as u64;
@@ -70,14 +70,14 @@ pub fn compare(
     }
 }
 
-/// How the copies' batches at one offset differ, if they do.
+/// How the replicas' batches at one offset differ, if they do.
 fn difference(
     found: &[(BrokerId, Batch)],
-    copies: usize,
+    replicas: usize,
     compacted: bool,
 ) -> Result<Option<String>> {
     let (first_broker, first) = &found[0];
-    if !compacted && found.len() < copies {
+    if !compacted && found.len() < replicas {
         let holders = show::list(found.iter().map(|(broker, _)| broker.0));
         return Ok(Some(format!("only these brokers have a batch: {holders}")));
     }

@@ -66,7 +66,8 @@ fn expect(locked: &Locked, login: Login, line: &str, wanted: &str) {
 
 #[test]
 fn java_and_librdkafka_get_only_what_kafkas_tools_have_granted() -> Result<()> {
-    let locked = Locked::start(one_broker().set("broker.coordinator.gathering_pause", "1ms"))?;
+    let locked =
+        Locked::start(one_broker().set("broker.coordinator.initial_rebalance_delay", "1ms"))?;
     run(&mut locked.hawser("admin", "topic create scans --partitions 1"))?;
     let (admins, trucks) = (password("admin"), password("truck"));
     let [plain, sha256, sha512] =

@@ -59,7 +59,7 @@ impl Gate {
 
     pub fn try_enter(self: &Arc<Self>, bytes: u32) -> Option<Pass> {
         let mut state = self.0.lock();
-        (state.waiting.is_empty() && state.has_room(bytes.into()))
+        (state.waiting.is_empty() && state.has_free_space(bytes.into()))
             .then(|| self.admit(&mut state, bytes.into()))
     }
 
@@ -100,7 +100,7 @@ impl Drop for Pass {
 
 impl State {
     /// A write that is larger than the window goes alone.
-    fn has_room(&self, bytes: u64) -> bool {
+    fn has_free_space(&self, bytes: u64) -> bool {
         self.admitted_bytes == 0 || self.admitted_bytes + bytes <= self.window.bytes
     }
 
@@ -110,7 +110,7 @@ impl State {
             if sender.is_closed() {
                 self.waiting.pop();
             } else {
-                return if self.has_room(bytes) { self.waiting.pop() } else { None };
+                return if self.has_free_space(bytes) { self.waiting.pop() } else { None };
             }
         }
     }

@@ -1,4 +1,4 @@
-//! What an operator can do to copies, disks and brokers.
+//! What an operator can do to replicas, disks and brokers.
 
 use hawser_model::metadata::MoveReason;
 use hawser_model::{DiskId, NodeId, PartitionId};
@@ -10,18 +10,18 @@ pub enum Operation {
     Reassign {
         partition: PartitionId,
         brokers: Vec<NodeId>,
-        may_change_copies: bool,
+        may_change_replication_factor: bool,
     },
-    /// Goes back to the original copies, as soon as that costs no in-sync copy.
+    /// Goes back to the original replicas, as soon as that costs no in-sync replica.
     Cancel(PartitionId),
-    /// Moves a broker's copy to another of its disks.
+    /// Moves a broker's replica to another of its disks.
     MoveToDisk {
         partition: PartitionId,
         to: Place,
     },
     ElectPreferred(PartitionId),
-    /// Gives a leaderless partition to the best copy that can be reached, or starts it empty if
-    /// there is none. Whatever that copy lacks is lost, and the plan says so.
+    /// Gives a offline partition to the best replica that can be reached, or starts it empty if
+    /// there is none. Whatever that replica lacks is lost, and the plan says so.
     ElectUnclean(PartitionId),
     /// Kafka's unclean election: the same, but it never starts a partition empty.
     ElectSurvivor(PartitionId),
@@ -34,7 +34,7 @@ pub enum Operation {
         broker: NodeId,
         disk: Option<DiskId>,
     },
-    /// Forgets a broker that has stopped. Any copies that it still holds count as lost.
+    /// Forgets a broker that has stopped. Any replicas that it still holds count as lost.
     RemoveBroker(NodeId),
     /// Evens out brokers and disks now, even if the balancer is off.
     Rebalance,
@@ -65,6 +65,6 @@ pub struct PlannedMove {
     pub reason: MoveReason,
     pub leaving: Vec<Place>,
     pub joining: Vec<Place>,
-    /// The size of one copy.
+    /// The size of one replica.
     pub bytes: u64,
 }

@@ -15,8 +15,8 @@ pub struct Status {
     pub missing_controllers: Vec<NodeId>,
     pub totals: Totals,
     pub brokers: Vec<BrokerStatus>,
-    /// The most endangered first. A long list is cut short; the totals count them all.
-    pub endangered: Vec<EndangeredPartition>,
+    /// The most under-replicated first. A long list is cut short; the totals count them all.
+    pub under_replicated: Vec<UnderReplicatedPartition>,
     /// A long list is cut short here too.
     pub moves: Vec<MoveStatus>,
     /// A rebalance was asked for, and has not come to rest yet.
@@ -69,12 +69,12 @@ impl ClockStatus {
 pub struct Totals {
     pub topics: u32,
     pub partitions: u32,
-    pub leaderless: u32,
-    /// Led, but refusing writes for want of in-sync copies.
-    pub unwritable: u32,
-    /// With fewer in-sync copies than they should have. Includes the two above.
-    pub endangered: u32,
-    /// Asked to keep only one copy.
+    pub offline: u32,
+    /// Led, but refusing writes for want of in-sync replicas.
+    pub under_min_isr: u32,
+    /// With fewer in-sync replicas than they should have. Includes the two above.
+    pub under_replicated: u32,
+    /// Asked to keep only one replica.
     pub unprotected: u32,
     /// With more replicas in one rack than they need have.
     pub poorly_spread: u32,
@@ -90,7 +90,7 @@ pub struct BrokerStatus {
     pub address: String,
     pub rack: Option<String>,
     pub draining: bool,
-    pub copies: u32,
+    pub replicas: u32,
     pub leaders: u32,
     pub disks: Vec<DiskStatus>,
 }
@@ -102,7 +102,7 @@ pub struct DiskStatus {
     pub state: DiskState,
     pub draining: bool,
     /// A drain is done when this is 0.
-    pub copies: u32,
+    pub replicas: u32,
     pub log_bytes: u64,
     /// Both are 0 until its broker has reported to this controller.
     pub total_bytes: u64,
@@ -110,12 +110,12 @@ pub struct DiskStatus {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EndangeredPartition {
+pub struct UnderReplicatedPartition {
     pub topic: String,
     pub partition: u32,
     pub leader: Option<NodeId>,
     pub in_sync: u32,
-    pub copies: u32,
+    pub replicas: u32,
     pub writable: bool,
     /// In words for the operator.
     pub waiting_for: Vec<String>,

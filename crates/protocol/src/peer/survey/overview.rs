@@ -24,10 +24,10 @@ pub struct TopicSummary {
     pub id: TopicId,
     pub name: String,
     pub partitions: u32,
-    pub copies: u32,
-    pub endangered: u32,
+    pub replicas: u32,
+    pub under_replicated: u32,
     pub compacted: bool,
-    /// Of one copy of each partition. Both are kept only as exactly as placement needs them.
+    /// Of one replica of each partition. Both are kept only as exactly as placement needs them.
     pub bytes: u64,
     pub bytes_per_second: u64,
 }
@@ -36,11 +36,11 @@ pub struct TopicSummary {
 pub struct PartitionView {
     pub index: u32,
     pub bytes: u64,
-    pub copies: Vec<CopyView>,
+    pub replicas: Vec<ReplicaView>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CopyView {
+pub struct ReplicaView {
     pub place: Place,
     pub standing: Standing,
     pub leads: bool,

@@ -1,7 +1,7 @@
 //! Draws changes that a broker might make.
 
 use bytes::Bytes;
-use hawser_model::{CompactionMarks, CopyId, LeaderEpoch, Offset};
+use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::{Change, SavedState};
 use rand::Rng;
@@ -11,14 +11,14 @@ use rand::seq::IndexedRandom;
 use super::reference::{Log, Reference};
 use crate::rig::{batch, partition};
 
-const COPIES: u64 = 5;
+const REPLICAS: u64 = 5;
 
 /// Also applies it to the reference.
 pub fn draw(random: &mut SmallRng, reference: &mut Reference) -> Change {
-    let copy = CopyId::new(random.random_range(0..COPIES));
-    let change = match reference.logs.get_mut(&copy) {
-        None => Change::Create { copy, partition: partition(copy) },
-        Some(log) => draw_for(random, copy, log),
+    let replica_id = ReplicaId::new(random.random_range(0..REPLICAS));
+    let change = match reference.logs.get_mut(&replica_id) {
+        None => Change::Create { replica_id, partition: partition(replica_id) },
+        Some(log) => draw_for(random, replica_id, log),
     };
     reference.apply(change.clone(), random.random());
     change
@@ -29,14 +29,14 @@ fn saved_state(random: &mut SmallRng) -> SavedState {
     kind(state(random))
 }
 
-fn draw_for(random: &mut SmallRng, copy: CopyId, log: &mut Log) -> Change {
+fn draw_for(random: &mut SmallRng, replica_id: ReplicaId, log: &mut Log) -> Change {
     match random.random_range(0..100) {
-        0 => Change::Delete { copy },
-        1..6 => Change::Truncate { copy, end: boundary(random, &log.batches, log.committed) },
-        6..9 => Change::Adopt { copy, epoch: LeaderEpoch::new(random.random_range(0..100)) },
+        0 => Change::Delete { replica_id },
+        1..6 => Change::Truncate { replica_id, end: boundary(random, &log.batches, log.committed) },
+        6..9 => Change::Adopt { replica_id, epoch: LeaderEpoch::new(random.random_range(0..100)) },
         9..22 => {
             let at = boundary(random, &log.batches, log.saved_at);
-            Change::Save { copy, at, state: saved_state(random) }
+            Change::Save { replica_id, at, state: saved_state(random) }
         }
         22..26 => {
             let from = log.end();
@@ -44,14 +44,16 @@ fn draw_for(random: &mut SmallRng, copy: CopyId, log: &mut Log) -> Change {
             log.jumped_over.push(from..log.end());
             let start =
                 if random.random_bool(0.2) { between(random, from, log.end()) } else { log.start };
-            Change::Jump { copy, at: log.end(), start, state: saved_state(random) }
+            Change::Jump { replica_id, at: log.end(), start, state: saved_state(random) }
         }
-        29 => Change::Mark { copy, marks: CompactionMarks { goal: log.committed, ..log.marks } },
-        26..29 => Change::Trim { copy, start: between(random, log.start, log.committed) },
+        29 => {
+            Change::Mark { replica_id, marks: CompactionMarks { goal: log.committed, ..log.marks } }
+        }
+        26..29 => Change::Trim { replica_id, start: between(random, log.start, log.committed) },
         _ => {
             let batches = batches(random, log.end(), 4);
             let all: Vec<Batch> = log.batches.iter().chain(&batches).cloned().collect();
-            Change::Append { copy, batches, committed: boundary(random, &all, log.committed) }
+            Change::Append { replica_id, batches, committed: boundary(random, &all, log.committed) }
         }
     }
 }

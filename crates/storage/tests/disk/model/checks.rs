@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use hawser_model::{CopyId, Offset, Timestamp};
+use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, Priority, ReadError, ReadId, Recovered};
-use hawser_storage::{RecoveredCopy, SavedState, TimeMatch, TimeQuery};
+use hawser_storage::{RecoveredReplica, SavedState, TimeMatch, TimeQuery};
 
 use super::lanes::Lanes;
 use super::reference::{Log, Reference};
@@ -24,17 +24,17 @@ fn covers(ranges: &[(u64, Range<Offset>)], life: u64, offset: Offset) -> bool {
 
 impl World {
     pub(super) fn check_recovered(&mut self, recovered: Recovered) {
-        assert!(self.has_journal_rotted || !recovered.lossy);
+        assert!(self.has_journal_corrupted || !recovered.lossy);
         let writes = (recovered.position % LEAP) as usize;
-        assert!(writes >= self.durable || self.has_journal_rotted, "a durable write is lost");
+        assert!(writes >= self.durable || self.has_journal_corrupted, "a durable write is lost");
         let mut reference = self.references[writes].clone();
         if recovered.lossy {
             reference.closed_by = None;
         }
         assert_eq!(recovered.closed_by, reference.closed_by);
-        assert!(recovered.copies.iter().map(|it| &it.copy).eq(reference.logs.keys()));
-        for copy in recovered.copies {
-            self.check_recovered_copy(reference.log(copy.copy), copy);
+        assert!(recovered.replicas.iter().map(|it| &it.replica_id).eq(reference.logs.keys()));
+        for replica_id in recovered.replicas {
+            self.check_recovered_replica(reference.log(replica_id.replica_id), replica_id);
         }
         self.references.splice(writes.., [reference]);
         self.position_at_opening = recovered.position;
@@ -43,26 +43,27 @@ impl World {
         self.fills.clear();
     }
 
-    fn check_recovered_copy(&mut self, log: &mut Log, copy: RecoveredCopy) {
+    fn check_recovered_replica(&mut self, log: &mut Log, replica_id: RecoveredReplica) {
         assert_eq!(
-            (copy.start, copy.committed, copy.adopted),
+            (replica_id.start, replica_id.committed, replica_id.adopted),
             (log.start, log.committed, log.adopted)
         );
-        assert_eq!(copy.marks, log.marks);
-        if copy.lost_tail {
-            assert!(self.trouble == Trouble::Rot);
-            let end = copy.uncommitted.last().map_or(copy.committed, |it| it.header.end());
+        assert_eq!(replica_id.marks, log.marks);
+        if replica_id.lost_tail {
+            assert!(self.trouble == Trouble::Corrupt);
+            let end =
+                replica_id.uncommitted.last().map_or(replica_id.committed, |it| it.header.end());
             log.batches.retain(|batch| batch.header.base < end);
         }
-        assert_eq!(copy.uncommitted, log.within(log.committed..log.end()));
-        assert!(copy.missing.is_sorted_by(|a, b| a.end <= b.start));
-        for range in copy.missing {
+        assert_eq!(replica_id.uncommitted, log.within(log.committed..log.end()));
+        assert!(replica_id.missing.is_sorted_by(|a, b| a.end <= b.start));
+        for range in replica_id.missing {
             assert!(!range.is_empty() && log.start <= range.start && range.end <= log.committed);
-            self.note_admitted(copy.copy, log, range);
+            self.note_admitted(replica_id.replica_id, log, range);
         }
-        let Some(state) = copy.state else {
-            let is_excused = self.trouble == Trouble::Rot
-                || self.trouble == Trouble::Full && !self.is_alive(copy.copy, log.life);
+        let Some(state) = replica_id.state else {
+            let is_excused = self.trouble == Trouble::Corrupt
+                || self.trouble == Trouble::Full && !self.is_alive(replica_id.replica_id, log.life);
             assert!(is_excused || covers(&self.admitted, log.life, log.saved_at), "state is lost");
             self.admitted.push((log.life, log.saved_at..log.committed));
             return;
@@ -72,20 +73,21 @@ impl World {
         assert!(state.replay.iter().eq(since_save.iter().map(|batch| &batch.header)));
     }
 
-    fn note_admitted(&mut self, copy: CopyId, log: &Log, range: Range<Offset>) {
-        let is_excused = |offset| self.trouble == Trouble::Rot || self.may_lack(copy, log, offset);
-        assert!(each(&range).all(is_excused), "{range:?} of {copy:?} is missing");
+    fn note_admitted(&mut self, replica_id: ReplicaId, log: &Log, range: Range<Offset>) {
+        let is_excused =
+            |offset| self.trouble == Trouble::Corrupt || self.may_lack(replica_id, log, offset);
+        assert!(each(&range).all(is_excused), "{range:?} of {replica_id:?} is missing");
         self.admitted.push((log.life, range));
     }
 
-    fn was_let_go(&self, copy: CopyId, log: &Log, offset: Offset) -> bool {
-        !self.is_alive(copy, log.life) || offset < self.latest().logs[&copy].start
+    fn was_let_go(&self, replica_id: ReplicaId, log: &Log, offset: Offset) -> bool {
+        !self.is_alive(replica_id, log.life) || offset < self.latest().logs[&replica_id].start
     }
 
-    fn may_lack(&self, copy: CopyId, log: &Log, offset: Offset) -> bool {
+    fn may_lack(&self, replica_id: ReplicaId, log: &Log, offset: Offset) -> bool {
         let was_jumped_over = log.jumped_over.iter().any(|range| range.contains(&offset));
         was_jumped_over && !covers(&self.filled, log.life, offset)
-            || self.trouble == Trouble::Full && self.was_let_go(copy, log, offset)
+            || self.trouble == Trouble::Full && self.was_let_go(replica_id, log, offset)
             || self.trouble != Trouble::CrashesOnly && covers(&self.admitted, log.life, offset)
     }
 
@@ -98,16 +100,16 @@ impl World {
             }
             Completion::Read { id, result } => self.check_answer(id, result, check_chunk),
             Completion::FoundTime { id, result } => self.check_answer(id, result, check_time),
-            Completion::Filled { copy, range, stored } => {
-                let life = self.fills.remove(&copy).expect("no such fill");
+            Completion::Filled { replica_id, range, stored } => {
+                let life = self.fills.remove(&replica_id).expect("no such fill");
                 assert!(stored || self.trouble == Trouble::Full);
                 self.filled.extend(stored.then_some((life, range)));
             }
-            Completion::Damaged { copy, range } => {
-                let log = self.references[self.durable].logs.get(&copy).cloned();
-                log.into_iter().for_each(|log| self.note_admitted(copy, &log, range.clone()));
+            Completion::Corrupt { replica_id, range } => {
+                let log = self.references[self.durable].logs.get(&replica_id).cloned();
+                log.into_iter().for_each(|log| self.note_admitted(replica_id, &log, range.clone()));
             }
-            Completion::SaveNeeded { .. } => assert!(self.trouble == Trouble::Rot),
+            Completion::SaveNeeded { .. } => assert!(self.trouble == Trouble::Corrupt),
             Completion::Full(_) => assert!(self.trouble == Trouble::Full),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
@@ -124,21 +126,24 @@ impl World {
         check: fn(&Command, &Log, T),
     ) {
         let (command, log) = self.questions.remove(&id).expect("no such question");
-        let (Command::Read { copy, ref range, .. } | Command::FindTime { copy, ref range, .. }) =
-            command
+        let (Command::Read { replica_id, ref range, .. }
+        | Command::FindTime { replica_id, ref range, .. }) = command
         else {
             unreachable!()
         };
-        let was_let_go = self.was_let_go(copy, &log, range.start);
+        let was_let_go = self.was_let_go(replica_id, &log, range.start);
         let is_search = matches!(command, Command::FindTime { .. });
         match result {
-            _ if !self.is_alive(copy, log.life) || is_search && was_let_go => {}
+            _ if !self.is_alive(replica_id, log.life) || is_search && was_let_go => {}
             Ok(answer) => check(&command, &log, answer),
             Err(ReadError::Gone) => assert!(was_let_go),
             Err(ReadError::Missing) => {
                 let mut needed = each(range).take(if is_search { usize::MAX } else { 1 });
-                let is_excused = needed.any(|offset| self.may_lack(copy, &log, offset));
-                assert!(is_excused || self.trouble == Trouble::Rot, "{command:?} found nothing");
+                let is_excused = needed.any(|offset| self.may_lack(replica_id, &log, offset));
+                assert!(
+                    is_excused || self.trouble == Trouble::Corrupt,
+                    "{command:?} found nothing"
+                );
             }
         }
     }
@@ -146,14 +151,14 @@ impl World {
     /// Fills only what the disk has admitted to lacking, so it must have admitted all of it.
     pub(super) fn check_that_all_can_be_mended_and_read(&mut self, lanes: &Lanes) {
         self.settle(lanes);
-        for (copy, log) in self.latest().logs.clone() {
+        for (replica_id, log) in self.latest().logs.clone() {
             let mut next = log.start;
             let mut failed_at = None;
             while next < log.committed {
                 let (range, priority) = (next..log.committed, Priority::Client);
                 lanes.disk.submit(Command::Read {
                     id: ReadId(0),
-                    copy,
+                    replica_id,
                     range,
                     max_bytes: 9000,
                     priority,
@@ -174,7 +179,7 @@ impl World {
                 let admitted = self.admitted.iter().rev();
                 let mut around = admitted.filter(|it| it.0 == log.life && it.1.contains(&next));
                 let range = around.next().expect("damage was never reported").1.clone();
-                self.fill_range(lanes, copy, &log, range);
+                self.fill_range(lanes, replica_id, &log, range);
                 self.settle(lanes);
             }
         }
@@ -182,12 +187,12 @@ impl World {
 
     pub(super) fn check_that_deleting_leaves_nothing(&mut self, lanes: &Lanes) {
         let mut changes = Vec::new();
-        for (&copy, log) in &self.latest().logs {
+        for (&replica_id, log) in &self.latest().logs {
             let state = SavedState::Full("small".into());
-            changes.push(Change::Save { copy, at: log.end(), state });
-            changes.push(match copy.get() % 2 {
-                0 => Change::Delete { copy },
-                _ => Change::Trim { copy, start: log.end() },
+            changes.push(Change::Save { replica_id, at: log.end(), state });
+            changes.push(match replica_id.get() % 2 {
+                0 => Change::Delete { replica_id },
+                _ => Change::Trim { replica_id, start: log.end() },
             });
         }
         self.write(lanes, changes, Reference::default());

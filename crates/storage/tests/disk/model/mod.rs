@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::{CopyId, DiskId, Incarnation, Now, Offset, Timestamp};
+use hawser_model::{BrokerEpoch, DiskId, Now, Offset, ReplicaId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::fs::MemoryFileSystem;
 use hawser_storage::{Change, Command, Disk, Lane, Options, Priority, ReadId, Ticket, TimeQuery};
@@ -34,7 +34,7 @@ enum Trouble {
     /// Nothing may be missing but what was jumped over.
     CrashesOnly,
     Full,
-    Rot,
+    Corrupt,
 }
 
 #[test]
@@ -48,13 +48,13 @@ fn a_disk_that_fills_up_drops_no_write() {
 }
 
 #[test]
-fn rot_is_never_served_and_never_hidden() {
-    run_seeds(Trouble::Rot);
+fn corrupt_is_never_served_and_never_hidden() {
+    run_seeds(Trouble::Corrupt);
 }
 
 #[test]
 fn all_of_that_holds_while_the_disk_defers_whenever_it_may() {
-    for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Rot] {
+    for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Corrupt] {
         for sort_delay in [Duration::ZERO, Duration::from_secs(3600)] {
             run_seeds_with(trouble, &Options { sort_delay, ..deferring() }, Duration::ZERO);
         }
@@ -63,7 +63,7 @@ fn all_of_that_holds_while_the_disk_defers_whenever_it_may() {
 
 #[test]
 fn all_of_that_holds_on_a_disk_so_slow_that_its_work_takes_many_turns() {
-    for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Rot] {
+    for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Corrupt] {
         run_seeds_with(trouble, &Options::tiny(), Duration::from_millis(100));
     }
 }
@@ -97,13 +97,13 @@ struct World {
     durable: usize,
     /// By life, what fills have been reported to have stored.
     filled: Vec<(u64, Range<Offset>)>,
-    /// The life that each copy's unanswered fill is for.
-    fills: BTreeMap<CopyId, u64>,
+    /// The life that each replica's unanswered fill is for.
+    fills: BTreeMap<ReplicaId, u64>,
     /// Each unanswered question, and the log that it was put to.
     questions: BTreeMap<ReadId, (Command, Log)>,
     /// By life, what the disk has admitted to lacking.
     admitted: Vec<(u64, Range<Offset>)>,
-    has_journal_rotted: bool,
+    has_journal_corrupted: bool,
 }
 
 impl World {
@@ -122,7 +122,7 @@ impl World {
             fills: BTreeMap::new(),
             questions: BTreeMap::new(),
             admitted: Vec::new(),
-            has_journal_rotted: false,
+            has_journal_corrupted: false,
         }
     }
 
@@ -200,10 +200,10 @@ impl World {
                     self.fs.used_bytes() + [0, 5000, 50_000].choose(&mut self.random).unwrap();
                 self.fs.set_capacity(self.random.random_bool(0.6).then_some(capacity));
             }
-            Trouble::Rot => {
+            Trouble::Corrupt => {
                 let kinds = [".segment", ".segment", ".index", ".state", ".journal"];
                 let kind = *kinds.choose(&mut self.random).unwrap();
-                self.has_journal_rotted |= kind == ".journal";
+                self.has_journal_corrupted |= kind == ".journal";
                 for _ in 0..if kind == ".journal" { 30 } else { 2 } {
                     self.fs.flip_random_bit(kind, self.random.random());
                 }
@@ -221,7 +221,7 @@ impl World {
         let mut changes: Vec<_> =
             (0..count).map(|_| changes::draw(&mut self.random, &mut next)).collect();
         if self.random.random_bool(0.05) {
-            changes.push(Change::Close { incarnation: Incarnation::new(self.random.random()) });
+            changes.push(Change::Close { broker_epoch: BrokerEpoch::new(self.random.random()) });
             next.apply(changes.last().unwrap().clone(), 0);
         }
         self.write(lanes, changes, next);
@@ -233,47 +233,56 @@ impl World {
         lanes.disk.submit(Command::Write { ticket, witness: witness(), changes });
     }
 
-    /// A copy that is not about to be deleted, as far as it is durable, and some committed range.
-    fn pick(&mut self) -> Option<(CopyId, Log, Range<Offset>)> {
-        let (&copy, log) = self.references[self.durable].logs.iter().choose(&mut self.random)?;
+    /// A replica that is not about to be deleted, as far as it is durable, and some committed
+    /// range.
+    fn pick(&mut self) -> Option<(ReplicaId, Log, Range<Offset>)> {
+        let (&replica_id, log) =
+            self.references[self.durable].logs.iter().choose(&mut self.random)?;
         let start = between(&mut self.random, log.start, log.committed);
         let range = start..between(&mut self.random, start, log.committed);
-        (!range.is_empty() && self.is_alive(copy, log.life)).then(|| (copy, log.clone(), range))
+        (!range.is_empty() && self.is_alive(replica_id, log.life))
+            .then(|| (replica_id, log.clone(), range))
     }
 
-    fn is_alive(&self, copy: CopyId, life: u64) -> bool {
-        self.latest().logs.get(&copy).is_some_and(|log| log.life == life)
+    fn is_alive(&self, replica_id: ReplicaId, life: u64) -> bool {
+        self.latest().logs.get(&replica_id).is_some_and(|log| log.life == life)
     }
 
     fn ask(&mut self, lanes: &Lanes) {
-        let Some((copy, log, range)) = self.pick() else { return };
+        let Some((replica_id, log, range)) = self.pick() else { return };
         let id = ReadId(self.random.random());
         let time = Timestamp::new(range.start.get() as i64 + self.random.random_range(0..120));
         let max_bytes = self.random.random_range(0..5000);
         let command = match self.random.random_range(0..4) {
-            0 => Command::FindTime { id, copy, range, query: TimeQuery::AtOrAfter(time) },
-            1 => Command::FindTime { id, copy, range, query: TimeQuery::Greatest },
-            2 => Command::Read { id, copy, range, max_bytes, priority: Priority::Bulk },
-            _ => Command::Read { id, copy, range, max_bytes, priority: Priority::Client },
+            0 => Command::FindTime { id, replica_id, range, query: TimeQuery::AtOrAfter(time) },
+            1 => Command::FindTime { id, replica_id, range, query: TimeQuery::Greatest },
+            2 => Command::Read { id, replica_id, range, max_bytes, priority: Priority::Bulk },
+            _ => Command::Read { id, replica_id, range, max_bytes, priority: Priority::Client },
         };
         self.questions.insert(id, (command.clone(), log));
         lanes.disk.submit(command);
     }
 
     fn fill(&mut self, lanes: &Lanes) {
-        if let Some((copy, log, range)) = self.pick() {
-            self.fill_range(lanes, copy, &log, range);
+        if let Some((replica_id, log, range)) = self.pick() {
+            self.fill_range(lanes, replica_id, &log, range);
         }
     }
 
-    fn fill_range(&mut self, lanes: &Lanes, copy: CopyId, log: &Log, range: Range<Offset>) {
-        if self.fills.contains_key(&copy) {
+    fn fill_range(
+        &mut self,
+        lanes: &Lanes,
+        replica_id: ReplicaId,
+        log: &Log,
+        range: Range<Offset>,
+    ) {
+        if self.fills.contains_key(&replica_id) {
             return;
         }
-        self.fills.insert(copy, log.life);
+        self.fills.insert(replica_id, log.life);
         let batches = log.within(range);
         let range = batches[0].header.base..batches.last().unwrap().header.end();
-        lanes.disk.submit(Command::Fill { copy, chunk: Chunk { range, batches } });
+        lanes.disk.submit(Command::Fill { replica_id, chunk: Chunk { range, batches } });
     }
 
     /// Runs until all has been answered, and for a few ticks more.

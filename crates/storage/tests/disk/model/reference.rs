@@ -4,19 +4,19 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_model::{CompactionMarks, CopyId, Incarnation, LeaderEpoch, Offset};
+use hawser_model::{BrokerEpoch, CompactionMarks, LeaderEpoch, Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::{Change, SavedState};
 
 #[derive(Clone, Default)]
 pub struct Reference {
-    pub logs: BTreeMap<CopyId, Log>,
-    pub closed_by: Option<Incarnation>,
+    pub logs: BTreeMap<ReplicaId, Log>,
+    pub closed_by: Option<BrokerEpoch>,
 }
 
 #[derive(Clone, Default)]
 pub struct Log {
-    /// Tells a copy from an earlier one with the same id.
+    /// Tells a replica from an earlier one with the same id.
     pub life: u64,
     /// From offset 0, with those that were trimmed or jumped over.
     pub batches: Vec<Batch>,
@@ -44,39 +44,39 @@ impl Log {
 impl Reference {
     pub fn apply(&mut self, change: Change, life: u64) {
         match change {
-            Change::Create { copy, .. } => {
-                _ = self.logs.insert(copy, Log { life, ..Log::default() })
+            Change::Create { replica_id, .. } => {
+                _ = self.logs.insert(replica_id, Log { life, ..Log::default() })
             }
-            Change::Delete { copy } => _ = self.logs.remove(&copy),
-            Change::Mark { copy, marks } => self.log(copy).marks = marks,
+            Change::Delete { replica_id } => _ = self.logs.remove(&replica_id),
+            Change::Mark { replica_id, marks } => self.log(replica_id).marks = marks,
             Change::Forget { .. } => unreachable!("it has a story of its own"),
-            Change::Close { incarnation } => self.closed_by = Some(incarnation),
-            Change::Append { copy, batches, committed } => {
-                self.log(copy).batches.extend(batches);
-                self.log(copy).committed = committed;
+            Change::Close { broker_epoch } => self.closed_by = Some(broker_epoch),
+            Change::Append { replica_id, batches, committed } => {
+                self.log(replica_id).batches.extend(batches);
+                self.log(replica_id).committed = committed;
             }
-            Change::Truncate { copy, end } => {
-                self.log(copy).batches.retain(|it| it.header.base < end)
+            Change::Truncate { replica_id, end } => {
+                self.log(replica_id).batches.retain(|it| it.header.base < end)
             }
-            Change::Adopt { copy, epoch } => self.log(copy).adopted = Some(epoch),
-            Change::Trim { copy, start } => self.log(copy).start = start,
-            Change::Save { copy, at, state } => {
-                let log = self.log(copy);
+            Change::Adopt { replica_id, epoch } => self.log(replica_id).adopted = Some(epoch),
+            Change::Trim { replica_id, start } => self.log(replica_id).start = start,
+            Change::Save { replica_id, at, state } => {
+                let log = self.log(replica_id);
                 (log.saved_at, log.committed) = (at, log.committed.max(at));
                 match state {
                     SavedState::Full(state) => log.saved = vec![state],
                     SavedState::Delta(delta) => log.saved.push(delta),
                 }
             }
-            Change::Jump { copy, at, start, state } => {
-                let log = self.log(copy);
+            Change::Jump { replica_id, at, start, state } => {
+                let log = self.log(replica_id);
                 log.start = log.start.max(start);
-                self.apply(Change::Save { copy, at, state }, life);
+                self.apply(Change::Save { replica_id, at, state }, life);
             }
         }
     }
 
-    pub fn log(&mut self, copy: CopyId) -> &mut Log {
-        self.logs.get_mut(&copy).unwrap()
+    pub fn log(&mut self, replica_id: ReplicaId) -> &mut Log {
+        self.logs.get_mut(&replica_id).unwrap()
     }
 }

@@ -11,9 +11,9 @@ use hawser_protocol::kafka::messages::*;
 
 const TOPIC_RESOURCE: i8 = 2;
 
-fn topic(text: &str, partitions: i32, copies: i16) -> CreatableTopic {
+fn topic(text: &str, partitions: i32, replicas: i16) -> CreatableTopic {
     let topic = CreatableTopic::default().with_name(name(text));
-    topic.with_num_partitions(partitions).with_replication_factor(copies)
+    topic.with_num_partitions(partitions).with_replication_factor(replicas)
 }
 
 fn metadata(topics: Option<&[&str]>) -> MetadataRequest {
@@ -42,8 +42,8 @@ pub fn creating_growing_and_deleting(t: &mut Transcript) -> Result<()> {
         ("one name twice", vec![topic("twin", 1, 1), topic("twin", 1, 1)]),
         ("no partitions", vec![topic("none", 0, 1)]),
         ("two billion partitions", vec![topic("many", i32::MAX, 1)]),
-        ("no copies", vec![topic("none", 1, 0)]),
-        ("more copies than brokers", vec![topic("many", 1, 2)]),
+        ("no replicas", vec![topic("none", 1, 0)]),
+        ("more replicas than brokers", vec![topic("many", 1, 2)]),
         ("an unknown setting", vec![set("colour", "blue")]),
         ("a bad value", vec![set("retention.ms", "soon")]),
         ("an unknown broker", vec![on(&[7])]),

@@ -1,15 +1,16 @@
-//! A disk is put back by a moment, just as the disks under its peers fail and their brokers live on.
+//! A disk is put back by a moment, just as the disks under its peers fail and their brokers live
+//! on.
 //!
 //! # Invariant
 //!
-//! It is done only if each of its copies has lost nothing, has a sound peer, or lacks a commit that
-//! the broker of a failed disk knew of. That is judged by what the disks were given, and not by what
-//! the brokers told the controller.
+//! It is done only if each of its replicas has lost nothing, has a sound peer, or lacks a commit
+//! that the broker of a failed disk knew of. That is judged by what the disks were given, and not
+//! by what the brokers told the controller.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::metadata::{DiskState, Member};
+use hawser_model::metadata::{DiskState, Replica};
 use hawser_model::{DiskId, LeaderEpoch, Offset, PartitionId};
 
 use super::{Harm, Losses, take_down};
@@ -20,16 +21,16 @@ use crate::world::{Bay, Sim};
 /// Longer than the controller waits for a failed disk whose broker lives on.
 const FAILURES_LAST: Duration = seconds(6);
 
-/// A copy on the disk, as things stood when the backup was made.
+/// A replica on the disk, as things stood when the backup was made.
 struct Before {
     partition: PartitionId,
     epoch: LeaderEpoch,
-    member: Member,
+    replica: Replica,
     durable: Option<Outline>,
     /// The backup has nothing beyond this.
     furthest: Offset,
-    /// The copies in sync on other brokers, and how often their disks had been opened.
-    peers: Vec<(Member, usize)>,
+    /// The replicas in sync on other brokers, and how often their disks had been opened.
+    peers: Vec<(Replica, usize)>,
 }
 
 #[derive(PartialEq)]
@@ -42,12 +43,12 @@ struct Outline {
 impl Losses {
     pub fn put_back_amid_failures(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
         let Some(disk) = sim.drive(bay).id.filter(|_| self.dead != Some(bay)) else { return };
-        let (backup, copies) = (sim.back_up(bay), copies_on(&sim.checks, disk));
+        let (backup, replicas) = (sim.back_up(bay), replicas_on(&sim.checks, disk));
         let openings = sim.checks.openings(disk).len();
         let lost = sim.dice.time(millis(50)..millis(800));
         sim.run_for(lost);
 
-        let peers = copies.iter().flat_map(|copy| &copy.peers);
+        let peers = replicas.iter().flat_map(|replica_id| &replica_id.peers);
         let mut bays: Vec<_> = peers.filter_map(|(it, _)| sim.bay_of(it.node, it.disk)).collect();
         bays.sort();
         bays.dedup();
@@ -56,9 +57,10 @@ impl Losses {
         sim.run_for(millis(50));
 
         let checks = &sim.checks;
-        let harmless = copies.iter().filter(|it| it.is_unchanged(checks) || it.is_shown_up(checks));
-        let harmless: Vec<_> = harmless.map(|copy| copy.partition).collect();
-        let is_shown_up = copies.iter().any(|copy| copy.is_shown_up(checks));
+        let harmless =
+            replicas.iter().filter(|it| it.is_unchanged(checks) || it.is_shown_up(checks));
+        let harmless: Vec<_> = harmless.map(|replica_id| replica_id.partition).collect();
+        let is_shown_up = replicas.iter().any(|replica_id| replica_id.is_shown_up(checks));
         if checks.openings(disk).len() == openings
             && self.budget.spend_amid_failures(checks, disk, Harm::PutBack, &harmless)
         {
@@ -71,7 +73,7 @@ impl Losses {
 
 impl Before {
     fn is_unchanged(&self, checks: &Checks) -> bool {
-        self.durable.is_some() && self.durable == outline(checks, &self.member)
+        self.durable.is_some() && self.durable == outline(checks, &self.replica)
     }
 
     fn is_shown_up(&self, checks: &Checks) -> bool {
@@ -83,39 +85,41 @@ impl Before {
         self.peers.iter().any(|(peer, openings)| {
             checks.openings(peer.disk).len() == *openings
                 && has_failed_under_its_broker(checks, peer)
-                && checks.given_log(peer.disk, peer.copy).is_some_and(|it| is_lacking(it.committed))
+                && checks.given_log(peer.disk, peer.id).is_some_and(|it| is_lacking(it.committed))
         })
     }
 }
 
-fn copies_on(checks: &Checks, disk: DiskId) -> Vec<Before> {
+fn replicas_on(checks: &Checks, disk: DiskId) -> Vec<Before> {
     let partitions = checks.cluster().partitions();
-    let copies = partitions.filter_map(|(id, partition)| {
-        let member = *partition.members.iter().find(|member| member.disk == disk)?;
-        let logs = [checks.given_log(disk, member.copy), checks.durable_log(disk, member.copy)];
-        let peers = partition.in_sync().filter(|peer| peer.node != member.node);
+    let replicas = partitions.filter_map(|(id, partition)| {
+        let replica = *partition.replicas.iter().find(|replica| replica.disk == disk)?;
+        let logs = [checks.given_log(disk, replica.id), checks.durable_log(disk, replica.id)];
+        let peers = partition.in_sync().filter(|peer| peer.node != replica.node);
         Some(Before {
             partition: id,
             epoch: partition.epoch,
-            member,
-            durable: outline(checks, &member),
+            replica,
+            durable: outline(checks, &replica),
             furthest: logs.into_iter().flatten().map(|log| log.end()).max().unwrap_or_default(),
             peers: peers.map(|&peer| (peer, checks.openings(peer.disk).len())).collect(),
         })
     });
-    copies.collect()
+    replicas.collect()
 }
 
-fn outline(checks: &Checks, member: &Member) -> Option<Outline> {
-    let log = checks.durable_log(member.disk, member.copy)?;
+fn outline(checks: &Checks, replica: &Replica) -> Option<Outline> {
+    let log = checks.durable_log(replica.disk, replica.id)?;
     let (offsets, missing) = (log.start..log.end(), log.missing.clone());
     Some(Outline { offsets, adopted: log.adopted, missing })
 }
 
 /// The controller has heard of the failure from the very process that was using the disk.
-fn has_failed_under_its_broker(checks: &Checks, member: &Member) -> bool {
-    checks.cluster().broker(member.node).is_some_and(|broker| {
-        let disk = broker.disks.get(&member.disk);
-        disk.is_some_and(|it| it.state == DiskState::Failed && it.incarnation == broker.incarnation)
+fn has_failed_under_its_broker(checks: &Checks, replica: &Replica) -> bool {
+    checks.cluster().broker(replica.node).is_some_and(|broker| {
+        let disk = broker.disks.get(&replica.disk);
+        disk.is_some_and(|it| {
+            it.state == DiskState::Failed && it.broker_epoch == broker.broker_epoch
+        })
     })
 }

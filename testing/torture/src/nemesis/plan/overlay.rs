@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! At most one clock is wrong at a time. Nothing is awaited during a shortage. The schedule's own
-//! steps keep their order, so a seed has the same kills, cuts and lost disks as it has without this.
+//! steps keep their order, so a seed has the same kills, cuts and lost disks as it has without
+//! this.
 
 use std::time::Duration;
 

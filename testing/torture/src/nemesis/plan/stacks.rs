@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! As in any schedule, data is destroyed on one node at a time, and only once the cluster has healed.
+//! As in any schedule, data is destroyed on one node at a time, and only once the cluster has
+//! healed.
 
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ impl Planner {
     fn crash_on_a_sick_disk(&mut self, broker: u32) {
         use Misbehaviour::*;
         let disk = self.disk(broker);
-        let sickness = Fault::Misbehave(disk, self.pick(&[FailSync, TornWrite, Hang, Slow, Full]));
+        let sickness = Fault::Misbehave(disk, self.pick(&[FailFsync, TornWrite, Hang, Slow, Full]));
         self.during(vec![sickness], |this| {
             this.during(vec![Fault::Kill(broker)], |_| {});
             this.blackout();

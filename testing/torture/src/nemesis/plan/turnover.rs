@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! No broker is restarted while the controllers depend on what it knows. That would need an operator.
+//! No broker is restarted while the controllers depend on what it knows. That would need an
+//! operator.
 
 use rand::Rng;
 use rand::seq::SliceRandom;

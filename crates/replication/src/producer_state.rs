@@ -1,0 +1,219 @@
+//! What a log's batches add up to: its epochs, producers and transactions.
+//!
+//! # Invariant
+//!
+//! A producer state is a fold over the *committed* batches, from the first that was ever written.
+//! Those are never truncated, so neither is a producer state, nor any saved form of it. It outlives
+//! the batches themselves, through retention, compaction, restarts and moves.
+
+mod bloom_filter;
+mod epochs;
+mod expired;
+mod overtaken;
+mod paged;
+mod producer;
+mod producer_table;
+mod rebuild;
+mod transactions;
+mod transfer;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_model::{ClusterNow, Offset, ProducerId, Timestamp};
+use hawser_protocol::batch::BatchHeader;
+use hawser_storage::SavedState;
+use serde::{Deserialize, Serialize};
+
+pub use epochs::Epochs;
+use expired::Expired;
+use overtaken::{Overtaken, OvertakenBatch};
+pub use producer::{Producer, Verdict};
+use producer_table::ProducerTable;
+pub use rebuild::Rebuild;
+use transactions::{Aborted, Transactions};
+pub use transfer::{Incoming, Transfer};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Deltas may come to this many times the size of the full state that they follow.
+const DELTAS_PER_FULL: usize = 2;
+
+/// How often, in one expiry period, the producers are searched for silent ones.
+const SWEEPS_PER_EXPIRY: u32 = 8;
+
+/// Once encoded.
+const USUAL_PRODUCER_BYTES: usize = 64;
+/// The same, for one that has written a single batch.
+const LEAST_PRODUCER_BYTES: usize = 32;
+/// Looking at a producer takes about as long as encoding this many bytes of one.
+const SEARCH_COST_BYTES: usize = 4;
+
+#[derive(Debug, Default)]
+pub struct ProducerState {
+    pub epochs: Epochs,
+    pub producers: ProducerTable,
+    pub transactions: Transactions,
+    pub(crate) expired: Expired,
+    pub(crate) overtaken: Overtaken,
+    /// No producer that wrote from here on has been forgotten.
+    remembers_from: Offset,
+    /// When the last batch was appended.
+    log_time: Timestamp,
+    /// The time by which producers were last judged.
+    swept_at: Timestamp,
+    /// The size of the last full state that was saved, and of all that was saved from then on.
+    /// `None` if the next save must be a full one.
+    saved_bytes: Option<(usize, usize)>,
+}
+
+/// A full state, or a delta: in a delta, `producers`, `aborted` and `overtaken` add to what came
+/// before.
+#[derive(Serialize, Deserialize)]
+struct Saved<P> {
+    version: u8,
+    epochs: Epochs,
+    producers: Vec<P>,
+    open: Vec<(ProducerId, Offset)>,
+    aborted: Vec<Aborted>,
+    /// Only in a full state, or its last piece, since a producer's expiry is followed by one.
+    expired: Option<Expired>,
+    overtaken: Vec<OvertakenBatch>,
+    remembers_from: Offset,
+}
+
+impl ProducerState {
+    /// For a log whose producer state is lost for good: any producer may have a past before
+    /// `committed`.
+    pub fn amnesiac(committed: Offset) -> Self {
+        Self { expired: Expired::Unknown, remembers_from: committed, ..Self::default() }
+    }
+
+    pub fn apply(&mut self, batch: &BatchHeader) {
+        self.log_time = batch.appended_at;
+        self.epochs.apply(batch);
+        if let Some((base, fingerprint)) = self.producers.apply(batch, &self.expired)
+            && self.epochs.began_after(base)
+        {
+            let overtaken = OvertakenBatch { base, fingerprint, by: batch.base };
+            self.overtaken.add(overtaken, self.producers.count());
+        }
+        self.transactions.apply(batch);
+    }
+
+    pub fn is_sweep_due(&self, expiry: Duration, now: ClusterNow) -> bool {
+        self.known_until(now) - self.swept_at > expiry / SWEEPS_PER_EXPIRY
+    }
+
+    /// A producer is known to have been silent only until the last batch that this replica has,
+    /// since the replica may be lagging. That batch's stamp alone could be ahead of the true time.
+    fn known_until(&self, now: ClusterNow) -> Timestamp {
+        self.log_time.min(now.earliest)
+    }
+
+    /// What going through all the producers takes, as the bytes that could be encoded instead.
+    pub fn search_cost(&self) -> usize {
+        self.producers.count() * SEARCH_COST_BYTES
+    }
+
+    /// Forgets the producers that have been silent for `expiry`.
+    pub fn sweep(&mut self, expiry: Duration, now: ClusterNow, committed: Offset) {
+        self.swept_at = self.known_until(now);
+        let has_expired = |producer: &Producer| {
+            self.swept_at - producer.last_seen > expiry
+                && self.transactions.open_since(producer.id).is_none()
+        };
+        if self.producers.remove_where(has_expired, |producer| self.expired.add(producer)) {
+            self.remembers_from = committed;
+            self.forget_saves();
+        }
+    }
+
+    pub fn trim(&mut self, start: Offset) {
+        self.epochs.trim(start);
+        self.transactions.trim(start);
+    }
+
+    /// What has changed since the last save, which was at `since`; or everything, once the deltas
+    /// have outgrown it. So saving costs in proportion to the changes.
+    pub fn save(&mut self, since: Offset) -> SavedState {
+        let changed = self.producers.take_changed();
+        let (aborted, overtaken) =
+            (self.transactions.aborted_from(since), self.overtaken.since(since));
+        let delta = self.encode(changed.iter().collect(), aborted, overtaken, None);
+        // Deltas that bring new producers repeat nothing, so a full state would be no shorter.
+        let least = self.producers.count() * LEAST_PRODUCER_BYTES;
+        if let Some((full, total)) = &mut self.saved_bytes
+            && *total + delta.len() <= (1 + DELTAS_PER_FULL) * least.max(*full)
+        {
+            *total += delta.len();
+            return SavedState::Delta(delta);
+        }
+        let full = self.snapshot();
+        self.saved_bytes = Some((full.len(), full.len()));
+        SavedState::Full(full)
+    }
+
+    /// Makes the next save a full one.
+    pub fn forget_saves(&mut self) {
+        self.saved_bytes = None;
+    }
+
+    pub fn snapshot(&self) -> Bytes {
+        let all = self.producers.all().collect();
+        let aborted = self.transactions.aborted_from(Offset::ZERO);
+        self.encode(all, aborted, self.overtaken.since(Offset::ZERO), Some(&self.expired))
+    }
+
+    fn encode(
+        &self,
+        producers: Vec<&Producer>,
+        aborted: &[Aborted],
+        overtaken: Vec<OvertakenBatch>,
+        expired: Option<&Expired>,
+    ) -> Bytes {
+        let size = producers.len() * USUAL_PRODUCER_BYTES;
+        let saved = Saved {
+            version: FORMAT_VERSION,
+            epochs: self.epochs.clone(),
+            producers,
+            open: self.transactions.open().collect(),
+            aborted: aborted.to_vec(),
+            expired: expired.cloned(),
+            overtaken,
+            remembers_from: self.remembers_from,
+        };
+        postcard::to_extend(&saved, Vec::with_capacity(size)).expect("plain data encodes").into()
+    }
+
+    /// From a full state and the deltas after it. `None` if one is not in a format that we know,
+    /// or if they are the pieces of a jump that was never finished.
+    pub fn restore(parts: &[Bytes]) -> Option<Self> {
+        let mut producer_state = Self::default();
+        let mut is_whole = parts.is_empty();
+        for part in parts {
+            is_whole |= producer_state.absorb(part, ProducerTable::restore)?;
+        }
+        let total = parts.iter().map(Bytes::len).sum();
+        producer_state.saved_bytes = parts.first().map(|full| (full.len(), total));
+        is_whole.then_some(producer_state)
+    }
+
+    /// Returns whether the part completes a full state.
+    fn absorb(&mut self, part: &[u8], put: fn(&mut ProducerTable, Producer)) -> Option<bool> {
+        let saved = postcard::from_bytes::<Saved<Producer>>(part).ok();
+        let saved = saved.filter(|saved| saved.version == FORMAT_VERSION)?;
+        self.epochs = saved.epochs;
+        saved.producers.into_iter().for_each(|producer| put(&mut self.producers, producer));
+        self.transactions.restore(saved.open, saved.aborted);
+        let is_whole = saved.expired.is_some();
+        if let Some(expired) = saved.expired {
+            self.expired = expired;
+        }
+        for batch in saved.overtaken {
+            self.overtaken.add(batch, self.producers.count());
+        }
+        self.remembers_from = self.remembers_from.max(saved.remembers_from);
+        Some(is_whole)
+    }
+}

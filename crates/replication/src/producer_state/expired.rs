@@ -1,0 +1,107 @@
+//! What is left of the producers whose state has expired in one partition.
+//!
+//! # Invariant
+//!
+//! A producer that has expired here is never taken for one that has not. Until there are too many,
+//! each is listed with its epoch, its sequence and its last marker. So one producer's expiry
+//! changes nothing for any other, and one that comes back goes on exactly where it left off.
+
+use std::collections::BTreeMap;
+
+use hawser_model::ProducerId;
+use hawser_protocol::batch::Stamp;
+use serde::{Deserialize, Serialize};
+
+use super::bloom_filter::BloomFilter;
+use super::producer::Stop;
+use super::{Producer, Verdict};
+
+/// Under a megabyte of memory. Short-lived producers would otherwise pile up for ever.
+const MOST_LISTED: usize = 16_384;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Expired {
+    Listed(BTreeMap<ProducerId, Stop>),
+    /// Too many to list.
+    Filtered(BloomFilter),
+    /// Any producer may have had state here.
+    Unknown,
+}
+
+impl Default for Expired {
+    fn default() -> Self {
+        Self::Listed(BTreeMap::new())
+    }
+}
+
+impl Expired {
+    pub fn add(&mut self, producer: &Producer) {
+        match self {
+            Self::Listed(stopped_at) => {
+                stopped_at.insert(producer.id, producer.stop());
+                if stopped_at.len() > MOST_LISTED {
+                    *self = Self::Filtered(BloomFilter::of(stopped_at.keys().copied()));
+                }
+            }
+            Self::Filtered(filter) => filter.insert(producer.id),
+            Self::Unknown => {}
+        }
+    }
+
+    /// The state that a producer had when it expired, but for its last five batches.
+    pub fn recall(&self, id: ProducerId) -> Option<Producer> {
+        let Self::Listed(stopped_at) = self else { return None };
+        Some(Producer::resuming(id, *stopped_at.get(&id)?))
+    }
+
+    /// What a batch is applied to, if its producer has no state in this partition.
+    pub fn first_state(&self, stamp: Stamp) -> Producer {
+        self.recall(stamp.id).unwrap_or_else(|| Producer::new(stamp))
+    }
+
+    /// For a producer that has no state in this partition.
+    pub fn judge(&self, stamp: Stamp) -> Verdict {
+        let producer = self.first_state(stamp);
+        let is_behind = stamp.sequence.is_some_and(|it| producer.next_sequence.is_after(it));
+        match producer.judge(stamp) {
+            // A retry from before the expiry, or a client that has restarted its sequence.
+            Verdict::OutOfOrder if stamp.epoch == producer.epoch && is_behind => {
+                Verdict::Unverifiable
+            }
+            verdict => verdict,
+        }
+    }
+
+    /// Whether the producer may have expired here without being listed.
+    pub fn may_have_forgotten(&self, id: ProducerId) -> bool {
+        match self {
+            Self::Listed(_) => false,
+            Self::Filtered(filter) => filter.may_contain(id),
+            Self::Unknown => true,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{ProducerEpoch, Sequence};
+
+    use super::*;
+
+    fn stamp(id: usize, sequence: u32) -> Stamp {
+        let (id, epoch) = (ProducerId::new(id as u64), ProducerEpoch::new(0));
+        Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) }
+    }
+
+    #[test]
+    fn long_after_the_list_has_overflowed_most_newcomers_are_still_told_from_the_expired() {
+        const EXPIRED: usize = 200_000;
+        let mut expired = Expired::default();
+        (0..EXPIRED).for_each(|id| expired.add(&Producer::new(stamp(id, 0))));
+
+        let is_in_doubt = |id: &usize| expired.may_have_forgotten(stamp(*id, 9).id);
+        assert_eq!((0..EXPIRED).filter(is_in_doubt).count(), EXPIRED);
+        let mistaken = (EXPIRED..2 * EXPIRED).filter(is_in_doubt).count();
+        assert!(mistaken < EXPIRED / 50, "{mistaken} newcomers were taken for expired producers");
+    }
+}

@@ -1,0 +1,154 @@
+//! One producer's last few batches in one partition, so that a retry lands once.
+//!
+//! # Invariant
+//!
+//! The remembered batches are the producer's latest, of one epoch, with no hole in their
+//! sequences and no transaction marker after any of them. A batch is taken for a retry of one of
+//! them only if it has the same fingerprint: sequence numbers alone prove nothing, since a client
+//! may use them again for other records.
+
+use std::cmp::Ordering;
+
+use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
+use hawser_protocol::batch::{BatchHeader, Fingerprint, Fingerprints, Kind, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// As many as a client may have in flight on one connection.
+const REMEMBERED: usize = 5;
+
+/// Sequences wrap, so one that is further back than this might as well be ahead.
+const LONGEST_UNBROKEN: u32 = 1 << 29;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Producer {
+    pub id: ProducerId,
+    pub epoch: ProducerEpoch,
+    pub next_sequence: Sequence,
+    /// Not if only a marker has been seen, which says nothing of the sequence in its epoch.
+    is_sequence_known: bool,
+    /// In cluster time, not by the records' timestamps: a scan may be a day old when it is sent.
+    pub last_seen: Timestamp,
+    /// Of the latest transaction that has ended here, in any epoch. 0 if none has.
+    last_marker: TransactionSerial,
+    /// How many sequences before the next are in the log with no hole and no marker among them.
+    unbroken: u32,
+    /// Newest first.
+    bases: [Offset; REMEMBERED],
+    /// In the same order. A place that is not in use has the default.
+    fingerprints: [Fingerprint; REMEMBERED],
+}
+
+const _: () = assert!(size_of::<Producer>() <= 96, "a broker holds tens of millions of these");
+
+/// Where an expired producer stopped: all that decides what it may write next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stop {
+    epoch: ProducerEpoch,
+    next_sequence: Sequence,
+    is_sequence_known: bool,
+    last_marker: TransactionSerial,
+}
+
+/// What a leader makes of a batch's stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It is the one that was due.
+    Next,
+    /// What its producer wrote before may have been forgotten here, so no sequence is known to be
+    /// due.
+    Unverifiable,
+    /// It is not at sequence 0, and its producer has never written to this log.
+    UnknownProducer,
+    /// Its records are in the log at this offset, though perhaps not yet committed.
+    Duplicate(Offset),
+    /// Its sequence has been used, and these records cannot be shown to be in the log.
+    SequenceUsed,
+    /// Its sequence is neither due nor known to have been used.
+    OutOfOrder,
+    /// The producer has moved on to a later epoch.
+    Fenced,
+}
+
+impl Producer {
+    /// One that has written nothing yet.
+    pub fn new(stamp: Stamp) -> Self {
+        Self {
+            id: stamp.id,
+            epoch: stamp.epoch,
+            next_sequence: Sequence::ZERO,
+            is_sequence_known: false,
+            last_seen: Timestamp::default(),
+            last_marker: TransactionSerial::default(),
+            unbroken: 0,
+            bases: [Offset::ZERO; REMEMBERED],
+            fingerprints: Default::default(),
+        }
+    }
+
+    pub fn stop(&self) -> Stop {
+        let Self { epoch, next_sequence, is_sequence_known, last_marker, .. } = *self;
+        Stop { epoch, next_sequence, is_sequence_known, last_marker }
+    }
+
+    pub fn resuming(id: ProducerId, stop: Stop) -> Self {
+        let Stop { epoch, next_sequence, is_sequence_known, last_marker } = stop;
+        let blank = Self::new(Stamp { id, epoch, sequence: None });
+        Self { next_sequence, is_sequence_known, last_marker, ..blank }
+    }
+
+    pub fn last_marker(&self) -> Option<TransactionSerial> {
+        Some(self.last_marker).filter(|serial| serial.get() > 0)
+    }
+
+    pub fn latest_batch(&self) -> Option<Offset> {
+        (self.unbroken > 0).then_some(self.bases[0])
+    }
+
+    /// Going by the sequence alone, so a retry's is used too.
+    pub fn judge(&self, stamp: Stamp) -> Verdict {
+        match (stamp.epoch.cmp(&self.epoch), stamp.sequence) {
+            (Ordering::Less, _) => Verdict::Fenced,
+            (_, None) | (Ordering::Greater, Some(Sequence::ZERO)) => Verdict::Next,
+            (Ordering::Equal, Some(sequence)) if sequence == self.next_sequence => Verdict::Next,
+            (Ordering::Equal, _) if !self.is_sequence_known => Verdict::UnknownProducer,
+            (Ordering::Equal, Some(sequence)) if self.has_used(sequence) => Verdict::SequenceUsed,
+            _ => Verdict::OutOfOrder,
+        }
+    }
+
+    /// Whether some batch in the log has this sequence, and no transaction marker after it.
+    fn has_used(&self, sequence: Sequence) -> bool {
+        self.next_sequence.minus(sequence.get()).get() <= self.unbroken
+    }
+
+    /// The offset of the remembered batch that has these records.
+    pub fn find(&self, batch: Fingerprints) -> Option<Offset> {
+        self.fingerprints.iter().position(|it| batch.matches(*it)).map(|place| self.bases[place])
+    }
+
+    /// Takes in a batch of the log. It judges nothing: the leader did. Returns the batch that is
+    /// no longer among the last five.
+    pub fn apply(&mut self, stamp: Stamp, batch: &BatchHeader) -> Option<(Offset, Fingerprint)> {
+        if stamp.epoch > self.epoch {
+            let last_marker = self.last_marker;
+            *self = Self { is_sequence_known: true, last_marker, ..Self::new(stamp) };
+        }
+        if let Kind::Marker { serial, .. } = batch.contents.kind {
+            self.last_marker = serial;
+        }
+        self.last_seen = batch.appended_at;
+        let is_marker = matches!(batch.contents.kind, Kind::Marker { .. });
+        if is_marker || stamp.sequence.is_some_and(|sequence| sequence != self.next_sequence) {
+            (self.fingerprints, self.unbroken) = Default::default();
+        }
+        self.next_sequence = stamp.sequence?.plus(batch.contents.span);
+        self.is_sequence_known = true;
+        self.unbroken = self.unbroken.saturating_add(batch.contents.span).min(LONGEST_UNBROKEN);
+
+        self.bases.rotate_right(1);
+        self.fingerprints.rotate_right(1);
+        let oldest = (self.bases[0], self.fingerprints[0]);
+        (self.bases[0], self.fingerprints[0]) = (batch.base, batch.fingerprint);
+        (oldest.1 != Fingerprint::default()).then_some(oldest)
+    }
+}

@@ -1,0 +1,257 @@
+//! All of a partition's producers, packed tightly, in a table that never stops to grow.
+//!
+//! # Invariant
+//!
+//! Each entry is in the chain of the bucket that its id belongs to, and `changed` lists once each
+//! entry that has changed since it was last saved.
+//!
+//! An ordinary hash map doubles, which leaves up to half of its room empty and moves all that it
+//! holds at once. Producers that write everywhere would make every table of a broker do that in
+//! the same moment. This is linear hashing: each new entry brings one new bucket, which takes over
+//! part of one old chain.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+use hawser_model::{Offset, ProducerId};
+use hawser_protocol::batch::{BatchHeader, Fingerprint};
+use rustc_hash::FxBuildHasher;
+
+use super::Producer;
+use super::expired::Expired;
+use super::paged::Paged;
+
+/// Ends a chain.
+const NOWHERE: u32 = u32::MAX;
+
+#[derive(Debug, Default)]
+pub struct ProducerTable {
+    /// Apart from their links, because the allocator would round a page of both up by a thirteenth.
+    entries: Paged<Producer>,
+    links: Paged<Link>,
+    /// The place of each chain's first entry. There are as many buckets as entries.
+    buckets: Paged<u32>,
+    changed: Vec<u32>,
+    watches: Vec<Weak<Places>>,
+}
+
+type Places = Mutex<BTreeSet<usize>>;
+
+/// The places of the entries that have changed since it was begun. Dropping it ends that.
+#[derive(Debug)]
+pub struct Watch(Arc<Places>);
+
+impl Watch {
+    /// Whether the table has been rebuilt, so that its entries are in other places now.
+    pub fn has_lapsed(&self) -> bool {
+        Arc::weak_count(&self.0) == 0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.places().is_empty()
+    }
+
+    /// Takes out at most `most` of those before `end`, and forgets those from `end` on.
+    pub fn take_before(&mut self, end: usize, most: usize) -> Vec<usize> {
+        let mut places = self.places();
+        places.split_off(&end);
+        std::iter::from_fn(|| places.pop_first()).take(most).collect()
+    }
+
+    fn places(&self) -> MutexGuard<'_, BTreeSet<usize>> {
+        self.0.lock().expect("only the broker's own thread takes it")
+    }
+}
+
+#[derive(Debug)]
+struct Link {
+    next: u32,
+    is_changed: bool,
+}
+
+impl ProducerTable {
+    pub fn all(&self) -> impl Iterator<Item = &Producer> {
+        self.entries.iter()
+    }
+
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get(&self, id: ProducerId) -> Option<&Producer> {
+        Some(&self.entries[self.place_of(id)?])
+    }
+
+    pub fn at(&self, place: usize) -> &Producer {
+        &self.entries[place]
+    }
+
+    pub fn watch(&mut self) -> Watch {
+        let places = Arc::default();
+        self.watches.retain(|watch| watch.strong_count() > 0);
+        self.watches.push(Arc::downgrade(&places));
+        Watch(places)
+    }
+
+    pub fn changed_count(&self) -> usize {
+        self.changed.len()
+    }
+
+    /// Returns the batch that is no longer among its producer's last five.
+    pub fn apply(
+        &mut self,
+        batch: &BatchHeader,
+        expired: &Expired,
+    ) -> Option<(Offset, Fingerprint)> {
+        let stamp = batch.contents.producer?;
+        let place =
+            self.place_of(stamp.id).unwrap_or_else(|| self.push(expired.first_state(stamp)));
+        self.note_change(place);
+        self.entries[place].apply(stamp, batch)
+    }
+
+    /// Takes another replica's word for a producer.
+    pub fn replace(&mut self, producer: Producer) {
+        let place = self.put(producer);
+        self.note_change(place);
+    }
+
+    /// Takes back a producer that was saved.
+    pub fn restore(&mut self, producer: Producer) {
+        self.put(producer);
+    }
+
+    pub fn take_changed(&mut self) -> Vec<Producer> {
+        let take = |place: u32| {
+            self.links[place as usize].is_changed = false;
+            self.entries[place as usize]
+        };
+        std::mem::take(&mut self.changed).into_iter().map(take).collect()
+    }
+
+    /// Returns whether it removed any. If so, the next save must be a full one.
+    pub fn remove_where(
+        &mut self,
+        condemned: impl Fn(&Producer) -> bool,
+        mut on_removal: impl FnMut(&Producer),
+    ) -> bool {
+        if !self.all().any(&condemned) {
+            return false;
+        }
+        for producer in std::mem::take(self).all() {
+            if condemned(producer) {
+                on_removal(producer);
+            } else {
+                self.push(*producer);
+            }
+        }
+        true
+    }
+
+    fn note_change(&mut self, place: usize) {
+        self.watches.retain(|it| it.upgrade().map(|it| Watch(it).places().insert(place)).is_some());
+        if !std::mem::replace(&mut self.links[place].is_changed, true) {
+            self.changed.push(place as u32);
+        }
+    }
+
+    fn put(&mut self, producer: Producer) -> usize {
+        let place = self.place_of(producer.id).unwrap_or_else(|| self.push(producer));
+        self.entries[place] = producer;
+        place
+    }
+
+    fn place_of(&self, id: ProducerId) -> Option<usize> {
+        let mut place = if self.count() == 0 { NOWHERE } else { self.buckets[self.bucket_of(id)] };
+        while place != NOWHERE {
+            if self.entries[place as usize].id == id {
+                return Some(place as usize);
+            }
+            place = self.links[place as usize].next;
+        }
+        None
+    }
+
+    fn push(&mut self, producer: Producer) -> usize {
+        let place = self.entries.len();
+        self.add_bucket();
+        self.entries.push(producer);
+        self.links.push(Link { next: NOWHERE, is_changed: false });
+        self.link(place as u32);
+        place
+    }
+
+    /// The new bucket's entries were so far in the one whose number lacks its highest bit.
+    fn add_bucket(&mut self) {
+        let new = self.buckets.len();
+        self.buckets.push(NOWHERE);
+        let Some(highest_bit) = new.checked_ilog2() else { return };
+        let mut place = std::mem::replace(&mut self.buckets[new - (1 << highest_bit)], NOWHERE);
+        while place != NOWHERE {
+            let next = self.links[place as usize].next;
+            self.link(place);
+            place = next;
+        }
+    }
+
+    fn link(&mut self, place: u32) {
+        let bucket = self.bucket_of(self.entries[place as usize].id);
+        self.links[place as usize].next = std::mem::replace(&mut self.buckets[bucket], place);
+    }
+
+    /// The low bits of the hash; one fewer if they name a bucket that is still to come.
+    fn bucket_of(&self, id: ProducerId) -> usize {
+        let width = self.buckets.len().next_power_of_two();
+        let bucket = FxBuildHasher.hash_one(id) as usize & (width - 1);
+        if bucket < self.buckets.len() { bucket } else { bucket - width / 2 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use hawser_model::ProducerEpoch;
+    use hawser_protocol::batch::Stamp;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn producer(id: u64) -> Producer {
+        let (id, epoch) = (ProducerId::new(id), ProducerEpoch::new(0));
+        Producer::new(Stamp { id, epoch, sequence: None })
+    }
+
+    proptest! {
+        #[test]
+        fn it_finds_just_what_was_put_in_and_not_removed(
+            ids in prop::collection::vec(0..2000_u64, 0..1500),
+            divisor in 1..20_u64,
+        ) {
+            let mut table = ProducerTable::default();
+            ids.iter().for_each(|&id| table.replace(producer(id)));
+            let mut expected = BTreeSet::from_iter(ids);
+            prop_assert_eq!(table.take_changed().len(), expected.len());
+            for _ in 0..2 {
+                let found = (0..2000).filter(|&id| table.get(ProducerId::new(id)).is_some());
+                prop_assert_eq!(&found.collect::<BTreeSet<_>>(), &expected);
+                prop_assert_eq!(table.count(), expected.len());
+                table.remove_where(|it| it.id.get().is_multiple_of(divisor), |_| {});
+                expected.retain(|id| !id.is_multiple_of(divisor));
+            }
+        }
+    }
+
+    #[test]
+    fn chains_stay_short_when_ids_come_in_blocks() {
+        for (block, used) in [(1000, 1000), (1000, 400), (1000, 1), (1024, 1), (1 << 20, 100)] {
+            let mut table = ProducerTable::default();
+            (0..60_000).for_each(|nth| table.restore(producer(nth / used * block + nth % used)));
+            let mut lengths = vec![0; table.count()];
+            table.all().for_each(|it| lengths[table.bucket_of(it.id)] += 1);
+            let longest = lengths.into_iter().max().unwrap();
+            assert!(longest < 16, "{longest} in one chain, with {used} of each {block} ids used");
+        }
+    }
+}

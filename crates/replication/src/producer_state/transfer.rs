@@ -1,0 +1,152 @@
+//! Sends a producer state to a follower in pieces of bounded size, while the log goes on.
+//!
+//! # Invariant
+//!
+//! Taken in order, the pieces add up to the producer state as it is when the last one is made.
+//! Every producer behind the cursor has either been sent as it is now, or is listed to be sent
+//! again. So the leader freezes nothing, replicas nothing, and never looks at all its producers in
+//! one step.
+
+use bytes::Bytes;
+use hawser_model::Offset;
+use hawser_protocol::peer::pull::ProducerSnapshot;
+
+use super::producer_table::{ProducerTable, Watch};
+use super::{ProducerState, SEARCH_COST_BYTES};
+
+/// Looking at this many producers takes about as long as encoding one.
+const SEARCHED_PER_SENT: usize = 16;
+/// A follower applies changes all at once, so beyond this many full pieces it is sent everything.
+const MOST_PIECES_OF_CHANGES: usize = 64;
+
+/// The leader's end.
+#[derive(Debug)]
+pub struct Transfer {
+    /// The follower's producer state has come this far, so only changes are sent.
+    since: Option<Offset>,
+    piece_entries: usize,
+    cursor: usize,
+    changed: Watch,
+    next_aborted: Offset,
+    entries_sent: usize,
+}
+
+/// The follower's end. Its own producer state is untouched until the last piece has come.
+#[derive(Debug, Default)]
+pub struct Incoming {
+    pub pieces: Vec<Bytes>,
+    /// Built as the pieces come, unless they are only changes.
+    pub whole: ProducerState,
+}
+
+impl ProducerState {
+    /// Sends only the changes from `since` on, unless a producer that the follower knows of may
+    /// have gone on and been forgotten.
+    pub fn begin_transfer(&mut self, since: Option<Offset>, piece_entries: usize) -> Transfer {
+        let since = since.filter(|&since| since >= self.remembers_from);
+        Transfer {
+            since,
+            piece_entries,
+            cursor: 0,
+            changed: self.producers.watch(),
+            next_aborted: since.unwrap_or_default(),
+            entries_sent: 0,
+        }
+    }
+
+    /// The most that the search for one piece takes, as the bytes that could be encoded instead.
+    pub fn piece_search_cost(&self, piece_entries: usize) -> usize {
+        self.search_cost().min(piece_entries * SEARCHED_PER_SENT * SEARCH_COST_BYTES)
+    }
+
+    /// Takes in a piece of changes. `None` if it is not in a format that we know.
+    pub fn catch_up(&mut self, changes: &[u8]) -> Option<()> {
+        self.absorb(changes, ProducerTable::replace).map(drop)
+    }
+}
+
+impl Transfer {
+    /// Whether a transfer of the whole producer state must take its place.
+    pub fn is_futile(&self) -> bool {
+        let is_long = self.entries_sent > MOST_PIECES_OF_CHANGES * self.piece_entries;
+        self.changed.has_lapsed() || self.since.is_some() && is_long
+    }
+
+    /// Also returns whether it is the last.
+    pub fn next_piece(&mut self, producer_state: &ProducerState) -> (ProducerSnapshot, bool) {
+        let (table, most) = (&producer_state.producers, self.piece_entries);
+        let again = self.changed.take_before(self.cursor, most);
+        let mut producers = Vec::from_iter(again.iter().map(|&place| table.at(place)));
+        let search_end = table.count().min(self.cursor + most * SEARCHED_PER_SENT);
+        while self.cursor < search_end && producers.len() < again.len() + most {
+            let producer = table.at(self.cursor);
+            // A marker leaves no offset behind, so whoever has had one last may have changed.
+            if producer.latest_batch().is_none_or(|base| Some(base) >= self.since) {
+                producers.push(producer);
+            }
+            self.cursor += 1;
+        }
+        let unsent = producer_state.transactions.aborted_from(self.next_aborted);
+        // Transactions that a rebuild has hidden may share the offset of their lost marker.
+        let last_marker = unsent.get(most - 1).map_or(Offset::MAX, |it| it.marker);
+        let (aborted, later) =
+            unsent.split_at(unsent.partition_point(|it| it.marker <= last_marker));
+        self.next_aborted = aborted.last().map_or(self.next_aborted, |last| last.marker + 1);
+        self.entries_sent += producers.len() + aborted.len();
+
+        let is_last = self.cursor == table.count() && self.changed.is_empty() && later.is_empty();
+        let expired = (is_last && self.since.is_none()).then_some(&producer_state.expired);
+        let overtaken =
+            is_last.then(|| producer_state.overtaken.since(self.since.unwrap_or_default()));
+        let bytes =
+            producer_state.encode(producers, aborted, overtaken.unwrap_or_default(), expired);
+        match self.since {
+            Some(since) => (ProducerSnapshot::Since(since, bytes), is_last),
+            None => (ProducerSnapshot::Whole(bytes), is_last),
+        }
+    }
+}
+
+impl Incoming {
+    /// `None` if it is not in a format that we know.
+    pub fn add(&mut self, piece: ProducerSnapshot) -> Option<()> {
+        if let ProducerSnapshot::Whole(bytes) = &piece {
+            self.whole.absorb(bytes, ProducerTable::restore)?;
+            let size = self.whole.saved_bytes.map_or(0, |(size, _)| size) + bytes.len();
+            self.whole.saved_bytes = Some((size, size));
+        }
+        let (ProducerSnapshot::Whole(bytes) | ProducerSnapshot::Since(_, bytes)) = piece;
+        self.pieces.push(bytes);
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{LeaderEpoch, ProducerEpoch, ProducerId, Sequence, Timestamp};
+    use hawser_protocol::batch::{Builder, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn transactions_that_are_hidden_at_one_offset_all_reach_the_follower() {
+        let (mut producer_state, time) = (ProducerState::default(), Timestamp::default());
+        let writes = [0, 1].map(|number| (ProducerId::new(number), Offset::new(number)));
+        for (id, offset) in writes {
+            let stamp = Stamp { id, epoch: ProducerEpoch::new(0), sequence: Some(Sequence::ZERO) };
+            let batch = Builder::new().transactional(stamp).record(time, None, None).finish();
+            producer_state.apply(&batch.place(offset, LeaderEpoch::new(1), time).header);
+            producer_state.transactions.hide_before(id, Offset::new(2), None);
+        }
+
+        let (mut transfer, mut incoming) =
+            (producer_state.begin_transfer(None, 1), Incoming::default());
+        for _ in writes {
+            incoming.add(transfer.next_piece(&producer_state).0).unwrap();
+        }
+
+        for (id, offset) in writes {
+            assert!(incoming.whole.transactions.abort_marker_of(id, offset).is_some());
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Compacts one replica at a time, a little on each turn.
+//!
+//! A pass first notes each key's latest offset in the part that is not yet clean, as far as memory
+//! allows. It then replicas the log up to there into new segments, leaving out what is dead.
+//!
+//! # Invariant
+//!
+//! New segments are synced, and then laid over the old through the journal, from the front. So
+//! after a crash the log is compacted up to some point and as it was beyond, and a record goes
+//! no later than the tombstone or marker that bears on it. A pass counts only while the replica's
+//! marks stay as they were when it began.
+
+mod output;
+mod sieve;
+
+use std::io;
+
+use hawser_model::{Offset, ReplicaId};
+use hawser_protocol::batch::Batch;
+
+use self::output::Output;
+use self::sieve::Sieve;
+use crate::fs::Access;
+use crate::record::Edition;
+use crate::shared::{Purpose, Shared};
+use crate::walk::Walk;
+use crate::{Compacted, CompactionOrder, Completion};
+
+const BYTES_PER_TURN: u64 = 1 << 20;
+/// A purge looks this far back for the last record, which transaction markers may follow.
+const LAST_RECORD_LOOKBACK_OFFSETS: u64 = 1000;
+
+#[derive(Default)]
+pub struct Compactor {
+    pass: Option<Pass>,
+}
+
+struct Pass {
+    edition: Edition,
+    sieve: Sieve,
+    next: Offset,
+    end: Offset,
+    /// `None` while the keys are being noted.
+    output: Option<Output>,
+}
+
+enum Progress {
+    Underway,
+    Done,
+    GivenUp,
+}
+
+impl Compactor {
+    pub fn work(
+        &mut self,
+        shared: &Shared,
+        is_full: bool,
+        out: &mut Vec<Completion>,
+    ) -> io::Result<bool> {
+        let Some(mut pass) = self.pass.take() else { return Ok(self.begin(shared, out)) };
+        let replica_id = pass.edition.life.replica_id;
+        let progress = if is_full { Ok(Progress::GivenUp) } else { pass.advance(shared) };
+        match progress {
+            Ok(Progress::Underway) => self.pass = Some(pass),
+            Ok(Progress::Done) => {
+                let done =
+                    Compacted { before: pass.end, has_tombstones: pass.sieve.has_tombstones };
+                shared.note(Vec::new(), Purpose::Compaction(replica_id, Some(done)));
+            }
+            Ok(Progress::GivenUp) | Err(_) => {
+                if let Some(output) = pass.output {
+                    output.discard(shared);
+                }
+                out.push(Completion::Compacted { replica_id, done: None });
+            }
+        }
+        progress.map(|_| true)
+    }
+
+    fn begin(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> bool {
+        let position = shared.catalog.lock().position;
+        let next = shared.inbox.lock().compactions.pop_front_if(|it| it.position <= position);
+        let Some(queued) = next else { return false };
+        self.pass = Pass::begin(shared, queued.replica_id, queued.position, queued.what);
+        if self.pass.is_none() {
+            out.push(Completion::Compacted { replica_id: queued.replica_id, done: None });
+        }
+        true
+    }
+}
+
+impl Pass {
+    fn begin(
+        shared: &Shared,
+        replica_id: ReplicaId,
+        position: u64,
+        order: CompactionOrder,
+    ) -> Option<Self> {
+        let catalog = shared.catalog.lock();
+        let log = catalog.logs().get(&replica_id).filter(|log| log.marked_at <= position)?;
+        let (edition, end) = (log.edition(), order.dirty.end.min(log.saved.at));
+        let lookback =
+            if order.purge_before > log.start { LAST_RECORD_LOOKBACK_OFFSETS } else { 0 };
+        let next = order.dirty.start.min(Offset::new(end.get().saturating_sub(lookback)));
+        Some(Self { edition, next, end, sieve: Sieve::new(order), output: None })
+    }
+
+    fn advance(&mut self, shared: &Shared) -> io::Result<Progress> {
+        let replica_id = self.edition.life.replica_id;
+        let catalog = shared.catalog.lock();
+        let log = catalog.logs().get(&replica_id).filter(|log| log.edition() == self.edition);
+        let Some(start) = log.map(|log| log.start) else { return Ok(Progress::GivenUp) };
+        drop(catalog);
+        self.next = self.next.max(start);
+        let Some(batches) = self.read(shared)? else { return Ok(Progress::GivenUp) };
+
+        let Some(output) = &mut self.output else {
+            self.note_keys(&batches, shared.options.compaction_keys);
+            if self.next >= self.end {
+                let limits = shared.policy(replica_id).limits_when_compacting(&shared.options);
+                (self.next, self.output) = (start, Some(Output::new(self.edition, start, limits)));
+            }
+            return Ok(Progress::Underway);
+        };
+        let kept = batches.iter().filter_map(|it| self.sieve.sift(it, it.header.end() >= self.end));
+        output.write(shared, kept.collect())?;
+        if self.next < self.end {
+            return Ok(Progress::Underway);
+        }
+        output.close(shared, self.end)?;
+        Ok(Progress::Done)
+    }
+
+    /// The next few batches. `None` if some are missing.
+    fn read(&mut self, shared: &Shared) -> io::Result<Option<Vec<Batch>>> {
+        let mut walk = Walk::new(shared, self.edition.life.replica_id, self.next..self.end);
+        (walk.access, walk.max_bytes) = (Access::Direct, BYTES_PER_TURN);
+        let (batches, walked) = walk.collect()?;
+        self.next = walk.range.start;
+        Ok(walked.ok().map(|()| batches))
+    }
+
+    /// The pass ends with the batch that fills the memory.
+    fn note_keys(&mut self, batches: &[Batch], most_keys: usize) {
+        for batch in batches {
+            self.sieve.note_keys(batch);
+            if self.sieve.keys() >= most_keys || batch.header.end() > self.end {
+                self.end = batch.header.end();
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Decides what compaction keeps. Does no I/O.
+//!
+//! # Invariant
+//!
+//! A record goes only if it was aborted, if a later record that was not aborted has its key, or
+//! if it is a tombstone that the order lets go. A marker goes only if the order lets it and none of
+//! its transaction was left when the pass began. What is kept keeps its batch's header.
+//!
+//! The last record is never purged, even if it is a tombstone. Kafka's cleaner leaves the active
+//! segment alone, and clients such as Faust read until they are given the record at the end offset
+//! minus one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
+
+use hawser_model::{Map, Offset, ProducerId};
+use hawser_protocol::batch::{Batch, Kind, Record};
+
+use crate::CompactionOrder;
+
+/// Stands for a key. It is keyed at random, so that no client can make two keys collide.
+type Digest = [u64; 2];
+
+pub struct Sieve {
+    digesters: [RandomState; 2],
+    latest: Map<Digest, Offset>,
+    /// Each aborted transaction's marker, by its producer and first offset.
+    aborted: BTreeMap<(ProducerId, Offset), Offset>,
+    dirty_start: Offset,
+    purge_before: Offset,
+    /// The last record that has been noted.
+    last_record: Option<Offset>,
+    /// The producers whose present transaction had a batch in the log, and has one left in it.
+    had_records: BTreeSet<ProducerId>,
+    has_records: BTreeSet<ProducerId>,
+    /// It has kept something that a later pass could purge.
+    pub has_tombstones: bool,
+}
+
+impl Sieve {
+    pub fn new(order: CompactionOrder) -> Self {
+        let aborted = order.aborted.into_iter();
+        Self {
+            digesters: Default::default(),
+            latest: Map::default(),
+            aborted: aborted
+                .map(|(producer, range)| ((producer, range.start), range.end))
+                .collect(),
+            dirty_start: order.dirty.start,
+            purge_before: order.purge_before,
+            last_record: None,
+            had_records: BTreeSet::new(),
+            has_records: BTreeSet::new(),
+            has_tombstones: false,
+        }
+    }
+
+    pub fn keys(&self) -> usize {
+        self.latest.len()
+    }
+
+    pub fn note_keys(&mut self, batch: &Batch) {
+        if matches!(batch.header.contents.kind, Kind::Marker { .. }) || self.is_aborted(batch) {
+            return;
+        }
+        let Ok(records) = batch.records() else { return };
+        for record in records.iter() {
+            self.last_record = Some(record.offset);
+            let dirty_key = record.key.filter(|_| batch.header.end() > self.dirty_start);
+            self.latest.extend(dirty_key.map(|key| (self.digest(key), record.offset)));
+        }
+    }
+
+    /// Batches must come in order. The last is kept even if it is empty, since a consumer moves
+    /// past an offset only by being given a batch that reaches it.
+    pub fn sift(&mut self, batch: &Batch, is_last: bool) -> Option<Batch> {
+        let producer = batch.header.contents.producer.map(|stamp| stamp.id);
+        match (batch.header.contents.kind, producer) {
+            (Kind::Marker { .. }, Some(id)) => {
+                self.keeps_marker(batch, id, is_last).then(|| batch.clone())
+            }
+            (Kind::Transactional, Some(id)) => {
+                let kept = self.sift_records(batch, is_last);
+                self.had_records.insert(id);
+                self.has_records.extend(kept.is_some().then_some(id));
+                kept
+            }
+            _ => self.sift_records(batch, is_last),
+        }
+    }
+
+    fn keeps_marker(&mut self, marker: &Batch, producer: ProducerId, is_last: bool) -> bool {
+        let had_records = self.had_records.remove(&producer);
+        let has_records = self.has_records.remove(&producer);
+        let is_kept = had_records || is_last || marker.header.base >= self.purge_before;
+        self.has_tombstones |= is_kept && !has_records && !is_last;
+        is_kept
+    }
+
+    fn sift_records(&mut self, batch: &Batch, is_last: bool) -> Option<Batch> {
+        let is_aborted = self.is_aborted(batch);
+        let mut is_empty = true;
+        let sifted = batch.retain(|record| {
+            let is_kept = !is_aborted && self.keeps(record);
+            is_empty &= !is_kept;
+            is_kept
+        });
+        match sifted {
+            Ok(sifted) => (is_last || !is_empty).then_some(sifted),
+            // What cannot be understood cannot be judged.
+            Err(_) => Some(batch.clone()),
+        }
+    }
+
+    /// A record without a key is from before the topic was compacted, and nothing replaces it.
+    fn keeps(&mut self, record: &Record) -> bool {
+        let Some(key) = record.key else { return true };
+        if self.last_record == Some(record.offset) && record.offset < self.purge_before {
+            // It asks for no further purge. The pass that cleans a later record will.
+            return true;
+        }
+        let is_replaced = self.latest.get(&self.digest(key)).is_some_and(|&at| at > record.offset);
+        let is_tombstone = record.value.is_none();
+        let is_dropped = is_replaced || is_tombstone && record.offset < self.purge_before;
+        self.has_tombstones |= is_tombstone && !is_dropped;
+        !is_dropped
+    }
+
+    fn is_aborted(&self, batch: &Batch) -> bool {
+        let (base, contents) = (batch.header.base, batch.header.contents);
+        let stamp = contents.producer.filter(|_| contents.kind == Kind::Transactional);
+        let begun = |id| self.aborted.range((id, Offset::ZERO)..=(id, base)).next_back();
+        stamp.and_then(|stamp| begun(stamp.id)).is_some_and(|(_, &marker)| base < marker)
+    }
+
+    fn digest(&self, key: &[u8]) -> Digest {
+        self.digesters.each_ref().map(|digester| digester.hash_one(key))
+    }
+}

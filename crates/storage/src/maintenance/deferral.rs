@@ -1,0 +1,132 @@
+//! Decides when a disk is too busy to write everything twice.
+//!
+//! A disk that *defers* leaves batches where the journal put them, and gives their segments only
+//! pointers. They are sorted into segments later, when there is time, unless they expire first.
+//!
+//! # Invariant
+//!
+//! What is put off is bounded: in size, in the waste that it pins, and by the disk's room. At any
+//! of those bounds the disk writes twice again, however busy it is.
+
+use crate::Options;
+
+/// So that a lull does not end it, since each change begins a segment for every replica.
+const QUIET_TICKS: u32 = 10;
+/// How long sorting must keep up, without strain, to show that the disk can write twice.
+const PROOF_TICKS: u32 = 60;
+/// Waste is borne up to this many times the journal's size, and beyond that up to half of all.
+const BORNE_JOURNALS: u64 = 4;
+
+/// What happened in one tick, and how things stand after it.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub journaled_bytes: u64,
+    pub sorted_bytes: u64,
+    pub was_strained: bool,
+    pub kept_bytes: u64,
+    pub wasted_bytes: u64,
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Stance {
+    /// Writes twice, and sorts what is old enough when that strains nothing.
+    #[default]
+    Prompt,
+    /// Writes pointers, and sorts in the same way.
+    Deferring,
+    /// Writes twice, and sorts to win back room whatever that costs.
+    Reclaiming,
+}
+
+#[derive(Default)]
+pub struct Deferral {
+    pub stance: Stance,
+    quiet_ticks: u32,
+    /// These count from the last strain.
+    calm_ticks: u32,
+    journaled_bytes: u64,
+    sorted_bytes: u64,
+}
+
+impl Deferral {
+    pub fn review(&mut self, load: Load, options: &Options) {
+        let busy_bytes = options.defer_bytes_per_second as f64 * options.tick.as_secs_f64();
+        let is_busy = load.journaled_bytes as f64 >= busy_bytes;
+        self.quiet_ticks = if is_busy { 0 } else { self.quiet_ticks.saturating_add(1) };
+        if load.was_strained {
+            (self.calm_ticks, self.journaled_bytes, self.sorted_bytes) = (0, 0, 0);
+        } else {
+            self.calm_ticks = self.calm_ticks.saturating_add(1);
+            self.journaled_bytes += load.journaled_bytes;
+            self.sorted_bytes += load.sorted_bytes;
+        }
+        let has_coped =
+            self.calm_ticks >= PROOF_TICKS && 4 * self.sorted_bytes >= 3 * self.journaled_bytes;
+        let goes_on =
+            self.stance == Stance::Deferring && self.quiet_ticks < QUIET_TICKS && !has_coped;
+
+        // It begins only well within the bounds, so as not to dither at one.
+        let margin = if self.stance == Stance::Deferring { 1 } else { 2 };
+        let borne_bytes = (BORNE_JOURNALS * options.journal_bytes).max(load.kept_bytes / 2);
+        let may_defer = margin * load.kept_bytes < options.defer_bytes
+            && load.free_bytes / margin >= options.defer_room_bytes;
+        let is_cramped = load.free_bytes < options.defer_room_bytes && load.kept_bytes > 0;
+        self.stance = if is_cramped || load.wasted_bytes > borne_bytes {
+            Stance::Reclaiming
+        } else if may_defer && (goes_on || is_busy && load.was_strained) {
+            Stance::Deferring
+        } else {
+            Stance::Prompt
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+    const BUSY: Load = Load {
+        journaled_bytes: 40 << 20,
+        sorted_bytes: 0,
+        was_strained: false,
+        kept_bytes: GIB,
+        wasted_bytes: 0,
+        free_bytes: 100 * GIB,
+    };
+    const STRAINED: Load = Load { was_strained: true, ..BUSY };
+
+    fn after(spells: &[(Load, u32)]) -> Stance {
+        let mut deferral = Deferral::default();
+        for &(load, ticks) in spells {
+            (0..ticks).for_each(|_| deferral.review(load, &Options::default()));
+        }
+        deferral.stance
+    }
+
+    #[test]
+    fn only_a_disk_that_is_both_busy_and_strained_defers() {
+        assert_eq!(after(&[(BUSY, 100)]), Stance::Prompt);
+        assert_eq!(after(&[(Load { journaled_bytes: 1 << 20, ..STRAINED }, 100)]), Stance::Prompt);
+        assert_eq!(after(&[(STRAINED, 1)]), Stance::Deferring);
+    }
+
+    #[test]
+    fn it_ends_when_the_load_does_or_when_sorting_has_kept_up() {
+        let idle = Load { journaled_bytes: 0, ..BUSY };
+        let coping = Load { sorted_bytes: BUSY.journaled_bytes, ..BUSY };
+        assert_eq!(after(&[(STRAINED, 1), (BUSY, 1000), (idle, 3)]), Stance::Deferring);
+        assert_eq!(after(&[(STRAINED, 1), (idle, QUIET_TICKS)]), Stance::Prompt);
+        assert_eq!(after(&[(STRAINED, 1), (coping, PROOF_TICKS)]), Stance::Prompt);
+    }
+
+    #[test]
+    fn no_strain_lets_it_pass_a_bound() {
+        let at = |load| after(&[(STRAINED, 1), (load, 1)]);
+        assert_eq!(at(Load { kept_bytes: 64 * GIB, ..STRAINED }), Stance::Prompt);
+        assert_eq!(at(Load { free_bytes: GIB, ..STRAINED }), Stance::Reclaiming);
+        let wasteful = Load { kept_bytes: 5 * GIB, wasted_bytes: 3 * GIB, ..STRAINED };
+        assert_eq!(at(wasteful), Stance::Reclaiming);
+    }
+}

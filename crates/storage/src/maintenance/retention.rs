@@ -1,0 +1,179 @@
+//! Works out when segments expire or are worth compacting. Acting on it is the leader's call.
+//!
+//! # Invariant
+//!
+//! Segments expire whole and oldest first, the one being written included. Whatever is not known
+//! counts in favour of keeping records: missing history is taken to be as young as it could be, and
+//! to have no size. A replica is looked at only when it has changed or one of its segments has come
+//! of age, and every verdict is formed afresh.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::{Compaction, Offset, ReplicaId, Retention, Timestamp};
+
+use crate::Completion;
+use crate::catalog::Log;
+use crate::policy::Policy;
+use crate::segment::Origin;
+use crate::shared::Shared;
+
+/// A replica with a verdict is judged again, because the broker keeps none that it cannot act on.
+const TICKS_BETWEEN_REMINDERS: usize = 3;
+const AT_ONCE: Timestamp = Timestamp::new(i64::MIN);
+const NEVER: Timestamp = Timestamp::new(i64::MAX);
+
+#[derive(Default)]
+pub struct Retainer {
+    due_at: BTreeMap<ReplicaId, Timestamp>,
+    due: BTreeSet<(Timestamp, ReplicaId)>,
+    /// The replicas that have had a verdict on each of the last ticks, oldest first. These wait by
+    /// ticks, so that a wall clock which was ahead does not put their next verdict off.
+    reminders: [BTreeSet<ReplicaId>; TICKS_BETWEEN_REMINDERS],
+}
+
+impl Retainer {
+    /// Has the replica looked at on the next tick.
+    pub fn note_new_policy(&mut self, replica_id: ReplicaId) {
+        self.schedule(replica_id, AT_ONCE);
+    }
+
+    pub fn review(
+        &mut self,
+        shared: &Shared,
+        changed: impl Iterator<Item = ReplicaId>,
+        now: Timestamp,
+        out: &mut Vec<Completion>,
+    ) {
+        let due = self
+            .due
+            .iter()
+            .take_while(|(due_at, _)| *due_at <= now)
+            .map(|(_, replica_id)| *replica_id);
+        let reminded = std::mem::take(&mut self.reminders[0]);
+        self.reminders.rotate_left(1);
+        for replica_id in due.chain(changed).chain(reminded).collect::<BTreeSet<_>>() {
+            self.reminders.iter_mut().for_each(|replicas| _ = replicas.remove(&replica_id));
+            let mut due_at = NEVER;
+            for verdict in judge(shared, replica_id, &shared.policy(replica_id), now) {
+                match verdict {
+                    Verdict::NotBefore(time) => due_at = due_at.min(time),
+                    Verdict::Now(completion) => {
+                        out.push(completion);
+                        self.reminders[TICKS_BETWEEN_REMINDERS - 1].insert(replica_id);
+                    }
+                }
+            }
+            self.schedule(replica_id, due_at);
+        }
+    }
+
+    fn schedule(&mut self, replica_id: ReplicaId, due_at: Timestamp) {
+        if let Some(earlier) = self.due_at.remove(&replica_id) {
+            self.due.remove(&(earlier, replica_id));
+        }
+        if due_at < NEVER {
+            self.due_at.insert(replica_id, due_at);
+            self.due.insert((due_at, replica_id));
+        }
+    }
+}
+
+enum Verdict {
+    Now(Completion),
+    NotBefore(Timestamp),
+}
+
+fn judge(shared: &Shared, replica_id: ReplicaId, policy: &Policy, now: Timestamp) -> Vec<Verdict> {
+    let catalog = shared.catalog.lock();
+    let Some(log) = catalog.logs().get(&replica_id) else { return Vec::new() };
+    let mut verdicts = vec![judge_expiry(log, &policy.retention, now)];
+    verdicts.extend(policy.compaction.map(|it| judge_dirt(log, &it, policy.segment_age(), now)));
+    verdicts
+}
+
+fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
+    let surplus_end = retention.bytes.map_or(log.start, |limit| surplus_end(log, limit));
+    let (mut before, mut kept_until) = (surplus_end, NEVER);
+    let (mut held_end, mut follows_gap) = (before, false);
+    for (extent, segment) in log.history.extents(before..log.committed) {
+        follows_gap |= extent.start > held_end;
+        held_end = extent.end;
+        // The records of a gap would go with this segment, and may bear later times than its own.
+        let time =
+            if follows_gap { segment.latest_believed_time() } else { segment.retention_time() };
+        // An empty segment dates neither itself nor a gap. Both go with the next that has a batch.
+        let Some(time) = time else { continue };
+        let expires_at = retention.age.map_or(NEVER, |age| after(time, age));
+        if expires_at >= now {
+            kept_until = expires_at;
+            break;
+        }
+        (before, follows_gap) = (extent.end, false);
+    }
+    if before == log.start {
+        return Verdict::NotBefore(kept_until);
+    }
+    Verdict::Now(Completion::Expired {
+        replica_id: log.life.replica_id,
+        before,
+        retention: *retention,
+    })
+}
+
+/// The end of the segments that may go for size. As in Kafka, at least `limit` bytes must remain.
+///
+/// Only a segment that is believed in full counts. Part of any other is corrupt, or has been
+/// replaced by a repair or by compaction, and there is no telling how many bytes the rest holds.
+fn surplus_end(log: &Log, limit: u64) -> Offset {
+    let mut later_bytes = 0;
+    for (extent, segment) in log.history.extents(log.start..log.committed).rev() {
+        if later_bytes >= limit {
+            return extent.end;
+        }
+        later_bytes += if extent == segment.range() { segment.batch_bytes } else { 0 };
+    }
+    log.start
+}
+
+/// The segment that is being written is left alone until it is old enough to end. So is a gap,
+/// since nothing says how old its records are.
+fn judge_dirt(
+    log: &Log,
+    compaction: &Compaction,
+    segment_age: Duration,
+    now: Timestamp,
+) -> Verdict {
+    let from = log.marks.clean.max(log.start);
+    let (mut before, mut dirty_bytes, mut clean_bytes) = (from, 0, log.history.bytes());
+    let (mut ripe_at, mut overdue_at) = (None, NEVER);
+    let mut extents = log.history.extents(from..log.committed).peekable();
+    while let Some((extent, segment)) = extents.next() {
+        let is_open = !matches!(segment.origin, Origin::Fill | Origin::Compaction)
+            && extents.peek().is_none();
+        let ends_at = if is_open { after(segment.first_appended_at, segment_age) } else { AT_ONCE };
+        // Without a lag no time is asked for, so that a stamp from a wrong clock holds nothing up.
+        let lag = Some(compaction.min_age).filter(|lag| !lag.is_zero());
+        let may_begin_at =
+            ends_at.max(lag.map_or(AT_ONCE, |it| after(segment.last_appended_at, it)));
+        clean_bytes = clean_bytes.saturating_sub(segment.size());
+        if extent.start > before && ripe_at.is_none() {
+            break;
+        } else if ripe_at.is_none() && may_begin_at <= now {
+            (before, dirty_bytes) = (extent.end, dirty_bytes + segment.size());
+            overdue_at = overdue_at.min(after(segment.first_appended_at, compaction.max_age));
+        } else {
+            ripe_at.get_or_insert(may_begin_at);
+        }
+    }
+    let needed = u64::from(compaction.dirty_thousandths) * (clean_bytes + dirty_bytes);
+    if before > from && (1000 * dirty_bytes >= needed || overdue_at <= now) {
+        let (replica_id, compaction) = (log.life.replica_id, *compaction);
+        return Verdict::Now(Completion::Compactable { replica_id, before, compaction });
+    }
+    Verdict::NotBefore(ripe_at.unwrap_or(NEVER).min(overdue_at))
+}
+
+fn after(time: Timestamp, duration: Duration) -> Timestamp {
+    Timestamp::new(time.get().saturating_add(duration.as_millis().try_into().unwrap_or(i64::MAX)))
+}

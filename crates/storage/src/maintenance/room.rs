@@ -1,0 +1,90 @@
+//! Judges whether the disk is full, and frees what it can when it is.
+//!
+//! # Invariant
+//!
+//! A lack of room is never a failure. The disk is full from when its reserve is touched, or a
+//! write is refused, until it has twice the reserve, has gone a whole tick without a refusal, and
+//! has noted what it freed.
+
+use std::io;
+use std::mem::take;
+
+use hawser_model::ReplicaId;
+
+use super::early_release;
+use crate::fs::Space;
+use crate::shared::Shared;
+use crate::{Completion, Lane};
+
+#[derive(Default)]
+pub struct Room {
+    pub is_full: bool,
+    /// Nothing that takes room is tried again until the next tick.
+    is_starved: bool,
+    was_refused: bool,
+    reported: Option<Space>,
+    reported_deferred_bytes: u64,
+}
+
+impl Room {
+    /// Whether work that takes room should wait: for the next tick, or for garbage to go first.
+    pub fn must_wait(&self, shared: &Shared) -> bool {
+        self.is_starved || self.is_full && !shared.catalog.lock().garbage.is_empty()
+    }
+
+    pub fn note_starved(&mut self, out: &mut Vec<Completion>) {
+        (self.is_starved, self.was_refused) = (true, true);
+        self.set_full(true, out);
+    }
+
+    pub fn review(
+        &mut self,
+        shared: &Shared,
+        space: Space,
+        out: &mut Vec<Completion>,
+    ) -> io::Result<()> {
+        let mut inbox = shared.inbox.lock();
+        let is_journal_starved = take(&mut inbox.journal.is_starved);
+        let is_journal_blocked = inbox.journal.is_blocked;
+        // Until a release is noted, a crash leaves its replica with a gap, so it should not be made
+        // leader.
+        let is_recovering = self.is_full && !inbox.releases.is_empty();
+        drop(inbox);
+        let was_refused = take(&mut self.was_refused) || is_journal_starved;
+        let needed_bytes = shared.options.reserve_bytes * if self.is_full { 2 } else { 1 };
+        self.set_full(was_refused || is_recovering || space.free_bytes < needed_bytes, out);
+        self.is_starved = false;
+        shared.inbox.lock().is_full = self.is_full;
+        if is_journal_blocked {
+            if was_refused {
+                early_release::free_room(shared)?;
+            }
+            shared.wake(Lane::Journal);
+        }
+        Ok(())
+    }
+
+    pub fn report_usage(
+        &mut self,
+        replicas: Vec<(ReplicaId, u64)>,
+        space: Space,
+        deferred_bytes: u64,
+        out: &mut Vec<Completion>,
+    ) {
+        const NOTABLE_SHARE: u64 = 1000;
+        let Space { total_bytes, free_bytes } = space;
+        let change = self.reported.map_or(u64::MAX, |last| last.free_bytes.abs_diff(free_bytes));
+        let is_notable =
+            change > total_bytes / NOTABLE_SHARE || deferred_bytes != self.reported_deferred_bytes;
+        if !replicas.is_empty() || is_notable {
+            (self.reported, self.reported_deferred_bytes) = (Some(space), deferred_bytes);
+            out.push(Completion::Usage { replicas, total_bytes, free_bytes, deferred_bytes });
+        }
+    }
+
+    fn set_full(&mut self, is_full: bool, out: &mut Vec<Completion>) {
+        if std::mem::replace(&mut self.is_full, is_full) != is_full {
+            out.push(Completion::Full(is_full));
+        }
+    }
+}

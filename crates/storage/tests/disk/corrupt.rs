@@ -1,0 +1,198 @@
+//! Damage to segments, indexes, saved state and checkpoints.
+
+use std::time::Duration;
+
+use hawser_model::Offset;
+use hawser_storage::fs::FileSystem;
+use hawser_storage::{Change, Completion, OpenError, Options, ReadError, SavedState};
+
+use crate::rig::{REPLICA, Rig, batches, offsets};
+
+const A_PASS_OF_THE_SCRUB: Duration = Duration::from_secs(4);
+const LARGE_STATE: [u8; 5000] = [3; 5000];
+
+/// Sixty batches in five segments, with nothing left in the journal.
+fn settled(mut rig: Rig) -> Rig {
+    rig.append(0..60);
+    rig.save(60, &LARGE_STATE);
+    rig.checkpoint();
+    rig
+}
+
+#[test]
+fn a_reader_is_refused_a_corrupted_batch_until_it_is_mended() {
+    let mut rig = settled(Rig::new());
+    rig.corrupt_record(".segment", 20);
+
+    assert_eq!(rig.read(0..60), Err(ReadError::Missing));
+    assert_eq!(rig.take_corruption(), [offsets(20..21)]);
+    assert_eq!(rig.read(0..20), Ok(batches(0..20)));
+    assert_eq!(rig.read(21..60), Ok(batches(21..60)));
+
+    rig.fill(15..25);
+    assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+    assert_eq!(rig.restart().replicas[0].missing, []);
+    assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+}
+
+#[test]
+fn a_blanked_stretch_costs_only_the_batches_that_it_touches() {
+    let mut rig = settled(Rig::with(Options::tiny()));
+    let ((name, from), (_, to)) = (rig.find(".segment", 16), rig.find(".segment", 19));
+    rig.overwrite(&name, from, &vec![0; (to - from) as usize]);
+
+    rig.pass(A_PASS_OF_THE_SCRUB);
+
+    assert_eq!(rig.take_corruption(), [offsets(16..17), offsets(17..20)]);
+    assert_eq!(rig.read(20..60), Ok(batches(20..60)));
+}
+
+#[test]
+fn every_flipped_bit_of_a_segment_is_found() {
+    let mut rig = Rig::new();
+    rig.append(0..3);
+    rig.checkpoint();
+    let (image, name) = (rig.memory.image(), rig.files(".segment").remove(0));
+    for byte in 0..rig.bytes_in(".segment") {
+        rig.memory.restore(&image);
+        rig.memory.flip_bit(&name, byte * 8 + byte % 8);
+        assert_eq!(rig.restart().replicas[0].missing.len(), 1, "byte {byte}");
+    }
+}
+
+#[test]
+fn a_deleted_or_shortened_segment_is_missing_rather_than_a_shorter_log() {
+    let mut rig = settled(Rig::new());
+    let (newest, at) = rig.find(".segment", 57);
+    rig.shorten(&newest, at);
+    rig.remove(&rig.find(".segment", 0).0);
+
+    let found = rig.restart().replicas.remove(0);
+
+    assert_eq!((found.start, found.committed), (Offset::ZERO, Offset::new(60)));
+    assert_eq!(found.missing, [offsets(0..14), offsets(57..60)]);
+    rig.append(60..62);
+    assert_eq!(rig.read(60..62), Ok(batches(60..62)));
+}
+
+#[test]
+fn a_corrupt_index_gives_no_wrong_answer_and_is_rebuilt() {
+    let mut rig = settled(Rig::new());
+    let indexes = rig.files(".index");
+    let contents =
+        |rig: &Rig| indexes.iter().map(|it| rig.memory.read(it).unwrap()).collect::<Vec<_>>();
+    let sound = contents(&rig);
+    rig.remove(&indexes[0]);
+    rig.overwrite(&indexes[1], 0, &vec![0xff; sound[1].len()]);
+
+    for offset in 0..60 {
+        assert_eq!(rig.read(offset..offset + 1), Ok(batches(offset..offset + 1)));
+    }
+
+    assert_eq!(rig.take_corruption(), []);
+    assert_eq!(contents(&rig), sound);
+}
+
+#[test]
+fn corrupted_state_is_reported_as_lost() {
+    let mut rig = settled(Rig::new());
+    assert_eq!(rig.restart().replicas[0].state.as_ref().unwrap().saved, [&LARGE_STATE[..]]);
+    rig.memory.flip_random_bit(".state", 1);
+    assert!(rig.restart().replicas[0].state.is_none());
+}
+
+#[test]
+fn the_scrub_asks_for_corrupted_state_to_be_saved_again() {
+    let mut rig = settled(Rig::with(Options::tiny()));
+    rig.memory.flip_random_bit(".state", 1);
+
+    rig.pass(A_PASS_OF_THE_SCRUB);
+
+    assert!(
+        rig.heard.iter().any(|it| matches!(it, Completion::SaveNeeded { replica_id: REPLICA }))
+    );
+    rig.save(60, b"anew");
+    assert_eq!(rig.restart().replicas[0].state.as_ref().unwrap().saved, [&b"anew"[..]]);
+}
+
+#[test]
+fn either_checkpoint_may_corrupt_and_the_scrub_mends_it() {
+    let mut rig = settled(Rig::with(Options::tiny()));
+    rig.pass(3 * A_PASS_OF_THE_SCRUB);
+    rig.memory.flip_bit("a.checkpoint", 300);
+    rig.pass(A_PASS_OF_THE_SCRUB);
+    rig.memory.flip_bit("b.checkpoint", 300);
+
+    rig.restart();
+    assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+}
+
+#[test]
+fn a_disk_that_has_lost_both_checkpoints_fails_rather_than_starting_empty() {
+    let mut rig = settled(Rig::new());
+    rig.files(".checkpoint").iter().for_each(|name| rig.memory.flip_bit(name, 300));
+    assert!(matches!(rig.try_restart(), Err(OpenError::Failed(_))));
+
+    rig.files(".checkpoint").iter().for_each(|name| rig.remove(name));
+    assert!(matches!(rig.try_restart(), Err(OpenError::Failed(_))));
+}
+
+#[test]
+fn a_backfill_resumes_after_a_crash_and_continues_its_own_segment() {
+    let mut rig = Rig::with(Options { segment_bytes: 1 << 20, ..Options::tiny() });
+    let (at, start, state) = (Offset::new(100), Offset::new(10), "state".into());
+    rig.write(Change::Jump { replica_id: REPLICA, at, start, state: SavedState::Full(state) });
+    rig.append(100..101);
+    (50..100).step_by(10).for_each(|from| rig.fill(from..from + 10));
+    assert_eq!(rig.files(".segment").len(), 1);
+
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(10..50)]);
+    rig.fill(0..60);
+    assert_eq!(rig.read(10..101), Ok(batches(10..101)));
+    assert_eq!(rig.read(9..10), Err(ReadError::Gone));
+}
+
+/// About 230 kB, with a corrupt batch near the end. At its least rate the scrub would take half a
+/// minute to get there.
+fn corrupt_near_the_end(options: Options) -> Rig {
+    let options = Options { segment_bytes: 1 << 20, defer_bytes: 0, ..options };
+    let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..options.clone() });
+    (0..600).step_by(10).for_each(|from| rig.append(from..from + 10));
+    rig.save(600, b"state");
+    rig.checkpoint();
+    rig.corrupt_record(".segment", 590);
+    rig.options = Options { scrub_bytes_per_second: 8 << 10, ..options };
+    rig.restart();
+    rig
+}
+
+#[test]
+fn the_scrub_gets_through_a_disk_that_crashes_more_often_than_a_pass_takes() {
+    let mut rig = corrupt_near_the_end(Options::tiny());
+    let mut corruption = Vec::new();
+    for _ in 0..20 {
+        rig.pass(Duration::from_secs(3));
+        corruption.extend(rig.take_corruption());
+        rig.restart();
+    }
+    assert_eq!(corruption.first(), Some(&offsets(590..591)));
+}
+
+#[test]
+fn the_scrub_speeds_up_to_end_a_pass_within_its_period_and_says_how_far_it_is() {
+    let scrub_period = Duration::from_secs(6);
+    let mut rig = corrupt_near_the_end(Options { scrub_period, ..Options::tiny() });
+    let progress = |rig: &Rig| {
+        let mut heard = rig.heard.iter().rev();
+        heard.find_map(|it| if let Completion::Scrubbing(it) = it { Some(*it) } else { None })
+    };
+
+    rig.pass(scrub_period / 4);
+    let early = progress(&rig).unwrap();
+    assert!((1..early.total_bytes * 3 / 4).contains(&early.checked_bytes), "{early:?}");
+    assert_eq!(early.completed_at, None);
+
+    rig.pass(scrub_period * 3 / 4);
+    assert!(progress(&rig).unwrap().completed_at.is_some());
+    assert_eq!(rig.take_corruption(), [offsets(590..591)]);
+}

@@ -1,0 +1,191 @@
+//! What a replica does, as leader or follower.
+
+use hawser_model::Offset;
+use hawser_model::metadata::Standing;
+use hawser_replication::commit;
+
+use crate::state::{Action, Broker, Log, Position, Record, State, brokers};
+use crate::{BROKERS, Check, Weakness};
+
+/// What a leader holds in memory. It outlives its epoch for as long as the leader is not told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Reign {
+    epoch: u8,
+    /// It has seen the partition's latest version, so that its proposals are not void.
+    pub is_current: bool,
+    ceiling: Option<Offset>,
+    /// The replicas that commit waits for.
+    pub awaited: [bool; BROKERS],
+    /// Runs ahead of its disk.
+    log: Log,
+    epoch_start: u8,
+    committed: u8,
+    /// What each replica last said that it has on disk in this epoch.
+    durable: [Option<u8>; BROKERS],
+    /// The replica has restarted since it said so, which the leader does not know.
+    pub is_outdated: [bool; BROKERS],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplicaAction {
+    /// Reads the latest metadata.
+    Learn,
+    Append,
+    Sync,
+    /// Takes one step toward a leader's log, syncs, and says so.
+    Follow(Broker),
+    /// Somebody takes an image of its disk.
+    Image,
+}
+
+impl State {
+    pub fn replica_actions(&self, actions: &mut Vec<Action>) {
+        for (broker, replica_id) in
+            brokers().zip(&self.replicas).filter(|(_, replica_id)| !replica_id.is_lost)
+        {
+            let mut offer = |action| actions.push(Action::Copy(broker, action));
+            if replica_id.reign.map_or(self.metadata.leader == Some(broker), |it| !it.is_current) {
+                offer(ReplicaAction::Learn);
+            }
+            if self.image.is_none() && self.left.old_disks > 0 {
+                offer(ReplicaAction::Image);
+            }
+            for (leader, other) in brokers().zip(&self.replicas).filter(|it| it.0 != broker) {
+                if other.reign.is_some_and(|reign| reign.epoch >= replica_id.epoch) {
+                    offer(ReplicaAction::Follow(leader));
+                }
+            }
+            if replica_id.reign.is_some_and(|reign| reign.log != replica_id.disk.log) {
+                offer(ReplicaAction::Sync);
+            }
+            if replica_id.reign.is_some() && self.left.writes > 0 {
+                offer(ReplicaAction::Append);
+            }
+        }
+    }
+
+    pub fn act_as_replica(&mut self, check: &Check, broker: Broker, action: ReplicaAction) {
+        let replica_id = &mut self.replicas[usize::from(broker)];
+        match (action, &mut replica_id.reign) {
+            (ReplicaAction::Learn, _) => self.learn(check, broker),
+            (ReplicaAction::Follow(leader), _) => self.follow(check, broker, leader),
+            (ReplicaAction::Image, _) => self.image = Some((broker, replica_id.disk)),
+            (ReplicaAction::Append, Some(reign)) => {
+                reign.log.push(Record { epoch: reign.epoch, value: self.left.writes });
+                self.left.writes -= 1;
+            }
+            (ReplicaAction::Sync, Some(reign)) => {
+                replica_id.disk.log = reign.log;
+                reign.durable[usize::from(broker)] = Some(reign.log.end);
+            }
+            (_, None) => unreachable!("only a leader is offered {action:?}"),
+        }
+        self.commit();
+    }
+
+    /// Clears what can no longer make a difference, so that states which differ only there meet.
+    pub fn forget_the_irrelevant(&mut self) {
+        let latest = self.metadata.epoch;
+        for reign in self.reigns().filter(|reign| reign.epoch < latest) {
+            reign.is_outdated = [false; BROKERS];
+            reign.committed = 0;
+            if reign.ceiling.is_none() {
+                reign.awaited = [false; BROKERS];
+            }
+            let unheeded = reign.durable.iter_mut().zip(reign.awaited).filter(|it| !it.1);
+            unheeded.for_each(|(durable, _)| *durable = None);
+        }
+        let reigning = self.replicas.map(|replica_id| replica_id.reign.map(|reign| reign.epoch));
+        for replica_id in &mut self.replicas {
+            let shunned = reigning.iter().flatten().filter(|&&epoch| epoch < replica_id.epoch);
+            replica_id.epoch = shunned.max().map_or(0, |epoch| epoch + 1);
+            if self.left.failed_disks == 0 {
+                replica_id.committed = Position::default();
+            }
+        }
+    }
+
+    /// Every leader acknowledges all that it may, as soon as it may.
+    fn commit(&mut self) {
+        for replica_id in &mut self.replicas {
+            let Some(reign) = &mut replica_id.reign else { continue };
+            let awaited = reign.durable.iter().zip(reign.awaited).filter(|(_, awaited)| *awaited);
+            let ends = awaited.map(|(end, _)| end.map(|end| Offset::new(end.into())));
+            let limit = commit::limit(reign.ceiling, ends).map_or(0, |limit| limit.get() as u8);
+            reign.committed = reign.committed.max(limit);
+            if limit > replica_id.committed.end {
+                replica_id.committed = Position { epoch: reign.epoch, end: limit };
+            }
+            let committed = reign.log.up_to(reign.committed);
+            if committed.starts_with(self.acknowledged) {
+                self.acknowledged = committed;
+            } else if !self.acknowledged.starts_with(committed) {
+                self.has_contradicted_itself = true;
+            }
+        }
+    }
+
+    fn learn(&mut self, check: &Check, broker: Broker) {
+        let metadata = self.metadata;
+        let replica_id = self.replica_id(broker);
+        replica_id.epoch = metadata.epoch;
+        replica_id.reign.take_if(|reign| reign.epoch != metadata.epoch);
+        if metadata.leader != Some(broker) {
+            return;
+        }
+        replica_id.disk.adopted = metadata.epoch;
+        let (epoch, log) = (metadata.epoch, replica_id.disk.log);
+        let fresh = Reign { epoch, log, epoch_start: log.end, ..Reign::default() };
+        let reign = replica_id.reign.get_or_insert(fresh);
+        reign.durable[usize::from(broker)] = Some(log.end);
+        reign.is_current = true;
+        reign.ceiling = match check.has(Weakness::CommitBelowTheMinimum) {
+            true => Some(Offset::MAX),
+            false => commit::ceiling(&metadata.partition(), Offset::new(reign.epoch_start.into())),
+        };
+        let is_awaited = |standing: Standing| match standing {
+            Standing::Eligible | Standing::Doubtful => {
+                !check.has(Weakness::CommitWithoutSuspects)
+                    && !check.has(Weakness::CommitBelowTheMinimum)
+            }
+            _ => standing.is_holder(),
+        };
+        reign.awaited = metadata.standings.map(|standing| standing.is_some_and(is_awaited));
+    }
+
+    fn follow(&mut self, check: &Check, broker: Broker, leader: Broker) {
+        let mut reign = self.replica_id(leader).reign.expect("only a leader is followed");
+        let replica_id = self.replica_id(broker);
+        let (common, log) = (replica_id.disk.log.common_end(&reign.log), &mut replica_id.disk.log);
+        let may_adopt = replica_id.disk.adopted != reign.epoch && common >= reign.epoch_start;
+        let is_hasty = check.has(Weakness::FollowWithoutAdopting);
+        if common < log.end || (may_adopt && !is_hasty) {
+            *log = log.up_to(common);
+        } else if let Some(&next) = reign.log.records().get(usize::from(common)) {
+            log.push(next);
+        }
+        (replica_id.epoch, replica_id.reign) = (reign.epoch, None);
+        let has_adopted = log.end >= reign.epoch_start;
+        if has_adopted && !is_hasty {
+            replica_id.disk.adopted = reign.epoch;
+        }
+        reign.durable[usize::from(broker)] = (has_adopted || is_hasty).then_some(log.end);
+        let told = log.up_to(reign.committed);
+        replica_id.committed =
+            replica_id.committed.max(Position { epoch: told.last_epoch(), end: told.end });
+        reign.is_outdated[usize::from(broker)] = false;
+        self.replica_id(leader).reign = Some(reign);
+    }
+}
+
+impl Reign {
+    /// Whether a replica has, by its last word, all that this leader has committed.
+    pub fn is_level(&self, broker: Broker) -> bool {
+        self.durable[usize::from(broker)] >= Some(self.committed)
+    }
+
+    pub fn follower_restarted(&mut self, follower: Broker) {
+        let slot = usize::from(follower);
+        self.is_outdated[slot] = self.durable[slot].is_some();
+    }
+}

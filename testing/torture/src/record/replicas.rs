@@ -1,0 +1,111 @@
+//! Reads every replica off a stopped broker's disk, with no cluster there to cover for it.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail};
+use bytes::{BufMut, BytesMut};
+use hawser_model::{DiskId, NodeId, Now, Offset, ReplicaId};
+use hawser_protocol::batch::Batch;
+use hawser_storage::fs::RealFileSystem;
+use hawser_storage::{
+    Command, Completion, Disk, Lane, Options, Owner, Priority, ReadId, RecoveredReplica,
+};
+
+use crate::history::{Event, Log};
+use crate::wire::records;
+
+const READ_BYTES: u32 = 1 << 20;
+
+/// Opening a disk may write to it, so give this a duplicate of one that is to be used again.
+pub fn read(path: &Path, cluster: &str, broker: u32) -> Result<Vec<Event>> {
+    let owner = Owner { cluster: cluster.to_owned(), node: NodeId::new(broker) };
+    let files = Arc::new(RealFileSystem::new(path));
+    let (disk, recovered) = Disk::open(files, &owner, DiskId::new(1), Options::default(), now())
+        .with_context(|| format!("cannot open {}", path.display()))?;
+    let event = |replica_id: &RecoveredReplica| Event::Copy {
+        topic: replica_id.partition.topic.get(),
+        index: replica_id.partition.index as i32,
+        broker: broker as i32,
+        disk: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+        committed: replica_id.committed.get() as i64,
+        log: read_replica(&disk, replica_id),
+    };
+    Ok(recovered.replicas.iter().map(event).collect())
+}
+
+/// The first damage that [`read`] found, if any.
+pub fn corruption(replicas: &[Event]) -> Option<String> {
+    replicas.iter().find_map(|replica_id| match replica_id {
+        Event::Copy { topic, index, log, .. } => {
+            Some(format!("{topic}/{index}: {}", log.corruption.first()?))
+        }
+        _ => None,
+    })
+}
+
+fn read_replica(disk: &Disk, replica_id: &RecoveredReplica) -> Log {
+    let end =
+        replica_id.uncommitted.last().map_or(replica_id.committed, |batch| batch.header.end());
+    let mut log =
+        Log { start: replica_id.start.get() as i64, end: end.get() as i64, ..Log::default() };
+    log.corruption.extend(replica_id.missing.iter().map(|range| format!("{range:?} is missing")));
+    log.corruption.extend(replica_id.state.is_none().then(|| "its saved state is corrupt".into()));
+    log.corruption.extend(replica_id.lost_tail.then(|| "its tail is corrupt".into()));
+    if let Err(error) = read_records(disk, replica_id, &mut log) {
+        log.corruption.push(format!("{error:#}"));
+    }
+    log
+}
+
+fn read_records(disk: &Disk, replica_id: &RecoveredReplica, log: &mut Log) -> Result<()> {
+    let mut position = replica_id.start;
+    while position < replica_id.committed {
+        let (batches, after) =
+            read_chunk(disk, replica_id.replica_id, position..replica_id.committed)?;
+        batches.iter().try_for_each(|batch| decode(batch, log))?;
+        position = after;
+    }
+    replica_id.uncommitted.iter().try_for_each(|batch| decode(batch, log))
+}
+
+fn read_chunk(
+    disk: &Disk,
+    replica_id: ReplicaId,
+    range: Range<Offset>,
+) -> Result<(Vec<Batch>, Offset)> {
+    let (id, from) = (ReadId(range.start.get()), range.start);
+    disk.submit(Command::Read {
+        id,
+        replica_id,
+        range,
+        max_bytes: READ_BYTES,
+        priority: Priority::Client,
+    });
+    let mut completions = Vec::new();
+    while disk.work(Lane::Reads, now(), &mut completions) {}
+    for completion in completions {
+        if let Completion::Read { result, .. } = completion {
+            let chunk = result.map_err(|error| anyhow!("reading from {from} gives {error:?}"))?;
+            return Ok((chunk.batches, chunk.range.end));
+        }
+    }
+    bail!("reading from {from} gives nothing")
+}
+
+fn decode(batch: &Batch, log: &mut Log) -> Result<()> {
+    let mut bytes = BytesMut::new();
+    bytes.put_u64(batch.header.base.get());
+    bytes.put_u32((size_of::<u32>() + batch.body.len()).try_into()?);
+    bytes.put_u32(batch.header.epoch.get());
+    bytes.put_slice(&batch.body);
+    let (records, _) = records::take_batch(&mut bytes.freeze())?.context("a batch is cut short")?;
+    log.records.extend(records.into_iter().filter(|stored| stored.offset >= log.start));
+    Ok(())
+}
+
+/// Time stands still, so nothing falls due but the reads.
+fn now() -> Now {
+    Now::default()
+}
