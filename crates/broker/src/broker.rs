@@ -144,11 +144,13 @@ impl Broker {
             Message::ToBroker(message) => self.hear_from_controller(from, message),
             Message::Pull(pull) => self.take_pull(from, pull),
             Message::Feed(feed) => self.take_feed(from, feed),
-            Message::Strain(strain) => self.take_strain(from, strain),
+            Message::BacklogReport(backlog_report) => {
+                self.take_backlog_report(from, backlog_report)
+            }
             Message::RangeRequest(request) => self.take_range_request(from, request),
             Message::RangeReply(reply) => self.take_range_reply(reply),
             Message::Transaction(message) => self.take_transaction_message(from, message),
-            Message::ToController(_) | Message::Quorum(_) | Message::Survey(_) => {
+            Message::ToController(_) | Message::Quorum(_) | Message::StatusQuery(_) => {
                 tracing::warn!(%from, "a node takes this broker for a controller");
             }
         }
@@ -157,7 +159,7 @@ impl Broker {
     fn tick(&mut self) {
         self.tick_replicas();
         self.tick_disks();
-        self.tell_of_strain();
+        self.report_backlog();
         self.tick_streams();
         self.tick_backfills();
         self.tick_asks();

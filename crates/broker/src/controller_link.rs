@@ -14,7 +14,7 @@ use std::time::Duration;
 use hawser_model::{BrokerEpoch, Instant, NodeId, ReplicaId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{
-    Candidate, FromBroker, FromController, Heartbeat, Proposal, Registration, Testimony,
+    Candidate, FromBroker, FromController, Heartbeat, Proposal, Registration, WitnessReport,
 };
 
 use crate::Broker;
@@ -112,8 +112,8 @@ impl Broker {
             FromController::Snapshot(cluster) => self.take_snapshot(cluster),
             FromController::Changes { after, changes } => self.take_changes(after, &changes),
             FromController::Answer { id, position, reply } => self.take_answer(id, position, reply),
-            FromController::Recall => {
-                let recalled = FromBroker::Recalled(Arc::new(self.cluster.clone()));
+            FromController::RequestMetadata => {
+                let recalled = FromBroker::Metadata(Arc::new(self.cluster.clone()));
                 self.send(from, Message::ToController(recalled));
             }
         }
@@ -187,7 +187,7 @@ impl Broker {
             rack: self.config.rack.clone(),
             kafka: self.config.kafka.clone(),
             peer: self.config.peer.clone(),
-            testimony: self.testimony(),
+            witness_report: self.witness_report(),
             clock: self.clock.reading(self.config.boot),
         }
     }
@@ -203,13 +203,13 @@ impl Broker {
             serial: self.controller.serial,
             applied: self.cluster.position,
             unanswered_for: self.clock.now() - self.controller.last_heard,
-            testimony: self.testimony(),
+            witness_report: self.witness_report(),
             clock: self.clock.reading(self.config.boot),
             stopping: self.phase.is_stopping(),
             arrivals: self.disks.arrivals(&self.cluster),
             disks: self.disks.reports(self.registered()),
             unreadable: self.disks.unreadable(),
-            last_words: self.disks.last_words.still_due(self.cluster.broker(self.config.id)),
+            final_commits: self.disks.final_commits.still_due(self.cluster.broker(self.config.id)),
             proposals,
             candidates: self
                 .replicas
@@ -220,13 +220,13 @@ impl Broker {
         }
     }
 
-    fn testimony(&self) -> Testimony {
+    fn witness_report(&self) -> WitnessReport {
         // Once registered, the broker has metadata that is later than any on its disks.
         if self.controller.broker_epoch.is_none() && self.disks.any_opening() {
-            return Testimony::NotYet;
+            return WitnessReport::NotYet;
         }
         let seen = self.disks.witnesses().chain(self.cluster.witness());
-        Testimony::Seen(seen.max_by_key(|witness| witness.position))
+        WitnessReport::Seen(seen.max_by_key(|witness| witness.position))
     }
 
     fn candidate(&self, replica_id: ReplicaId) -> Option<Candidate> {

@@ -9,7 +9,7 @@
 //! committed, and it is known to have still led the partition when it spoke. A write that commits
 //! proves both. If either fails, the client is told to find its coordinator again.
 
-mod enlist;
+mod add_partitions;
 mod markers;
 mod office;
 mod topics;
@@ -26,8 +26,8 @@ use hawser_protocol::peer::transaction::Message;
 use crate::Broker;
 use crate::broker::Then;
 use crate::gather::Part;
-use enlist::Enlistments;
-pub use enlist::Writer;
+use add_partitions::PartitionAdds;
+pub use add_partitions::Writer;
 use office::{Office, Tenure};
 
 /// How long an answer waits for a commit. Stock clients wait far longer for the answer.
@@ -37,7 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Coordinators {
     groups: Department<Groups>,
     transactions: Department<Transactions>,
-    enlistments: Enlistments,
+    partition_adds: PartitionAdds,
     /// A leadership of one of their partitions may have begun or ended.
     needs_review: bool,
     last_ticket: u64,
@@ -249,13 +249,15 @@ impl Broker {
             self.review_offices::<Groups>();
             self.review_offices::<Transactions>();
         }
-        self.send_enlistments();
+        self.send_partition_adds();
     }
 
     pub(crate) fn take_transaction_message(&mut self, from: NodeId, message: Message) {
         match message {
-            Message::Enlist(id, enlist) => self.take_enlist(from, id, enlist),
-            Message::Enlisted(id, result) => self.take_enlisted(id, result),
+            Message::AddPartitions(id, add_partitions) => {
+                self.take_add_partitions(from, id, add_partitions)
+            }
+            Message::PartitionsAdded(id, result) => self.take_partitions_added(id, result),
             Message::Mark(delivery) => self.take_marker(from, delivery),
             Message::Marked(delivery) => self.take_receipt(&delivery),
         }

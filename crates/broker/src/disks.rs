@@ -7,9 +7,9 @@
 //! A failed disk takes its own replicas with it, and nothing else.
 
 mod completions;
+mod final_commits;
 mod found;
 mod health;
-mod last_words;
 mod reads;
 mod writes;
 
@@ -18,14 +18,14 @@ use std::time::Duration;
 
 use hawser_model::metadata::{self, Cluster, DiskState, Witness};
 use hawser_model::{ClusterNow, DiskId, Instant, Nonce, ReplicaId};
-use hawser_protocol::peer::control::{Arrival, DiskReport, LastWord};
+use hawser_protocol::peer::control::{DiskReport, FinalCommit, OpenedDisk};
 use hawser_storage::{Change, Command};
 
 use crate::clock::Every;
 use crate::{Broker, DiskEvent, DiskSlot};
+use final_commits::FinalCommits;
 pub use found::Found;
 use health::Health;
-use last_words::LastWords;
 use reads::Reads;
 use writes::Writes;
 
@@ -40,12 +40,12 @@ pub struct Disks {
     commands: Vec<(DiskSlot, Command)>,
     reads: Reads,
     time_telling: Every,
-    pub last_words: LastWords,
+    pub final_commits: FinalCommits,
 }
 
 struct Disk {
     path: String,
-    opening: Nonce,
+    disk_session: Nonce,
     /// Known once it is open.
     id: Option<DiskId>,
     stage: Stage,
@@ -54,7 +54,7 @@ struct Disk {
     /// When it last had to wait for a file descriptor or for memory, if that was lately.
     last_shortage: Option<Instant>,
     /// What its replicas knew to be committed when they were let go, in case it fails.
-    last_words: Vec<LastWord>,
+    final_commits: Vec<FinalCommit>,
     is_full: bool,
     position: u64,
     total_bytes: u64,
@@ -107,8 +107,8 @@ impl Disk {
             Stage::Working if self.health.is_stalled() => DiskState::Stalled,
             Stage::Working => DiskState::Online,
         };
-        let &Self { opening, position, total_bytes, free_bytes, .. } = self;
-        Some(DiskReport { disk: self.id?, opening, state, position, total_bytes, free_bytes })
+        let &Self { disk_session, position, total_bytes, free_bytes, .. } = self;
+        Some(DiskReport { disk: self.id?, disk_session, state, position, total_bytes, free_bytes })
     }
 }
 
@@ -118,8 +118,8 @@ impl Disks {
         found.map(|(&slot, _)| slot)
     }
 
-    pub fn opening_of(&self, slot: DiskSlot) -> Nonce {
-        self.disks[&slot].opening
+    pub fn session_of(&self, slot: DiskSlot) -> Nonce {
+        self.disks[&slot].disk_session
     }
 
     pub fn is_full(&self, slot: DiskSlot) -> bool {
@@ -144,10 +144,10 @@ impl Disks {
         self.disks.values().filter_map(|disk| disk.found()?.witness)
     }
 
-    pub fn arrivals(&self, cluster: &Cluster) -> Vec<Arrival> {
+    pub fn arrivals(&self, cluster: &Cluster) -> Vec<OpenedDisk> {
         let arrival = |disk: &Disk| {
             let found = disk.found().filter(|found| !found.is_ahead_of(cluster))?;
-            Some(found.arrival(disk.path.clone(), disk.opening))
+            Some(found.arrival(disk.path.clone(), disk.disk_session))
         };
         self.disks.values().filter_map(arrival).collect()
     }
@@ -156,11 +156,12 @@ impl Disks {
     /// metadata has it in use, since the first report may have been lost.
     pub fn reports(&self, own: Option<&metadata::Broker>) -> Vec<DiskReport> {
         let given_up = own.into_iter().flat_map(|own| &own.disks).filter(|(_, known)| {
-            known.state.is_in_use() && self.disks.values().all(|disk| disk.opening != known.opening)
+            known.state.is_in_use()
+                && self.disks.values().all(|disk| disk.disk_session != known.disk_session)
         });
         let failed = given_up.map(|(&disk, known)| DiskReport {
             disk,
-            opening: known.opening,
+            disk_session: known.disk_session,
             state: DiskState::Failed,
             position: 0,
             total_bytes: 0,
@@ -195,19 +196,19 @@ impl Disks {
         self.disks.get_mut(&slot).expect("a disk is announced before it is heard from")
     }
 
-    fn begin_opening(&mut self, slot: DiskSlot, path: String, opening: Nonce) {
+    fn begin_opening(&mut self, slot: DiskSlot, path: String, disk_session: Nonce) {
         let is_superseded =
             |old: &Disk| old.path == path && matches!(old.stage, Stage::Failed { .. });
         self.disks.retain(|_, old| !is_superseded(old));
         let disk = Disk {
             path,
-            opening,
+            disk_session,
             id: None,
             stage: Stage::Opening,
             writes: Writes::default(),
             health: Health::default(),
             last_shortage: None,
-            last_words: Vec::new(),
+            final_commits: Vec::new(),
             is_full: false,
             position: 0,
             total_bytes: 0,
@@ -222,7 +223,9 @@ impl Disks {
 impl Broker {
     pub(crate) fn hear_from_disk(&mut self, slot: DiskSlot, event: DiskEvent) {
         match event {
-            DiskEvent::Opening { path, opening } => self.disks.begin_opening(slot, path, opening),
+            DiskEvent::Opening { path, disk_session } => {
+                self.disks.begin_opening(slot, path, disk_session)
+            }
             DiskEvent::Opened(found) => self.take_opened(slot, found),
             DiskEvent::Unreadable { reason } => self.retire_disk(slot, &reason),
             DiskEvent::Shortage => {
@@ -265,7 +268,7 @@ impl Broker {
                     disk.path
                 )));
             }
-            if own.disks.get(&found.disk).is_some_and(|it| it.opening == disk.opening) {
+            if own.disks.get(&found.disk).is_some_and(|it| it.disk_session == disk.disk_session) {
                 attached.push(slot);
             }
         }
@@ -297,17 +300,17 @@ impl Broker {
         disk.writes = Writes::default();
         self.controller.note_news();
         for (_, replica_id) in self.replicas.on_disk(slot) {
-            self.drop_with_last_word(slot, replica_id);
+            self.drop_with_final_commit(slot, replica_id);
         }
-        let words = std::mem::take(&mut self.disks.disk_mut(slot).last_words);
-        self.disks.last_words.keep(self.disks.opening_of(slot), words);
+        let words = std::mem::take(&mut self.disks.disk_mut(slot).final_commits);
+        self.disks.final_commits.keep(self.disks.session_of(slot), words);
         self.abandon_reads(slot);
     }
 
-    fn drop_with_last_word(&mut self, slot: DiskSlot, replica_id: ReplicaId) {
+    fn drop_with_final_commit(&mut self, slot: DiskSlot, replica_id: ReplicaId) {
         let committed = self.replicas.get(replica_id).map(|it| it.replica.log.committed_position());
-        let word = committed.map(|committed| LastWord { replica_id, committed });
-        self.disks.disk_mut(slot).last_words.extend(word);
+        let word = committed.map(|committed| FinalCommit { replica_id, committed });
+        self.disks.disk_mut(slot).final_commits.extend(word);
         self.drop_replica(replica_id);
     }
 
@@ -321,7 +324,7 @@ impl Broker {
                     hosted.replica.log.note_commit();
                     self.disks.stage_changes_of(slot, replica_id, &mut hosted.replica.log);
                 }
-                self.drop_with_last_word(slot, replica_id);
+                self.drop_with_final_commit(slot, replica_id);
             }
             self.disks.stage(slot, Change::Close { broker_epoch });
         }

@@ -65,7 +65,7 @@ pub enum DiskEvent {
     /// The shell has begun to open it. Those of the configuration come in the broker's first step.
     Opening {
         path: String,
-        opening: Nonce,
+        disk_session: Nonce,
     },
     Opened(Box<Found>),
     Unreadable {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::Progress;
 use hawser_model::{Map, NodeId, Offset, PartitionId, TopicId};
-use hawser_protocol::peer::survey::{Extent, GroupLag, TopicLag};
+use hawser_protocol::peer::status_query::{Extent, GroupLag, TopicLag};
 
 use crate::Broker;
 

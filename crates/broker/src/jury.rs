@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::pull::Strain;
+use hawser_protocol::peer::pull::BacklogReport;
 
 use crate::Broker;
 use crate::clock::Every;
@@ -83,19 +83,21 @@ impl Broker {
         self.jury.advance(&peers, self.config.settings.disk_timeout, self.clock.now())
     }
 
-    pub(crate) fn tell_of_strain(&mut self) {
+    pub(crate) fn report_backlog(&mut self) {
         let now = self.clock.now();
-        let strain = self.disks.strain(now);
-        if strain.backlog >= LEAST_BACKLOG && self.jury.telling.is_due(TELL_EVERY, now) {
-            self.peers().into_iter().for_each(|peer| self.send(peer, Message::Strain(strain)));
+        let backlog_report = self.disks.backlog_report(now);
+        if backlog_report.backlog >= LEAST_BACKLOG && self.jury.telling.is_due(TELL_EVERY, now) {
+            self.peers()
+                .into_iter()
+                .for_each(|peer| self.send(peer, Message::BacklogReport(backlog_report)));
             // A move between two disks here has a follower here.
             self.jury.excused_at.insert(self.config.id, now);
         }
     }
 
-    pub(crate) fn take_strain(&mut self, from: NodeId, strain: Strain) {
+    pub(crate) fn take_backlog_report(&mut self, from: NodeId, backlog_report: BacklogReport) {
         let now = self.clock.now();
-        self.jury.rounds.insert(from, (strain.round, now));
+        self.jury.rounds.insert(from, (backlog_report.round, now));
         // A backlog does not explain why it has not even received what it was sent.
         if self.feeds.unanswered_for(from, now) < self.config.settings.replica_lag_time / 4 {
             self.jury.excused_at.insert(from, now);

@@ -12,8 +12,8 @@ use std::time::Duration;
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{Reply, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
-use hawser_protocol::peer::control::{Registration, Testimony, TimeReply};
-use hawser_protocol::peer::survey::{Overview, PartitionView};
+use hawser_protocol::peer::control::{Registration, TimeReply, WitnessReport};
+use hawser_protocol::peer::status_query::{Overview, PartitionView};
 
 use crate::decider::{Admission, Decider, Draft, News};
 use crate::feed::Feed;
@@ -106,7 +106,7 @@ impl Active {
                 self.let_in(now, quorum);
             }
             FromBroker::Ask { id, request } => self.answer(now, Ask { from, id, request }, quorum),
-            FromBroker::Recalled(_) => {}
+            FromBroker::Metadata(_) => {}
         }
     }
 
@@ -157,7 +157,7 @@ impl Active {
         out: &mut Vec<Effect>,
     ) {
         let boot = registration.boot;
-        if is_foreign(registration.testimony, ledger) {
+        if is_foreign(registration.witness_report, ledger) {
             let reason = "this broker's disks have seen metadata that the controllers lack; \
                           restore the controllers' disks, or empty this broker's"
                 .to_owned();
@@ -190,7 +190,7 @@ impl Active {
         ledger: &Ledger,
         out: &mut Vec<Effect>,
     ) {
-        if is_foreign(heartbeat.testimony, ledger) {
+        if is_foreign(heartbeat.witness_report, ledger) {
             return;
         }
         out.push(alive(from, ledger, Some(self.decider.tell_time(from, heartbeat.clock))));
@@ -250,6 +250,6 @@ fn alive(broker: NodeId, ledger: &Ledger, time: Option<TimeReply>) -> Effect {
 }
 
 /// Whether a broker has acted on a history other than ours. Its epochs and ids mean other things.
-fn is_foreign(testimony: Testimony, ledger: &Ledger) -> bool {
-    matches!(testimony, Testimony::Seen(Some(witness)) if !ledger.accounts_for(witness))
+fn is_foreign(witness_report: WitnessReport, ledger: &Ledger) -> bool {
+    matches!(witness_report, WitnessReport::Seen(Some(witness)) if !ledger.accounts_for(witness))
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, MetadataLogId, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::control::{FromBroker, FromController, Testimony};
-use hawser_protocol::peer::survey::{Overview, PartitionView};
+use hawser_protocol::peer::control::{FromBroker, FromController, WitnessReport};
+use hawser_protocol::peer::status_query::{Overview, PartitionView};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -144,17 +144,19 @@ impl Controller {
         if matches!(said, FromBroker::Register(_)) {
             self.ended.remove(&from);
         }
-        let testimony = match &said {
-            FromBroker::Register(registration) => registration.testimony,
-            FromBroker::Heartbeat(heartbeat) => heartbeat.testimony,
-            FromBroker::Ask { .. } => Testimony::NotYet,
-            FromBroker::Recalled(cluster) => return self.quorum.take_recalled(cluster.clone()),
+        let witness_report = match &said {
+            FromBroker::Register(registration) => registration.witness_report,
+            FromBroker::Heartbeat(heartbeat) => heartbeat.witness_report,
+            FromBroker::Ask { .. } => WitnessReport::NotYet,
+            FromBroker::Metadata(cluster) => return self.quorum.take_recalled(cluster.clone()),
         };
-        if let (FromBroker::Heartbeat(beat), Testimony::Seen(Some(seen))) = (&said, testimony) {
+        if let (FromBroker::Heartbeat(beat), WitnessReport::Seen(Some(seen))) =
+            (&said, witness_report)
+        {
             self.quorum.note_memory(now, from, seen.metadata_log_id, beat.applied);
         }
         let mut has_seen_more = false;
-        if let Testimony::Seen(seen) = testimony {
+        if let WitnessReport::Seen(seen) = witness_report {
             self.quorum.testify(now, from, seen);
             let ledger = self.quorum.ledger();
             has_seen_more = seen.is_some_and(|seen| {

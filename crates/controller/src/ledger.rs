@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_model::metadata::{Change, Cluster, Position, Record, Witness};
-use hawser_protocol::peer::survey::Entry;
+use hawser_protocol::peer::status_query::ClusterEvent;
 use serde::{Deserialize, Serialize};
 
 use self::salvage::Salvage;
@@ -27,7 +27,7 @@ const RECENT_RECORDS: usize = 50_000;
 pub struct Decisions {
     pub records: Vec<Record>,
     pub notes: Vec<Note>,
-    pub timeline: Vec<Entry>,
+    pub timeline: Vec<ClusterEvent>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

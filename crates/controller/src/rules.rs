@@ -16,7 +16,7 @@ mod proposal;
 use hawser_model::metadata::{Partition, Replica};
 use hawser_model::{LogPosition, ReplicaId};
 
-pub use election::{Comparison, Reopening, compare, raise_floor, reopen, review};
+pub use election::{Comparison, Reopening, compare, raise_known_committed, reopen, review};
 pub use moves::{advance_move, brokers_in_sync, retarget, target};
 pub use proposal::grant;
 

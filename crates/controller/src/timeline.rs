@@ -6,18 +6,18 @@
 
 use std::collections::VecDeque;
 
-use hawser_protocol::peer::survey::{Entry, Tone};
+use hawser_protocol::peer::status_query::{ClusterEvent, Severity};
 use serde::{Deserialize, Serialize};
 
 const MOST_ENTRIES: usize = 200;
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Timeline(VecDeque<Entry>);
+pub struct Timeline(VecDeque<ClusterEvent>);
 
 impl Timeline {
-    pub fn push(&mut self, entry: Entry) {
+    pub fn push(&mut self, entry: ClusterEvent) {
         if self.0.len() == MOST_ENTRIES {
-            let is_routine = |entry: &Entry| entry.tone == Tone::Routine;
+            let is_routine = |entry: &ClusterEvent| entry.tone == Severity::Routine;
             let is_crowding = self.0.iter().filter(|it| is_routine(it)).count() > MOST_ENTRIES / 4;
             let oldest_routine = self.0.iter().position(is_routine).filter(|_| is_crowding);
             self.0.remove(oldest_routine.unwrap_or(0));
@@ -25,7 +25,7 @@ impl Timeline {
         self.0.push_back(entry);
     }
 
-    pub fn entries(&self) -> Vec<Entry> {
+    pub fn entries(&self) -> Vec<ClusterEvent> {
         self.0.iter().cloned().collect()
     }
 }
@@ -38,11 +38,11 @@ mod tests {
 
     #[test]
     fn a_long_rebalance_does_not_push_out_the_failure_before_it() {
-        let failure = Entry { tone: Tone::Failure, ..Entry::default() };
+        let failure = ClusterEvent { tone: Severity::Failure, ..ClusterEvent::default() };
         let mut timeline = Timeline::default();
         timeline.push(failure.clone());
         for at in (1..=1000).map(Timestamp::new) {
-            timeline.push(Entry { at, tone: Tone::Routine, ..failure.clone() });
+            timeline.push(ClusterEvent { at, tone: Severity::Routine, ..failure.clone() });
         }
         let entries = timeline.entries();
         assert_eq!((entries.len(), &entries[0]), (MOST_ENTRIES, &failure));

@@ -21,9 +21,10 @@ pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKin
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
 pub use partition::{
-    LogStart, Move, MoveReason, Partition, Replica, Standing, Truncation, WriteOff, count_brokers,
+    LogStart, Move, MoveReason, Partition, Replica, ReplicaState, Truncation, WriteOff,
+    count_brokers,
 };
-pub use quotas::{Entity, Measure, Quota, Quotas, Rates, Whom};
+pub use quotas::{Entity, EntityName, Quota, QuotaKind, Quotas, Rates};
 pub use record::{Change, Position, Record, Witness};
 pub use reused_names::ReusedNames;
 pub use throttles::{Flow, Throttle, Throttles};

@@ -18,7 +18,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use hawser_model::{NodeId, Timestamp, TopicId};
-use hawser_protocol::peer::survey::{Answer, GroupLag, Overview, Question};
+use hawser_protocol::peer::status_query::{Answer, GroupLag, Overview, Question};
 use hawser_storage::Owner;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -26,7 +26,7 @@ use serde::Serialize;
 use self::packed::Packed;
 use self::traffic::{BrokerTraffic, Point, Traffic};
 use crate::peers::Peers;
-use crate::survey::{Cache, Surveyor};
+use crate::status_query::{Cache, StatusCollector};
 use crate::{api, clock};
 
 const CLUSTER_FRESHNESS: Duration = Duration::from_millis(700);
@@ -37,7 +37,7 @@ const MOST_LISTED: usize = 100;
 pub struct Console {
     owner: Owner,
     peers: Arc<Peers>,
-    surveyor: Arc<Surveyor>,
+    status_collector: Arc<StatusCollector>,
     /// The last that any controller gave, and when.
     overview: Mutex<Option<(Timestamp, Arc<Overview>)>>,
     traffic: Mutex<Traffic>,
@@ -68,11 +68,15 @@ struct GroupsReport {
 }
 
 impl Console {
-    pub fn routes(owner: Owner, peers: Arc<Peers>, surveyor: Arc<Surveyor>) -> Router {
+    pub fn routes(
+        owner: Owner,
+        peers: Arc<Peers>,
+        status_collector: Arc<StatusCollector>,
+    ) -> Router {
         let console = Self {
             owner,
             peers,
-            surveyor,
+            status_collector,
             overview: Mutex::default(),
             traffic: Mutex::default(),
             cluster: Cache::new(CLUSTER_FRESHNESS),
@@ -90,11 +94,11 @@ impl Console {
     async fn report_on_cluster(&self) -> Packed {
         let is_fresh = self.refresh_overview().await;
         let questions = self.traffic.lock().questions(self.brokers(), clock::now().wall);
-        let mut answers = self.surveyor.ask(questions);
+        let mut answers = self.status_collector.ask(questions);
         let mut brokers = BTreeMap::new();
         while let Some(answer) = answers.join_next().await {
-            if let Ok((id, Some(Answer::Pulse(pulse)))) = answer {
-                brokers.insert(id, self.traffic.lock().add(id, pulse, clock::now().wall));
+            if let Ok((id, Some(Answer::BrokerStats(stats)))) = answer {
+                brokers.insert(id, self.traffic.lock().add(id, stats, clock::now().wall));
             }
         }
         let (now, (taken_at, overview)) = (clock::now().wall, self.overview.lock().clone().unzip());
@@ -120,7 +124,7 @@ impl Console {
         }
         let questions = self.brokers().into_iter().map(|id| (id, Question::Groups));
         let mut report = GroupsReport::default();
-        for (id, answer) in self.surveyor.ask(questions).join_all().await {
+        for (id, answer) in self.status_collector.ask(questions).join_all().await {
             match answer {
                 Some(Answer::Groups(groups)) => report.groups.extend(groups),
                 _ => report.silent.push(id),
@@ -132,7 +136,7 @@ impl Console {
 
     /// False if no controller answers.
     async fn refresh_overview(&self) -> bool {
-        let answer = self.surveyor.ask_controllers(Question::Overview).await;
+        let answer = self.status_collector.ask_controllers(Question::Overview).await;
         let Some(Answer::Overview(overview)) = answer else { return false };
         let mut overview = Arc::unwrap_or_clone(overview);
         overview.status.under_replicated.truncate(MOST_LISTED);
@@ -149,13 +153,13 @@ impl Console {
 }
 
 async fn cluster(State(console): State<Arc<Console>>, request: HeaderMap) -> Response {
-    let thread = console.surveyor.thread.clone();
+    let thread = console.status_collector.thread.clone();
     let report = async move { console.cluster.get(console.report_on_cluster()).await };
     thread.spawn(report).await.unwrap_or_default().respond_to(&request)
 }
 
 async fn groups(State(console): State<Arc<Console>>, request: HeaderMap) -> Response {
-    let thread = console.surveyor.thread.clone();
+    let thread = console.status_collector.thread.clone();
     let report = async move { console.groups.get(console.report_on_groups()).await };
     thread.spawn(report).await.unwrap_or_default().respond_to(&request)
 }
@@ -164,7 +168,7 @@ async fn partitions(
     State(console): State<Arc<Console>>,
     Path((topic, first)): Path<(TopicId, u32)>,
 ) -> Response {
-    match console.surveyor.ask_controllers(Question::Partitions { topic, first }).await {
+    match console.status_collector.ask_controllers(Question::Partitions { topic, first }).await {
         Some(Answer::Partitions(page)) => Json(page).into_response(),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "no controller answered in time").into_response(),
     }

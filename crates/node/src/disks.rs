@@ -86,8 +86,8 @@ impl Disks {
         });
         drop(openings);
 
-        let opening = Nonce::new(rand::random());
-        self.report(slot, DiskEvent::Opening { path: path.display().to_string(), opening });
+        let disk_session = Nonce::new(rand::random());
+        self.report(slot, DiskEvent::Opening { path: path.display().to_string(), disk_session });
         let (disks, path, (sender, outcome)) =
             (Arc::clone(self), path.to_owned(), oneshot::channel());
         let started = threads::spawn_small(format!("open-{}", slot.0), move || {

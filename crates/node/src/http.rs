@@ -28,7 +28,7 @@ use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::process;
 use crate::relay::Relay;
-use crate::survey::Surveyor;
+use crate::status_query::StatusCollector;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// The same text, for a browser or an old scraper.
@@ -42,7 +42,7 @@ pub struct Http {
     pub metrics: Arc<Metrics>,
     pub folders: Arc<Folders>,
     pub broker: Option<(Arc<Relay>, Arc<Disks>)>,
-    pub surveyor: Arc<Surveyor>,
+    pub status_collector: Arc<StatusCollector>,
     pub helpers: Handle,
 }
 
@@ -77,11 +77,14 @@ async fn metrics(State(node): Node, headers: HeaderMap) -> impl IntoResponse {
     let accepted = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
     let is_open = accepted.is_some_and(|formats| formats.contains("openmetrics"));
     let format = if is_open { OPEN_METRICS } else { PLAIN_METRICS };
-    let thread = node.surveyor.thread.clone();
+    let thread = node.status_collector.thread.clone();
     let text = thread.spawn(async move {
-        let surveyor = &node.surveyor;
-        let (vitals, lags, overview) =
-            tokio::join!(surveyor.own_vitals(), surveyor.own_lags(), surveyor.own_overview());
+        let status_collector = &node.status_collector;
+        let (vitals, lags, overview) = tokio::join!(
+            status_collector.own_vitals(),
+            status_collector.own_lags(),
+            status_collector.own_overview()
+        );
         node.metrics.text(vitals, lags, overview)
     });
     ([(header::CONTENT_TYPE, format)], text.await.unwrap_or_default())

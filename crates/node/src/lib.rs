@@ -10,7 +10,7 @@
 //! | `broker` | the broker's state machine, its clients' connections and the live links |
 //! | `network-N` | those connections and links instead, while the broker's thread is full |
 //! | `bulk` | the backfill links |
-//! | `survey`, `log` | questions between nodes for the console and metrics; the text log |
+//! | `status_query`, `log` | questions between nodes for the console and metrics; the text log |
 //! | `decode` | requests that are too costly to check among other clients' |
 //! | `helper` | the hashing of passwords, the lookup of host names, and other rare work that blocks |
 //! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |
@@ -43,7 +43,7 @@ mod relay;
 mod secrets;
 mod shortage;
 mod socket;
-mod survey;
+mod status_query;
 mod threads;
 mod tls;
 

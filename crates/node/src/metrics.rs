@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use hawser_broker::Vitals;
 use hawser_model::text::escape_lines;
-use hawser_protocol::peer::survey::{GroupLag, Overview};
+use hawser_protocol::peer::status_query::{GroupLag, Overview};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;

@@ -33,7 +33,7 @@ use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
 use crate::relay::Relay;
 use crate::socket::Port;
-use crate::survey::{Machines, Surveyor};
+use crate::status_query::{Machines, StatusCollector};
 use crate::tls::Tls;
 use crate::{log, process, secrets, threads};
 
@@ -104,7 +104,7 @@ impl<'a> Node<'a> {
         let roles = Roles {
             broker: config.has_role(Role::Broker).then(Mailbox::new),
             controller: config.has_role(Role::Controller).then(Mailbox::new),
-            survey: Mailbox::new(),
+            status_query: Mailbox::new(),
         };
         let machines = Machines {
             broker: roles.broker.is_some().then(Inspector::new),
@@ -155,16 +155,19 @@ impl<'a> Node<'a> {
         listener: TcpListener,
         broker: Option<(Arc<Relay>, Arc<Disks>)>,
     ) -> Result<()> {
-        let surveyor = self.start_surveyor()?;
-        let console =
-            Console::routes(self.owner.clone(), Arc::clone(&self.peers), Arc::clone(&surveyor));
+        let status_collector = self.start_status_collector()?;
+        let console = Console::routes(
+            self.owner.clone(),
+            Arc::clone(&self.peers),
+            Arc::clone(&status_collector),
+        );
         let http = Http {
             owner: self.owner.clone(),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
             folders: Arc::clone(&self.folders),
             broker,
-            surveyor,
+            status_collector,
             helpers: self.helpers.clone(),
         };
         let guard = Guard::new(self.config, self.authenticator.clone());
@@ -173,10 +176,11 @@ impl<'a> Node<'a> {
         Ok(())
     }
 
-    fn start_surveyor(&self) -> Result<Arc<Surveyor>> {
-        let (thread, inbox) = (threads::spawn_event_loop("survey")?, self.roles.survey.clone());
+    fn start_status_collector(&self) -> Result<Arc<StatusCollector>> {
+        let (thread, inbox) =
+            (threads::spawn_event_loop("survey")?, self.roles.status_query.clone());
         let (peers, metrics) = (Arc::clone(&self.peers), Arc::clone(&self.metrics));
-        Ok(Surveyor::start(thread, inbox, peers, self.machines.clone(), metrics))
+        Ok(StatusCollector::start(thread, inbox, peers, self.machines.clone(), metrics))
     }
 
     fn start_controller(&self) -> Result<()> {

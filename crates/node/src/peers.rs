@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use hawser_access::NodeSecret;
 use hawser_model::metadata::Address;
 use hawser_model::{Map, NodeId, Nonce};
-use hawser_protocol::peer::{Channel, Hello, Message, survey};
+use hawser_protocol::peer::{Channel, Hello, Message, status_query};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
@@ -38,7 +38,7 @@ use crate::tls::Tls;
 pub struct Roles {
     pub broker: Option<Mailbox<hawser_broker::Event>>,
     pub controller: Option<Mailbox<hawser_controller::Event>>,
-    pub survey: Mailbox<(NodeId, survey::Message)>,
+    pub status_query: Mailbox<(NodeId, status_query::Message)>,
 }
 
 /// Where each channel's links run.
@@ -192,8 +192,8 @@ impl Peer {
 
 impl Roles {
     fn deliver(&self, from: NodeId, message: Message) {
-        if let Message::Survey(message) = message {
-            return self.survey.send((from, message));
+        if let Message::StatusQuery(message) = message {
+            return self.status_query.send((from, message));
         }
         match (message.is_for_controller(), &self.controller, &self.broker) {
             (true, Some(controller), _) => {

@@ -11,7 +11,7 @@ pub mod backfill;
 pub mod control;
 mod frame;
 pub mod pull;
-pub mod survey;
+pub mod status_query;
 pub mod transaction;
 
 pub use frame::{BadFrame, Hello, TooLarge, VERSION};
@@ -27,12 +27,12 @@ pub enum Message {
     Quorum(Bytes),
     Pull(pull::Pull),
     Feed(pull::Feed),
-    Strain(pull::Strain),
+    BacklogReport(pull::BacklogReport),
     RangeRequest(backfill::RangeRequest),
     RangeReply(backfill::RangeReply),
     Transaction(transaction::Message),
     /// For the shell, and not for either role.
-    Survey(survey::Message),
+    StatusQuery(status_query::Message),
 }
 
 /// Each has its own connection, so that none queues behind another.
@@ -46,10 +46,12 @@ pub enum Channel {
 impl Message {
     pub fn channel(&self) -> Channel {
         match self {
-            Self::ToController(_) | Self::ToBroker(_) | Self::Quorum(_) | Self::Survey(_) => {
+            Self::ToController(_) | Self::ToBroker(_) | Self::Quorum(_) | Self::StatusQuery(_) => {
                 Channel::Control
             }
-            Self::Pull(_) | Self::Feed(_) | Self::Strain(_) | Self::Transaction(_) => Channel::Live,
+            Self::Pull(_) | Self::Feed(_) | Self::BacklogReport(_) | Self::Transaction(_) => {
+                Channel::Live
+            }
             Self::RangeRequest(_) | Self::RangeReply(_) => Channel::Bulk,
         }
     }

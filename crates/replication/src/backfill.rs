@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use hawser_model::metadata::{Cluster, DiskState, Partition, Replica, Standing};
+use hawser_model::metadata::{Cluster, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
 
@@ -64,7 +64,7 @@ impl Backfill {
                 let replica_id = Some(replica.id);
                 (
                     replica_id != self.source,
-                    replica.standing != Standing::InSync,
+                    replica.state != ReplicaState::InSync,
                     replica_id == partition.leader,
                 )
             });

@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset};
-use hawser_protocol::peer::pull::CompactionAims;
+use hawser_protocol::peer::pull::CompactionTargets;
 use hawser_storage::{Compacted, CompactionOrder};
 
 /// A pass that was given up is not tried again for this long.
@@ -22,7 +22,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 #[derive(Debug, Default)]
 pub struct Compaction {
     pub marks: CompactionMarks,
-    pub aims: CompactionAims,
+    pub aims: CompactionTargets,
     pass: Pass,
 }
 

@@ -47,7 +47,7 @@ impl Follower {
     }
 
     /// Starts over. Only what answers this very request may be given to [`Self::take`].
-    pub fn ask(&mut self, log: &Log, partition: PartitionId, opening: Nonce) -> Follow {
+    pub fn ask(&mut self, log: &Log, partition: PartitionId, disk_session: Nonce) -> Follow {
         self.state = State::Asking;
         self.reported = None;
         self.incoming = None;
@@ -56,7 +56,7 @@ impl Follower {
         Follow {
             partition,
             epoch: self.epoch,
-            opening,
+            disk_session,
             committed: log.committed(),
             end: log.end(),
             epochs: runs[committed_runs.saturating_sub(1)..].to_vec(),
@@ -92,7 +92,7 @@ impl Follower {
                 log.trim(start);
             }
             (Step::Compact(aims), State::Accepted { .. }) => log.compaction.aims = aims,
-            (Step::RollCall, State::Accepted { .. }) => self.reported = None,
+            (Step::RequestProgress, State::Accepted { .. }) => self.reported = None,
             _ => self.state = State::InConflict,
         }
         if let State::Accepted { epoch_start } = self.state

@@ -10,7 +10,7 @@ mod in_sync;
 mod lag;
 mod subscription;
 
-use hawser_model::metadata::{Partition, Replica, Standing};
+use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{BrokerEpoch, Instant, LeaderEpoch, Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Outcome, Submitted};
 use hawser_protocol::peer::control::{Joiner, Proposal};
@@ -51,7 +51,7 @@ pub struct Peer {
 
 impl Peer {
     pub fn is_electable(&self) -> bool {
-        self.replica.standing.is_holder() || self.joining
+        self.replica.state.is_holder() || self.joining
     }
 
     pub fn is_following(&self) -> bool {
@@ -68,7 +68,7 @@ impl Peer {
     }
 
     fn is_in_sync(&self) -> bool {
-        self.replica.standing == Standing::InSync
+        self.replica.state == ReplicaState::InSync
     }
 }
 
@@ -100,7 +100,7 @@ impl Leader {
         }
         self.peers.retain(|peer| partition.replica(peer.replica.id).is_some());
         let is_newly_suspect = |replica: &Replica| {
-            replica.standing.is_suspect() && self.confirmed.replica(replica.id) != Some(replica)
+            replica.state.is_suspect() && self.confirmed.replica(replica.id) != Some(replica)
         };
         if partition.replicas.iter().any(is_newly_suspect) {
             let subscriptions = self.peers.iter_mut().filter_map(|it| it.subscription.as_mut());
@@ -233,7 +233,7 @@ impl Leader {
         assert_eq!(follow.epoch, self.epoch());
         let epoch_start = self.epoch_start;
         let Some(peer) = self.peer_mut(replica_id) else { return false };
-        let identity = Joiner { replica_id, broker_epoch: by, opening: follow.opening };
+        let identity = Joiner { replica_id, broker_epoch: by, disk_session: follow.disk_session };
         let subscription = Subscription::new(log, epoch_start, identity, follow);
         if subscription.is_accepted() {
             // An earlier leader may have committed more than it told us. The follower may need

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_model::metadata::{LogStart, Partition, Replica, Standing};
+use hawser_model::metadata::{LogStart, Partition, Replica, ReplicaState};
 use hawser_model::{
     BrokerEpoch, ClusterNow, DiskId, Instant, LeaderEpoch, NodeId, Nonce, Offset, PartitionEpoch,
     PartitionId, ProducerEpoch, ProducerId, ReplicaId, Sequence, Timestamp, TopicId,
@@ -57,7 +57,7 @@ impl Trio {
             id: replica_id(who),
             node: NodeId::new(who as u32),
             disk: DiskId::new(0),
-            standing: Standing::InSync,
+            state: ReplicaState::InSync,
         };
         let partition = Partition {
             version: PartitionEpoch::new(0),
@@ -65,7 +65,7 @@ impl Trio {
             leader: None,
             replicas: [A, B, C].map(replica).into(),
             min_isr: 2,
-            floor: Default::default(),
+            known_committed: Default::default(),
             start: Default::default(),
             written_off: None,
             moving: None,
@@ -94,8 +94,8 @@ impl Trio {
         assert!(leader.subscribe(log, replica_id(who), BrokerEpoch::new(1), &follow));
     }
 
-    fn set_standing(&mut self, who: usize, standing: Standing) {
-        self.partition.replicas[who].standing = standing;
+    fn set_replica_state(&mut self, who: usize, state: ReplicaState) {
+        self.partition.replicas[who].state = state;
         self.partition.version = self.partition.version.next();
         self.replicas[self.leader].assign(&self.partition, true);
     }
@@ -155,7 +155,7 @@ impl Trio {
 
     /// Commits batches while C is away, and lets them out of the leader's memory.
     fn leave_c_behind(&mut self, batches: impl IntoIterator<Item = Submitted>) {
-        self.set_standing(C, Standing::Behind);
+        self.set_replica_state(C, ReplicaState::Behind);
         for batch in batches {
             self.append(batch);
             self.sync(&[A, B]);
@@ -227,12 +227,12 @@ fn a_batch_commits_only_when_every_holder_has_synced_it() {
 #[test]
 fn a_suspected_replica_holds_up_commit_until_it_is_released() {
     let mut trio = Trio::led_by_a();
-    trio.set_standing(C, Standing::Eligible);
+    trio.set_replica_state(C, ReplicaState::Eligible);
     trio.append(scan(0));
     trio.sync(&[A, B]);
     assert_eq!(trio.committed(), at(0));
 
-    trio.set_standing(C, Standing::Behind);
+    trio.set_replica_state(C, ReplicaState::Behind);
     trio.sync(&[A]);
     assert_eq!(trio.committed(), at(1));
 }
@@ -241,8 +241,8 @@ fn a_suspected_replica_holds_up_commit_until_it_is_released() {
 fn nothing_commits_with_under_min_isr() {
     let mut trio = Trio::led_by_a();
     trio.append(scan(0));
-    trio.set_standing(B, Standing::Behind);
-    trio.set_standing(C, Standing::Behind);
+    trio.set_replica_state(B, ReplicaState::Behind);
+    trio.set_replica_state(C, ReplicaState::Behind);
     trio.sync(&[A, B, C]);
     assert_eq!(trio.committed(), at(0));
 }
@@ -340,7 +340,7 @@ fn a_new_leader_starts_at_the_committed_log_start_though_it_never_heard_of_the_c
 fn a_log_start_from_before_an_unclean_election_spares_the_records_that_reuse_its_offsets() {
     let mut trio = Trio::led_by_a();
     trio.commit(scan(0));
-    [A, C].into_iter().for_each(|who| trio.set_standing(who, Standing::Behind));
+    [A, C].into_iter().for_each(|who| trio.set_replica_state(who, ReplicaState::Behind));
     trio.partition.min_isr = 1;
     trio.partition.start = LogStart { epoch: trio.partition.epoch, offset: at(5) };
     trio.elect(B);
@@ -355,7 +355,7 @@ fn a_log_start_from_before_an_unclean_election_spares_the_records_that_reuse_its
 #[test]
 fn a_replica_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gone() {
     let mut trio = Trio::led_by_a();
-    trio.set_standing(C, Standing::Behind);
+    trio.set_replica_state(C, ReplicaState::Behind);
     trio.append(batch(9, 3, 0));
     (0..4).for_each(|sequence| trio.append(scan(sequence)));
     trio.sync(&[A, B]);

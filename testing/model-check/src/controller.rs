@@ -1,10 +1,10 @@
 //! What the controller does: the real rules, given every view of the brokers that it might have.
 
 use hawser_controller::rules::{self, Fitness, Reopening, Report, Surroundings};
-use hawser_model::metadata::{Move, MoveReason, Partition, Replica, Standing};
+use hawser_model::metadata::{Move, MoveReason, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, LeaderEpoch, LogPosition, NodeId, ReplicaId};
 
-use crate::state::{Action, Broker, Disk, Position, ReplicaState, State, brokers};
+use crate::state::{Action, Broker, Disk, ModelReplica, Position, State, brokers};
 use crate::{BROKERS, Check, Weakness};
 
 const ORIGINAL: [Broker; 2] = [0, 1];
@@ -15,8 +15,8 @@ const TARGET: [Broker; 2] = [1, 2];
 pub struct Metadata {
     pub epoch: u8,
     pub leader: Option<Broker>,
-    pub standings: [Option<Standing>; BROKERS],
-    pub floor: Position,
+    pub replica_states: [Option<ReplicaState>; BROKERS],
+    pub known_committed: Position,
     target: Option<[Broker; 2]>,
 }
 
@@ -72,10 +72,11 @@ impl State {
             brokers().zip(&self.replicas).filter(|(_, replica_id)| !replica_id.is_lost)
         {
             if let Some(reign) = replica_id.reign.filter(|reign| reign.is_current) {
-                let about = |replica: Broker| match self.metadata.standings[usize::from(replica)]? {
-                    Standing::InSync => Some(Proposal::Drop(replica)),
-                    _ => reign.is_level(replica).then_some(Proposal::Join(replica)),
-                };
+                let about =
+                    |replica: Broker| match self.metadata.replica_states[usize::from(replica)]? {
+                        ReplicaState::InSync => Some(Proposal::Drop(replica)),
+                        _ => reign.is_level(replica).then_some(Proposal::Join(replica)),
+                    };
                 let proposals = brokers().filter_map(about).chain([Proposal::ReleaseSuspects]);
                 proposals.map(ControllerAction::Grant).for_each(&mut offer);
             }
@@ -122,7 +123,10 @@ impl State {
                 self.left.failed_disks -= 1;
                 let replica_id = self.lose_disk(broker, &mut outlook);
                 self.witnessed = self.witnessed.max(replica_id.committed.end);
-                rules::raise_floor(&mut partition, last_word(check, replica_id).unpack());
+                rules::raise_known_committed(
+                    &mut partition,
+                    final_commit(check, replica_id).unpack(),
+                );
             }
             ControllerAction::CancelMove => {
                 let original =
@@ -140,11 +144,11 @@ impl State {
         }
     }
 
-    fn lose_disk(&mut self, broker: Broker, outlook: &mut Outlook) -> ReplicaState {
+    fn lose_disk(&mut self, broker: Broker, outlook: &mut Outlook) -> ModelReplica {
         outlook.gone[usize::from(broker)] = true;
         std::mem::replace(
             self.replica_id(broker),
-            ReplicaState { is_lost: true, ..Default::default() },
+            ModelReplica { is_lost: true, ..Default::default() },
         )
     }
 
@@ -154,10 +158,10 @@ impl State {
             return;
         }
         for (slot, replica_id) in self.replicas.iter_mut().enumerate() {
-            let standing = self.metadata.standings[slot].filter(|_| !replica_id.is_lost);
+            let state = self.metadata.replica_states[slot].filter(|_| !replica_id.is_lost);
             if outlook.away[slot] {
                 outlook.gone[slot] |= check.has(Weakness::ElectALoneDoubtfulReplica);
-            } else if matches!(standing, Some(Standing::Doubtful | Standing::Behind)) {
+            } else if matches!(state, Some(ReplicaState::Doubtful | ReplicaState::Behind)) {
                 (replica_id.epoch, replica_id.reign) = (self.metadata.epoch, None);
                 outlook.reports[slot] = Some(report(check, replica_id.disk));
             }
@@ -216,9 +220,9 @@ fn report(check: &Check, disk: Disk) -> Report {
     Report { position, committed, complete: true }
 }
 
-fn last_word(check: &Check, replica_id: ReplicaState) -> Position {
+fn final_commit(check: &Check, replica_id: ModelReplica) -> Position {
     match check.weakness {
-        Some(Weakness::IgnoreLastWords) => Position::default(),
+        Some(Weakness::IgnoreFinalCommits) => Position::default(),
         Some(Weakness::WitnessTheUncommitted) => replica_id.disk.position(),
         _ => replica_id.committed,
     }
@@ -229,27 +233,27 @@ fn replica_id(broker: Broker) -> ReplicaId {
 }
 
 impl Metadata {
-    pub fn new(standings: [Option<Standing>; BROKERS], moving: bool) -> Self {
-        let (floor, target) = (Position::default(), moving.then_some(TARGET));
-        Self { epoch: 0, leader: Some(0), standings, floor, target }
+    pub fn new(replica_states: [Option<ReplicaState>; BROKERS], moving: bool) -> Self {
+        let (known_committed, target) = (Position::default(), moving.then_some(TARGET));
+        Self { epoch: 0, leader: Some(0), replica_states, known_committed, target }
     }
 
     fn of(partition: &Partition) -> Self {
         let broker = |replica_id: ReplicaId| replica_id.get() as Broker;
-        let standing = |slot| Some(partition.replica(replica_id(slot as Broker))?.standing);
+        let state = |slot| Some(partition.replica(replica_id(slot as Broker))?.state);
         Self {
             epoch: partition.epoch.get() as u8,
             leader: partition.leader.map(broker),
-            standings: std::array::from_fn(standing),
-            floor: Position::of(partition.floor),
+            replica_states: std::array::from_fn(state),
+            known_committed: Position::of(partition.known_committed),
             target: partition.moving.as_ref().map(|it| [it.target[0], it.target[1]].map(broker)),
         }
     }
 
     pub fn partition(&self) -> Partition {
-        let replica = |(broker, standing): (Broker, Option<Standing>)| {
+        let replica = |(broker, state): (Broker, Option<ReplicaState>)| {
             let (node, disk) = (NodeId::new(broker.into()), DiskId::new(broker.into()));
-            Some(Replica { id: replica_id(broker), node, disk, standing: standing? })
+            Some(Replica { id: replica_id(broker), node, disk, state: state? })
         };
         let moving = |target: [Broker; 2]| Move {
             original: ORIGINAL.map(replica_id).to_vec(),
@@ -260,9 +264,9 @@ impl Metadata {
             version: Default::default(),
             epoch: LeaderEpoch::new(self.epoch.into()),
             leader: self.leader.map(replica_id),
-            replicas: brokers().zip(self.standings).filter_map(replica).collect(),
+            replicas: brokers().zip(self.replica_states).filter_map(replica).collect(),
             min_isr: 2,
-            floor: self.floor.unpack(),
+            known_committed: self.known_committed.unpack(),
             start: Default::default(),
             written_off: None,
             moving: self.target.map(moving).map(Box::new),

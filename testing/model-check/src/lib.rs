@@ -59,7 +59,7 @@ pub enum Weakness {
     TrustAnUncleanDisk,
     ElectALoneDoubtfulReplica,
     CompareByLengthAlone,
-    IgnoreLastWords,
+    IgnoreFinalCommits,
     WitnessTheUncommitted,
 }
 
@@ -131,7 +131,8 @@ impl Model for Check {
                 state.leader_has(state.acknowledged)
             }),
             Property::always("no witness bars a sound holder", |check: &Self, state: &State| {
-                state.left.old_disks < check.bounds.old_disks || state.holders_reach_the_floor()
+                state.left.old_disks < check.bounds.old_disks
+                    || state.holders_reach_known_committed()
             }),
             Property::always("an offset is acknowledged with one record", |_, state: &State| {
                 !state.has_contradicted_itself

@@ -1,7 +1,7 @@
 //! What a replica does, as leader or follower.
 
 use hawser_model::Offset;
-use hawser_model::metadata::Standing;
+use hawser_model::metadata::ReplicaState;
 use hawser_replication::commit;
 
 use crate::state::{Action, Broker, Log, Position, Record, State, brokers};
@@ -143,14 +143,14 @@ impl State {
             true => Some(Offset::MAX),
             false => commit::ceiling(&metadata.partition(), Offset::new(reign.epoch_start.into())),
         };
-        let is_awaited = |standing: Standing| match standing {
-            Standing::Eligible | Standing::Doubtful => {
+        let is_awaited = |state: ReplicaState| match state {
+            ReplicaState::Eligible | ReplicaState::Doubtful => {
                 !check.has(Weakness::CommitWithoutSuspects)
                     && !check.has(Weakness::CommitBelowTheMinimum)
             }
-            _ => standing.is_holder(),
+            _ => state.is_holder(),
         };
-        reign.awaited = metadata.standings.map(|standing| standing.is_some_and(is_awaited));
+        reign.awaited = metadata.replica_states.map(|state| state.is_some_and(is_awaited));
     }
 
     fn follow(&mut self, check: &Check, broker: Broker, leader: Broker) {

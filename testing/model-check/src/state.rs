@@ -1,6 +1,6 @@
 //! One moment of the model, small enough to keep millions of.
 
-use hawser_model::metadata::Standing;
+use hawser_model::metadata::ReplicaState;
 use hawser_model::{LeaderEpoch, LogPosition, Offset};
 
 use crate::controller::{ControllerAction, Metadata};
@@ -15,7 +15,7 @@ pub type Broker = u8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct State {
     pub metadata: Metadata,
-    pub replicas: [ReplicaState; BROKERS],
+    pub replicas: [ModelReplica; BROKERS],
     pub acknowledged: Log,
     /// How many of those a broker knew of when its disk failed.
     pub witnessed: u8,
@@ -26,7 +26,7 @@ pub struct State {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct ReplicaState {
+pub struct ModelReplica {
     pub disk: Disk,
     pub is_lost: bool,
     /// The latest epoch that it has heard of. It follows no earlier one.
@@ -85,10 +85,10 @@ impl State {
     pub fn new(bounds: Bounds) -> Self {
         let Bounds { writes, restarts, old_disks, lost_disks, failed_disks, moving, .. } = bounds;
         assert!(usize::from(writes) <= LONGEST_LOG);
-        let third = if moving { Standing::Behind } else { Standing::InSync };
-        let standings = [Some(Standing::InSync), Some(Standing::InSync), Some(third)];
+        let third = if moving { ReplicaState::Behind } else { ReplicaState::InSync };
+        let replica_states = [Some(ReplicaState::InSync), Some(ReplicaState::InSync), Some(third)];
         Self {
-            metadata: Metadata::new(standings, moving),
+            metadata: Metadata::new(replica_states, moving),
             replicas: Default::default(),
             acknowledged: Log::default(),
             witnessed: 0,
@@ -98,7 +98,7 @@ impl State {
         }
     }
 
-    pub fn replica_id(&mut self, broker: Broker) -> &mut ReplicaState {
+    pub fn replica_id(&mut self, broker: Broker) -> &mut ModelReplica {
         &mut self.replicas[usize::from(broker)]
     }
 
@@ -112,17 +112,17 @@ impl State {
         leader.is_none_or(|leader| leader.disk.log.starts_with(records))
     }
 
-    pub fn holders_reach_the_floor(&self) -> bool {
-        self.replicas.iter().zip(self.metadata.standings).all(|(replica_id, standing)| {
-            let is_holder = !replica_id.is_lost && standing.is_some_and(Standing::is_holder);
-            !is_holder || replica_id.disk.position() >= self.metadata.floor
+    pub fn holders_reach_known_committed(&self) -> bool {
+        self.replicas.iter().zip(self.metadata.replica_states).all(|(replica_id, state)| {
+            let is_holder = !replica_id.is_lost && state.is_some_and(ReplicaState::is_holder);
+            !is_holder || replica_id.disk.position() >= self.metadata.known_committed
         })
     }
 
     /// Counts only replicas: a replica that has left is deleted.
     pub fn disks_with_everything(&self) -> usize {
         let replicas =
-            self.replicas.iter().zip(self.metadata.standings).filter(|it| it.1.is_some());
+            self.replicas.iter().zip(self.metadata.replica_states).filter(|it| it.1.is_some());
         replicas.filter(|(it, _)| !it.is_lost && it.disk.log.starts_with(self.acknowledged)).count()
     }
 }

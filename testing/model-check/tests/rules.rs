@@ -48,7 +48,7 @@ fn the_promises_hold_through_a_move_and_its_cancellation() {
 fn an_old_disk_loses_no_record_that_the_broker_of_a_failed_one_knew_to_be_committed() {
     let bounds = Bounds { restarts: 0, failed_disks: 2, ..ONE_OLD_DISK };
     holds(bounds);
-    breaks(bounds, Some(IgnoreLastWords));
+    breaks(bounds, Some(IgnoreFinalCommits));
     breaks(bounds, Some(WitnessTheUncommitted));
 }
 

@@ -11,7 +11,7 @@ use std::fmt;
 use std::time::Duration;
 
 use hawser_model::PartitionId;
-use hawser_model::metadata::Standing;
+use hawser_model::metadata::ReplicaState;
 use hawser_protocol::peer::admin::{Layout, NewTopic, Operation, Request};
 
 use self::rig::Rig;
@@ -64,7 +64,7 @@ impl LongMove {
             && partition.replicas.iter().any(|replica| replica.node == C)
         {
             let original = partition.replicas.iter().filter(|replica| replica.node != D);
-            let in_sync = original.filter(|replica| replica.standing == Standing::InSync).count();
+            let in_sync = original.filter(|replica| replica.state == ReplicaState::InSync).count();
             fewest_in_sync = fewest_in_sync.min(in_sync);
             let slowest = seconds(60 + self.history_bytes / MEGABYTE);
             assert!(rig.now() - began < slowest, "the move gains less than 1 MB/s");

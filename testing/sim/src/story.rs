@@ -6,7 +6,7 @@ mod calls;
 
 use std::time::Duration;
 
-use hawser_model::metadata::{Partition, Replica, Standing};
+use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{NodeId, Offset, PartitionId};
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::{DeleteTopicsRequest, TopicName};
@@ -146,8 +146,8 @@ impl Sim {
         self.partition(id).replicas.iter().find(|replica| replica.node == node).copied()
     }
 
-    pub fn standing(&self, id: PartitionId, node: NodeId) -> Option<Standing> {
-        self.replica_on(id, node).map(|replica| replica.standing)
+    pub fn state(&self, id: PartitionId, node: NodeId) -> Option<ReplicaState> {
+        self.replica_on(id, node).map(|replica| replica.state)
     }
 
     pub fn disk_holding(&self, id: PartitionId, node: NodeId) -> Bay {

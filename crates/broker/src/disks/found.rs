@@ -2,7 +2,7 @@
 
 use hawser_model::metadata::{Cluster, Witness};
 use hawser_model::{BrokerEpoch, DiskId, Nonce, ReplicaId};
-use hawser_protocol::peer::control::Arrival;
+use hawser_protocol::peer::control::OpenedDisk;
 use hawser_replication::{LocalReplica, Log};
 use hawser_storage::Recovered;
 
@@ -38,10 +38,10 @@ impl Found {
         Self { disk, position, closed_by, witness, lossy, corrupt, without_state, replicas }
     }
 
-    pub(super) fn arrival(&self, path: String, opening: Nonce) -> Arrival {
+    pub(super) fn arrival(&self, path: String, disk_session: Nonce) -> OpenedDisk {
         let &Self { disk, position, closed_by, lossy, .. } = self;
         let (corrupt, without_state) = (self.corrupt.clone(), self.without_state.clone());
-        Arrival { disk, path, opening, position, closed_by, lossy, corrupt, without_state }
+        OpenedDisk { disk, path, disk_session, position, closed_by, lossy, corrupt, without_state }
     }
 
     /// Whether the disk has seen metadata that `cluster` knows nothing of.

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use hawser_model::Instant;
-use hawser_protocol::peer::pull::Strain;
+use hawser_protocol::peer::pull::BacklogReport;
 
 use super::Disks;
 use crate::Broker;
@@ -78,8 +78,8 @@ impl Health {
 
 impl Disks {
     /// Of the disks that are still trusted to keep up.
-    pub fn strain(&self, now: Instant) -> Strain {
-        let mut worst = Strain::default();
+    pub fn backlog_report(&self, now: Instant) -> BacklogReport {
+        let mut worst = BacklogReport::default();
         for disk in self.disks.values().filter(|it| it.is_judged() && !it.health.is_stalled()) {
             let backlog = disk.writes.backlog(now);
             worst.backlog = worst.backlog.max(backlog);

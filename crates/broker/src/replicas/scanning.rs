@@ -22,10 +22,7 @@ impl Broker {
         let replica =
             self.cluster.partition(hosted.replica.partition).and_then(|it| it.replica(replica_id));
         let range = hosted.replica.log.unscanned();
-        if hosted.is_scanning
-            || range.is_empty()
-            || replica.is_none_or(|it| it.standing.is_holder())
-        {
+        if hosted.is_scanning || range.is_empty() || replica.is_none_or(|it| it.state.is_holder()) {
             return;
         }
         hosted.is_scanning = true;

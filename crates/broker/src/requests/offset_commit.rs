@@ -194,7 +194,7 @@ fn store_in_transaction(
     let protocol = Protocol::at(version, SECOND_PROTOCOL_VERSION);
     let writer =
         Writer { transactional_id: request.transactional_id.as_str().into(), producer, protocol };
-    broker.when_enlisted(writer, partition, move |broker, admission| {
+    broker.when_added_to_transaction(writer, partition, move |broker, admission| {
         let commit = Commit {
             group: &request.group_id,
             member: &request.member_id,

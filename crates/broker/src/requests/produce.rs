@@ -89,7 +89,7 @@ fn write_in_transaction(
         producer: ProducerIdentity { id, epoch },
         protocol: Protocol::at(version, SECOND_PROTOCOL_VERSION),
     };
-    broker.when_enlisted(writer, partition, move |broker, admission| {
+    broker.when_added_to_transaction(writer, partition, move |broker, admission| {
         use ErrorCode::*;
         let code = match admission {
             Ok(()) => return write(broker, batch, patience, reply),

@@ -60,9 +60,10 @@ impl Broker {
     /// Asks a replica's leader to feed it, if it is a follower.
     pub(crate) fn follow(&mut self, replica_id: ReplicaId) {
         let Some(hosted) = self.replicas.get_mut(replica_id) else { return };
-        let (partition, opening) = (hosted.replica.partition, self.disks.opening_of(hosted.slot));
+        let (partition, disk_session) =
+            (hosted.replica.partition, self.disks.session_of(hosted.slot));
         let Some((follower, log)) = hosted.replica.as_follower() else { return };
-        let (leader, follow) = (follower.leader, follower.ask(log, partition, opening));
+        let (leader, follow) = (follower.leader, follower.ask(log, partition, disk_session));
         let stream = self.stream_to(leader);
         stream.last_attempt.0 += 1;
         stream.following.insert(replica_id, stream.last_attempt);
@@ -149,6 +150,6 @@ fn size_of_item(item: &Item) -> usize {
         | Step::Conflict
         | Step::DiscardPieces
         | Step::Compact(_)
-        | Step::RollCall => 0,
+        | Step::RequestProgress => 0,
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_controller::{Controller, Effect, Event, Settings, Store};
-use hawser_model::metadata::{Address, Cluster, DiskState, Record, Replica, Standing};
+use hawser_model::metadata::{Address, Cluster, DiskState, Record, Replica, ReplicaState};
 use hawser_model::{DiskId, Instant, NodeId, Nonce, Now, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Reply, Request};
@@ -190,16 +190,16 @@ impl Rig {
         let (cluster, mut proposals) = (self.controller.cluster(), BTreeMap::<_, Vec<_>>::new());
         for id in std::mem::take(&mut self.changed) {
             let partition = cluster.partition(id).expect("no topic is deleted");
-            let outside = partition.replicas.iter().filter(|it| it.standing != Standing::InSync);
+            let outside = partition.replicas.iter().filter(|it| it.state != ReplicaState::InSync);
             let joiner = |replica: &Replica| Joiner {
                 replica_id: replica.id,
                 broker_epoch: cluster.broker(replica.node).expect("it is healthy").broker_epoch,
-                opening: Nonce::default(),
+                disk_session: Nonce::default(),
             };
             let joiners = outside.clone().filter(|it| self.catching_up && cluster.is_healthy(it));
             let join: Vec<_> = joiners.map(joiner).collect();
             let releases =
-                partition.meets_min_isr() && outside.clone().any(|it| it.standing.is_holder());
+                partition.meets_min_isr() && outside.clone().any(|it| it.state.is_holder());
             if let Some(leader) =
                 partition.leading_replica().filter(|_| releases || !join.is_empty())
             {
@@ -212,12 +212,14 @@ impl Rig {
     }
 
     fn speak(&self, id: NodeId, proposals: Vec<Proposal>, reports: bool) -> FromBroker {
-        let (testimony, clock) = (Testimony::Seen(self.cluster().witness()), Default::default());
+        let (witness_report, clock) =
+            (WitnessReport::Seen(self.cluster().witness()), Default::default());
         let Some(known) = self.cluster().broker(id) else {
             let kafka = Address { host: format!("broker-{id}.example.com"), port: 9092 };
             let (rack, peer) = (Some(format!("rack-{}", id.get() % RACKS)), kafka.clone());
             let (boot, replaces) = (Nonce::default(), None);
-            let registration = Registration { boot, replaces, rack, kafka, peer, testimony, clock };
+            let registration =
+                Registration { boot, replaces, rack, kafka, peer, witness_report, clock };
             return FromBroker::Register(Box::new(registration));
         };
         let disks = (0..DISKS).map(|slot| DiskId::new(u64::MAX - slot));
@@ -230,7 +232,7 @@ impl Rig {
             serial: self.steps,
             applied: self.cluster().position,
             unanswered_for: Duration::ZERO,
-            testimony,
+            witness_report,
             clock,
             stopping: false,
             arrivals: disks
@@ -240,7 +242,7 @@ impl Rig {
                 .collect(),
             disks: disks.map(|disk| disk_report(disk, self.steps, self.free_bytes)).collect(),
             unreadable: Vec::new(),
-            last_words: Vec::new(),
+            final_commits: Vec::new(),
             proposals,
             candidates: Vec::new(),
             replicas: replicas.collect(),
@@ -248,12 +250,12 @@ impl Rig {
     }
 }
 
-fn arrival(disk: DiskId) -> Arrival {
-    let (path, opening) = (format!("/data/{}", u64::MAX - disk.get()), Nonce::default());
-    Arrival {
+fn arrival(disk: DiskId) -> OpenedDisk {
+    let (path, disk_session) = (format!("/data/{}", u64::MAX - disk.get()), Nonce::default());
+    OpenedDisk {
         disk,
         path,
-        opening,
+        disk_session,
         position: 0,
         closed_by: None,
         lossy: false,
@@ -263,8 +265,8 @@ fn arrival(disk: DiskId) -> Arrival {
 }
 
 fn disk_report(disk: DiskId, position: u64, free_bytes: u64) -> DiskReport {
-    let (opening, state) = (Nonce::default(), DiskState::Online);
-    DiskReport { disk, opening, state, position, total_bytes: DISK_BYTES, free_bytes }
+    let (disk_session, state) = (Nonce::default(), DiskState::Online);
+    DiskReport { disk, disk_session, state, position, total_bytes: DISK_BYTES, free_bytes }
 }
 
 fn from_broker(from: NodeId, message: FromBroker) -> Event {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, Timestamp};
 use hawser_protocol::peer::admin::{Operation, Plan};
-use hawser_protocol::peer::survey::{Entry, Tone};
+use hawser_protocol::peer::status_query::{ClusterEvent, Severity};
 
 use super::{Decider, Outcome};
 pub use news::News;
@@ -92,7 +92,7 @@ impl Decider {
     }
 
     /// Logs what there is to tell, and returns it for the timeline.
-    pub(super) fn take_entries(&mut self, wall: Timestamp) -> Vec<Entry> {
+    pub(super) fn take_entries(&mut self, wall: Timestamp) -> Vec<ClusterEvent> {
         let now = self.draft.now;
         self.close_event();
         let is_due = |it: &Routine| now - it.last >= LULL || now - it.first >= LONGEST_SILENCE;
@@ -140,10 +140,10 @@ impl Decider {
     }
 }
 
-fn log(Entry { tone, title, detail, .. }: &Entry) {
+fn log(ClusterEvent { tone, title, detail, .. }: &ClusterEvent) {
     let colon = if detail.is_empty() { "" } else { ": " };
     match tone {
-        Tone::Failure | Tone::Warning => tracing::warn!("{title}{colon}{detail}"),
-        Tone::Recovery | Tone::Routine => tracing::info!("{title}{colon}{detail}"),
+        Severity::Failure | Severity::Warning => tracing::warn!("{title}{colon}{detail}"),
+        Severity::Recovery | Severity::Routine => tracing::info!("{title}{colon}{detail}"),
     }
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use hawser_model::metadata::{Broker, Disk, DiskState, Replica};
 use hawser_model::{DiskId, LogPosition, Map, NodeId, PartitionId, ReplicaId};
 use hawser_protocol::peer::admin::Place;
-use hawser_protocol::peer::control::{Arrival, DiskReport, Heartbeat};
+use hawser_protocol::peer::control::{DiskReport, Heartbeat, OpenedDisk};
 use hawser_storage::fs::Space;
 
 use super::chronicle::Shift;
@@ -22,7 +22,7 @@ use crate::rules::{self, Reopening};
 impl Decider {
     pub(super) fn follow_disks(&mut self, id: NodeId, heartbeat: &Heartbeat) {
         let known = self.broker(id);
-        let is_new = |arrival: &&Arrival| !is_attached(known, arrival);
+        let is_new = |arrival: &&OpenedDisk| !is_attached(known, arrival);
         let arrivals: Vec<_> = (heartbeat.arrivals.iter().filter(is_new))
             .map(|arrival| (arrival, self.judge(known, arrival)))
             .collect();
@@ -39,7 +39,7 @@ impl Decider {
         heartbeat.disks.iter().for_each(|report| self.take_gauges(id, report));
     }
 
-    fn judge(&self, broker: &Broker, arrival: &Arrival) -> Reopening {
+    fn judge(&self, broker: &Broker, arrival: &OpenedDisk) -> Reopening {
         let noted = self.draft.notes().position(Place { broker: broker.id, disk: arrival.disk });
         let last_user = broker.disks.get(&arrival.disk).map(|disk| disk.broker_epoch);
         if arrival.lossy || arrival.position < noted {
@@ -51,7 +51,12 @@ impl Decider {
         }
     }
 
-    fn change_disks(&mut self, id: NodeId, arrivals: &[(&Arrival, Reopening)], beat: &Heartbeat) {
+    fn change_disks(
+        &mut self,
+        id: NodeId,
+        arrivals: &[(&OpenedDisk, Reopening)],
+        beat: &Heartbeat,
+    ) {
         let old = self.broker(id).clone();
         let mut new = old.clone();
         arrivals.iter().for_each(|(arrival, _)| attach(&mut new, arrival));
@@ -75,10 +80,10 @@ impl Decider {
             self.positions.remove(&place);
             self.draft.note(Note::Position(place, arrival.position));
         }
-        let last_words =
-            beat.last_words.iter().map(|word| (word.replica_id, word.committed)).collect();
+        let final_commits =
+            beat.final_commits.iter().map(|word| (word.replica_id, word.committed)).collect();
         for partition in affected {
-            self.revise_replicas(id, partition, arrivals, &last_words);
+            self.revise_replicas(id, partition, arrivals, &final_commits);
         }
     }
 
@@ -87,7 +92,7 @@ impl Decider {
         &mut self,
         old: &Broker,
         changed: &[(DiskId, &Disk)],
-        arrivals: &[(&Arrival, Reopening)],
+        arrivals: &[(&OpenedDisk, Reopening)],
     ) {
         let mut notable = Vec::new();
         for &(id, disk) in changed {
@@ -113,8 +118,8 @@ impl Decider {
         &mut self,
         broker: NodeId,
         id: PartitionId,
-        disks: &[(&Arrival, Reopening)],
-        last_words: &Map<ReplicaId, LogPosition>,
+        disks: &[(&OpenedDisk, Reopening)],
+        final_commits: &Map<ReplicaId, LogPosition>,
     ) {
         let here =
             self.draft.partition(id).replicas.iter().filter(|replica| replica.node == broker);
@@ -127,8 +132,8 @@ impl Decider {
             Some((replica, verdict, !arrival.without_state.contains(&replica.id)))
         });
         self.draft.revise(id, |partition, _| {
-            for &committed in here.iter().filter_map(|replica| last_words.get(&replica.id)) {
-                rules::raise_floor(partition, committed);
+            for &committed in here.iter().filter_map(|replica| final_commits.get(&replica.id)) {
+                rules::raise_known_committed(partition, committed);
             }
             for (replica, verdict, has_state) in reopened.clone() {
                 let verdict = if has_state { verdict } else { Reopening::Lossy };
@@ -139,7 +144,7 @@ impl Decider {
         for (replica, verdict, has_state) in reopened {
             if verdict == Reopening::Lossy {
                 vacancy.up_to_date.remove(&replica.id);
-            } else if replica.standing.is_holder() && !has_state {
+            } else if replica.state.is_holder() && !has_state {
                 vacancy.up_to_date.insert(replica.id);
             }
         }
@@ -164,15 +169,16 @@ impl Decider {
     }
 }
 
-fn is_attached(broker: &Broker, arrival: &Arrival) -> bool {
+fn is_attached(broker: &Broker, arrival: &OpenedDisk) -> bool {
     (broker.disks.get(&arrival.disk)).is_some_and(|disk| {
-        disk.opening == arrival.opening && disk.broker_epoch == broker.broker_epoch
+        disk.disk_session == arrival.disk_session && disk.broker_epoch == broker.broker_epoch
     })
 }
 
 /// `None` unless the report is about the opening in use. A failed opening never recovers.
 fn attached_state(broker: &Broker, report: &DiskReport) -> Option<DiskState> {
-    let disk = broker.disks.get(&report.disk).filter(|disk| disk.opening == report.opening)?;
+    let disk =
+        broker.disks.get(&report.disk).filter(|disk| disk.disk_session == report.disk_session)?;
     disk.state.is_in_use().then_some(disk.state)
 }
 
@@ -180,11 +186,12 @@ fn is_unreadable(disk: &Disk, heartbeat: &Heartbeat) -> bool {
     disk.state == DiskState::Absent && heartbeat.unreadable.contains(&disk.path)
 }
 
-fn attach(broker: &mut Broker, arrival: &Arrival) {
+fn attach(broker: &mut Broker, arrival: &OpenedDisk) {
     for disk in broker.disks.values_mut().filter(|disk| disk.path == arrival.path) {
         disk.state = DiskState::Replaced;
     }
-    let Arrival { path, opening, .. } = arrival.clone();
-    let disk = Disk { path, state: DiskState::Online, broker_epoch: broker.broker_epoch, opening };
+    let OpenedDisk { path, disk_session, .. } = arrival.clone();
+    let disk =
+        Disk { path, state: DiskState::Online, broker_epoch: broker.broker_epoch, disk_session };
     broker.disks.insert(arrival.disk, disk);
 }

@@ -146,8 +146,8 @@ impl Draft {
         }
     }
 
-    pub fn opening(&self, replica: &Replica) -> Option<Nonce> {
-        Some(self.cluster.broker(replica.node)?.disks.get(&replica.disk)?.opening)
+    pub fn disk_session(&self, replica: &Replica) -> Option<Nonce> {
+        Some(self.cluster.broker(replica.node)?.disks.get(&replica.disk)?.disk_session)
     }
 
     pub fn view(&self, id: PartitionId) -> View<'_> {
@@ -287,8 +287,8 @@ impl Draft {
 impl<'a> View<'a> {
     /// What the replica has said of itself since the partition lost its leader.
     pub fn candidate(&self, replica: &Replica) -> Option<&'a Candidate> {
-        let (opening, candidate) = self.vacancy?.reports.get(&replica.id)?;
-        (self.draft.opening(replica) == Some(*opening)).then_some(candidate)
+        let (disk_session, candidate) = self.vacancy?.reports.get(&replica.id)?;
+        (self.draft.disk_session(replica) == Some(*disk_session)).then_some(candidate)
     }
 
     /// When power fails, disks often report errors just before their broker dies, and come back

@@ -65,7 +65,7 @@ impl Decider {
         let holds_the_last = |&id: &PartitionId| {
             let replicas = self.draft.partition(id).replicas.iter();
             let mut holders = replicas
-                .filter(|it| it.standing.is_holder())
+                .filter(|it| it.state.is_holder())
                 .filter(|it| it.node == broker || self.draft.fitness(place(it)) != Fitness::Gone);
             holders.clone().next().is_some() && holders.all(|holder| holder.node == broker)
         };

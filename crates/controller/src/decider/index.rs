@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Partition, Replica, Standing};
+use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, Map, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::Place;
 
@@ -96,7 +96,7 @@ pub fn place(replica: &Replica) -> Place {
 pub fn is_displaced(partition: &Partition) -> bool {
     let preferred = partition.replicas[0];
     partition.moving.is_none()
-        && preferred.standing == Standing::InSync
+        && preferred.state == ReplicaState::InSync
         && partition.leader != Some(preferred.id)
 }
 

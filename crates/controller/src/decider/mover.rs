@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use hawser_model::metadata::{MoveReason, Partition, Replica, Standing};
+use hawser_model::metadata::{MoveReason, Partition, Replica, ReplicaState};
 use hawser_model::{Map, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{Place, PlannedMove};
 
@@ -127,7 +127,7 @@ impl<'a> Mover<'a> {
                     id: replica_id,
                     node: at.broker,
                     disk: at.disk,
-                    standing: Standing::Behind,
+                    state: ReplicaState::Behind,
                 };
                 replica_id = replica_id.next();
                 new

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::metadata::{DiskState, Standing};
+use hawser_model::metadata::{DiskState, ReplicaState};
 use hawser_model::{DiskId, NodeId};
 use hawser_protocol::peer::control::Candidate;
 
@@ -22,8 +22,8 @@ impl Decider {
     pub(super) fn discredit_old_disks(&mut self, broker: NodeId, candidates: &[Candidate]) {
         let doubtful =
             candidates.iter().filter_map(|it| Some((self.doubted_disk(broker, it)?, it)));
-        let (short, others): (Vec<_>, Vec<_>) =
-            doubtful.partition(|(_, it)| it.position < self.draft.partition(it.partition).floor);
+        let (short, others): (Vec<_>, Vec<_>) = doubtful
+            .partition(|(_, it)| it.position < self.draft.partition(it.partition).known_committed);
         let old: BTreeSet<DiskId> = short.into_iter().map(|(disk, _)| disk).collect();
         let mut discredited = BTreeSet::new();
         for (disk, candidate) in others.into_iter().filter(|(disk, _)| old.contains(disk)) {
@@ -43,7 +43,7 @@ impl Decider {
         let partition = self.draft.cluster().partition(candidate.partition)?;
         let replica =
             partition.replica(candidate.replica_id).filter(|replica| replica.node == broker)?;
-        (replica.standing == Standing::Doubtful && candidate.epoch == partition.epoch)
+        (replica.state == ReplicaState::Doubtful && candidate.epoch == partition.epoch)
             .then_some(replica.disk)
     }
 }

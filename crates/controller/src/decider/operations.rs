@@ -4,7 +4,7 @@
 //!
 //! A rejected operation changes nothing. A dry run is the same code, run and then taken back.
 
-use hawser_model::metadata::{MoveReason, Standing};
+use hawser_model::metadata::{MoveReason, ReplicaState};
 use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Operation, Place, Plan};
@@ -133,7 +133,7 @@ impl Decider {
         if partition.leader == Some(preferred.id) {
             return reject(ErrorCode::ElectionNotNeeded, format!("{who} leads already"));
         }
-        if preferred.standing != Standing::InSync {
+        if preferred.state != ReplicaState::InSync {
             return reject(ErrorCode::PreferredLeaderNotAvailable, format!("{who} is not in sync"));
         }
         elect_preferred(&mut self.draft, id);

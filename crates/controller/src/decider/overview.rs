@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use hawser_model::metadata::{Partition, Replica, Topic};
 use hawser_model::{PartitionId, TopicId};
-use hawser_protocol::peer::survey::{PartitionView, ReplicaView, TopicSummary};
+use hawser_protocol::peer::status_query::{PartitionView, ReplicaView, TopicSummary};
 
 use super::Decider;
 use super::index::place;
@@ -42,7 +42,7 @@ impl Decider {
         let view = |(id, partition): (PartitionId, &Partition)| {
             let replica_id = |replica: &Replica| ReplicaView {
                 place: place(replica),
-                standing: replica.standing,
+                state: replica.state,
                 leads: partition.leader == Some(replica.id),
             };
             let replicas = partition.replicas.iter().map(replica_id).collect();

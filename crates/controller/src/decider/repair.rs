@@ -222,7 +222,7 @@ pub fn evacuate(
         let Some(slot) = places.iter().position(|&it| it == leaving) else { continue };
         let reason = match partition.moving.as_ref().map(|moving| moving.reason) {
             // These must not be called off as a repair would be.
-            Some(standing @ (MoveReason::Requested | MoveReason::Drain)) => standing,
+            Some(state @ (MoveReason::Requested | MoveReason::Drain)) => state,
             _ => reason,
         };
         let staying = staying_brokers(&places, leaving);

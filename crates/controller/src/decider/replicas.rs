@@ -33,7 +33,7 @@ impl Decider {
     fn is_same_run(&self, replica: &Replica, joiner: &Joiner) -> bool {
         let broker = self.draft.cluster().broker(replica.node);
         broker.is_some_and(|broker| broker.broker_epoch == joiner.broker_epoch)
-            && self.draft.opening(replica) == Some(joiner.opening)
+            && self.draft.disk_session(replica) == Some(joiner.disk_session)
     }
 
     /// Brokers repeat their candidacies, so this is also where patience is found to have run out.
@@ -46,14 +46,17 @@ impl Decider {
         };
         let is_usable =
             replica.node == from && self.draft.fitness(place(replica)) >= Fitness::Ailing;
-        let Some(opening) = self.draft.opening(replica).filter(|_| is_usable) else { return };
+        let Some(disk_session) = self.draft.disk_session(replica).filter(|_| is_usable) else {
+            return;
+        };
         let Some(vacancy) =
             self.draft.vacancies.get_mut(&id).filter(|it| it.epoch == candidate.epoch)
         else {
             return;
         };
-        let earlier = vacancy.reports.insert(candidate.replica_id, (opening, candidate.clone()));
-        let is_news = earlier.is_none_or(|it| (it.0, &it.1) != (opening, candidate));
+        let earlier =
+            vacancy.reports.insert(candidate.replica_id, (disk_session, candidate.clone()));
+        let is_news = earlier.is_none_or(|it| (it.0, &it.1) != (disk_session, candidate));
         let has_failed =
             |it: &Replica| self.draft.cluster().disk_state(it) == Some(DiskState::Failed);
         let any_failed = self.draft.partition(id).replicas.iter().any(has_failed);
@@ -79,7 +82,7 @@ impl Decider {
         let size = Size { bytes: report.bytes, bytes_per_second: report.bytes_per_second };
         let speaks_for = |partition: &Partition| match partition.leader {
             Some(leader) if known != Size::default() => leader == report.replica_id,
-            _ => partition.replica(report.replica_id).is_some_and(|it| it.standing.is_holder()),
+            _ => partition.replica(report.replica_id).is_some_and(|it| it.state.is_holder()),
         };
         if !known.is_near(size) && self.draft.cluster().partition(id).is_some_and(speaks_for) {
             self.draft.resize(id, size);

@@ -6,7 +6,7 @@
 //! the two never undo each other's work. Replicas that an operator put in one rack stay there.
 
 use hawser_model::PartitionId;
-use hawser_model::metadata::{MoveReason, Standing};
+use hawser_model::metadata::{MoveReason, ReplicaState};
 
 use super::draft::Draft;
 use super::index::place;
@@ -49,7 +49,7 @@ fn spread(mover: &mut Mover, id: PartitionId) -> Result<(), Obstacle> {
     let leaving = partition.replicas.iter().max_by_key(|replica| {
         let load = draft.index.broker(replica.node).load;
         let in_its_rack = in_rack_of(draft.cluster(), replica.node, &holding);
-        (in_its_rack, replica.standing != Standing::InSync, load)
+        (in_its_rack, replica.state != ReplicaState::InSync, load)
     });
     let leaving = place(leaving.expect("a partition has replicas"));
     let mut places = target_places(partition);

@@ -1,6 +1,6 @@
 //! Tells an operator what is wrong, and what each thing is waiting for.
 
-use hawser_model::metadata::{Broker, BrokerState, DiskState, Partition, Replica, Standing};
+use hawser_model::metadata::{Broker, BrokerState, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::admin::{
     BrokerStatus, DiskStatus, MoveStatus, UnderReplicatedPartition,
@@ -91,7 +91,7 @@ impl Decider {
     fn danger(&self, id: PartitionId) -> UnderReplicatedPartition {
         let partition = self.draft.partition(id);
         let target = rules::target(partition);
-        let missing = target.iter().filter(|replica| replica.standing != Standing::InSync);
+        let missing = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
         UnderReplicatedPartition {
             topic: self.draft.topic_name(id).to_owned(),
             partition: id.index,
@@ -213,7 +213,7 @@ impl Decider {
         let (mut done_bytes, mut remaining_bytes, mut bytes_per_second) = (0, 0, 0);
         for replica in partition.replicas.iter().filter(|it| plan.joining.contains(&place(it))) {
             match self.progress.get(&replica.id).and_then(|report| report.backfill) {
-                _ if replica.standing == Standing::InSync => done_bytes += plan.bytes,
+                _ if replica.state == ReplicaState::InSync => done_bytes += plan.bytes,
                 Some(backfill) => {
                     done_bytes += backfill.done_bytes;
                     remaining_bytes += backfill.remaining_bytes;
@@ -242,7 +242,7 @@ impl Decider {
             lacks_source.then(starved).or_else(|| self.ailment(replica))
         };
         let target = rules::target(partition);
-        let awaited = target.iter().filter(|replica| replica.standing != Standing::InSync);
+        let awaited = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
         Some(awaited.map(hindrance).collect::<Option<Vec<_>>>()?.join("; "))
     }
 }

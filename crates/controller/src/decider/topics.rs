@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Partition, Record, Replica, Standing, Topic};
+use hawser_model::metadata::{Partition, Record, Replica, ReplicaState, Topic};
 use hawser_model::{NodeId, PartitionId, ReplicaId, TopicId, TopicSetting, TopicSettings};
 use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
-use hawser_protocol::peer::admin::{Alteration, CreatedTopic, Edit, Growth, Layout, NewTopic};
+use hawser_protocol::peer::admin::{
+    ConfigChange, CreatedTopic, Edit, Layout, NewPartitions, NewTopic,
+};
 use hawser_protocol::peer::admin::{Place, Rejection};
 
 use super::draft::Draft;
@@ -114,10 +116,14 @@ impl Decider {
         Ok(brokers.clamp(1, wanted))
     }
 
-    pub(super) fn grow_topics(&mut self, topics: &[Growth], validate_only: bool) -> Vec<Outcome> {
+    pub(super) fn grow_topics(
+        &mut self,
+        topics: &[NewPartitions],
+        validate_only: bool,
+    ) -> Vec<Outcome> {
         let repeated = repeated(topics.iter().map(|growth| growth.topic));
         let mut budget = MOST_REPLICAS_AT_ONCE;
-        let grow = |growth: &Growth| {
+        let grow = |growth: &NewPartitions| {
             if repeated.contains(&growth.topic) {
                 return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
             }
@@ -146,7 +152,7 @@ impl Decider {
 
     pub(super) fn alter_topics(
         &mut self,
-        topics: &[Alteration],
+        topics: &[ConfigChange],
         validate_only: bool,
     ) -> Vec<Outcome> {
         let repeated = repeated(topics.iter().map(|alteration| alteration.topic));
@@ -158,7 +164,7 @@ impl Decider {
         })
     }
 
-    fn alter_topic(&mut self, alteration: &Alteration, validate_only: bool) -> Outcome {
+    fn alter_topic(&mut self, alteration: &ConfigChange, validate_only: bool) -> Outcome {
         let topic = self.known_topic(alteration.topic)?;
         if let Some(name) = repeated(alteration.edits.iter().map(|(name, _)| name)).first() {
             return reject(ErrorCode::InvalidRequest, format!("the request names {name} twice"));
@@ -284,7 +290,7 @@ impl<'a> Shape<'a> {
         Self { partitions: assigned.len(), replicas, assigned: Some(assigned) }
     }
 
-    fn of_growth(topic: &Topic, growth: &'a Growth) -> Outcome<Self> {
+    fn of_growth(topic: &Topic, growth: &'a NewPartitions) -> Outcome<Self> {
         let (have, total) = (topic.partitions.len(), growth.total as usize);
         if topic.is_internal() {
             let why = "more partitions would hide groups and transactions from their coordinators";
@@ -309,7 +315,7 @@ fn empty_partition(first_replica: ReplicaId, places: &[Place]) -> Partition {
         id: ReplicaId::new(replica_id),
         node: place.broker,
         disk: place.disk,
-        standing: Standing::InSync,
+        state: ReplicaState::InSync,
     };
     Partition {
         version: Default::default(),
@@ -317,7 +323,7 @@ fn empty_partition(first_replica: ReplicaId, places: &[Place]) -> Partition {
         leader: Some(first_replica),
         replicas: (first_replica.get()..).zip(places).map(replica).collect(),
         min_isr: 1,
-        floor: Default::default(),
+        known_committed: Default::default(),
         start: Default::default(),
         written_off: None,
         moving: None,

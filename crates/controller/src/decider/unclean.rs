@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use hawser_model::metadata::{Partition, Replica, Standing, Truncation, WriteOff};
+use hawser_model::metadata::{Partition, Replica, ReplicaState, Truncation, WriteOff};
 use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
@@ -95,9 +95,10 @@ impl Decider {
     ) -> Option<Truncation> {
         let vacancy = &self.draft.vacancies[&id];
         let known = vacancy.reports.values().map(|(_, it)| it.committed);
-        let was_holder = replica.standing.is_holder() || vacancy.up_to_date.contains(&replica.id);
+        let was_holder = replica.state.is_holder() || vacancy.up_to_date.contains(&replica.id);
         let is_up_to_date = was_holder
-            && survivor.position >= known.fold(self.draft.partition(id).floor, LogPosition::max);
+            && survivor.position
+                >= known.fold(self.draft.partition(id).known_committed, LogPosition::max);
         (!is_up_to_date).then_some(Truncation { at: survivor.position.end, epoch: vacancy.epoch })
     }
 
@@ -237,7 +238,7 @@ fn with_earlier_gaps(
 /// Puts an empty replica in the place of another.
 fn replace(partition: &mut Partition, old: ReplicaId, fresh: ReplicaId) {
     for replica in partition.replicas.iter_mut().filter(|replica| replica.id == old) {
-        (replica.id, replica.standing) = (fresh, Standing::Behind);
+        (replica.id, replica.state) = (fresh, ReplicaState::Behind);
     }
     let moving = partition.moving.iter_mut();
     let listed = moving.flat_map(|it| it.original.iter_mut().chain(&mut it.target));
@@ -254,14 +255,14 @@ fn start_again(
     let slot = places.iter().position(|place| place.broker == home.broker).unwrap_or(0);
     places[slot] = home;
     let replica = |(replica_id, at): (u64, Place)| {
-        let (replica_id, standing) = match at == home {
-            true => (survivor.unwrap_or(ReplicaId::new(replica_id)), Standing::InSync),
-            false => (ReplicaId::new(replica_id), Standing::Behind),
+        let (replica_id, state) = match at == home {
+            true => (survivor.unwrap_or(ReplicaId::new(replica_id)), ReplicaState::InSync),
+            false => (ReplicaId::new(replica_id), ReplicaState::Behind),
         };
-        Replica { id: replica_id, node: at.broker, disk: at.disk, standing }
+        Replica { id: replica_id, node: at.broker, disk: at.disk, state }
     };
     partition.replicas = (fresh.get()..).zip(places).map(replica).collect();
     partition.moving = None;
-    partition.floor = LogPosition::default();
+    partition.known_committed = LogPosition::default();
     rules::set_leader(partition, Some(partition.replicas[slot].id));
 }

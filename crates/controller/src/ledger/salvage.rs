@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use hawser_model::metadata::{Cluster, Partition, Position, Record, Standing, Witness};
+use hawser_model::metadata::{Cluster, Partition, Position, Record, ReplicaState, Witness};
 use hawser_model::{LeaderEpoch, PartitionEpoch};
 use serde::{Deserialize, Serialize};
 
@@ -23,20 +23,21 @@ const LEAST_LEAP: u64 = 1 << 20;
 pub struct Salvage {
     pub resumed: Position,
     /// The last reshaping that was either kept or knowingly given up.
-    reshaped: Position,
+    last_structural: Position,
 }
 
 impl Salvage {
     pub(super) fn accounts_for(&self, witness: Witness) -> bool {
-        witness.position.index < self.resumed.index && witness.reshaped <= self.reshaped
+        witness.position.index < self.resumed.index
+            && witness.last_structural <= self.last_structural
     }
 }
 
 impl Ledger {
     /// Takes a broker's later state in place of ours.
     pub fn adopt(&mut self, cluster: Arc<Cluster>) {
-        let reshaped = |cluster: &Cluster| cluster.witness().map(|it| it.reshaped);
-        if reshaped(&cluster) != reshaped(&self.cluster) {
+        let last_structural = |cluster: &Cluster| cluster.witness().map(|it| it.last_structural);
+        if last_structural(&cluster) != last_structural(&self.cluster) {
             // They may name topics and brokers that are gone.
             self.notes = Notes::default();
         }
@@ -48,8 +49,9 @@ impl Ledger {
         let Self { mut cluster, notes, timeline, applied, .. } = self;
         let leap = LEAST_LEAP + seen.position.index.saturating_sub(applied.index);
         let resumed = Position { term, index: applied.index + leap };
-        let kept = cluster.witness().expect("only a log that has begun is salvaged").reshaped;
-        let salvage = Some(Salvage { resumed, reshaped: kept.max(seen.reshaped) });
+        let kept =
+            cluster.witness().expect("only a log that has begun is salvaged").last_structural;
+        let salvage = Some(Salvage { resumed, last_structural: kept.max(seen.last_structural) });
 
         let leap = u32::try_from(leap).expect("fewer than four billion entries were lost");
         let doubt = |(id, partition)| Record::Partition(id, doubted(partition, leap));
@@ -70,7 +72,7 @@ fn doubted(old: &Partition, leap: u32) -> Partition {
         leader: None,
         ..old.clone()
     };
-    let holders = new.replicas.iter_mut().filter(|replica| replica.standing.is_holder());
-    holders.for_each(|replica| replica.standing = Standing::Doubtful);
+    let holders = new.replicas.iter_mut().filter(|replica| replica.state.is_holder());
+    holders.for_each(|replica| replica.state = ReplicaState::Doubtful);
     new
 }

@@ -69,7 +69,7 @@ impl Quorum {
         if let Some((broker, held)) = inquest.best_memory(now, seen.metadata_log_id)
             && held > base.cluster.position
         {
-            return out.push(Effect::tell(broker, FromController::Recall));
+            return out.push(Effect::tell(broker, FromController::RequestMetadata));
         }
         if let Some(objection) = self.objection(now, &base.cluster, seen) {
             // Early, and so in place of the vaguer warning that would be due.
@@ -93,13 +93,14 @@ impl Quorum {
     /// falls short, an operator will have to decide, and is best served by all that there is.
     fn replay_for(&self, seen: Witness) -> Ledger {
         let log = &self.node.raft.raft_log;
-        let through = if self.last().term >= seen.position.term || self.last() < seen.reshaped {
-            self.last().index
-        } else if log.match_term(seen.reshaped.index, seen.reshaped.term) {
-            seen.reshaped.index
-        } else {
-            0
-        };
+        let through =
+            if self.last().term >= seen.position.term || self.last() < seen.last_structural {
+                self.last().index
+            } else if log.match_term(seen.last_structural.index, seen.last_structural.term) {
+                seen.last_structural.index
+            } else {
+                0
+            };
         let mut ledger = Ledger::restore(&self.ledger.snapshot());
         for entry in self.node.store().items(self.ledger.applied.index + 1..=through) {
             ledger.apply(entry.position, &entry.data);
@@ -117,12 +118,12 @@ impl Quorum {
             return Some("neither they nor a running broker have any metadata".to_owned());
         };
         let unheard = self.unheard_witnesses(now, base);
-        let risk = if kept.reshaped < seen.reshaped {
+        let risk = if kept.last_structural < seen.last_structural {
             format!(
                 "what is left ends at entry {}, and topics, settings, users or the places of replicas \
                  were changed as late as entry {}. Those changes would be undone, and the records \
                  in any replica that they created would be deleted",
-                kept.position.index, seen.reshaped.index
+                kept.position.index, seen.last_structural.index
             )
         } else if !unheard.is_empty() {
             format!(

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::metadata::{Partition, Replica, Standing};
+use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{LogPosition, Offset, ReplicaId};
 
 use super::{Fitness, Surroundings, set_leader};
@@ -40,23 +40,24 @@ pub fn review(partition: &mut Partition, around: &impl Surroundings) {
     set_leader(partition, leader);
     for replica in &mut partition.replicas {
         if Some(replica.id) == leader {
-            replica.standing = Standing::InSync;
-        } else if replica.standing == Standing::InSync && around.fitness(replica) < Fitness::Healthy
+            replica.state = ReplicaState::InSync;
+        } else if replica.state == ReplicaState::InSync
+            && around.fitness(replica) < Fitness::Healthy
         {
-            replica.standing = Standing::Eligible;
+            replica.state = ReplicaState::Eligible;
         }
     }
 }
 
 fn choose_leader(partition: &Partition, around: &impl Surroundings) -> Option<ReplicaId> {
     let is_trusted = |replica: &&Replica| {
-        matches!(replica.standing, Standing::InSync | Standing::Eligible)
+        matches!(replica.state, ReplicaState::InSync | ReplicaState::Eligible)
             && around.fitness(replica) >= Fitness::Ailing
     };
     // Of equal claims, `min_by_key` takes the first: the most preferred.
     let best = partition.replicas.iter().filter(is_trusted).min_by_key(|replica| {
         let is_leader = partition.leader == Some(replica.id);
-        let claim = (around.fitness(replica), is_leader, replica.standing == Standing::InSync);
+        let claim = (around.fitness(replica), is_leader, replica.state == ReplicaState::InSync);
         (Reverse(claim), around.burden(replica))
     });
     match (best, best.is_none().then(|| compare(partition, around))) {
@@ -68,12 +69,14 @@ fn choose_leader(partition: &Partition, around: &impl Surroundings) -> Option<Re
 /// Every holder once had every committed record. If one of those compared still does, so does the
 /// one that has come furthest. If that is short of a commit that any replica knew of, none does.
 pub fn compare(partition: &Partition, around: &impl Surroundings) -> Comparison {
-    let (mut reported, mut awaited, mut floor) = (Vec::new(), Vec::new(), partition.floor);
+    let (mut reported, mut awaited, mut known_committed) =
+        (Vec::new(), Vec::new(), partition.known_committed);
     for replica in &partition.replicas {
         // A report counts only if it was made in an epoch that has no leader to add to it.
         let report = around.report(replica).filter(|_| partition.leader.is_none());
-        floor = report.map_or(floor, |report| floor.max(report.committed));
-        match (replica.standing.is_holder(), around.fitness(replica), report) {
+        known_committed =
+            report.map_or(known_committed, |report| known_committed.max(report.committed));
+        match (replica.state.is_holder(), around.fitness(replica), report) {
             // One that is behind is only a witness, and is waited for only if it is at hand.
             (_, Fitness::Gone, _) | (false, Fitness::Away, _) | (false, _, Some(_)) => {}
             (true, Fitness::Away, _) | (_, _, None) => awaited.push(*replica),
@@ -85,17 +88,19 @@ pub fn compare(partition: &Partition, around: &impl Surroundings) -> Comparison 
     let is_enough = awaited.is_empty() || (reported.len() >= 2 && around.is_out_of_patience());
     let best = reported.iter().min_by_key(|(claim, it)| (Reverse(*claim), around.burden(it)));
     match best.map(|&((position, ..), &best)| (position, best)) {
-        Some((position, best)) if is_enough && position >= floor => Comparison::Winner(best.id),
+        Some((position, best)) if is_enough && position >= known_committed => {
+            Comparison::Winner(best.id)
+        }
         Some((position, best)) if awaited.is_empty() => {
-            Comparison::Short { best, end: position.end, committed: floor.end }
+            Comparison::Short { best, end: position.end, committed: known_committed.end }
         }
         _ => Comparison::Awaiting(awaited),
     }
 }
 
 /// Takes note of what a replica knew to be committed, now that it can no longer be asked.
-pub fn raise_floor(partition: &mut Partition, committed: LogPosition) {
-    partition.floor = partition.floor.max(committed);
+pub fn raise_known_committed(partition: &mut Partition, committed: LogPosition) {
+    partition.known_committed = partition.known_committed.max(committed);
 }
 
 /// A reopened replica has forgotten whatever it was doing, so it neither leads nor is in sync.
@@ -104,10 +109,12 @@ pub fn reopen(partition: &mut Partition, replica_id: ReplicaId, reopening: Reope
         set_leader(partition, None);
     }
     for replica in partition.replicas.iter_mut().filter(|replica| replica.id == replica_id) {
-        replica.standing = match (reopening, replica.standing) {
-            (Reopening::Lossy, _) | (_, Standing::Behind) => Standing::Behind,
-            (Reopening::Unclean, _) | (_, Standing::Doubtful) => Standing::Doubtful,
-            (Reopening::Intact, Standing::InSync | Standing::Eligible) => Standing::Eligible,
+        replica.state = match (reopening, replica.state) {
+            (Reopening::Lossy, _) | (_, ReplicaState::Behind) => ReplicaState::Behind,
+            (Reopening::Unclean, _) | (_, ReplicaState::Doubtful) => ReplicaState::Doubtful,
+            (Reopening::Intact, ReplicaState::InSync | ReplicaState::Eligible) => {
+                ReplicaState::Eligible
+            }
         };
     }
 }

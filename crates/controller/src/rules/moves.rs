@@ -7,7 +7,7 @@
 //! simply a move whose target is its original.
 
 use hawser_model::ReplicaId;
-use hawser_model::metadata::{Move, MoveReason, Partition, Replica, Standing, count_brokers};
+use hawser_model::metadata::{Move, MoveReason, Partition, Replica, ReplicaState, count_brokers};
 
 use super::{Surroundings, set_leader};
 
@@ -23,7 +23,7 @@ pub fn target(partition: &Partition) -> Vec<Replica> {
 
 /// Two replicas on one broker count once.
 pub fn brokers_in_sync<'a>(replicas: impl Iterator<Item = &'a Replica> + Clone) -> usize {
-    count_brokers(replicas.filter(|replica| replica.standing == Standing::InSync))
+    count_brokers(replicas.filter(|replica| replica.state == ReplicaState::InSync))
 }
 
 /// Starts a move, or gives the one under way a new target. New replicas must be behind.
@@ -34,7 +34,7 @@ pub fn retarget(partition: &mut Partition, target: &[Replica], reason: MoveReaso
     };
     for replica in target {
         if partition.replica(replica.id).is_none() {
-            assert_eq!(replica.standing, Standing::Behind);
+            assert_eq!(replica.state, ReplicaState::Behind);
             partition.replicas.push(*replica);
         }
     }
@@ -50,7 +50,7 @@ pub fn advance_move(partition: &mut Partition, around: &impl Surroundings) {
     }
     let is_named =
         |replica_id| moving.original.contains(&replica_id) || moving.target.contains(&replica_id);
-    partition.replicas.retain(|replica| replica.standing.is_holder() || is_named(replica.id));
+    partition.replicas.retain(|replica| replica.state.is_holder() || is_named(replica.id));
     let staying: Vec<_> = moving
         .target
         .iter()
@@ -62,7 +62,7 @@ pub fn advance_move(partition: &mut Partition, around: &impl Surroundings) {
         return;
     }
     if partition.leader.is_some_and(|leader| !moving.target.contains(&leader)) {
-        let mut heirs = staying.iter().filter(|replica| replica.standing == Standing::InSync);
+        let mut heirs = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
         let heir = match moving.reason {
             MoveReason::Requested => heirs.next(),
             _ => heirs.min_by_key(|heir| around.burden(heir)),
@@ -88,7 +88,7 @@ fn is_needless_repair(partition: &Partition, moving: &Move) -> bool {
 
 fn may_finish(partition: &Partition, moving: &Move, staying: &[Replica]) -> bool {
     let has_arrived =
-        |it: &Replica| it.standing == Standing::InSync || moving.original.contains(&it.id);
+        |it: &Replica| it.state == ReplicaState::InSync || moving.original.contains(&it.id);
     if !staying.iter().all(has_arrived) {
         return false;
     }

@@ -1,7 +1,7 @@
 //! What a leader is granted of the in-sync set that it asks for.
 
 use hawser_model::ReplicaId;
-use hawser_model::metadata::{Partition, Replica, Standing};
+use hawser_model::metadata::{Partition, Replica, ReplicaState};
 
 use super::{Fitness, Surroundings, review, set_leader};
 
@@ -14,8 +14,8 @@ pub fn grant(
     around: &impl Surroundings,
 ) {
     let Some(leader) = partition.leader else { return };
-    let is_wanted = |replica: &Replica| match replica.standing {
-        Standing::InSync => keep.contains(&replica.id) || join.contains(&replica.id),
+    let is_wanted = |replica: &Replica| match replica.state {
+        ReplicaState::InSync => keep.contains(&replica.id) || join.contains(&replica.id),
         _ => join.contains(&replica.id) && around.fitness(replica) == Fitness::Healthy,
     };
     if !keep.contains(&leader) {
@@ -25,15 +25,15 @@ pub fn grant(
     }
     for replica in &mut partition.replicas {
         if is_wanted(replica) {
-            replica.standing = Standing::InSync;
-        } else if replica.standing == Standing::InSync {
-            replica.standing = Standing::Eligible;
+            replica.state = ReplicaState::InSync;
+        } else if replica.state == ReplicaState::InSync {
+            replica.state = ReplicaState::Eligible;
         }
     }
     // An ailing leader that has just got itself a successor no longer counts, and releases nobody.
     review(partition, around);
     if partition.leader == Some(leader) && partition.meets_min_isr() {
-        let others = partition.replicas.iter_mut().filter(|it| it.standing != Standing::InSync);
-        others.for_each(|replica| replica.standing = Standing::Behind);
+        let others = partition.replicas.iter_mut().filter(|it| it.state != ReplicaState::InSync);
+        others.for_each(|replica| replica.state = ReplicaState::Behind);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_controller::Settings;
 use hawser_controller::rules::{brokers_in_sync, target};
-use hawser_model::metadata::{DiskState, Partition, Record, Standing};
+use hawser_model::metadata::{DiskState, Partition, Record, ReplicaState};
 use hawser_model::{NodeId, Nonce, PartitionId};
 use hawser_protocol::peer::admin::{Operation, Place, Request};
 use rand::Rng;
@@ -45,7 +45,7 @@ fn any_broker(world: &mut World) -> NodeId {
 
 fn strike(world: &mut World) {
     let (id, slot) = (any_broker(world), world.rng.random_range(0..2));
-    let (fresh, opening) = (world.new_disk(), Nonce::new(world.rng.random()));
+    let (fresh, disk_session) = (world.new_disk(), Nonce::new(world.rng.random()));
     let is_running = world.broker(id).run.is_some();
     match world.rng.random_range(0..10) {
         _ if !is_running => world.start(id),
@@ -63,7 +63,7 @@ fn strike(world: &mut World) {
         n => {
             let disk = &mut world.broker(id).disks[slot];
             if disk.state == DiskState::Failed {
-                disk.opening = opening;
+                disk.disk_session = disk_session;
             }
             disk.state = if n == 7 { DiskState::Stalled } else { DiskState::Online };
         }
@@ -134,8 +134,8 @@ fn check_history(world: &World) {
 }
 
 fn check_partition(partition: &Partition) {
-    let leader = partition.leader.map(|replica_id| partition.replica(replica_id).unwrap().standing);
-    assert_eq!(leader, partition.in_sync().next().map(|_| Standing::InSync), "{partition:?}");
+    let leader = partition.leader.map(|replica_id| partition.replica(replica_id).unwrap().state);
+    assert_eq!(leader, partition.in_sync().next().map(|_| ReplicaState::InSync), "{partition:?}");
     let target = target(partition);
     let brokers: BTreeSet<_> = target.iter().map(|replica| replica.node).collect();
     assert_eq!(brokers.len(), target.len(), "{partition:?}");
@@ -144,7 +144,7 @@ fn check_partition(partition: &Partition) {
 
 /// A holder leaves only while enough others are in sync.
 fn check_departures(old: &Partition, new: &Partition) {
-    let holders = old.replicas.iter().filter(|replica| replica.standing.is_holder());
+    let holders = old.replicas.iter().filter(|replica| replica.state.is_holder());
     if holders.into_iter().any(|holder| new.replica(holder.id).is_none()) {
         let needed = usize::from(old.min_isr.min(new.min_isr));
         assert!(brokers_in_sync(new.replicas.iter()) >= needed, "{old:?} {new:?}");

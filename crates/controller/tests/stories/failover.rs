@@ -2,10 +2,10 @@
 
 use hawser_controller::{Event, Settings};
 use hawser_model::Nonce;
-use hawser_model::metadata::Standing::{Behind, Doubtful, Eligible, InSync};
+use hawser_model::metadata::ReplicaState::{Behind, Doubtful, Eligible, InSync};
 use hawser_model::metadata::{Address, BrokerState, DiskState, Record};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::control::{FromBroker, Registration, Testimony};
+use hawser_protocol::peer::control::{FromBroker, Registration, WitnessReport};
 
 use crate::world::*;
 
@@ -36,7 +36,7 @@ fn a_silent_broker_is_fenced_within_a_second_and_a_half_and_comes_back() {
 
     world.paused.clear();
     world.run_for(seconds(2));
-    assert_eq!(world.standings(scans), [InSync; 3]);
+    assert_eq!(world.replica_states(scans), [InSync; 3]);
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn after_a_power_cut_the_longest_log_leads_once_all_have_been_compared() {
 
     [A, B].into_iter().for_each(|id| world.start(id));
     world.run_for(seconds(20));
-    assert_eq!(world.standings(scans), [Doubtful, Doubtful, Eligible]);
+    assert_eq!(world.replica_states(scans), [Doubtful, Doubtful, Eligible]);
 
     world.start(C);
     world.run_for(seconds(1));
@@ -209,7 +209,7 @@ fn a_disk_behind_its_noted_position_is_not_trusted_even_if_it_was_closed_cleanly
     world.start(A);
     world.run_for(seconds(2));
 
-    assert_eq!((world.leader(scans), world.standings(scans)), (None, vec![Behind]));
+    assert_eq!((world.leader(scans), world.replica_states(scans)), (None, vec![Behind]));
 }
 
 /// Replaces the active controller. The first that its successor hears of [`A`] is `straggler`.
@@ -227,13 +227,13 @@ fn deliver_to_the_next_controller(world: &mut World, straggler: FromBroker) {
 fn a_new_controller_does_not_take_a_late_heartbeat_for_a_disk_that_was_put_back() {
     let mut world = World::new(0, 3, 1, Settings::default());
     let scans = world.create_partition(&[A]);
-    world.disk(A, scans).opening = Nonce::new(1);
-    let (_, first_opening) = world.next_words(A);
+    world.disk(A, scans).disk_session = Nonce::new(1);
+    let (_, first_disk_session) = world.next_words(A);
     let disk = world.disk(A, scans);
-    (disk.opening, disk.position) = (Nonce::new(2), 100);
+    (disk.disk_session, disk.position) = (Nonce::new(2), 100);
     world.run_for(seconds(1));
 
-    deliver_to_the_next_controller(&mut world, first_opening);
+    deliver_to_the_next_controller(&mut world, first_disk_session);
     world.paused.clear();
     world.run_for(seconds(2));
 
@@ -249,7 +249,7 @@ fn a_new_controller_does_not_elect_a_replica_for_what_it_held_before_its_disk_wa
     world.start(A);
     world.run_for(seconds(1));
     let (_, candidacy) = world.next_words(A);
-    (world.disk(A, scans).opening, world.broker(A).log_end) = (Nonce::new(1), 5);
+    (world.disk(A, scans).disk_session, world.broker(A).log_end) = (Nonce::new(1), 5);
     world.run_for(seconds(1));
 
     deliver_to_the_next_controller(&mut world, candidacy);
@@ -309,14 +309,14 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
     let running = world.cluster().broker(A).unwrap().clone();
     let peer = Address { host: "impostor".to_owned(), port: 1 };
     let (boot, replaces) = (Nonce::new(1), Some(running.broker_epoch));
-    let (kafka, testimony) = (peer.clone(), Testimony::Seen(None));
+    let (kafka, witness_report) = (peer.clone(), WitnessReport::Seen(None));
     let registration = Box::new(Registration {
         boot,
         replaces,
         rack: None,
         kafka,
         peer,
-        testimony,
+        witness_report,
         clock: Default::default(),
     });
 
@@ -340,5 +340,5 @@ fn an_ailing_leader_that_hands_over_releases_nobody() {
     world.start(B);
     world.run_for(seconds(2));
 
-    assert_eq!(world.standings(scans), [Eligible, InSync, Eligible]);
+    assert_eq!(world.replica_states(scans), [Eligible, InSync, Eligible]);
 }

@@ -4,11 +4,13 @@ use std::num::NonZeroU64;
 
 use hawser_model::TopicId;
 use hawser_model::metadata::{
-    AccessChange, Acl, Entity, Matching, Measure, Operation as Right, Pattern, Permission, Quota,
-    ResourceKind, Rule, Whom,
+    AccessChange, Acl, Entity, EntityName, Matching, Operation as Right, Pattern, Permission,
+    Quota, QuotaKind, ResourceKind, Rule,
 };
 use hawser_protocol::kafka::ErrorCode::{self, InvalidConfig, PolicyViolation};
-use hawser_protocol::peer::admin::{Alteration, Edit, Layout, NewTopic, Operation, Reply, Request};
+use hawser_protocol::peer::admin::{
+    ConfigChange, Edit, Layout, NewTopic, Operation, Reply, Request,
+};
 
 use crate::world::*;
 
@@ -36,7 +38,7 @@ fn create(topics: Vec<NewTopic>) -> Request {
 }
 
 fn alter(topic: TopicId, edit: Edit) -> Request {
-    let topics = vec![Alteration { topic, replace_all: false, edits: vec![(LIST.into(), edit)] }];
+    let topics = vec![ConfigChange { topic, replace_all: false, edits: vec![(LIST.into(), edit)] }];
     Request::AlterTopics { topics, validate_only: false }
 }
 
@@ -65,8 +67,8 @@ fn configs_acls_and_quotas_together_keep_the_metadata_image_small_and_can_always
         rule: Rule { permission: Permission::Allow, operation: Right::Read, host: None },
     };
     let access = |change| Request::ChangeAccess(vec![vec![change]]);
-    let entity = Entity { user: Some(Whom::Named(long.clone())), client_id: None };
-    let quota = Quota { entity, measure: Measure::Requests, per_second: NonZeroU64::new(1) };
+    let entity = Entity { user: Some(EntityName::Named(long.clone())), client_id: None };
+    let quota = Quota { entity, measure: QuotaKind::Requests, per_second: NonZeroU64::new(1) };
     let scans = world.create_topic("scans", 1)[0].topic;
     assert_eq!(refusals(&mut world, access(AccessChange::AddAcl(acl.clone()))), [None]);
 

@@ -1,7 +1,7 @@
 //! An operator moves replicas, elects leaders, and drains and removes brokers.
 
 use hawser_controller::Settings;
-use hawser_model::metadata::Standing::{Behind, InSync};
+use hawser_model::metadata::ReplicaState::{Behind, InSync};
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Operation, Place, Reply, Request};
@@ -25,7 +25,7 @@ fn the_old_replica_leaves_only_once_the_new_one_is_in_sync_even_if_the_controlle
     world.operate(reassign(scans, &[D, B, C])).unwrap();
     world.kill(world.active().unwrap());
     world.run_for(seconds(5));
-    assert_eq!(world.standings(scans), [InSync, InSync, InSync, Behind]);
+    assert_eq!(world.replica_states(scans), [InSync, InSync, InSync, Behind]);
 
     world.broker(D).lagging = false;
     world.settle();
@@ -41,7 +41,7 @@ fn a_move_waits_rather_than_lower_the_number_in_sync_and_says_why() {
     world.operate(reassign(scans, &[A, B, D])).unwrap();
     world.run_for(seconds(5));
 
-    assert_eq!(world.standings(scans), [InSync, Behind, InSync, InSync]);
+    assert_eq!(world.replica_states(scans), [InSync, Behind, InSync, InSync]);
     assert_eq!(world.status().moves[0].stalled.as_deref(), Some("broker 2 is down"));
 }
 
@@ -204,7 +204,7 @@ fn records_are_given_up_only_by_an_unclean_election_which_names_them() {
     let plan = world.operate(Operation::ElectUnclean(scans)).unwrap();
 
     assert!(plan.remarks[0].contains("from offset 7 on are lost"), "{plan:?}");
-    assert_eq!(world.standings(scans), [Behind, Behind, InSync]);
+    assert_eq!(world.replica_states(scans), [Behind, Behind, InSync]);
     assert!(
         before.replicas[..2].iter().all(|old| world.partition(scans).replica(old.id).is_none())
     );

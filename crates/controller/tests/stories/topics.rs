@@ -7,7 +7,9 @@ use hawser_model::metadata::Topic;
 use hawser_model::{Cleanup, NodeId, Nonce};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::admin::{Alteration, Edit, Growth, Layout, NewTopic, Reply, Request};
+use hawser_protocol::peer::admin::{
+    ConfigChange, Edit, Layout, NewPartitions, NewTopic, Reply, Request,
+};
 use hawser_protocol::peer::control::{AskId, FromBroker};
 
 use crate::world::*;
@@ -64,7 +66,7 @@ fn a_full_cluster_says_which_setting_to_raise_and_has_free_space_again_after_a_d
         let refusal = world.try_create("routes", counts(1, 3)).unwrap_err();
         assert_eq!(refusal.code, ErrorCode::PolicyViolation.code());
         assert!(refusal.message.ends_with(setting), "{}", refusal.message);
-        let topics = vec![Growth { topic: scans, total: 5, assigned: None }];
+        let topics = vec![NewPartitions { topic: scans, total: 5, assigned: None }];
         let grown = world.ask(Request::CreatePartitions { topics, validate_only: true });
         assert!(matches!(grown, Reply::Each(it) if it[0].is_ok() == (setting == "max_topics")));
 
@@ -124,7 +126,7 @@ fn a_min_isr_that_a_topic_could_never_meet_is_refused_and_not_lowered() {
 
     let topic = world.create_topic("scans", 1)[0].topic;
     let topics =
-        vec![Alteration { topic, replace_all: false, edits: vec![(name, Edit::Set(four))] }];
+        vec![ConfigChange { topic, replace_all: false, edits: vec![(name, Edit::Set(four))] }];
     let reply = world.ask(Request::AlterTopics { topics, validate_only: false });
     let Reply::Each(results) = reply else { panic!() };
     is_refused(results[0].as_ref().err().map(|it| it.code));
@@ -147,7 +149,7 @@ fn a_topic_grows_is_altered_and_is_deleted() {
     let scans = world.create_topic("scans", 1)[0];
     let (topic, validate_only, done) = (scans.topic, false, Reply::Each(vec![Ok(())]));
 
-    let topics = vec![Growth { topic, total: 3, assigned: None }];
+    let topics = vec![NewPartitions { topic, total: 3, assigned: None }];
     assert_eq!(world.ask(Request::CreatePartitions { topics, validate_only }), done);
     assert_eq!([A, B, C].map(|id| world.leaders_on(id)), [1, 1, 1]);
 
@@ -155,7 +157,7 @@ fn a_topic_grows_is_altered_and_is_deleted() {
         ("min.insync.replicas".to_owned(), Edit::Set("3".to_owned())),
         ("cleanup.policy".to_owned(), Edit::Append("compact".to_owned())),
     ];
-    let topics = vec![Alteration { topic, replace_all: false, edits }];
+    let topics = vec![ConfigChange { topic, replace_all: false, edits }];
     assert_eq!(world.ask(Request::AlterTopics { topics, validate_only }), done);
     let cleanup = world.cluster().topic(topic).unwrap().settings.cleanup;
     assert!(cleanup.compact && cleanup.delete);

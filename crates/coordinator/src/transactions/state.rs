@@ -179,7 +179,7 @@ impl State {
         protocol: Protocol,
     ) -> Result<Verdict, ErrorCode> {
         let is_repeat = self.outcome() == Some(outcome);
-        if protocol == Protocol::Second && self.former == Some(producer) && is_repeat {
+        if protocol == Protocol::V2 && self.former == Some(producer) && is_repeat {
             return Ok(Verdict::Unchanged);
         }
         self.admit(producer)?;
@@ -188,15 +188,15 @@ impl State {
             return Ok(Verdict::Aborting);
         }
         match (protocol, &self.phase) {
-            (Protocol::First, Phase::Open { .. }) => self.close(outcome, producer),
-            (Protocol::First, _) if is_repeat => return Ok(Verdict::Unchanged),
-            (Protocol::Second, Phase::Open { .. }) => {
+            (Protocol::V1, Phase::Open { .. }) => self.close(outcome, producer),
+            (Protocol::V1, _) if is_repeat => return Ok(Verdict::Unchanged),
+            (Protocol::V2, Phase::Open { .. }) => {
                 self.close_and_rename(context, outcome, Some(producer));
             }
-            (Protocol::Second, Phase::Ending { .. }) => return Ok(Verdict::Busy),
+            (Protocol::V2, Phase::Ending { .. }) => return Ok(Verdict::Busy),
             // The client cannot know whether any of its writes got as far as opening a transaction.
             // One may still be on its way, and the new epoch keeps it out.
-            (Protocol::Second, Phase::Idle { .. }) if outcome == Outcome::Abort => {
+            (Protocol::V2, Phase::Idle { .. }) if outcome == Outcome::Abort => {
                 self.rename(context, Some(producer));
                 self.phase = Phase::Idle { last: Some(outcome) };
             }

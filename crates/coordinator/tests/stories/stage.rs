@@ -41,7 +41,7 @@ impl<M: Machine> Stage<M> {
     pub fn topic(&mut self, name: &str, partitions: u32) -> TopicId {
         let id = self.cluster.topic_named(name).map_or(self.cluster.next_topic(), |topic| topic.id);
         let settings = Box::default();
-        let (version, epoch, replicas, floor, written_off) = Default::default();
+        let (version, epoch, replicas, known_committed, written_off) = Default::default();
         let partition = Partition {
             start: Default::default(),
             version,
@@ -49,7 +49,7 @@ impl<M: Machine> Stage<M> {
             leader: None,
             replicas,
             min_isr: 1,
-            floor,
+            known_committed,
             written_off,
             moving: None,
         };

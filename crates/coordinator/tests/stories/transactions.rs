@@ -86,8 +86,8 @@ fn a_rebooted_truck_aborts_and_fences_its_old_self() {
     stage.fail_over();
     for call in [
         add(old, &both),
-        end(old, Commit, Protocol::First),
-        end(old, Abort, Protocol::Second),
+        end(old, Commit, Protocol::V1),
+        end(old, Abort, Protocol::V2),
         init(Some(old)),
     ] {
         assert_eq!(stage.call(call), Err(ProducerFenced));
@@ -97,7 +97,7 @@ fn a_rebooted_truck_aborts_and_fences_its_old_self() {
 #[test]
 fn markers_go_out_until_every_partition_has_one_whoever_coordinates() {
     let (mut stage, truck, [scans, invoices]) = under_way();
-    stage.call(end(truck, Commit, Protocol::First)).unwrap();
+    stage.call(end(truck, Commit, Protocol::V1)).unwrap();
     let marker = stage.deliveries[0].marker;
 
     stage.fail_over();
@@ -111,7 +111,7 @@ fn markers_go_out_until_every_partition_has_one_whoever_coordinates() {
 #[test]
 fn a_deleted_topic_does_not_hold_a_transaction_up() {
     let (mut stage, truck, [scans, invoices]) = under_way();
-    stage.call(end(truck, Commit, Protocol::First)).unwrap();
+    stage.call(end(truck, Commit, Protocol::V1)).unwrap();
     stage.acknowledge(stage.deliveries[0].marker, &[scans]);
     stage.cluster.apply(&Record::RemoveTopic(invoices.topic));
     stage.pass(SECOND);
@@ -121,10 +121,10 @@ fn a_deleted_topic_does_not_hold_a_transaction_up() {
 #[test]
 fn a_late_acknowledgement_does_not_stand_for_the_next_marker() {
     let (mut stage, truck, both) = under_way();
-    stage.call(end(truck, Commit, Protocol::First)).unwrap();
+    stage.call(end(truck, Commit, Protocol::V1)).unwrap();
     let first = stage.deliver();
     stage.call(add(truck, &both)).unwrap();
-    stage.call(end(truck, Commit, Protocol::First)).unwrap();
+    stage.call(end(truck, Commit, Protocol::V1)).unwrap();
 
     stage.acknowledge(first, &both);
 
@@ -135,7 +135,7 @@ fn a_late_acknowledgement_does_not_stand_for_the_next_marker() {
 #[test]
 fn the_next_transaction_waits_for_the_markers_but_not_for_ever() {
     let (mut stage, truck, both) = under_way();
-    stage.call(end(truck, Commit, Protocol::First)).unwrap();
+    stage.call(end(truck, Commit, Protocol::V1)).unwrap();
     let impatient = stage.send(add(truck, &both));
     stage.pass(3 * SECOND);
     assert_eq!(stage.answer(impatient), Some(Err(ConcurrentTransactions)));
@@ -151,13 +151,13 @@ fn a_write_is_vouched_for_only_while_its_partition_is_in_an_open_transaction() {
     let verify = |partition| Call::Verify { producer, partitions: vec![partition] };
     assert_eq!(stage.call(verify(scans)), Ok(producer));
     assert_eq!(stage.call(verify(at(scans.topic, 1))), Err(InvalidTxnState));
-    stage.call(end(producer, Abort, Protocol::First)).unwrap();
+    stage.call(end(producer, Abort, Protocol::V1)).unwrap();
     assert_eq!(stage.call(verify(scans)), Err(InvalidTxnState));
 }
 
 #[test]
 fn a_repeated_end_gets_the_same_answer_and_a_contrary_one_is_refused() {
-    for protocol in [Protocol::First, Protocol::Second] {
+    for protocol in [Protocol::V1, Protocol::V2] {
         let (mut stage, truck, _) = under_way();
         let answer = stage.call(end(truck, Commit, protocol));
         stage.fail_over();
@@ -172,11 +172,11 @@ fn a_repeated_end_gets_the_same_answer_and_a_contrary_one_is_refused() {
 #[test]
 fn a_delayed_end_cannot_end_the_next_transaction_of_the_second_protocol() {
     let (mut stage, truck, both) = under_way();
-    let renamed = stage.call(end(truck, Commit, Protocol::Second)).unwrap();
+    let renamed = stage.call(end(truck, Commit, Protocol::V2)).unwrap();
     stage.deliver();
     stage.call(add(renamed, &both)).unwrap();
 
-    assert_eq!(stage.call(end(truck, Commit, Protocol::Second)), Err(ProducerFenced));
+    assert_eq!(stage.call(end(truck, Commit, Protocol::V2)), Err(ProducerFenced));
     assert_eq!(stage.state(), "Ongoing");
 }
 
@@ -189,7 +189,7 @@ fn a_transaction_times_out_on_time_across_a_failover_and_its_producer_can_recove
     stage.pass(SECOND);
     let marker = stage.deliver();
 
-    assert_eq!(stage.call(end(truck, Commit, Protocol::First)), Err(ProducerFenced));
+    assert_eq!(stage.call(end(truck, Commit, Protocol::V1)), Err(ProducerFenced));
     assert_eq!((marker.outcome, stage.call(init(Some(truck)))), (Abort, Ok(marker.producer)));
 }
 
@@ -199,7 +199,7 @@ fn a_producer_whose_epochs_run_out_gets_a_new_id() {
     let first_id = truck.id;
     let (last, marker) = loop {
         let last = truck;
-        truck = stage.call(end(last, Commit, Protocol::Second)).unwrap();
+        truck = stage.call(end(last, Commit, Protocol::V2)).unwrap();
         let marker = stage.deliver();
         if truck.id != first_id {
             break (last, marker);
@@ -207,16 +207,13 @@ fn a_producer_whose_epochs_run_out_gets_a_new_id() {
         stage.call(add(truck, &both)).unwrap();
     };
     assert_eq!((marker.producer.id, marker.producer.epoch.to_wire()), (first_id, i16::MAX));
-    assert_eq!(
-        (stage.call(end(last, Commit, Protocol::Second)), truck.epoch.get()),
-        (Ok(truck), 0)
-    );
+    assert_eq!((stage.call(end(last, Commit, Protocol::V2)), truck.epoch.get()), (Ok(truck), 0));
 }
 
 #[test]
 fn an_id_is_forgotten_after_a_week_of_silence() {
     let (mut stage, truck, both) = under_way();
-    stage.call(end(truck, Commit, Protocol::First)).unwrap();
+    stage.call(end(truck, Commit, Protocol::V1)).unwrap();
     stage.deliver();
     stage.pass(6 * DAY);
     stage.fail_over();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use hawser_model::metadata::{Entity, Measure};
+use hawser_model::metadata::{Entity, QuotaKind};
 use hawser_protocol::kafka::messages::alter_client_quotas_request::{
     EntityData, EntryData, OpData,
 };
@@ -34,7 +34,7 @@ enum Command {
     #[command(after_help = "Example: hawser quota set --for-user '*' producer_byte_rate=10000000")]
     Set {
         #[command(flatten)]
-        whom: Whom,
+        whom: EntityName,
         /// producer_byte_rate, consumer_byte_rate or request_rate
         #[arg(required = true, value_name = "KEY=RATE", value_parser = parse_pair)]
         rates: Vec<(String, String)>,
@@ -42,7 +42,7 @@ enum Command {
     /// Lift quotas
     Unset {
         #[command(flatten)]
-        whom: Whom,
+        whom: EntityName,
         /// [default: all]
         #[arg(value_name = "KEY")]
         keys: Vec<String>,
@@ -51,7 +51,7 @@ enum Command {
 
 #[derive(clap::Args)]
 #[group(required = true)]
-struct Whom {
+struct EntityName {
     /// A user, or '*' for each user that has no quota of its own
     #[arg(long, value_name = "USER")]
     for_user: Option<String>,
@@ -81,7 +81,7 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
         }
         Command::Unset { whom, mut keys } => {
             if keys.is_empty() {
-                keys.extend(Measure::ALL.map(|measure| measure.key().to_owned()));
+                keys.extend(QuotaKind::ALL.map(|measure| measure.key().to_owned()));
             }
             let lift = |key: String| OpData::default().with_key(key.into()).with_remove(true);
             alter(&brokers, whom, keys.into_iter().map(lift).collect())?;
@@ -91,7 +91,7 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn alter(brokers: &Brokers, whom: Whom, operations: Vec<OpData>) -> Result<()> {
+fn alter(brokers: &Brokers, whom: EntityName, operations: Vec<OpData>) -> Result<()> {
     let parts = [(Entity::USER, whom.for_user), (Entity::CLIENT_ID, whom.for_client)];
     let parts = parts.into_iter().filter_map(|(kind, name)| {
         let name = Some(name?).filter(|name| name != EACH).map(Into::into);

@@ -5,7 +5,7 @@ mod settings;
 use anyhow::{Result, anyhow, bail};
 use hawser_model::TopicId;
 use hawser_protocol::kafka::messages::BrokerId;
-use hawser_protocol::peer::admin::{Growth, Layout, NewTopic, Reply, Request};
+use hawser_protocol::peer::admin::{Layout, NewPartitions, NewTopic, Reply, Request};
 use serde::Serialize;
 
 use super::parse_pair;
@@ -160,7 +160,8 @@ fn delete(target: &Target, name: &str) -> Result<()> {
 }
 
 fn grow(target: &Target, name: &str, total: u32) -> Result<()> {
-    let growth = Growth { topic: remote::id_of(&target.topic(name)?), total, assigned: None };
+    let growth =
+        NewPartitions { topic: remote::id_of(&target.topic(name)?), total, assigned: None };
     change(target, &Request::CreatePartitions { topics: vec![growth], validate_only: false })?;
     target.print(&serde_json::json!({ "name": name, "partitions": total }), |_| {
         format!("{name} has {total} partitions now.")

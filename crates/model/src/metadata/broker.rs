@@ -38,7 +38,7 @@ pub struct Disk {
     /// The broker epoch that last attached it. A shutdown mark counts only if it names this one.
     pub broker_epoch: BrokerEpoch,
     /// The opening that was attached. The broker uses the disk once it finds its own here.
-    pub opening: Nonce,
+    pub disk_session: Nonce,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ pub struct Cluster {
     /// Set by [`Cluster::reach`].
     pub position: Position,
     /// As in a [`Witness`]. `None` while such a change is being applied.
-    reshaped: Option<Position>,
+    last_structural: Option<Position>,
     metadata_log_id: Option<MetadataLogId>,
     /// In the order of their ids. Nearly every decision looks brokers up, so they are hashed too.
     brokers: IndexMap<NodeId, Broker, FxBuildHasher>,
@@ -53,8 +53,8 @@ pub struct Topic {
 
 impl Cluster {
     pub fn apply(&mut self, record: &Record) {
-        if self.reshaped.is_some() && !self.is_part_of_failover(record) {
-            self.reshaped = None;
+        if self.last_structural.is_some() && !self.is_part_of_failover(record) {
+            self.last_structural = None;
         }
         self.config_bytes += config_bytes_of(record);
         self.config_bytes -= self.config_bytes_replaced_by(record);
@@ -88,7 +88,7 @@ impl Cluster {
     /// Ends a change, once its records are in.
     pub fn reach(&mut self, position: Position) {
         self.position = position;
-        self.reshaped.get_or_insert(position);
+        self.last_structural.get_or_insert(position);
     }
 
     /// Passes over the ids that lost decisions may have given out.
@@ -97,7 +97,7 @@ impl Cluster {
         self.last_topic = TopicId::new(self.last_topic.get() + count);
         self.last_replica =
             ReplicaId::new(self.last_replica.get() + u64::from(count) * REPLICAS_PER_SKIP);
-        self.reshaped = None;
+        self.last_structural = None;
     }
 
     fn is_part_of_failover(&self, record: &Record) -> bool {
@@ -139,8 +139,12 @@ impl Cluster {
     }
 
     pub fn witness(&self) -> Option<Witness> {
-        let reshaped = self.reshaped.unwrap_or(self.position);
-        Some(Witness { metadata_log_id: self.metadata_log_id?, position: self.position, reshaped })
+        let last_structural = self.last_structural.unwrap_or(self.position);
+        Some(Witness {
+            metadata_log_id: self.metadata_log_id?,
+            position: self.position,
+            last_structural,
+        })
     }
 
     pub fn broker(&self, id: NodeId) -> Option<&Broker> {

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Every replica that is not [`Standing::Behind`] was given every committed record, durably. We
+//! Every replica that is not [`ReplicaState::Behind`] was given every committed record, durably. We
 //! call those the *holders*. A leader commits nothing that a holder lacks, and a holder is
 //! released only when its leader asks while enough others are in sync (or when its disk is proved
 //! to have lost data). So the controller may suspect whom it likes, as often as it likes: that
@@ -27,7 +27,7 @@ pub struct Partition {
     pub min_isr: u8,
     /// The furthest commit that a broker remembered when its disk failed. A holder that is short
     /// of this has lost records.
-    pub floor: LogPosition,
+    pub known_committed: LogPosition,
     /// The log start offset. No replica deletes a record before it has been committed here.
     pub start: LogStart,
     /// What unclean elections have given up, if there has been one.
@@ -69,11 +69,11 @@ pub struct Replica {
     pub id: ReplicaId,
     pub node: NodeId,
     pub disk: DiskId,
-    pub standing: Standing,
+    pub state: ReplicaState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Standing {
+pub enum ReplicaState {
     /// A holder that is keeping up.
     InSync,
     /// A holder that is not keeping up. It may lead.
@@ -105,7 +105,7 @@ pub enum MoveReason {
     Spread,
 }
 
-impl Standing {
+impl ReplicaState {
     pub fn is_holder(self) -> bool {
         self != Self::Behind
     }
@@ -136,7 +136,7 @@ impl Partition {
     }
 
     pub fn in_sync(&self) -> impl Iterator<Item = &Replica> + Clone {
-        self.replicas.iter().filter(|replica| replica.standing == Standing::InSync)
+        self.replicas.iter().filter(|replica| replica.state == ReplicaState::InSync)
     }
 
     pub fn meets_min_isr(&self) -> bool {
@@ -144,12 +144,12 @@ impl Partition {
     }
 
     pub fn has_enough_holders(&self) -> bool {
-        self.are_enough(self.replicas.iter().filter(|replica| replica.standing.is_holder()))
+        self.are_enough(self.replicas.iter().filter(|replica| replica.state.is_holder()))
     }
 
     /// Whether it has no holder that `earlier` had not, and has dropped none that it had.
     pub fn trusts_no_more_than(&self, earlier: &Self) -> bool {
-        let is_holder = |replica: &&Replica| replica.standing.is_holder();
+        let is_holder = |replica: &&Replica| replica.state.is_holder();
         let was_holder =
             |replica: &Replica| earlier.replica(replica.id).filter(is_holder).is_some();
         self.replicas.iter().filter(is_holder).all(was_holder)

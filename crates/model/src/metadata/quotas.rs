@@ -13,19 +13,19 @@ use serde::{Deserialize, Serialize};
 /// Whom a quota is for. Clients that agree in the parts that it has share one allowance.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Entity {
-    pub user: Option<Whom>,
-    pub client_id: Option<Whom>,
+    pub user: Option<EntityName>,
+    pub client_id: Option<EntityName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Whom {
+pub enum EntityName {
     /// Each name that has no quota of its own.
     Default,
     Named(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Measure {
+pub enum QuotaKind {
     ProducedBytes,
     FetchedBytes,
     Requests,
@@ -35,11 +35,11 @@ pub enum Measure {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
     pub entity: Entity,
-    pub measure: Measure,
+    pub measure: QuotaKind,
     pub per_second: Option<NonZeroU64>,
 }
 
-pub type Rates = BTreeMap<Measure, NonZeroU64>;
+pub type Rates = BTreeMap<QuotaKind, NonZeroU64>;
 
 /// Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,13 +54,13 @@ impl Entity {
     pub fn parts(&self) -> impl Iterator<Item = (&'static str, Option<&str>)> {
         let parts = [(Self::USER, &self.user), (Self::CLIENT_ID, &self.client_id)];
         parts.into_iter().filter_map(|(kind, whom)| match whom.as_ref()? {
-            Whom::Default => Some((kind, None)),
-            Whom::Named(name) => Some((kind, Some(name.as_str()))),
+            EntityName::Default => Some((kind, None)),
+            EntityName::Named(name) => Some((kind, Some(name.as_str()))),
         })
     }
 }
 
-impl Measure {
+impl QuotaKind {
     pub const ALL: [Self; 3] = [Self::ProducedBytes, Self::FetchedBytes, Self::Requests];
 
     /// The first two are Kafka's.
@@ -86,7 +86,7 @@ impl Quotas {
         }
     }
 
-    pub fn contains(&self, entity: &Entity, measure: Measure) -> bool {
+    pub fn contains(&self, entity: &Entity, measure: QuotaKind) -> bool {
         self.0.get(entity).is_some_and(|rates| rates.contains_key(&measure))
     }
 
@@ -102,9 +102,11 @@ impl Quotas {
         &self,
         user: &str,
         client_id: &str,
-        measure: Measure,
+        measure: QuotaKind,
     ) -> Option<(&Entity, NonZeroU64)> {
-        let choices = |name: &str| [Some(Whom::Named(name.to_owned())), Some(Whom::Default), None];
+        let choices = |name: &str| {
+            [Some(EntityName::Named(name.to_owned())), Some(EntityName::Default), None]
+        };
         let mut most_specific_first = choices(user).into_iter().flat_map(|user| {
             choices(client_id).map(|client_id| Entity { user: user.clone(), client_id })
         });
@@ -123,14 +125,14 @@ mod tests {
     fn as_each_quota_is_lifted_the_next_in_kafkas_order_takes_over() {
         let whom = |name: &str| match name {
             "" => None,
-            "*" => Some(Whom::Default),
-            name => Some(Whom::Named(name.to_owned())),
+            "*" => Some(EntityName::Default),
+            name => Some(EntityName::Named(name.to_owned())),
         };
         let order = ["ann/van", "ann/*", "ann/", "*/van", "*/*", "*/", "/van", "/*"].map(|text| {
             let (user, client_id) = text.split_once('/').unwrap();
             Entity { user: whom(user), client_id: whom(client_id) }
         });
-        let measure = Measure::ProducedBytes;
+        let measure = QuotaKind::ProducedBytes;
         let quota = |entity: &Entity, rate| Quota {
             entity: entity.clone(),
             measure,
@@ -138,7 +140,7 @@ mod tests {
         };
         let mut quotas = Quotas::default();
         order.iter().for_each(|entity| quotas.apply(&quota(entity, 1)));
-        assert_eq!(quotas.in_force("ann", "van", Measure::FetchedBytes), None);
+        assert_eq!(quotas.in_force("ann", "van", QuotaKind::FetchedBytes), None);
         for entity in &order {
             assert_eq!(quotas.in_force("ann", "van", measure).unwrap().0, entity);
             quotas.apply(&quota(entity, 0));

@@ -20,7 +20,7 @@ pub struct Witness {
     /// The last change up to there that was more than a failover. Any later one only moved leaders,
     /// distrusted replicas, began moves, advanced log start offsets, or followed the fortunes of
     /// known brokers and their disks.
-    pub reshaped: Position,
+    pub last_structural: Position,
 }
 
 /// One entry of the log. Its records take effect together, however many there are.

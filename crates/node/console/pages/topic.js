@@ -47,7 +47,7 @@ function summary({ name, under_replicated, partitions, replicas, bytes: size, by
   );
 }
 
-function chip({ place, standing }, places) {
+function chip({ place, state: standing }, places) {
   const [tone, words] = STANDINGS[standing];
   const where = `broker ${place.broker} · ${places.get(placeKey(place))?.name ?? "a lost disk"}`;
   const label = standing === "InSync" ? where : `${where} · ${words}`;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hawser_model::metadata::{Measure, Quotas};
+use hawser_model::metadata::{QuotaKind, Quotas};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Request, RequestBody, Response};
 use parking_lot::Mutex;
@@ -44,13 +44,13 @@ type AllowanceKey = u64;
 pub struct Meter<'a> {
     limiter: &'a Limiter,
     user: Arc<str>,
-    standing: Mutex<Option<Box<Standing>>>,
+    state: Mutex<Option<Box<ReplicaState>>>,
 }
 
-struct Standing {
+struct ReplicaState {
     quotas: watch::Receiver<Quotas>,
     client_id: Vec<u8>,
-    /// In the order of [`Measure::ALL`].
+    /// In the order of [`QuotaKind::ALL`].
     tabs: [Option<Tab>; 3],
 }
 
@@ -75,10 +75,16 @@ impl Limiter {
     }
 
     pub fn meter(&self, user: Arc<str>) -> Meter<'_> {
-        Meter { limiter: self, user, standing: Mutex::new(None) }
+        Meter { limiter: self, user, state: Mutex::new(None) }
     }
 
-    fn open_tab(&self, quotas: &Quotas, user: &str, client: &str, measure: Measure) -> Option<Tab> {
+    fn open_tab(
+        &self,
+        quotas: &Quotas,
+        user: &str,
+        client: &str,
+        measure: QuotaKind,
+    ) -> Option<Tab> {
         let (entity, per_second) = quotas.in_force(user, client, measure)?;
         let names =
             (entity.user.as_ref().and(Some(user)), entity.client_id.as_ref().and(Some(client)));
@@ -100,19 +106,20 @@ impl Meter<'_> {
         key: Option<ApiKey>,
         client_id: &[u8],
     ) -> Option<impl Future<Output = ()> + use<>> {
-        let mut standing = self.standing.lock();
-        let is_stale =
-            |it: &Standing| it.client_id != client_id || it.quotas.has_changed().is_ok_and(|it| it);
-        if standing.as_deref().is_none_or(is_stale) {
-            *standing = Some(self.look_up(client_id, standing.as_deref()));
+        let mut state = self.state.lock();
+        let is_stale = |it: &ReplicaState| {
+            it.client_id != client_id || it.quotas.has_changed().is_ok_and(|it| it)
+        };
+        if state.as_deref().is_none_or(is_stale) {
+            *state = Some(self.look_up(client_id, state.as_deref()));
         }
-        let Standing { quotas, tabs, .. } = standing.as_deref()?;
+        let ReplicaState { quotas, tabs, .. } = state.as_deref()?;
         let bytes = match key {
-            Some(ApiKey::Produce) => tabs[Measure::ProducedBytes as usize],
-            Some(ApiKey::Fetch) => tabs[Measure::FetchedBytes as usize],
+            Some(ApiKey::Produce) => tabs[QuotaKind::ProducedBytes as usize],
+            Some(ApiKey::Fetch) => tabs[QuotaKind::FetchedBytes as usize],
             _ => None,
         };
-        let ends = [bytes, tabs[Measure::Requests as usize]].map(|tab| Some(tab?.muted_until));
+        let ends = [bytes, tabs[QuotaKind::Requests as usize]].map(|tab| Some(tab?.muted_until));
         let until = ends.into_iter().flatten().max().filter(|until| *until > Instant::now())?;
         let mut quotas = quotas.clone();
         Some(async move {
@@ -124,12 +131,12 @@ impl Meter<'_> {
     }
 
     pub fn charge_request(&self, request: &mut Request, frame_bytes: usize) {
-        self.spend(Measure::Requests, 1);
+        self.spend(QuotaKind::Requests, 1);
         match &mut request.body {
-            RequestBody::Produce(_) => _ = self.spend(Measure::ProducedBytes, frame_bytes),
+            RequestBody::Produce(_) => _ = self.spend(QuotaKind::ProducedBytes, frame_bytes),
             RequestBody::Fetch(fetch) => {
                 // A second's worth at a time, so that a reader is slowed and not stopped.
-                if let Some(Tab { per_second, .. }) = self.spend(Measure::FetchedBytes, 0) {
+                if let Some(Tab { per_second, .. }) = self.spend(QuotaKind::FetchedBytes, 0) {
                     fetch.max_bytes =
                         fetch.max_bytes.min(per_second.get().try_into().unwrap_or(i32::MAX));
                 }
@@ -140,35 +147,35 @@ impl Meter<'_> {
 
     pub fn charge_answer(&self, response: &mut Response) {
         let (tab, throttle) = match response {
-            Response::Produce(it) => (self.tab(Measure::ProducedBytes), &mut it.throttle),
+            Response::Produce(it) => (self.tab(QuotaKind::ProducedBytes), &mut it.throttle),
             Response::Fetch(it) => {
-                (self.spend(Measure::FetchedBytes, it.record_bytes()), &mut it.throttle)
+                (self.spend(QuotaKind::FetchedBytes, it.record_bytes()), &mut it.throttle)
             }
             _ => return,
         };
-        let tabs = [tab, self.tab(Measure::Requests)].into_iter().flatten();
+        let tabs = [tab, self.tab(QuotaKind::Requests)].into_iter().flatten();
         *throttle = tabs.map(|tab| tab.muted_until - Instant::now()).max().unwrap_or_default();
     }
 
-    fn look_up(&self, client_id: &[u8], before: Option<&Standing>) -> Box<Standing> {
+    fn look_up(&self, client_id: &[u8], before: Option<&ReplicaState>) -> Box<ReplicaState> {
         let mut quotas = self.limiter.quotas.subscribe();
         let (current, name) =
             (quotas.borrow_and_update().clone(), String::from_utf8_lossy(client_id));
-        let tabs = Measure::ALL.map(|measure| {
+        let tabs = QuotaKind::ALL.map(|measure| {
             let new = self.limiter.open_tab(&current, &self.user, &name, measure)?;
             let old = before.and_then(|before| before.tabs[measure as usize]);
             Some(old.filter(|old| old.allowance == new.allowance).unwrap_or(new))
         });
-        Box::new(Standing { quotas, client_id: client_id.to_vec(), tabs })
+        Box::new(ReplicaState { quotas, client_id: client_id.to_vec(), tabs })
     }
 
-    fn tab(&self, measure: Measure) -> Option<Tab> {
-        self.standing.lock().as_ref()?.tabs[measure as usize]
+    fn tab(&self, measure: QuotaKind) -> Option<Tab> {
+        self.state.lock().as_ref()?.tabs[measure as usize]
     }
 
-    fn spend(&self, measure: Measure, amount: usize) -> Option<Tab> {
-        let mut standing = self.standing.lock();
-        let tab = standing.as_mut()?.tabs[measure as usize].as_mut()?;
+    fn spend(&self, measure: QuotaKind, amount: usize) -> Option<Tab> {
+        let mut state = self.state.lock();
+        let tab = state.as_mut()?.tabs[measure as usize].as_mut()?;
         let (mut allowances, now) = (self.limiter.allowances.lock(), Instant::now());
         tab.muted_until = now + allowances.spend(tab.allowance, amount as u64, tab.per_second, now);
         Some(*tab)

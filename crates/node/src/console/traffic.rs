@@ -10,10 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_broker::Waits;
 use hawser_model::{Map, NodeId, Timestamp};
-use hawser_protocol::peer::survey::{DiskPulse, Entry, Pulse, Question, Second};
+use hawser_protocol::peer::status_query::{
+    BrokerStats, ClusterEvent, DiskStats, Question, SecondStats,
+};
 use serde::Serialize;
 
-use crate::survey::RECORDED_SECONDS;
+use crate::status_query::RECORDED_SECONDS;
 
 /// A second is shown when it is this old. By then every broker has noted it.
 const SETTLING_MS: i64 = 1200;
@@ -22,7 +24,7 @@ const CLOCK_JUMP_MS: i64 = 2000;
 
 #[derive(Default)]
 pub struct Traffic {
-    sums: BTreeMap<i64, Second>,
+    sums: BTreeMap<i64, SecondStats>,
     sources: Map<NodeId, Source>,
 }
 
@@ -50,7 +52,7 @@ pub struct Point {
 pub struct BrokerTraffic {
     latest: Option<Point>,
     connections: u64,
-    disks: Vec<DiskPulse>,
+    disks: Vec<DiskStats>,
 }
 
 impl Traffic {
@@ -61,30 +63,35 @@ impl Traffic {
                 - self.sources.get(&id).and_then(|it| it.counted.last()).unwrap_or(&0);
             (
                 id,
-                Question::Pulse { seconds: (missing + 1).clamp(1, RECORDED_SECONDS.into()) as u32 },
+                Question::BrokerStats {
+                    seconds: (missing + 1).clamp(1, RECORDED_SECONDS.into()) as u32,
+                },
             )
         };
         brokers.into_iter().map(question).collect()
     }
 
-    pub fn add(&mut self, broker: NodeId, pulse: Pulse, now: Timestamp) -> BrokerTraffic {
-        let ahead_ms = pulse.now.get() - now.get();
+    pub fn add(&mut self, broker: NodeId, stats: BrokerStats, now: Timestamp) -> BrokerTraffic {
+        let ahead_ms = stats.now.get() - now.get();
         let source =
             self.sources.entry(broker).or_insert(Source { ahead_ms, counted: BTreeSet::new() });
         if (ahead_ms - source.ahead_ms).abs() > CLOCK_JUMP_MS {
             source.ahead_ms = ahead_ms;
         }
-        for second in &pulse.seconds {
+        for second in &stats.seconds {
             let end = second.end - source.ahead_ms / 1000;
             if source.counted.insert(end) {
-                add_to(self.sums.entry(end).or_insert(Second { end, ..Second::default() }), second);
+                add_to(
+                    self.sums.entry(end).or_insert(SecondStats { end, ..SecondStats::default() }),
+                    second,
+                );
             }
         }
-        let latest = pulse.seconds.last().map(Point::of);
-        BrokerTraffic { latest, connections: pulse.connections, disks: pulse.disks }
+        let latest = stats.seconds.last().map(Point::of);
+        BrokerTraffic { latest, connections: stats.connections, disks: stats.disks }
     }
 
-    pub fn history(&mut self, now: Timestamp, timeline: &[Entry]) -> Vec<Point> {
+    pub fn history(&mut self, now: Timestamp, timeline: &[ClusterEvent]) -> Vec<Point> {
         let settled = (now.get() - SETTLING_MS + 1000) / 1000;
         let oldest = settled - i64::from(RECORDED_SECONDS);
         self.sums = self.sums.split_off(&oldest);
@@ -102,7 +109,7 @@ impl Traffic {
     }
 }
 
-fn add_to(sum: &mut Second, part: &Second) {
+fn add_to(sum: &mut SecondStats, part: &SecondStats) {
     sum.records_in += part.records_in;
     sum.bytes_in += part.bytes_in;
     sum.bytes_out += part.bytes_out;
@@ -111,8 +118,8 @@ fn add_to(sum: &mut Second, part: &Second) {
 }
 
 impl Point {
-    fn of(second: &Second) -> Self {
-        let &Second { end, records_in, bytes_in, bytes_out, ref commit_waits } = second;
+    fn of(second: &SecondStats) -> Self {
+        let &SecondStats { end, records_in, bytes_in, bytes_out, ref commit_waits } = second;
         let [p50_micros, p99_micros] = [0.5, 0.99].map(|share| quantile(commit_waits, share));
         Self {
             second: end,
@@ -146,18 +153,19 @@ mod tests {
 
     use super::*;
 
-    fn pulse(now_ms: i64, seconds: RangeInclusive<i64>) -> Pulse {
-        let seconds = seconds.map(|end| Second { end, records_in: 10, ..Second::default() });
+    fn stats(now_ms: i64, seconds: RangeInclusive<i64>) -> BrokerStats {
+        let seconds =
+            seconds.map(|end| SecondStats { end, records_in: 10, ..SecondStats::default() });
         let now = Timestamp::new(now_ms);
-        Pulse { now, seconds: seconds.collect(), connections: 0, disks: Vec::new() }
+        BrokerStats { now, seconds: seconds.collect(), connections: 0, disks: Vec::new() }
     }
 
     #[test]
     fn seconds_that_come_twice_or_by_a_wrong_clock_are_counted_once_and_in_place() {
         let (mut traffic, now) = (Traffic::default(), Timestamp::new(1_002_500));
-        traffic.add(NodeId::new(1), pulse(1_002_500, 1000..=1001), now);
-        traffic.add(NodeId::new(1), pulse(1_002_500, 1001..=1002), now);
-        traffic.add(NodeId::new(2), pulse(1_062_500, 1060..=1062), now);
+        traffic.add(NodeId::new(1), stats(1_002_500, 1000..=1001), now);
+        traffic.add(NodeId::new(1), stats(1_002_500, 1001..=1002), now);
+        traffic.add(NodeId::new(2), stats(1_062_500, 1060..=1062), now);
 
         let history = traffic.history(now, &[]);
         let counted: Vec<_> = history.iter().map(|it| (it.second, it.records_in)).collect();
@@ -167,10 +175,10 @@ mod tests {
     #[test]
     fn the_seconds_that_a_dead_broker_never_reported_are_marked() {
         let (mut traffic, now) = (Traffic::default(), Timestamp::new(1_003_500));
-        traffic.add(NodeId::new(1), pulse(1_003_500, 1000..=1003), now);
-        traffic.add(NodeId::new(2), pulse(1_003_500, 1000..=1000), now);
+        traffic.add(NodeId::new(1), stats(1_003_500, 1000..=1003), now);
+        traffic.add(NodeId::new(2), stats(1_003_500, 1000..=1000), now);
         let (at, brokers) = (Timestamp::new(1_001_700), vec![NodeId::new(2)]);
-        let death = Entry { at, brokers, is_departure: true, ..Entry::default() };
+        let death = ClusterEvent { at, brokers, is_departure: true, ..ClusterEvent::default() };
 
         let marks: Vec<_> = traffic.history(now, &[death]).iter().map(|it| it.is_partial).collect();
         assert_eq!(marks, [false, true, true, false]);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hawser_model::metadata::{BrokerState, DiskState};
 use hawser_protocol::peer::admin::{ClockStatus, MoveStatus, Status};
-use hawser_protocol::peer::survey::Overview;
+use hawser_protocol::peer::status_query::Overview;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;

@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use hawser_protocol::peer::survey::{GroupLag, TopicLag};
+use hawser_protocol::peer::status_query::{GroupLag, TopicLag};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;

@@ -38,7 +38,7 @@ impl Node {
         let roles = Roles {
             broker: Some(Mailbox::new()),
             controller: Some(events.clone()),
-            survey: Mailbox::new(),
+            status_query: Mailbox::new(),
         };
         let threads = Threads {
             control: here.clone(),

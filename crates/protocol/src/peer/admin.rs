@@ -25,11 +25,11 @@ pub enum Request {
     },
     DeleteTopics(Vec<TopicId>),
     CreatePartitions {
-        topics: Vec<Growth>,
+        topics: Vec<NewPartitions>,
         validate_only: bool,
     },
     AlterTopics {
-        topics: Vec<Alteration>,
+        topics: Vec<ConfigChange>,
         validate_only: bool,
     },
     /// From leaders only. The metadata then shows which were granted.
@@ -124,7 +124,7 @@ pub struct CreatedTopic {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Growth {
+pub struct NewPartitions {
     pub topic: TopicId,
     pub total: u32,
     /// The brokers of each new partition.
@@ -133,7 +133,7 @@ pub struct Growth {
 
 /// A change to a topic's settings, under Kafka's names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Alteration {
+pub struct ConfigChange {
     pub topic: TopicId,
     /// Whatever is not named goes back to the cluster's default.
     pub replace_all: bool,

@@ -26,8 +26,8 @@ pub enum FromBroker {
         id: AskId,
         request: admin::Request,
     },
-    /// All the metadata that it has, in answer to [`FromController::Recall`].
-    Recalled(Arc<Cluster>),
+    /// All the metadata that it has, in answer to [`FromController::RequestMetadata`].
+    Metadata(Arc<Cluster>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub enum FromController {
     /// Holds as of `position`, which was committed after the question arrived.
     Answer { id: AskId, position: Position, reply: admin::Reply },
     /// The controllers have lost metadata that this broker still has.
-    Recall,
+    RequestMetadata,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,7 +66,7 @@ pub struct Registration {
     pub rack: Option<String>,
     pub kafka: Address,
     pub peer: Address,
-    pub testimony: Testimony,
+    pub witness_report: WitnessReport,
     pub clock: ClockReading,
 }
 
@@ -90,7 +90,7 @@ pub struct TimeReply {
 
 /// What a broker can tell a controller that is unsure how far the metadata log had come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Testimony {
+pub enum WitnessReport {
     /// Its disks are still being opened.
     NotYet,
     /// The furthest position in its memory or on its disks.
@@ -106,18 +106,18 @@ pub struct Heartbeat {
     pub applied: Position,
     /// How long ago it last got [`FromController::Alive`]. A broker that cannot hear is fenced.
     pub unanswered_for: Duration,
-    pub testimony: Testimony,
+    pub witness_report: WitnessReport,
     pub clock: ClockReading,
     /// Asks for its leaderships to be handed over.
     pub stopping: bool,
     /// Opened disks that the metadata does not show as attached yet.
-    pub arrivals: Vec<Arrival>,
+    pub arrivals: Vec<OpenedDisk>,
     /// Every attached disk.
     pub disks: Vec<DiskReport>,
     /// The paths that could not be opened.
     pub unreadable: Vec<String>,
     /// Of each replica on a disk that has failed, until the metadata shows that disk as out of use.
-    pub last_words: Vec<LastWord>,
+    pub final_commits: Vec<FinalCommit>,
     /// New ones at once, and unsettled ones again with each periodic heartbeat.
     pub proposals: Vec<Proposal>,
     /// Every replica here whose partition has no leader.
@@ -127,10 +127,10 @@ pub struct Heartbeat {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Arrival {
+pub struct OpenedDisk {
     pub disk: DiskId,
     pub path: String,
-    pub opening: Nonce,
+    pub disk_session: Nonce,
     pub position: u64,
     /// The broker epoch that closed it cleanly, if nothing was written since.
     pub closed_by: Option<BrokerEpoch>,
@@ -145,7 +145,7 @@ pub struct Arrival {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
     pub disk: DiskId,
-    pub opening: Nonce,
+    pub disk_session: Nonce,
     /// Online, stalled, starved, full or failed.
     pub state: DiskState,
     pub position: u64,
@@ -155,7 +155,7 @@ pub struct DiskReport {
 
 /// What a replica knew to be committed when its disk failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LastWord {
+pub struct FinalCommit {
     pub replica_id: ReplicaId,
     pub committed: LogPosition,
 }
@@ -183,7 +183,7 @@ pub struct Proposal {
 pub struct Joiner {
     pub replica_id: ReplicaId,
     pub broker_epoch: BrokerEpoch,
-    pub opening: Nonce,
+    pub disk_session: Nonce,
 }
 
 /// A replica's position, taken after it learnt that `epoch` has no leader.

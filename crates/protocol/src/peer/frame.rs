@@ -52,7 +52,7 @@ pub struct Hello {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadFrame {
     #[error("the other end is not a Hawser node; Kafka clients belong on the Kafka port")]
-    Stranger,
+    NotHawser,
     #[error("the peer speaks protocol version {0}, and this node version {VERSION}")]
     Version(u16),
     #[error("a frame claims an impossible length")]
@@ -80,7 +80,7 @@ impl Hello {
         let Some((greeting, rest)) = buffer.split_at_checked(GREETING_BYTES) else {
             return Ok(None);
         };
-        match greeting.strip_prefix(&MAGIC).ok_or(BadFrame::Stranger)?.get_u16() {
+        match greeting.strip_prefix(&MAGIC).ok_or(BadFrame::NotHawser)?.get_u16() {
             VERSION => {}
             other => return Err(BadFrame::Version(other)),
         }

@@ -62,7 +62,7 @@ pub struct Follow {
     pub partition: PartitionId,
     pub epoch: LeaderEpoch,
     /// The opening of the disk that the follower's replica lies on.
-    pub opening: Nonce,
+    pub disk_session: Nonce,
     pub committed: Offset,
     pub end: Offset,
     /// Where each epoch begins, from that of the last committed batch on.
@@ -140,15 +140,15 @@ pub enum Step {
         committed: Offset,
         start: Offset,
     },
-    Compact(CompactionAims),
+    Compact(CompactionTargets),
     /// Asks for a [`Progress`], even if nothing has changed.
-    RollCall,
+    RequestProgress,
 }
 
 /// What a broker keeps telling its leaders and followers, outside any session, while it has a
 /// backlog on a disk that it still trusts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Strain {
+pub struct BacklogReport {
     /// How long its oldest unsynced write has waited.
     pub backlog: Duration,
     /// How long one sync takes on its slowest disk.
@@ -157,7 +157,7 @@ pub struct Strain {
 
 /// What a leader says about compaction. Both are zero on a topic that has never been compacted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CompactionAims {
+pub struct CompactionTargets {
     /// Every replica is to be compacted up to here.
     pub goal: Offset,
     /// Every replica has been.

@@ -13,16 +13,16 @@ use crate::batch::Outcome;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// From a leader that has been sent a transaction's first write to these partitions.
-    Enlist(AskId, Enlist),
+    AddPartitions(AskId, AddPartitions),
     /// The open transaction that lists them, or one of Kafka's final error codes.
-    Enlisted(AskId, Result<TransactionSerial, i16>),
+    PartitionsAdded(AskId, Result<TransactionSerial, i16>),
     Mark(Delivery),
     /// Names those of the partitions that have committed the marker.
     Marked(Delivery),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Enlist {
+pub struct AddPartitions {
     pub transactional_id: Arc<str>,
     pub producer: ProducerIdentity,
     pub protocol: Protocol,
@@ -33,9 +33,9 @@ pub struct Enlist {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Protocol {
     /// The client lists its partitions, and keeps its epoch from one transaction to the next.
-    First,
+    V1,
     /// Leaders list their partitions, and each transaction has an epoch of its own.
-    Second,
+    V2,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +56,7 @@ pub struct Marker {
 impl Protocol {
     /// Of a request at `version`, if its kind has had the second protocol `since` that version.
     pub fn at(version: i16, since: i16) -> Self {
-        if version >= since { Self::Second } else { Self::First }
+        if version >= since { Self::V2 } else { Self::V1 }
     }
 }
 

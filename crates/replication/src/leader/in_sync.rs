@@ -101,7 +101,7 @@ impl Leader {
     /// then they may be just as dead, and it may be the only one that comes back.
     fn may_release(&self) -> bool {
         let is_present = |peer: &Peer| peer.subscription.as_ref().is_some_and(|it| it.is_present());
-        self.peers.iter().any(|peer| peer.replica.standing.is_suspect() && !peer.joining)
+        self.peers.iter().any(|peer| peer.replica.state.is_suspect() && !peer.joining)
             && self.meets_min_isr()
             && self.peers.iter().filter(|peer| peer.is_in_sync()).all(is_present)
     }
@@ -127,7 +127,7 @@ impl Peer {
     /// Whether the controller would admit it, once it is level.
     fn may_join(&self, cluster: &Cluster) -> bool {
         let Some(subscription) = &self.subscription else { return false };
-        let Joiner { broker_epoch, opening, .. } = subscription.identity;
+        let Joiner { broker_epoch, disk_session, .. } = subscription.identity;
         !self.is_in_sync()
             && self.barred_until.is_none()
             && subscription.has_free_space
@@ -135,7 +135,7 @@ impl Peer {
             && cluster.is_healthy(&self.replica)
             && cluster.broker(self.replica.node).is_some_and(|broker| {
                 broker.broker_epoch == broker_epoch
-                    && broker.disks[&self.replica.disk].opening == opening
+                    && broker.disks[&self.replica.disk].disk_session == disk_session
             })
     }
 

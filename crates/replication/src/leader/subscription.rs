@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use hawser_model::Offset;
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::control::Joiner;
-use hawser_protocol::peer::pull::{CompactionAims, Follow, Progress, Step};
+use hawser_protocol::peer::pull::{CompactionTargets, Follow, Progress, Step};
 
 use crate::Log;
 use crate::producer_state::{Epochs, Transfer};
@@ -29,12 +29,12 @@ pub struct Subscription {
     pub progress: Option<Progress>,
     pub has_free_space: bool,
     stage: Stage,
-    roll_call: RollCall,
+    roll_call: RequestProgress,
     epoch_start: Offset,
     next: Offset,
     /// The commit point and log start that the follower has been told.
     told: (Offset, Offset),
-    told_aims: CompactionAims,
+    told_aims: CompactionTargets,
     /// The ends and sizes of what a learner has been sent and has not synced.
     unsynced: VecDeque<(Offset, usize)>,
     unsynced_bytes: usize,
@@ -53,7 +53,7 @@ enum Stage {
 
 /// An idle follower says nothing, so one that has died silently looks the same until it is asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum RollCall {
+enum RequestProgress {
     Due,
     Called,
     Answered,
@@ -84,11 +84,11 @@ impl Subscription {
             progress: None,
             has_free_space: follow.has_free_space,
             stage,
-            roll_call: RollCall::Answered,
+            roll_call: RequestProgress::Answered,
             epoch_start,
             next: keep.unwrap_or_default(),
             told: (follow.committed, Offset::ZERO),
-            told_aims: CompactionAims::default(),
+            told_aims: CompactionTargets::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             transfer: None,
@@ -100,12 +100,12 @@ impl Subscription {
     }
 
     pub fn call_the_roll(&mut self) {
-        self.roll_call = RollCall::Due;
+        self.roll_call = RequestProgress::Due;
     }
 
     /// Whether it has been heard from since the roll was last called.
     pub fn is_present(&self) -> bool {
-        self.roll_call == RollCall::Answered
+        self.roll_call == RequestProgress::Answered
     }
 
     pub fn is_streaming(&self) -> bool {
@@ -113,7 +113,7 @@ impl Subscription {
     }
 
     pub fn record(&mut self, progress: Progress) {
-        self.roll_call = RollCall::Answered;
+        self.roll_call = RequestProgress::Answered;
         assert!(progress.durable <= self.next, "a follower has only what it was sent");
         self.progress = Some(progress);
         while let Some((_, size)) = self.unsynced.pop_front_if(|(end, _)| *end <= progress.durable)
@@ -128,7 +128,7 @@ impl Subscription {
             Stage::Accepting { .. } | Stage::Refusing => Some(News::Records),
             Stage::NeedsSnapshot => (log.committed() >= self.next).then_some(jump),
             Stage::Refused => None,
-            Stage::Streaming if self.roll_call == RollCall::Due => Some(News::Records),
+            Stage::Streaming if self.roll_call == RequestProgress::Due => Some(News::Records),
             Stage::Streaming if self.next < self.goal(log, electable) => {
                 let news = if log.is_in_memory(self.next) { News::Records } else { jump };
                 (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(news)
@@ -167,9 +167,9 @@ impl Subscription {
                 self.stage = Stage::Refused;
                 (Step::Conflict, 0)
             }
-            (Stage::Streaming, _) if self.roll_call == RollCall::Due => {
-                self.roll_call = RollCall::Called;
-                (Step::RollCall, 0)
+            (Stage::Streaming, _) if self.roll_call == RequestProgress::Due => {
+                self.roll_call = RequestProgress::Called;
+                (Step::RequestProgress, 0)
             }
             (Stage::Streaming, _) if self.told_aims != log.compaction.aims => {
                 self.told_aims = log.compaction.aims;

@@ -24,7 +24,7 @@ pub fn owner() -> Owner {
 
 pub fn witness() -> Witness {
     let position = Position::default();
-    Witness { metadata_log_id: MetadataLogId::new(7), position, reshaped: position }
+    Witness { metadata_log_id: MetadataLogId::new(7), position, last_structural: position }
 }
 
 pub fn partition(replica_id: ReplicaId) -> PartitionId {

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use hawser_model::metadata::{BrokerState, Replica, Standing};
+use hawser_model::metadata::{BrokerState, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::MemoryFileSystem;
@@ -24,7 +24,7 @@ pub fn is_settled(sim: &Sim) -> Result<(), String> {
     }
     for (id, partition) in sim.cluster().partitions() {
         let is_sound = |replica: &Replica| {
-            replica.standing == Standing::InSync
+            replica.state == ReplicaState::InSync
                 && sim.is_ready(replica.node)
                 && sim.bay_of(replica.node, replica.disk).is_some_and(|bay| sim.is_in_use(bay))
         };

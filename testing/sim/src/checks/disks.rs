@@ -123,7 +123,7 @@ impl Checks {
         let committed = self.history(id).and_then(|history| history.from(base).next());
         let is_holder = |replica_id| {
             let replica = self.cluster().partition(id).and_then(|it| it.replica(replica_id));
-            replica.is_some_and(|it| it.standing.is_holder())
+            replica.is_some_and(|it| it.state.is_holder())
         };
         let mut logs = Vec::new();
         for shadow in self.disks.values() {
@@ -138,7 +138,7 @@ impl Checks {
         committed.into_iter().chain(uncommitted).filter(|it| it.base == base).copied().collect()
     }
 
-    pub(crate) fn disk_opened(&mut self, node: NodeId, opening: Nonce, recovered: &Recovered) {
+    pub(crate) fn disk_opened(&mut self, node: NodeId, disk_session: Nonce, recovered: &Recovered) {
         let found = recovered
             .replicas
             .iter()
@@ -164,7 +164,7 @@ impl Checks {
         self.coverage.count_if(hurt, "disk: reopened with damage");
         self.coverage.count_if(!shadow.writing.is_empty(), "disk: reopened with writes in doubt");
         shadow.node = node;
-        shadow.openings.push(opening);
+        shadow.openings.push(disk_session);
         (shadow.given, shadow.durable) = (found.clone(), found.clone());
         (shadow.writing, shadow.reading) = Default::default();
         for (replica_id, log) in found {
@@ -239,7 +239,7 @@ impl Checks {
         self.coverage.count("log: truncated");
         let replica = self.metadata.cluster.partition(id).and_then(|it| it.replica(replica_id));
         let history = self.histories.entry(id).or_default();
-        for entry in cut.filter(|_| replica.is_some_and(|it| it.standing.is_holder())) {
+        for entry in cut.filter(|_| replica.is_some_and(|it| it.state.is_holder())) {
             let is_kept = entry.end() > history.start;
             let lost = is_kept && history.from(entry.base).next() == Some(&entry);
             assert!(!lost, "{replica:?} of {id} truncated {entry:?}, which is committed");

@@ -244,7 +244,7 @@ impl Checks {
             brokers.len() >= self.metadata.least_required(id),
             "{entry:?} of {id} committed while only {brokers:?} had it on disk"
         );
-        for holder in partition.replicas.iter().filter(|replica| replica.standing.is_holder()) {
+        for holder in partition.replicas.iter().filter(|replica| replica.state.is_holder()) {
             let has_it = keepers.contains(&(holder.node, holder.id))
                 || self.reaches.get(&holder.id).is_some_and(|it| it.committed >= entry.end());
             assert!(has_it, "{entry:?} of {id} committed before {holder:?} had it on disk");

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hawser_model::metadata::{Change, Cluster, Partition, Position, Record, Replica, Standing};
+use hawser_model::metadata::{Change, Cluster, Partition, Position, Record, Replica, ReplicaState};
 use hawser_model::{BrokerEpoch, Map, NodeId, Offset, PartitionId, Set};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
@@ -71,7 +71,7 @@ impl Checks {
         let partition = self.cluster().partition(id).expect("a known partition");
         let open = self.metadata.proposals.get(&id).filter(|it| it.version >= partition.version);
         partition.replicas.iter().filter(move |replica| {
-            replica.standing.is_holder() && open.is_none_or(|it| it.keep.contains(&replica.id))
+            replica.state.is_holder() && open.is_none_or(|it| it.keep.contains(&replica.id))
         })
     }
 
@@ -193,8 +193,8 @@ impl Checks {
         let least_epoch =
             if after.leader == before.leader { before.epoch } else { before.epoch.next() };
         assert!(after.epoch >= least_epoch, "two leaders share an epoch: {}", change());
-        let standing = after.leading_replica().map(|leader| leader.standing);
-        assert!(standing == after.leader.map(|_| Standing::InSync), "a bad leader: {}", change());
+        let state = after.leading_replica().map(|leader| leader.state);
+        assert!(state == after.leader.map(|_| ReplicaState::InSync), "a bad leader: {}", change());
 
         if after.moving.is_none() {
             let brokers: Set<NodeId> = after.replicas.iter().map(|replica| replica.node).collect();
@@ -206,7 +206,7 @@ impl Checks {
         }
         if let Some(moving) = before.moving.as_ref().filter(|_| after.moving.is_none()) {
             let holds = |it: &Partition, replica_id| {
-                it.replica(replica_id).is_some_and(|it| it.standing.is_holder())
+                it.replica(replica_id).is_some_and(|it| it.state.is_holder())
             };
             let mut new = after.replicas.iter().filter(|it| !moving.original.contains(&it.id));
             let arrived = new.all(|it| holds(before, it.id) || holds(after, it.id));
@@ -217,12 +217,12 @@ impl Checks {
         let given_up = self.history(id).and_then(|history| history.given_up);
         let survivor =
             after.leader.filter(|_| given_up.is_some() && after.written_off != before.written_off);
-        let holders = after.replicas.iter().filter(|replica| replica.standing.is_holder());
+        let holders = after.replicas.iter().filter(|replica| replica.state.is_holder());
         for replica in holders.filter(|replica| Some(replica.id) != survivor) {
-            let was_holder = before.replica(replica.id).is_some_and(|it| it.standing.is_holder());
+            let was_holder = before.replica(replica.id).is_some_and(|it| it.state.is_holder());
             let whole = self.reaches.get(&replica.id).map_or(Offset::ZERO, |reach| reach.whole);
             let is_salvaged =
-                self.metadata.has_lost_decisions && replica.standing == Standing::Doubtful;
+                self.metadata.has_lost_decisions && replica.state == ReplicaState::Doubtful;
             assert!(
                 was_holder || is_salvaged || whole >= committed,
                 "{replica:?} became a holder with {whole} of {committed} offsets: {}",
@@ -233,15 +233,17 @@ impl Checks {
 
     fn count_partition(&mut self, before: &Partition, after: &Partition) {
         let coverage = &mut self.coverage;
-        let was = |replica: &Replica| before.replica(replica.id).map(|it| it.standing);
+        let was = |replica: &Replica| before.replica(replica.id).map(|it| it.state);
         match after.leading_replica().filter(|_| after.epoch != before.epoch).map(was) {
-            Some(Some(Standing::Doubtful)) => coverage.count("election: by comparison"),
-            Some(Some(Standing::Eligible)) => coverage.count("election: of an eligible replica"),
+            Some(Some(ReplicaState::Doubtful)) => coverage.count("election: by comparison"),
+            Some(Some(ReplicaState::Eligible)) => {
+                coverage.count("election: of an eligible replica")
+            }
             Some(_) => coverage.count("election: of an in-sync replica"),
             None => coverage.count_if(after.leader != before.leader, "election: left no leader"),
         }
         for replica in &after.replicas {
-            match (was(replica).map(Standing::is_holder), replica.standing.is_holder()) {
+            match (was(replica).map(ReplicaState::is_holder), replica.state.is_holder()) {
                 (Some(true), false) => coverage.count("in-sync set: holder released"),
                 (Some(false), true) => coverage.count("in-sync set: replica joined"),
                 _ => {}
@@ -276,9 +278,9 @@ fn log(record: &Record) {
 /// As in `v7 e3 [*4@1 InSync, 5@2 Behind]`, where replica 4, on broker 1, leads.
 pub fn describe(partition: &Partition) -> String {
     let replicas =
-        partition.replicas.iter().map(|Replica { id: replica_id, node, standing, .. }| {
+        partition.replicas.iter().map(|Replica { id: replica_id, node, state, .. }| {
             let mark = if partition.leader == Some(*replica_id) { "*" } else { "" };
-            format!("{mark}{replica_id}@{node} {standing:?}")
+            format!("{mark}{replica_id}@{node} {state:?}")
         });
     let replicas = replicas.collect::<Vec<_>>().join(", ");
     let moving = partition.moving.as_ref().map_or(String::new(), |it| format!(" {it:?}"));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
-use hawser_protocol::peer::admin::{Alteration, Edit, Operation, Place, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Operation, Place, Request};
 
 use super::{Client, Port};
 use crate::world::{Reply, Sim};
@@ -69,7 +69,7 @@ fn change_a_minimum(sim: &mut Sim) {
     let Some(topic) = sim.dice.pick(topics) else { return };
     let minimum = Edit::Set(sim.dice.one_of(MINIMUMS).to_owned());
     let edits = vec![("min.insync.replicas".to_owned(), minimum)];
-    let topics = vec![Alteration { topic, replace_all: false, edits }];
+    let topics = vec![ConfigChange { topic, replace_all: false, edits }];
     ask(sim, Request::AlterTopics { topics, validate_only: false });
 }
 

@@ -69,7 +69,7 @@ pub fn transactor(name: &str, claim: Claim, dice: &mut Dice) -> Script {
     let name = StrBytes::from_string(name.to_owned());
     Script::new("transactional producer", dice, async move |mut actor| {
         let partitions = actor.partitions().await;
-        let protocol = actor.dice.one_of([Protocol::First, Protocol::Second]);
+        let protocol = actor.dice.one_of([Protocol::V1, Protocol::V2]);
         let timeout = actor.dice.time(seconds(1)..seconds(10));
         let (identity, sequences, open_since, has_late_adds) = Default::default();
         let is_contested = claim != Claim::Sole;
@@ -148,7 +148,7 @@ impl Transactor {
     }
 
     fn version(&mut self, first: i16, second: i16) -> i16 {
-        if self.protocol == Protocol::First {
+        if self.protocol == Protocol::V1 {
             self.actor.dice.number(first..=second - 1)
         } else {
             second
@@ -207,7 +207,7 @@ impl Transactor {
             }
         }
         let had_stragglers = std::mem::take(&mut self.actor.has_stragglers);
-        self.has_late_adds |= had_stragglers && self.protocol == Protocol::First;
+        self.has_late_adds |= had_stragglers && self.protocol == Protocol::V1;
         if self.actor.dice.chance(0.7) {
             self.commit_offset(producer, id).await?;
         }
@@ -228,7 +228,7 @@ impl Transactor {
     /// In the first protocol a late request of one transaction passes for one of the next. No
     /// broker can tell, so a client that wants to be safe must take a new epoch.
     fn unless_exposed(&self, has_stragglers: bool) -> Result<(), Stop> {
-        if has_stragglers && self.protocol == Protocol::First { Err(Stop::Crashed) } else { Ok(()) }
+        if has_stragglers && self.protocol == Protocol::V1 { Err(Stop::Crashed) } else { Ok(()) }
     }
 
     /// False if it gave up on the write, which may still land.
@@ -240,7 +240,7 @@ impl Transactor {
     ) -> Result<bool, Stop> {
         let (partition, target) =
             self.actor.dice.pick(&self.partitions).expect("there is one").clone();
-        if self.protocol == Protocol::First {
+        if self.protocol == Protocol::V1 {
             self.add_partition(producer, &target).await?;
         }
         let sequence = self.sequences.entry(partition).or_default();
@@ -298,7 +298,7 @@ impl Transactor {
         id: TransactionId,
     ) -> Result<(), Stop> {
         let (producer_id, epoch) = (producer.id.to_wire().into(), producer.epoch.to_wire());
-        if self.protocol == Protocol::First {
+        if self.protocol == Protocol::V1 {
             let request = AddOffsetsToTxnRequest::default()
                 .with_transactional_id(self.name.clone().into())
                 .with_group_id(self.name.clone().into())
@@ -354,7 +354,7 @@ impl Transactor {
             .map_err(stopped_by)?;
         self.actor.with(move |port| port.sim.checks.transaction_ended(id, outcome)).await;
         self.note_use(producer, sent_at).await;
-        if self.protocol == Protocol::Second {
+        if self.protocol == Protocol::V2 {
             self.identity = ProducerIdentity::from_wire(*ended.producer_id, ended.producer_epoch);
             self.sequences.clear();
         }

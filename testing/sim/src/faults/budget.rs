@@ -19,7 +19,7 @@
 //! A failure or an older disk is forgiven once the replica is in sync again. Corruption may lie
 //! undiscovered for any time, so it is held against a replica for as long as that is a replica.
 
-use hawser_model::metadata::{Broker, DiskState, Partition, Replica, Standing};
+use hawser_model::metadata::{Broker, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId, PartitionId, ReplicaId};
 
 use crate::checks::Checks;
@@ -60,12 +60,12 @@ impl Debt {
     fn has_reopened(&self, node: NodeId, checks: &Checks) -> bool {
         let disk = checks.cluster().broker(node).and_then(|it| it.disks.get(&self.disk));
         let later_openings = &checks.openings(self.disk)[self.openings..];
-        disk.is_some_and(|disk| later_openings.contains(&disk.opening))
+        disk.is_some_and(|disk| later_openings.contains(&disk.disk_session))
     }
 
     fn weighs_on(&self, replica: &Replica, checks: &Checks) -> bool {
         let is_sound_again =
-            self.has_reopened(replica.node, checks) && replica.standing == Standing::InSync;
+            self.has_reopened(replica.node, checks) && replica.state == ReplicaState::InSync;
         replica.disk == self.disk
             && match self.harm {
                 Harm::Failure | Harm::PutBack => !is_sound_again,

@@ -157,12 +157,12 @@ impl Rig {
     }
 
     fn open_disk(&mut self, node: NodeId, replicas: Vec<RecoveredReplica>) {
-        let (path, opening) = ("/disk".to_owned(), Nonce::new(self.dice.seed()));
+        let (path, disk_session) = ("/disk".to_owned(), Nonce::new(self.dice.seed()));
         let disk = DiskId::new(node.get().into());
         let recovered =
             Recovered { disk, position: 0, closed_by: None, witness: None, lossy: false, replicas };
         let found = Box::new(Found::new(recovered, &self.setup.broker));
-        for event in [DiskEvent::Opening { path, opening }, DiskEvent::Opened(found)] {
+        for event in [DiskEvent::Opening { path, disk_session }, DiskEvent::Opened(found)] {
             self.step_broker(node, Some(Event::Disk { slot: SLOT, event }));
         }
     }

@@ -168,15 +168,15 @@ impl Sim {
         if self.broker_if_running(node).is_none() || self.is_in_use(bay) {
             return;
         }
-        let opening = Nonce::new(self.dice.seed());
+        let disk_session = Nonce::new(self.dice.seed());
         let role = self.broker(node);
         role.claimed.push(bay);
         role.openings += 1;
         let slot = DiskSlot(role.openings);
-        self.report(node, slot, DiskEvent::Opening { path: bay.path(), opening });
+        self.report(node, slot, DiskEvent::Opening { path: bay.path(), disk_session });
         let queueing = self.dice.time(millis(1)..millis(100));
         self.in_process(node, queueing, move |sim| {
-            sim.use_drive(bay, Lane::Maintenance, move |sim| sim.recover(bay, slot, opening));
+            sim.use_drive(bay, Lane::Maintenance, move |sim| sim.recover(bay, slot, disk_session));
         });
     }
 
@@ -202,7 +202,7 @@ impl Sim {
         });
     }
 
-    fn recover(&mut self, bay: Bay, slot: DiskSlot, opening: Nonce) {
+    fn recover(&mut self, bay: Bay, slot: DiskSlot, disk_session: Nonce) {
         let node = bay.node();
         let (fresh_id, options) = (DiskId::new(self.dice.seed()), self.setup.storage.clone());
         let now = self.clocks(node);
@@ -223,7 +223,7 @@ impl Sim {
                 );
                 let id = recovered.disk;
                 self.drive(bay).id = Some(id);
-                self.checks.disk_opened(node, opening, &recovered);
+                self.checks.disk_opened(node, disk_session, &recovered);
                 self.broker(node).disks.insert(slot, OpenDisk { id, disk, bay, busy: Vec::new() });
                 let found = Found::new(recovered, &self.setup.broker);
                 self.report(node, slot, DiskEvent::Opened(Box::new(found)));

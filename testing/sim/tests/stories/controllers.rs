@@ -69,7 +69,7 @@ fn an_emptied_controller_waits_for_the_missing_one_though_most_brokers_saw_nothi
     // On one side of a split, C is let go and a write is acknowledged without it.
     let side = move |node| [A, B, emptied, knowing].contains(&node);
     let split = sim.lose(move |packet| side(packet.from) != side(packet.to));
-    sim.run_until(|sim| sim.standing(scans, C) == Some(Behind));
+    sim.run_until(|sim| sim.state(scans, C) == Some(Behind));
     sim.write(&truck.pack("kept"));
 
     // That side goes down, and one of its controllers comes back on the other with a new disk.

@@ -151,7 +151,7 @@ fn offsets_get_three_replicas_though_two_brokers_start_after_first_use() {
 fn retention_cannot_be_turned_loose_on_offsets() {
     let (mut sim, _, offsets, _) = billing();
     let edits = vec![("cleanup.policy".into(), admin::Edit::Set("delete".into()))];
-    let topics = vec![admin::Alteration { topic: offsets.topic, replace_all: false, edits }];
+    let topics = vec![admin::ConfigChange { topic: offsets.topic, replace_all: false, edits }];
     let asked = sim.ask(A, admin::Request::AlterTopics { topics, validate_only: false });
     sim.run_until(|sim| sim.answer_to(asked).is_some());
     assert!(!sim.cluster().topic(offsets.topic).unwrap().settings.cleanup.delete);

@@ -1,6 +1,6 @@
 //! Who counts toward commit, and who may lead.
 
-use hawser_protocol::peer::admin::{Alteration, Edit, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Request};
 
 use hawser_protocol::kafka::messages::ElectLeadersRequest;
 
@@ -15,7 +15,7 @@ fn a_replica_joins_only_with_all_that_earlier_leaders_committed() {
     // B takes over without knowing that anything has committed.
     sim.kill(A, Crash);
     sim.start(C);
-    sim.run_until(|sim| sim.standing(scans, C) == Some(InSync));
+    sim.run_until(|sim| sim.state(scans, C) == Some(InSync));
 
     assert_eq!(sim.on_disk(scans, C), 1);
 }
@@ -35,7 +35,7 @@ fn commit_waits_for_a_joiner_whose_admission_is_in_doubt() {
     let pending = sim.send(A, &truck.pack("waits"));
     sim.run_for(millis(500));
 
-    assert_eq!(sim.standing(scans, C), Some(InSync));
+    assert_eq!(sim.state(scans, C), Some(InSync));
     assert_eq!((sim.on_disk(scans, A), sim.on_disk(scans, B)), (1, 1));
     assert!(!pending.is_answered());
 }
@@ -59,7 +59,7 @@ fn a_late_proposal_does_not_admit_a_broker_that_has_since_lost_its_data() {
     sim.clear(proposal);
     sim.run_for(seconds(1));
 
-    assert_eq!(sim.standing(scans, C), Some(Behind));
+    assert_eq!(sim.state(scans, C), Some(Behind));
     sim.clear_all();
     sim.audit();
 }
@@ -71,7 +71,7 @@ fn a_leader_that_cannot_hear_resigns_and_evicts_nobody() {
     sim.send(A, &truck.pack("slow"));
 
     sim.run_until(|sim| {
-        assert_eq!([sim.standing(scans, B), sim.standing(scans, C)], [Some(InSync); 2]);
+        assert_eq!([sim.state(scans, B), sim.state(scans, C)], [Some(InSync); 2]);
         sim.leader(scans) != Some(A)
     });
     assert_eq!(sim.consume(scans), ["slow"]);
@@ -87,7 +87,7 @@ fn the_last_in_sync_replica_does_not_win_with_a_shortened_log() {
 
     // Alone, A takes no writes, so B still has everything.
     sim.kill(B, Crash);
-    sim.run_until(|sim| sim.standing(scans, B) == Some(Eligible));
+    sim.run_until(|sim| sim.state(scans, B) == Some(Eligible));
     sim.run_for(millis(50));
     assert_eq!(sim.write_at(A, &truck.pack("refused")), Err(ErrorCode::NotEnoughReplicas));
 
@@ -108,17 +108,17 @@ fn lowering_the_minimum_takes_the_claim_from_a_replica_that_is_left_behind() {
     let (mut sim, scans, mut truck) = three_replicas();
     lose_follower(&mut sim, scans, C);
     sim.kill(B, Crash);
-    sim.run_until(|sim| sim.standing(scans, B) == Some(Eligible));
+    sim.run_until(|sim| sim.state(scans, B) == Some(Eligible));
 
     let edits = vec![("min.insync.replicas".to_owned(), Edit::Set("1".to_owned()))];
-    let topics = vec![Alteration { topic: scans.topic, replace_all: false, edits }];
+    let topics = vec![ConfigChange { topic: scans.topic, replace_all: false, edits }];
     sim.ask(A, Request::AlterTopics { topics, validate_only: false });
     sim.write(&truck.pack("only on A"));
 
     sim.kill(A, Crash);
     sim.start(B);
     sim.run_for(seconds(60));
-    assert_eq!((sim.leader(scans), sim.standing(scans, B)), (None, Some(Behind)));
+    assert_eq!((sim.leader(scans), sim.state(scans, B)), (None, Some(Behind)));
 }
 
 #[test]
@@ -173,7 +173,7 @@ fn a_partition_waits_rather_than_follow_a_replica_that_was_behind() {
 
 #[test]
 fn a_cleanly_stopped_replica_leads_at_once_but_a_crashed_one_is_compared_first() {
-    for (clean, standing) in [(true, InSync), (false, Doubtful)] {
+    for (clean, state) in [(true, InSync), (false, Doubtful)] {
         let (mut sim, scans, _) = three_replicas();
         lose_follower(&mut sim, scans, C);
         if clean {
@@ -186,7 +186,7 @@ fn a_cleanly_stopped_replica_leads_at_once_but_a_crashed_one_is_compared_first()
         sim.start(B);
         sim.run_for(seconds(5));
 
-        assert_eq!(sim.standing(scans, B), Some(standing));
+        assert_eq!(sim.state(scans, B), Some(state));
     }
 }
 

@@ -254,7 +254,7 @@ impl Story {
 }
 
 fn start_trucks(sim: &mut Sim, scans: PartitionId) -> [Truck; 2] {
-    let kinds = [("old", Protocol::First), ("new", Protocol::Second)];
+    let kinds = [("old", Protocol::V1), ("new", Protocol::V2)];
     kinds.map(|(name, protocol)| Truck::new(sim, name, protocol, scans))
 }
 
@@ -280,7 +280,7 @@ fn tell(case: &Case, seed: u64) {
 
     if case.role == Role::OutOfTheIsr {
         story.stop(C, case.discovery != Discovery::RestartAfterCrash);
-        story.sim.run_until(|sim| sim.standing(scans, C) == Some(Behind));
+        story.sim.run_until(|sim| sim.state(scans, C) == Some(Behind));
     }
     story.lose_the_other_disks();
     if matches!(case.discovery, Discovery::CleanRestart | Discovery::RestartAfterCrash) {

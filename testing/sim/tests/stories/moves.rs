@@ -23,8 +23,8 @@ fn a_stuck_backfill_delays_neither_writes_nor_a_returning_follower() {
     assert_eq!(sim.write_at(A, &truck.pack("meanwhile")), Ok(30));
 
     sim.start(B);
-    sim.run_until(|sim| sim.standing(scans, B) == Some(InSync));
-    assert_eq!(sim.standing(scans, D), Some(Behind));
+    sim.run_until(|sim| sim.state(scans, B) == Some(InSync));
+    assert_eq!(sim.state(scans, D), Some(Behind));
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn an_old_replica_stays_until_every_new_one_is_in_sync() {
     lose_follower(&mut sim, scans, B);
     reassign(&mut sim, scans, [A, B, D]);
     sim.run_for(seconds(30));
-    assert_eq!(sim.standing(scans, C), Some(InSync));
+    assert_eq!(sim.state(scans, C), Some(InSync));
 
     sim.start(B);
     sim.audit();
@@ -65,7 +65,7 @@ fn cancelling_keeps_a_new_replica_for_as_long_as_it_is_needed() {
     write_history(&mut sim, &mut truck, 30);
     sim.hold(|packet| packet.to == E && is_backfill(packet));
     reassign(&mut sim, scans, [A, D, E]);
-    sim.run_until(|sim| sim.standing(scans, D) == Some(InSync));
+    sim.run_until(|sim| sim.state(scans, D) == Some(InSync));
     lose_follower(&mut sim, scans, B);
     lose_follower(&mut sim, scans, C);
 
@@ -293,7 +293,7 @@ fn a_new_replica_that_crashes_between_two_pieces_of_producer_state_still_learns_
 
     reassign(&mut sim, scans, [D, B, C]);
     sim.run_for(millis(400));
-    assert_eq!(sim.standing(scans, D), Some(Behind));
+    assert_eq!(sim.state(scans, D), Some(Behind));
     sim.kill(D, PowerLoss);
     sim.start(D);
     sim.run_until(|sim| sim.leader(scans) == Some(D));

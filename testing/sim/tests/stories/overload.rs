@@ -96,7 +96,7 @@ fn is_found_under_strain(fault: impl FnOnce(&mut Sim, PartitionId)) {
     fault(&mut busy.sim, scans);
     busy.write_for(millis(2500));
     assert_ne!(busy.sim.leader(scans), Some(A));
-    assert_eq!([B, C].map(|node| busy.sim.standing(scans, node)), [Some(InSync); 2]);
+    assert_eq!([B, C].map(|node| busy.sim.state(scans, node)), [Some(InSync); 2]);
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn a_backlog_does_not_excuse_a_follower_that_gets_no_feed() {
     busy.pace_every_disk(Pace::Slow(millis(300)));
     busy.sim.lose(|packet| (packet.from, packet.to) == (A, C) && is_feed(packet));
     busy.write_for(millis(2500));
-    assert_eq!(busy.sim.standing(busy.partitions[0], C), Some(Behind));
+    assert_eq!(busy.sim.state(busy.partitions[0], C), Some(Behind));
 }
 
 #[test]

@@ -145,7 +145,7 @@ fn a_replica_that_joins_while_another_is_stopped_does_not_bring_deleted_records_
     sim.run_until(|sim| !sim.is_running(B));
     sim.hold(tells_the_log_start);
     sim.start(C);
-    sim.run_until(|sim| sim.standing(scans, C) == Some(InSync));
+    sim.run_until(|sim| sim.state(scans, C) == Some(InSync));
     sim.kill(A, Crash);
 
     assert_eq!(sim.run_until_led_by_another_than(scans, A), C);

@@ -72,7 +72,7 @@ fn a_replica_that_a_lost_decision_let_go_does_not_lead() {
     let (mut sim, scans, mut truck) = three_replicas();
     let pair = leave_one_behind(&mut sim);
     sim.stop(A);
-    sim.run_until(|sim| sim.standing(scans, A) == Some(Behind) && !sim.is_running(A));
+    sim.run_until(|sim| sim.state(scans, A) == Some(Behind) && !sim.is_running(A));
     sim.write(&truck.pack("without A"));
     let last_epoch = sim.partition(scans).epoch;
 

@@ -1,10 +1,10 @@
 //! What all the stories share.
 
-pub use hawser_model::metadata::Standing::{Behind, Doubtful, Eligible, InSync};
+pub use hawser_model::metadata::ReplicaState::{Behind, Doubtful, Eligible, InSync};
 pub use hawser_model::{NodeId, PartitionId};
 pub use hawser_protocol::kafka::ErrorCode;
 pub use hawser_protocol::peer::admin::Operation;
-use hawser_protocol::peer::admin::{Alteration, Edit, Reply, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Reply, Request};
 use hawser_protocol::peer::control::FromBroker;
 pub use hawser_protocol::peer::{Channel, Message};
 pub use hawser_sim::agenda::{millis, seconds};
@@ -60,11 +60,11 @@ pub fn strand(sim: &mut Sim, leader: NodeId, parcel: &Parcel) -> Pending {
 /// Kills a broker, and waits until commit no longer needs it.
 pub fn lose_follower(sim: &mut Sim, partition: PartitionId, node: NodeId) {
     sim.kill(node, Crash);
-    sim.run_until(|sim| sim.standing(partition, node) == Some(Behind));
+    sim.run_until(|sim| sim.state(partition, node) == Some(Behind));
 }
 
 pub fn lead_again(sim: &mut Sim, partition: PartitionId, preferred: NodeId) {
-    sim.run_until(|sim| sim.standing(partition, preferred) == Some(InSync));
+    sim.run_until(|sim| sim.state(partition, preferred) == Some(InSync));
     sim.operate(Operation::ElectPreferred(partition)).unwrap();
     sim.run_until(|sim| sim.leader(partition) == Some(preferred));
 }
@@ -78,7 +78,7 @@ pub fn reassign<const N: usize>(sim: &mut Sim, partition: PartitionId, brokers: 
 /// Changes a topic setting through the broker `via`.
 pub fn configure(sim: &mut Sim, via: NodeId, partition: PartitionId, name: &str, value: &str) {
     let edits = vec![(name.to_owned(), Edit::Set(value.to_owned()))];
-    let topics = vec![Alteration { topic: partition.topic, replace_all: false, edits }];
+    let topics = vec![ConfigChange { topic: partition.topic, replace_all: false, edits }];
     let id = sim.ask(via, Request::AlterTopics { topics, validate_only: false });
     sim.run_until(|sim| sim.answer_to(id).is_some());
     assert_eq!(sim.answer_to(id), Some(&Some(Reply::Each(vec![Ok(())]))));

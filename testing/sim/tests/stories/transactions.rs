@@ -94,7 +94,7 @@ impl Truck {
         let batch = builder.record(sim.true_wall_time(), bytes, bytes).finish();
         self.sequence = self.sequence.plus(1);
         let request = requests::produce(&[(&sim.target(self.scans), &batch)], seconds(10));
-        let version = if self.protocol == Protocol::First { 9 } else { 12 };
+        let version = if self.protocol == Protocol::V1 { 9 } else { 12 };
         let leader = sim.leader(self.scans).unwrap();
         sim.begin(leader, &request.with_transactional_id(Some(self.name())), version)
     }
@@ -123,7 +123,7 @@ impl Truck {
             .with_producer_id(self.identity.id.to_wire().into())
             .with_producer_epoch(self.identity.epoch.to_wire())
             .with_committed(outcome == Commit);
-        let version = if self.protocol == Protocol::First { 3 } else { 5 };
+        let version = if self.protocol == Protocol::V1 { 3 } else { 5 };
         let ended = at_leader(sim, self.log, &request, version);
         if let Some(renamed) = ProducerIdentity::from_wire(*ended.producer_id, ended.producer_epoch)
         {
@@ -148,12 +148,12 @@ fn is_marker(packet: &Packet) -> bool {
 }
 
 fn vouches(packet: &Packet) -> bool {
-    matches!(packet.message, Some(Message::Transaction(transaction::Message::Enlisted(..))))
+    matches!(packet.message, Some(Message::Transaction(transaction::Message::PartitionsAdded(..))))
 }
 
 #[test]
 fn a_write_that_arrives_after_its_marker_is_refused() {
-    let (mut sim, mut truck) = truck(Protocol::First);
+    let (mut sim, mut truck) = truck(Protocol::V1);
     truck.begin(&mut sim);
     truck.end(&mut sim, Abort).unwrap();
     assert_eq!(truck.write(&mut sim, "late"), Err(ErrorCode::InvalidTxnState));
@@ -162,7 +162,7 @@ fn a_write_that_arrives_after_its_marker_is_refused() {
 
 #[test]
 fn a_marker_that_overtakes_the_coordinators_word_keeps_the_write_out() {
-    let (mut sim, mut truck) = truck(Protocol::First);
+    let (mut sim, mut truck) = truck(Protocol::V1);
     truck.begin(&mut sim);
     let delayed = sim.hold(vouches);
     let write = truck.send(&mut sim, "vouched for");
@@ -179,7 +179,7 @@ fn a_marker_that_overtakes_the_coordinators_word_keeps_the_write_out() {
 
 #[test]
 fn a_straggling_marker_does_not_end_the_next_transaction() {
-    let (mut sim, mut truck) = truck(Protocol::First);
+    let (mut sim, mut truck) = truck(Protocol::V1);
     truck.begin(&mut sim);
     truck.write(&mut sim, "first").unwrap();
     let delayed = sim.hold(is_marker);
@@ -198,7 +198,7 @@ fn a_straggling_marker_does_not_end_the_next_transaction() {
 fn an_expired_producer_keeps_its_sequence_through_a_transaction_that_wrote_nothing() {
     let mut setup = setup();
     setup.broker.producer_expiry = seconds(8);
-    let (mut sim, mut truck) = truck_in(setup, Protocol::First, &[]);
+    let (mut sim, mut truck) = truck_in(setup, Protocol::V1, &[]);
     truck.begin(&mut sim);
     truck.write(&mut sim, "first").unwrap();
     truck.end(&mut sim, Commit).unwrap();
@@ -215,7 +215,7 @@ fn an_expired_producer_keeps_its_sequence_through_a_transaction_that_wrote_nothi
 
 #[test]
 fn a_producer_keeps_its_sequence_when_a_marker_is_the_first_entry_of_a_re_created_topic() {
-    let (mut sim, mut truck) = truck(Protocol::First);
+    let (mut sim, mut truck) = truck(Protocol::V1);
     truck.begin(&mut sim);
     truck.write(&mut sim, "first").unwrap();
     truck.end(&mut sim, Commit).unwrap();
@@ -233,7 +233,7 @@ fn a_producer_keeps_its_sequence_when_a_marker_is_the_first_entry_of_a_re_create
 fn a_marker_that_straggles_until_its_producer_has_expired_does_not_end_the_next_transaction() {
     let mut setup = setup();
     setup.broker.producer_expiry = seconds(1);
-    let (mut sim, mut truck) = truck_in(setup, Protocol::First, &[]);
+    let (mut sim, mut truck) = truck_in(setup, Protocol::V1, &[]);
     truck.begin(&mut sim);
     truck.write(&mut sim, "first").unwrap();
     let delayed = sim.hold(is_marker);
@@ -255,7 +255,7 @@ fn a_marker_that_straggles_until_its_producer_has_expired_does_not_end_the_next_
 
 #[test]
 fn a_delayed_end_does_not_end_the_next_transaction_of_the_second_protocol() {
-    let (mut sim, mut truck) = truck(Protocol::Second);
+    let (mut sim, mut truck) = truck(Protocol::V2);
     truck.write(&mut sim, "first").unwrap();
     let mut echo = Truck { ..truck };
     truck.end(&mut sim, Commit).unwrap();
@@ -267,7 +267,7 @@ fn a_delayed_end_does_not_end_the_next_transaction_of_the_second_protocol() {
 
 #[test]
 fn a_sequence_reused_after_an_abort_is_not_taken_for_a_retry() {
-    let (mut sim, mut truck) = truck(Protocol::First);
+    let (mut sim, mut truck) = truck(Protocol::V1);
     truck.begin(&mut sim);
     truck.write(&mut sim, "aborted").unwrap();
     truck.end(&mut sim, Abort).unwrap();
@@ -279,7 +279,7 @@ fn a_sequence_reused_after_an_abort_is_not_taken_for_a_retry() {
 
 #[test]
 fn writes_that_wait_for_the_coordinator_keep_their_order() {
-    let (mut sim, mut truck) = truck(Protocol::Second);
+    let (mut sim, mut truck) = truck(Protocol::V2);
     let lost = sim.lose(vouches);
     let writes = ["a", "b", "c"].map(|value| {
         sim.run_for(millis(20));
@@ -292,7 +292,7 @@ fn writes_that_wait_for_the_coordinator_keep_their_order() {
 
 #[test]
 fn a_commit_that_was_answered_completes_though_its_coordinator_dies_with_the_markers() {
-    let (mut sim, mut truck) = truck(Protocol::Second);
+    let (mut sim, mut truck) = truck(Protocol::V2);
     truck.write(&mut sim, "billed").unwrap();
     let coordinator = sim.leader(truck.log).unwrap();
     sim.lose(move |packet| packet.from == coordinator && is_marker(packet));
@@ -306,7 +306,7 @@ fn a_commit_that_was_answered_completes_though_its_coordinator_dies_with_the_mar
 
 #[test]
 fn an_offset_is_visible_by_the_time_the_next_transaction_can_write() {
-    let (mut sim, mut truck) = truck(Protocol::Second);
+    let (mut sim, mut truck) = truck(Protocol::V2);
     let offsets = coordinate(&mut sim, Topic::GROUPS);
     truck.commit_offset(&mut sim, offsets, 17);
     let coordinator = sim.leader(offsets).unwrap();
@@ -322,7 +322,7 @@ fn an_offset_is_visible_by_the_time_the_next_transaction_can_write() {
 
 #[test]
 fn an_operator_can_abort_only_a_transaction_that_should_be_long_over() {
-    let (mut sim, mut truck) = truck(Protocol::Second);
+    let (mut sim, mut truck) = truck(Protocol::V2);
     truck.write(&mut sim, "forgotten").unwrap();
     sim.lose(is_marker);
     let topic = WritableTxnMarkerTopic::default().with_name(sim.target(truck.scans).topic);
@@ -346,7 +346,7 @@ fn an_operator_can_abort_only_a_transaction_that_should_be_long_over() {
 
 #[test]
 fn a_correct_write_does_not_share_the_refusal_of_a_straggler_ahead_of_it() {
-    let (mut sim, mut truck) = truck(Protocol::First);
+    let (mut sim, mut truck) = truck(Protocol::V1);
     let delayed = sim.hold(vouches);
     Truck { ..truck }.send(&mut sim, "outside any transaction");
     sim.run_until(|sim| !sim.held(delayed).is_empty());
@@ -362,7 +362,7 @@ fn a_correct_write_does_not_share_the_refusal_of_a_straggler_ahead_of_it() {
 
 #[test]
 fn compaction_leaves_an_aborted_transaction_alone_while_it_ends_the_log() {
-    let (mut sim, mut truck) = truck_with(Protocol::Second, &EAGER);
+    let (mut sim, mut truck) = truck_with(Protocol::V2, &EAGER);
     let mut transact = |sim: &mut Sim, value, outcome| {
         truck.write(sim, value).unwrap();
         truck.end(sim, outcome).unwrap();

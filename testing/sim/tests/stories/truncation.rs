@@ -52,7 +52,7 @@ fn a_follower_that_slept_through_two_elections_still_compares_logs() {
     sim.send(A, &truck.pack("lost"));
     sim.run_until(|sim| sim.on_disk(scans, C) == 1);
     sim.pause(C);
-    sim.run_until(|sim| sim.standing(scans, C) != Some(InSync));
+    sim.run_until(|sim| sim.state(scans, C) != Some(InSync));
     sim.kill(A, Crash);
     sim.clear(deafness);
     assert_eq!(sim.run_until_led_by_another_than(scans, A), B);
@@ -77,7 +77,7 @@ fn a_long_diverged_log_does_not_count_as_progress() {
     sim.kill(A, Crash);
     let leader = sim.run_until_led_by_another_than(scans, A);
     sim.clear_all();
-    sim.run_until(|sim| sim.standing(scans, A) == Some(Behind));
+    sim.run_until(|sim| sim.state(scans, A) == Some(Behind));
 
     // The new leader's record waits for a second replica, and A returns with a longer log.
     let other = if leader == B { C } else { B };

@@ -49,7 +49,7 @@ fn left_with_an_old_replica(old: NodeId, others: [NodeId; 2]) -> (Sim, Partition
     let failed = fail_disks(&mut sim, scans, others);
     put_back(&mut sim, scans, old, &backup);
     sim.run_for(seconds(60));
-    assert_eq!((sim.leader(scans), sim.standing(scans, old)), (None, Some(Doubtful)));
+    assert_eq!((sim.leader(scans), sim.state(scans, old)), (None, Some(Doubtful)));
     (sim, scans, failed)
 }
 
@@ -125,7 +125,7 @@ fn a_sound_replica_leads_alone_though_the_failed_disks_had_more_that_was_not_com
     sim.kill(A, PowerLoss);
     sim.drive(leaders_disk).pace = Pace::Normal;
     sim.start(A);
-    sim.run_until(|sim| sim.standing(scans, A) == Some(Doubtful));
+    sim.run_until(|sim| sim.state(scans, A) == Some(Doubtful));
     sim.run_until(|sim| sim.leader(scans) == Some(A));
 
     assert_eq!(sim.on_disk(scans, A), 1);
@@ -149,7 +149,7 @@ fn a_replica_that_may_not_lead_still_shows_up_an_old_one() {
     sim.start(B);
     sim.run_for(seconds(60));
 
-    assert_eq!([A, C].map(|node| sim.standing(scans, node)), [Some(Doubtful), Some(Behind)]);
+    assert_eq!([A, C].map(|node| sim.state(scans, node)), [Some(Doubtful), Some(Behind)]);
 }
 
 #[test]

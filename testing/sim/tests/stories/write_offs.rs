@@ -109,7 +109,7 @@ fn offsets_are_decided_as_their_transaction_was_though_its_marker_is_illegible()
         let mut sim = stage();
         let scans = sim.create_partition([A, B, C]);
         let offsets = coordinate(&mut sim, Topic::GROUPS);
-        let mut truck = Truck::new(&mut sim, "truck", Protocol::Second, scans);
+        let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
         for (offset, outcome) in [(3, Commit), (17, outcome)] {
             truck.commit_offset(&mut sim, offsets, offset);
             truck.end(&mut sim, outcome).unwrap();
@@ -129,7 +129,7 @@ fn offsets_are_decided_as_their_transaction_was_though_its_marker_is_illegible()
 
 #[test]
 fn a_producer_is_not_told_that_a_transaction_committed_which_an_unclean_election_aborted() {
-    for protocol in [Protocol::First, Protocol::Second] {
+    for protocol in [Protocol::V1, Protocol::V2] {
         let mut sim = stage();
         let scans = sim.create_partition([A, B, C]);
         let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
@@ -152,7 +152,7 @@ fn a_producer_is_not_told_that_a_transaction_committed_which_an_unclean_election
 fn a_transaction_stays_open_on_a_survivor_that_was_in_sync_when_it_crashed() {
     let mut sim = stage();
     let scans = sim.create_partition([A, B, C]);
-    let mut truck = Truck::new(&mut sim, "truck", Protocol::Second, scans);
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
     truck.write(&mut sim, "open").unwrap();
     [A, B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
     sim.start(C);
@@ -169,7 +169,7 @@ fn a_transaction_stays_open_on_a_survivor_that_was_in_sync_when_it_crashed() {
 
 #[test]
 fn a_transactional_id_works_again_after_its_coordinator_has_lost_its_latest_state() {
-    for protocol in [Protocol::First, Protocol::Second] {
+    for protocol in [Protocol::V1, Protocol::V2] {
         let mut setup = crate::groups::setup();
         setup.brokers = 6;
         let mut sim = Sim::with(setup);

@@ -8,7 +8,7 @@ use hawser_protocol::kafka::messages::{
     IncrementalAlterConfigsResponse, alter_configs_response, incremental_alter_configs_response,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
-use hawser_protocol::peer::admin::{Alteration, Edit, Rejection, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Rejection, Request};
 
 use super::broker_settings::{self, THROTTLES};
 use super::controller::{self, Checked, NO_TIMEOUT};
@@ -131,7 +131,7 @@ fn request_for(broker: &Broker, rights: &Rights, wish: Wish) -> Checked<Request>
     match kind {
         TOPIC => {
             let topic = controller::topic_id(broker, &TopicRef::Name(name))?;
-            let topics = vec![Alteration { topic, replace_all, edits: edits? }];
+            let topics = vec![ConfigChange { topic, replace_all, edits: edits? }];
             Ok(Request::AlterTopics { topics, validate_only })
         }
         BROKER => {

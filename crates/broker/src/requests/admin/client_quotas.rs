@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use hawser_access::Operation::{AlterConfigs, DescribeConfigs};
 use hawser_access::Resource;
-use hawser_model::metadata::{Entity, Measure, Quota, Rates, Whom};
+use hawser_model::metadata::{Entity, EntityName, Quota, QuotaKind, Rates};
 use hawser_protocol::kafka::messages::alter_client_quotas_request::{EntryData, OpData};
 use hawser_protocol::kafka::messages::describe_client_quotas_request::ComponentData;
 use hawser_protocol::kafka::messages::{
@@ -113,7 +113,7 @@ fn entity(entry: &EntryData) -> Checked<Entity> {
             other => return Err(invalid(format!("there is no kind of entity called {other}"))),
         };
         let name = part.entity_name.as_ref().map(StrBytes::to_string);
-        if place.replace(name.map_or(Whom::Default, Whom::Named)).is_some() {
+        if place.replace(name.map_or(EntityName::Default, EntityName::Named)).is_some() {
             return Err(invalid(format!("{} is given twice", part.entity_type)));
         }
     }
@@ -125,9 +125,9 @@ fn entity(entry: &EntryData) -> Checked<Entity> {
 }
 
 fn quota(entity: &Entity, OpData { key, value, remove, .. }: &OpData) -> Checked<Quota> {
-    let measure = Measure::ALL.into_iter().find(|measure| measure.key() == key.as_str());
+    let measure = QuotaKind::ALL.into_iter().find(|measure| measure.key() == key.as_str());
     let measure = measure.ok_or_else(|| {
-        let known = Measure::ALL.map(Measure::key).join(", ");
+        let known = QuotaKind::ALL.map(QuotaKind::key).join(", ");
         invalid(format!("Hawser does not enforce {key}; `hawser quota set` takes {known}"))
     })?;
     let per_second = match NonZeroU64::new(*value as u64).filter(|_| value.fract() == 0.0) {

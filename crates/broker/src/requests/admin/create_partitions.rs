@@ -6,7 +6,7 @@ use hawser_protocol::kafka::TopicRef;
 use hawser_protocol::kafka::messages::create_partitions_request::CreatePartitionsTopic;
 use hawser_protocol::kafka::messages::create_partitions_response::CreatePartitionsTopicResult;
 use hawser_protocol::kafka::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
-use hawser_protocol::peer::admin::{Growth, Request};
+use hawser_protocol::peer::admin::{NewPartitions, Request};
 
 use super::controller::{self, Checked};
 use crate::{Broker, RequestId};
@@ -25,7 +25,11 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsReque
     });
 }
 
-fn growth(broker: &Broker, rights: &Rights, asked: &CreatePartitionsTopic) -> Checked<Growth> {
+fn growth(
+    broker: &Broker,
+    rights: &Rights,
+    asked: &CreatePartitionsTopic,
+) -> Checked<NewPartitions> {
     rights.demand(Alter, Resource::Topic(&asked.name))?;
     let topic = controller::topic_id(broker, &TopicRef::Name(asked.name.0.clone()))?;
     // Some clients send an empty list for "no assignment".
@@ -34,7 +38,7 @@ fn growth(broker: &Broker, rights: &Rights, asked: &CreatePartitionsTopic) -> Ch
             .map(|assignment| controller::nodes(&assignment.broker_ids))
             .collect::<Checked<_>>()
     });
-    Ok(Growth {
+    Ok(NewPartitions {
         topic,
         total: asked.count.try_into().unwrap_or(0),
         assigned: assigned.transpose()?,

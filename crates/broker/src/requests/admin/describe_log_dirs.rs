@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hawser_access::Operation::Describe;
 use hawser_access::Resource;
-use hawser_model::metadata::{DiskState, Standing};
+use hawser_model::metadata::{DiskState, ReplicaState};
 use hawser_model::{PartitionId, ReplicaId};
 use hawser_protocol::kafka::messages::describe_log_dirs_response::{
     DescribeLogDirsPartition, DescribeLogDirsResult, DescribeLogDirsTopic,
@@ -74,7 +74,7 @@ fn describe_replica(
         |it: ReplicaId| partition.moving.as_ref().is_some_and(|to| to.target.contains(&it));
     let is_future = here.count() > 1 && staying(replica_id);
     let lacking: u64 = hosted.replica.log.gaps().iter().map(|gap| gap.end - gap.start).sum();
-    let is_in_sync = partition.replica(replica_id)?.standing == Standing::InSync;
+    let is_in_sync = partition.replica(replica_id)?.state == ReplicaState::InSync;
     let row = DescribeLogDirsPartition::default()
         .with_partition_index(id.index as i32)
         .with_partition_size(hosted.bytes as i64)

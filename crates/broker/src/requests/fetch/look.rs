@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use hawser_access::Operation::Read;
-use hawser_model::metadata::Standing;
+use hawser_model::metadata::ReplicaState;
 use hawser_model::{NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
@@ -134,9 +134,9 @@ fn readable_follower<'a>(
 ) -> Option<(ReplicaId, &'a Log)> {
     let own = broker.config.id;
     let here = named.partition.replicas.iter().filter(|replica| replica.node == own);
-    let replica = here.max_by_key(|replica| replica.standing == Standing::InSync)?;
+    let replica = here.max_by_key(|replica| replica.state == ReplicaState::InSync)?;
     let local = &broker.replicas.get(replica.id)?.replica;
-    let is_nearby = replica.standing == Standing::InSync
+    let is_nearby = replica.state == ReplicaState::InSync
         && local.follower().is_some_and(Follower::is_accepted)
         && is_in_readers_rack(broker, own, reader)
         && !broker.controller.is_out_of_touch(broker.clock.now());

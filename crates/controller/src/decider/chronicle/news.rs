@@ -5,29 +5,29 @@ use std::time::Duration;
 use hawser_model::metadata::{BrokerState, DiskState};
 use hawser_model::{NodeId, Timestamp};
 use hawser_protocol::peer::admin::{ClockStatus, Operation};
-use hawser_protocol::peer::survey::{Entry, Tone};
+use hawser_protocol::peer::status_query::{ClusterEvent, Severity};
 
 /// A longer list ends in a count.
 const MOST_NAMED: usize = 6;
 
 /// An entry of the timeline that has no time yet.
-pub struct News(Entry);
+pub struct News(ClusterEvent);
 
 impl News {
-    pub(super) fn new(tone: Tone, title: String, detail: impl Into<String>) -> Self {
-        Self(Entry { tone, title, detail: detail.into(), ..Entry::default() })
+    pub(super) fn new(tone: Severity, title: String, detail: impl Into<String>) -> Self {
+        Self(ClusterEvent { tone, title, detail: detail.into(), ..ClusterEvent::default() })
     }
 
-    pub(super) fn at(self, at: Timestamp) -> Entry {
-        Entry { at, ..self.0 }
+    pub(super) fn at(self, at: Timestamp) -> ClusterEvent {
+        ClusterEvent { at, ..self.0 }
     }
 
     pub(super) fn about(self, brokers: &[NodeId]) -> Self {
-        Self(Entry { brokers: brokers.to_vec(), ..self.0 })
+        Self(ClusterEvent { brokers: brokers.to_vec(), ..self.0 })
     }
 
     fn of_departure(self, brokers: &[NodeId]) -> Self {
-        Self(Entry { is_departure: true, ..self.about(brokers).0 })
+        Self(ClusterEvent { is_departure: true, ..self.about(brokers).0 })
     }
 
     pub(super) fn with(mut self, more: impl IntoIterator<Item = String>) -> Self {
@@ -37,31 +37,35 @@ impl News {
     }
 
     pub fn controller_took_over(id: NodeId, term: u64) -> Self {
-        Self::new(Tone::Recovery, format!("controller {id} is now active"), format!("term {term}"))
+        Self::new(
+            Severity::Recovery,
+            format!("controller {id} is now active"),
+            format!("term {term}"),
+        )
     }
 
     pub fn metadata_salvaged() -> Self {
         let title = "the controllers lost decisions, and have salvaged the metadata".to_owned();
-        Self::new(Tone::Warning, title, "every partition elects its leader afresh")
+        Self::new(Severity::Warning, title, "every partition elects its leader afresh")
     }
 
     pub fn clocks(status: &ClockStatus) -> Self {
         match status.warnings().as_slice() {
-            [] => Self::new(Tone::Recovery, "the nodes' clocks agree again".to_owned(), ""),
-            all => Self::new(Tone::Warning, "the time is in doubt".to_owned(), list(all)),
+            [] => Self::new(Severity::Recovery, "the nodes' clocks agree again".to_owned(), ""),
+            all => Self::new(Severity::Warning, "the time is in doubt".to_owned(), list(all)),
         }
     }
 
     /// Before it was missed.
     pub fn broker_restarted(id: NodeId) -> Self {
         let why = "a new process has registered in its place";
-        Self::new(Tone::Warning, format!("broker {id} has restarted"), why).of_departure(&[id])
+        Self::new(Severity::Warning, format!("broker {id} has restarted"), why).of_departure(&[id])
     }
 
     pub fn broker_ended(id: NodeId, was: BrokerState) -> Self {
         let (tone, what, why) = match was {
-            BrokerState::Stopping => (Tone::Routine, "has stopped", ""),
-            _ => (Tone::Failure, "is down", "its process has ended"),
+            BrokerState::Stopping => (Severity::Routine, "has stopped", ""),
+            _ => (Severity::Failure, "is down", "its process has ended"),
         };
         Self::new(tone, format!("broker {id} {what}"), why).of_departure(&[id])
     }
@@ -69,13 +73,14 @@ impl News {
     pub fn brokers_silent(ids: &[NodeId], silence: Duration) -> Self {
         let title =
             format!("{} {} down", name_brokers(ids), if ids.len() == 1 { "is" } else { "are" });
-        Self::new(Tone::Failure, title, format!("out of touch for {silence:.1?}")).of_departure(ids)
+        Self::new(Severity::Failure, title, format!("out of touch for {silence:.1?}"))
+            .of_departure(ids)
     }
 
     pub fn broker_heard(id: NodeId, state: BrokerState) -> Self {
         let (tone, what, why) = match state {
-            BrokerState::Stopping => (Tone::Warning, "is stopping", "it was told to"),
-            _ => (Tone::Recovery, "is back", "it is in touch again"),
+            BrokerState::Stopping => (Severity::Warning, "is stopping", "it was told to"),
+            _ => (Severity::Recovery, "is back", "it is in touch again"),
         };
         Self::new(tone, format!("broker {id} {what}"), why).about(&[id])
     }
@@ -83,13 +88,13 @@ impl News {
     /// Each disk with its new state, and whether it has just been opened with writes missing.
     pub fn disks_changed(broker: NodeId, disks: &[(&str, DiskState, bool)]) -> Self {
         let words = |&(_, state, is_lossy): &(&str, _, _)| match (state, is_lossy) {
-            (DiskState::Failed, _) => (Tone::Failure, "failed"),
-            (DiskState::Replaced, _) => (Tone::Warning, "turned out to be replaced"),
-            (DiskState::Starved, _) => (Tone::Warning, "waited for file descriptors or memory"),
-            (DiskState::Stalled, _) => (Tone::Warning, "stalled"),
-            (DiskState::Full, _) => (Tone::Warning, "filled up"),
-            (_, true) => (Tone::Warning, "opened with writes missing"),
-            (_, false) => (Tone::Recovery, "recovered"),
+            (DiskState::Failed, _) => (Severity::Failure, "failed"),
+            (DiskState::Replaced, _) => (Severity::Warning, "turned out to be replaced"),
+            (DiskState::Starved, _) => (Severity::Warning, "waited for file descriptors or memory"),
+            (DiskState::Stalled, _) => (Severity::Warning, "stalled"),
+            (DiskState::Full, _) => (Severity::Warning, "filled up"),
+            (_, true) => (Severity::Warning, "opened with writes missing"),
+            (_, false) => (Severity::Recovery, "recovered"),
         };
         let gravest = disks.iter().map(words).min_by_key(|(tone, _)| *tone);
         let (tone, verb) = gravest.expect("some disk has changed");
@@ -107,34 +112,36 @@ impl News {
     pub fn topic_created(name: &str, partitions: usize, replicas: usize) -> Self {
         let shape =
             [count(partitions, "partition", "partitions"), count(replicas, "replica", "replicas")];
-        Self::new(Tone::Routine, format!("topic {name} was created"), shape.join(", "))
+        Self::new(Severity::Routine, format!("topic {name} was created"), shape.join(", "))
     }
 
     pub fn topic_deleted(name: &str) -> Self {
-        Self::new(Tone::Routine, format!("topic {name} was deleted"), "")
+        Self::new(Severity::Routine, format!("topic {name} was deleted"), "")
     }
 
     /// `subjects` are what the operations of this kind name.
     pub fn operator_asked(operation: &Operation, subjects: &[String], remarks: &[&String]) -> Self {
         let (tone, wish) = match operation {
-            Operation::Reassign { .. } | Operation::MoveToDisk { .. } => (Tone::Routine, "move"),
-            Operation::Cancel(_) => (Tone::Routine, "stop moving"),
-            Operation::ElectPreferred(_) => (Tone::Routine, "restore the preferred leader of"),
-            Operation::ElectUnclean(_) | Operation::ElectSurvivor(_) => {
-                (Tone::Failure, "hold an unclean election for")
+            Operation::Reassign { .. } | Operation::MoveToDisk { .. } => {
+                (Severity::Routine, "move")
             }
-            Operation::Drain { .. } => (Tone::Routine, "drain"),
-            Operation::Undrain { .. } => (Tone::Routine, "stop draining"),
-            Operation::RemoveBroker(_) => (Tone::Warning, "remove"),
-            Operation::Rebalance => (Tone::Routine, "rebalance"),
-            Operation::TrustClocks => (Tone::Warning, "trust the clocks of"),
+            Operation::Cancel(_) => (Severity::Routine, "stop moving"),
+            Operation::ElectPreferred(_) => (Severity::Routine, "restore the preferred leader of"),
+            Operation::ElectUnclean(_) | Operation::ElectSurvivor(_) => {
+                (Severity::Failure, "hold an unclean election for")
+            }
+            Operation::Drain { .. } => (Severity::Routine, "drain"),
+            Operation::Undrain { .. } => (Severity::Routine, "stop draining"),
+            Operation::RemoveBroker(_) => (Severity::Warning, "remove"),
+            Operation::Rebalance => (Severity::Routine, "rebalance"),
+            Operation::TrustClocks => (Severity::Warning, "trust the clocks of"),
         };
         Self::new(tone, format!("an operator asked to {wish} {}", list(subjects)), list(remarks))
     }
 
     pub(super) fn whole_again(after: Duration) -> Self {
         let title = "every partition has all its replicas in sync".to_owned();
-        Self::new(Tone::Recovery, title, format!("after {after:.1?}"))
+        Self::new(Severity::Recovery, title, format!("after {after:.1?}"))
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Cluster, MoveReason, Partition, Standing};
+use hawser_model::metadata::{Cluster, MoveReason, Partition, ReplicaState};
 use hawser_model::{NodeId, PartitionId};
-use hawser_protocol::peer::survey::Tone;
+use hawser_protocol::peer::status_query::Severity;
 
 use super::news::{News, count, name_brokers};
 
@@ -48,9 +48,9 @@ impl Shifts {
 
     pub fn observe(&mut self, id: PartitionId, old: &Partition, new: &Partition) {
         for replica in &new.replicas {
-            let was_in_sync = old.replica(replica.id).map(|it| it.standing == Standing::InSync);
+            let was_in_sync = old.replica(replica.id).map(|it| it.state == ReplicaState::InSync);
             let is_newcomer = old.moving.iter().any(|it| !it.original.contains(&replica.id));
-            let shift = match (was_in_sync, replica.standing == Standing::InSync) {
+            let shift = match (was_in_sync, replica.state == ReplicaState::InSync) {
                 (Some(true), false) => Shift::FellBehind,
                 (Some(false), true) if !is_newcomer => Shift::CaughtUp,
                 _ => continue,
@@ -123,30 +123,36 @@ fn move_shift(old: &Partition, new: &Partition) -> Option<Shift> {
 }
 
 impl Shift {
-    fn words(self, times: usize, brokers: &[NodeId]) -> (Tone, String) {
+    fn words(self, times: usize, brokers: &[NodeId]) -> (Severity, String) {
         let (brokers, partitions) =
             (name_brokers(brokers), count(times, "partition", "partitions"));
         let (replicas, moves) =
             (count(times, "replica", "replicas"), count(times, "move", "moves"));
         let disks = format!("{} of {brokers}", count(times, "disk", "disks"));
         match self {
-            Self::BrokerJoined => (Tone::Routine, format!("{brokers} joined")),
-            Self::BrokerRestarted => (Tone::Recovery, format!("{brokers} started again")),
-            Self::DiskOpened => (Tone::Routine, format!("{disks} opened")),
-            Self::DiskOpenedAfterCrash => (Tone::Routine, format!("{disks} opened after a crash")),
-            Self::LostLeader => (Tone::Failure, format!("{partitions} left without a leader")),
-            Self::FoundLeader => (Tone::Recovery, format!("{partitions} got a leader again")),
-            Self::ChangedLeader => (Tone::Routine, format!("{partitions} changed leader")),
-            Self::FellBehind => (Tone::Warning, format!("{replicas} fell out of sync")),
-            Self::RepairBegan => {
-                (Tone::Routine, format!("rebuilding lost replicas of {partitions}"))
+            Self::BrokerJoined => (Severity::Routine, format!("{brokers} joined")),
+            Self::BrokerRestarted => (Severity::Recovery, format!("{brokers} started again")),
+            Self::DiskOpened => (Severity::Routine, format!("{disks} opened")),
+            Self::DiskOpenedAfterCrash => {
+                (Severity::Routine, format!("{disks} opened after a crash"))
             }
-            Self::DrainBegan => (Tone::Routine, format!("{moves} began, for a drain")),
-            Self::BalanceBegan => (Tone::Routine, format!("{moves} began, to even out the load")),
-            Self::SpreadBegan => (Tone::Routine, format!("{moves} began, to restore rack spread")),
-            Self::RequestBegan => (Tone::Routine, format!("{moves} began, on request")),
-            Self::CaughtUp => (Tone::Routine, format!("{replicas} caught up on {brokers}")),
-            Self::MoveEnded => (Tone::Routine, format!("{moves} ended")),
+            Self::LostLeader => (Severity::Failure, format!("{partitions} left without a leader")),
+            Self::FoundLeader => (Severity::Recovery, format!("{partitions} got a leader again")),
+            Self::ChangedLeader => (Severity::Routine, format!("{partitions} changed leader")),
+            Self::FellBehind => (Severity::Warning, format!("{replicas} fell out of sync")),
+            Self::RepairBegan => {
+                (Severity::Routine, format!("rebuilding lost replicas of {partitions}"))
+            }
+            Self::DrainBegan => (Severity::Routine, format!("{moves} began, for a drain")),
+            Self::BalanceBegan => {
+                (Severity::Routine, format!("{moves} began, to even out the load"))
+            }
+            Self::SpreadBegan => {
+                (Severity::Routine, format!("{moves} began, to restore rack spread"))
+            }
+            Self::RequestBegan => (Severity::Routine, format!("{moves} began, on request")),
+            Self::CaughtUp => (Severity::Routine, format!("{replicas} caught up on {brokers}")),
+            Self::MoveEnded => (Severity::Routine, format!("{moves} ended")),
         }
     }
 

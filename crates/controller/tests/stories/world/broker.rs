@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::metadata::{Address, Cluster, DiskState, Partition, Replica, Standing, Witness};
+use hawser_model::metadata::{
+    Address, Cluster, DiskState, Partition, Replica, ReplicaState, Witness,
+};
 use hawser_model::{BrokerEpoch, DiskId, Instant, LogPosition, NodeId, Nonce, Offset, ReplicaId};
 use hawser_model::{LeaderEpoch, PartitionId};
 use hawser_protocol::peer::control::ClockReading;
@@ -28,7 +30,7 @@ pub struct Broker {
 #[derive(Clone)]
 pub struct Disk {
     pub id: DiskId,
-    pub opening: Nonce,
+    pub disk_session: Nonce,
     pub state: DiskState,
     pub position: u64,
     pub closed_by: Option<BrokerEpoch>,
@@ -57,7 +59,7 @@ pub struct Data<'a> {
 
 impl Broker {
     pub fn start(&mut self, now: Instant, boot: Nonce) {
-        self.disks.iter_mut().for_each(|disk| disk.opening = boot);
+        self.disks.iter_mut().for_each(|disk| disk.disk_session = boot);
         self.run = Some(Run { boot, answered_at: now, next_heartbeat: now, ..Run::default() });
     }
 
@@ -96,13 +98,14 @@ impl Broker {
     pub fn speak(&self, now: Instant, data: &Data) -> (Option<NodeId>, FromBroker) {
         let run = self.run.as_ref().expect("only a running broker speaks");
         let to = run.active.filter(|_| now - run.answered_at < CALL_EVERYONE_AFTER);
-        let testimony = Testimony::Seen(self.witness);
+        let witness_report = WitnessReport::Seen(self.witness);
         let clock = ClockReading { wall: super::at(now).wall, boot: run.boot, taken_at: now };
         let Some(broker_epoch) = self.broker_epoch() else {
             let address = Address { host: self.host.clone(), port: 1 };
             let (boot, replaces, rack) = (run.boot, run.replaces, self.rack.clone());
             let (kafka, peer) = (address.clone(), address);
-            let registration = Registration { boot, replaces, rack, kafka, peer, testimony, clock };
+            let registration =
+                Registration { boot, replaces, rack, kafka, peer, witness_report, clock };
             return (to, FromBroker::Register(Box::new(registration)));
         };
         let mut heartbeat = Heartbeat {
@@ -110,13 +113,13 @@ impl Broker {
             serial: run.serial,
             applied: run.cluster.position,
             unanswered_for: now - run.answered_at,
-            testimony,
+            witness_report,
             clock,
             stopping: run.stopping,
             arrivals: Vec::new(),
             disks: Vec::new(),
             unreadable: Vec::new(),
-            last_words: Vec::new(),
+            final_commits: Vec::new(),
             proposals: Vec::new(),
             candidates: Vec::new(),
             replicas: Vec::new(),
@@ -135,23 +138,23 @@ impl Broker {
     fn describe_disks(&self, cluster: &Cluster, data: &Data, heartbeat: &mut Heartbeat) {
         let known = &cluster.broker(self.id).expect("it is registered").disks;
         for (slot, disk) in self.disks.iter().enumerate() {
-            let Disk { id, opening, state, position, closed_by, total_bytes } = *disk;
+            let Disk { id, disk_session, state, position, closed_by, total_bytes } = *disk;
             let path = format!("disk-{slot}");
             let is_here = |id| cluster.partition(id).is_some_and(|it| self.holds(it, disk));
             let used: u64 = data.sizes.iter().filter(|it| is_here(*it.0)).map(|it| it.1).sum();
             let free_bytes = total_bytes.saturating_sub(used);
-            if known.get(&id).is_some_and(|known| known.opening == opening) {
+            if known.get(&id).is_some_and(|known| known.disk_session == disk_session) {
                 let report =
-                    DiskReport { disk: id, opening, state, position, total_bytes, free_bytes };
+                    DiskReport { disk: id, disk_session, state, position, total_bytes, free_bytes };
                 heartbeat.disks.push(report);
             } else if state == DiskState::Failed {
                 heartbeat.unreadable.push(path);
             } else {
                 let (lossy, corrupt) = (false, Vec::new());
-                let arrival = Arrival {
+                let arrival = OpenedDisk {
                     disk: id,
                     path,
-                    opening,
+                    disk_session,
                     position,
                     closed_by,
                     lossy,
@@ -215,19 +218,18 @@ fn propose(
     partition: &Partition,
     data: &Data,
 ) -> Option<Proposal> {
-    let outside = partition.replicas.iter().filter(|replica| replica.standing != Standing::InSync);
+    let outside = partition.replicas.iter().filter(|replica| replica.state != ReplicaState::InSync);
     let joiner = |replica: &Replica| {
         let broker = cluster.broker(replica.node)?;
-        let opening = broker.disks.get(&replica.disk)?.opening;
+        let disk_session = broker.disks.get(&replica.disk)?.disk_session;
         (cluster.is_healthy(replica) && (data.can_catch_up)(replica)).then_some(Joiner {
             replica_id: replica.id,
             broker_epoch: broker.broker_epoch,
-            opening,
+            disk_session,
         })
     };
     let join: Vec<_> = outside.clone().filter_map(joiner).collect();
-    let may_release =
-        partition.meets_min_isr() && outside.clone().any(|it| it.standing.is_holder());
+    let may_release = partition.meets_min_isr() && outside.clone().any(|it| it.state.is_holder());
     let keep = partition.in_sync().map(|replica| replica.id).collect();
     (may_release || !join.is_empty()).then_some(Proposal {
         partition: id,

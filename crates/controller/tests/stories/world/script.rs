@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_controller::Settings;
-use hawser_model::metadata::{Cluster, DiskState, Partition, Standing};
+use hawser_model::metadata::{Cluster, DiskState, Partition, ReplicaState};
 use hawser_model::{DiskId, Instant, NodeId, Nonce, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Reply, Request};
@@ -88,7 +88,7 @@ impl World {
     pub fn new_disk(&mut self) -> Disk {
         Disk {
             id: DiskId::new(self.rng.random()),
-            opening: Nonce::new(self.rng.random()),
+            disk_session: Nonce::new(self.rng.random()),
             state: DiskState::Online,
             position: 0,
             closed_by: None,
@@ -148,8 +148,8 @@ impl World {
         self.partition(id).leading_replica().map(|replica| replica.node)
     }
 
-    pub fn standings(&self, id: PartitionId) -> Vec<Standing> {
-        self.partition(id).replicas.iter().map(|replica| replica.standing).collect()
+    pub fn replica_states(&self, id: PartitionId) -> Vec<ReplicaState> {
+        self.partition(id).replicas.iter().map(|replica| replica.state).collect()
     }
 
     pub fn nodes(&self, id: PartitionId) -> Vec<NodeId> {

@@ -1,7 +1,7 @@
 //! `hawser topic settings`: shows a topic's settings, after any changes that were asked for.
 
 use anyhow::Result;
-use hawser_protocol::peer::admin::{Alteration, Edit, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Request};
 use serde::Serialize;
 
 use crate::commands::parse_pair;
@@ -39,7 +39,7 @@ pub fn run(target: &Target, Arguments { name, set, unset, all }: Arguments) -> R
     let edits = set.into_iter().map(|(key, value)| (key, Edit::Set(value)));
     let edits: Vec<_> = edits.chain(unset.into_iter().map(|key| (key, Edit::Delete))).collect();
     if !edits.is_empty() {
-        let topics = vec![Alteration { topic, replace_all: false, edits }];
+        let topics = vec![ConfigChange { topic, replace_all: false, edits }];
         super::change(target, &Request::AlterTopics { topics, validate_only: false })?;
     }
     let mut settings = settings_of(target, &name)?;

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use hawser_access::User;
-use hawser_model::metadata::{Entity, Measure, Quota, Quotas, Whom};
+use hawser_model::metadata::{Entity, EntityName, Quota, QuotaKind, Quotas};
 use hawser_model::{LeaderEpoch, Offset, ProducerId};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::fetch::{self, Fetched, PartitionResult};
@@ -19,9 +19,9 @@ use super::*;
 
 impl Rig {
     /// For each client id. At 0 there is no quota.
-    fn limit(&self, measure: Measure, per_second: u64) {
+    fn limit(&self, measure: QuotaKind, per_second: u64) {
         let (mut quotas, entity) = (Quotas::default(), Entity::default());
-        let entity = Entity { client_id: Some(Whom::Default), ..entity };
+        let entity = Entity { client_id: Some(EntityName::Default), ..entity };
         quotas.apply(&Quota { entity, measure, per_second: NonZeroU64::new(per_second) });
         self.clients.limiter.set(quotas);
     }
@@ -57,7 +57,7 @@ async fn read_answer<C: client::Call>(client: &mut TcpStream, version: i16) -> C
 #[tokio::test]
 async fn a_producer_over_its_quota_is_told_to_wait_and_not_heard_until_the_quota_is_lifted() {
     let mut rig = Rig::cramped().await;
-    rig.limit(Measure::ProducedBytes, 1);
+    rig.limit(QuotaKind::ProducedBytes, 1);
     let small = produce(Compression::None, &[1000]);
     let mut greedy = rig.client_sending(&small.repeat(2)).await;
     let (id, _) = rig.request().await;
@@ -68,14 +68,14 @@ async fn a_producer_over_its_quota_is_told_to_wait_and_not_heard_until_the_quota
 
     let _other = rig.client_sending(&renamed(&small, b'H')).await;
     assert_ne!(rig.request().await.0.connection, id.connection);
-    rig.limit(Measure::ProducedBytes, 0);
+    rig.limit(QuotaKind::ProducedBytes, 0);
     assert_eq!(rig.request().await.0.connection, id.connection);
 }
 
 #[tokio::test]
 async fn muted_producers_hold_no_memory_that_others_need() {
     let mut rig = Rig::cramped().await;
-    rig.limit(Measure::ProducedBytes, 1);
+    rig.limit(QuotaKind::ProducedBytes, 1);
     let (small, big) = (produce(Compression::None, &[1000]), produce(Compression::None, &[MIB]));
     for name in b'A'..=b'Z' {
         rig.send_meanwhile([renamed(&small, name), renamed(&big, name)].concat());
@@ -90,7 +90,7 @@ async fn muted_producers_hold_no_memory_that_others_need() {
 #[tokio::test]
 async fn reconnecting_does_not_escape_a_debt() {
     let mut rig = Rig::new(|_| {}).await;
-    rig.limit(Measure::ProducedBytes, 1);
+    rig.limit(QuotaKind::ProducedBytes, 1);
     let small = produce(Compression::None, &[1000]);
     drop(rig.client_sending(&small).await);
     rig.request().await;
@@ -103,7 +103,7 @@ async fn reconnecting_does_not_escape_a_debt() {
 #[tokio::test]
 async fn a_reader_is_given_a_seconds_worth_and_may_still_ask_other_things_while_it_waits() {
     let mut rig = Rig::new(|_| {}).await;
-    rig.limit(Measure::FetchedBytes, 10);
+    rig.limit(QuotaKind::FetchedBytes, 10);
     let mut reader = rig.client_sending(&fetch()).await;
     let (id, request) = rig.request().await;
     assert!(matches!(request.body, RequestBody::Fetch(fetch) if fetch.max_bytes == 10));
@@ -118,7 +118,7 @@ async fn a_reader_is_given_a_seconds_worth_and_may_still_ask_other_things_while_
 #[tokio::test]
 async fn a_flood_of_requests_is_served_no_faster_than_its_quota() {
     let mut rig = Rig::new(|_| {}).await;
-    rig.limit(Measure::Requests, 100);
+    rig.limit(QuotaKind::Requests, 100);
     let began = std::time::Instant::now();
     let _flood = rig.client_sending(&pings(151)).await;
     for _ in 0..151 {

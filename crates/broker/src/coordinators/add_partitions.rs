@@ -17,7 +17,7 @@ use hawser_coordinator::{Granted, Reply, Transactions};
 use hawser_model::{Instant, NodeId, PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::control::AskId;
-use hawser_protocol::peer::transaction::{Enlist, Message, Protocol};
+use hawser_protocol::peer::transaction::{AddPartitions, Message, Protocol};
 
 use crate::Broker;
 use crate::broker::Then;
@@ -38,30 +38,40 @@ type Admission = Result<(), ErrorCode>;
 type Queued = (Writer, Then<Admission>);
 
 #[derive(Default)]
-pub struct Enlistments {
+pub struct PartitionAdds {
     queues: BTreeMap<(PartitionId, ProducerId), Vec<Queued>>,
     /// Sent at the end of the step, so that a request's partitions share one message.
     unsent: BTreeMap<Writer, Vec<PartitionId>>,
-    asked: BTreeMap<u64, (Enlist, Timer)>,
+    asked: BTreeMap<u64, (AddPartitions, Timer)>,
     last_serial: u64,
 }
 
 impl Broker {
     /// If `then` gets leave to write, it must do so at once.
-    pub(crate) fn when_enlisted(
+    pub(crate) fn when_added_to_transaction(
         &mut self,
         writer: Writer,
         partition: PartitionId,
         then: impl FnOnce(&mut Self, Admission) + Send + 'static,
     ) {
         let key = (partition, writer.producer.id);
-        if !self.coordinators.enlistments.queues.contains_key(&key) {
+        if !self.coordinators.partition_adds.queues.contains_key(&key) {
             if let Some(admission) = self.admit(writer.producer, partition, None) {
                 return then(self, admission);
             }
-            self.coordinators.enlistments.unsent.entry(writer.clone()).or_default().push(partition);
+            self.coordinators
+                .partition_adds
+                .unsent
+                .entry(writer.clone())
+                .or_default()
+                .push(partition);
         }
-        self.coordinators.enlistments.queues.entry(key).or_default().push((writer, Box::new(then)));
+        self.coordinators
+            .partition_adds
+            .queues
+            .entry(key)
+            .or_default()
+            .push((writer, Box::new(then)));
     }
 
     /// `None` if only the coordinator can tell.
@@ -88,49 +98,66 @@ impl Broker {
         }
     }
 
-    pub(super) fn send_enlistments(&mut self) {
-        for (writer, partitions) in std::mem::take(&mut self.coordinators.enlistments.unsent) {
+    pub(super) fn send_partition_adds(&mut self) {
+        for (writer, partitions) in std::mem::take(&mut self.coordinators.partition_adds.unsent) {
             let Writer { transactional_id, producer, protocol } = writer;
             // In the first protocol one partition may be refused and another not.
-            let together = if protocol == Protocol::First { 1 } else { partitions.len() };
+            let together = if protocol == Protocol::V1 { 1 } else { partitions.len() };
             for partitions in partitions.chunks(together).map(Vec::from) {
-                self.coordinators.enlistments.last_serial += 1;
-                let serial = self.coordinators.enlistments.last_serial;
+                self.coordinators.partition_adds.last_serial += 1;
+                let serial = self.coordinators.partition_adds.last_serial;
                 let transactional_id = transactional_id.clone();
-                let enlist = Enlist { transactional_id, producer, protocol, partitions };
-                self.send_enlist(serial, enlist, self.clock.now() + PATIENCE);
+                let add_partitions =
+                    AddPartitions { transactional_id, producer, protocol, partitions };
+                self.send_add_partitions(serial, add_partitions, self.clock.now() + PATIENCE);
             }
         }
     }
 
-    fn send_enlist(&mut self, serial: u64, enlist: Enlist, deadline: Instant) {
+    fn send_add_partitions(
+        &mut self,
+        serial: u64,
+        add_partitions: AddPartitions,
+        deadline: Instant,
+    ) {
         if self.clock.now() >= deadline {
-            return self.release(&enlist, Err(ErrorCode::CoordinatorNotAvailable));
+            return self.release(&add_partitions, Err(ErrorCode::CoordinatorNotAvailable));
         }
-        if let Some(coordinator) = self.coordinator_of::<Transactions>(&enlist.transactional_id) {
+        if let Some(coordinator) =
+            self.coordinator_of::<Transactions>(&add_partitions.transactional_id)
+        {
             let id = AskId { boot: self.config.boot, serial };
-            self.send(coordinator, Message::Enlist(id, enlist.clone()).into());
+            self.send(coordinator, Message::AddPartitions(id, add_partitions.clone()).into());
         }
         let timer = self.timers.set(self.clock.now() + REPEAT_AFTER, move |broker| {
-            let asked = broker.coordinators.enlistments.asked.remove(&serial);
-            broker.send_enlist(serial, asked.expect("an answer cancels this timer").0, deadline);
+            let asked = broker.coordinators.partition_adds.asked.remove(&serial);
+            broker.send_add_partitions(
+                serial,
+                asked.expect("an answer cancels this timer").0,
+                deadline,
+            );
         });
-        self.coordinators.enlistments.asked.insert(serial, (enlist, timer));
+        self.coordinators.partition_adds.asked.insert(serial, (add_partitions, timer));
     }
 
     /// On the coordinator's side. A passing failure gets no answer: the question will come again.
-    pub(super) fn take_enlist(&mut self, from: NodeId, id: AskId, enlist: Enlist) {
-        let Enlist { transactional_id, producer, protocol, partitions } = enlist;
+    pub(super) fn take_add_partitions(
+        &mut self,
+        from: NodeId,
+        id: AskId,
+        add_partitions: AddPartitions,
+    ) {
+        let AddPartitions { transactional_id, producer, protocol, partitions } = add_partitions;
         let call = match protocol {
-            Protocol::First => Call::Verify { producer, partitions },
-            Protocol::Second => Call::Add { producer, partitions },
+            Protocol::V1 => Call::Verify { producer, partitions },
+            Protocol::V2 => Call::Add { producer, partitions },
         };
         self.call_transactions(&transactional_id, call, move |broker, result| {
             let is_passing =
                 |code: ErrorCode| code.is_retriable() || code == ErrorCode::ConcurrentTransactions;
             if !result.is_err_and(is_passing) {
                 let result = result.map(|granted| granted.serial).map_err(|code| code.code());
-                broker.send(from, Message::Enlisted(id, result).into());
+                broker.send(from, Message::PartitionsAdded(id, result).into());
             }
         });
     }
@@ -154,27 +181,39 @@ impl Broker {
         );
     }
 
-    pub(super) fn take_enlisted(&mut self, id: AskId, result: Result<TransactionSerial, i16>) {
+    pub(super) fn take_partitions_added(
+        &mut self,
+        id: AskId,
+        result: Result<TransactionSerial, i16>,
+    ) {
         if id.boot == self.config.boot
-            && let Some((enlist, timer)) = self.coordinators.enlistments.asked.remove(&id.serial)
+            && let Some((add_partitions, timer)) =
+                self.coordinators.partition_adds.asked.remove(&id.serial)
         {
             self.timers.cancel(timer);
             let code = |code| ErrorCode::try_from_code(code).unwrap_or(ErrorCode::InvalidTxnState);
-            self.release(&enlist, result.map_err(code));
+            self.release(&add_partitions, result.map_err(code));
         }
     }
 
     /// A final refusal holds only for the write that asked. Those behind it may have come after
     /// the coordinator spoke, and belong to a transaction that had not yet begun.
-    fn release(&mut self, enlist: &Enlist, answer: Result<TransactionSerial, ErrorCode>) {
+    fn release(
+        &mut self,
+        add_partitions: &AddPartitions,
+        answer: Result<TransactionSerial, ErrorCode>,
+    ) {
         let is_final = answer.is_err_and(|code| !code.is_retriable());
-        for &partition in &enlist.partitions {
-            let queue =
-                self.coordinators.enlistments.queues.remove(&(partition, enlist.producer.id));
+        for &partition in &add_partitions.partitions {
+            let queue = self
+                .coordinators
+                .partition_adds
+                .queues
+                .remove(&(partition, add_partitions.producer.id));
             let queue = queue.expect("a queue lasts as long as its question");
             for (place, (writer, then)) in queue.into_iter().enumerate() {
-                if writer.producer != enlist.producer || is_final && place > 0 {
-                    self.when_enlisted(writer, partition, then);
+                if writer.producer != add_partitions.producer || is_final && place > 0 {
+                    self.when_added_to_transaction(writer, partition, then);
                     continue;
                 }
                 let admission = answer.and_then(|serial| {

@@ -4,15 +4,15 @@
 //! are not confirmed with a quorum, so they are for people to read and never for code to act on.
 
 mod overview;
-mod pulse;
+mod stats;
 
 use std::sync::Arc;
 
 use hawser_model::{Offset, PartitionId, TopicId};
 use serde::{Deserialize, Serialize};
 
-pub use overview::{Entry, Overview, PartitionView, ReplicaView, Tone, TopicSummary};
-pub use pulse::{DiskPulse, Pulse, Second};
+pub use overview::{ClusterEvent, Overview, PartitionView, ReplicaView, Severity, TopicSummary};
+pub use stats::{BrokerStats, DiskStats, SecondStats};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -34,7 +34,7 @@ pub enum Question {
     /// For the active controller: a page of a topic's partitions.
     Partitions { topic: TopicId, first: u32 },
     /// For a broker: its traffic in so many of the last seconds.
-    Pulse { seconds: u32 },
+    BrokerStats { seconds: u32 },
     /// For a broker: the groups that it coordinates.
     Groups,
     /// For a broker: how far these partitions reach, of those that it leads.
@@ -45,7 +45,7 @@ pub enum Question {
 pub enum Answer {
     Overview(Arc<Overview>),
     Partitions(Vec<PartitionView>),
-    Pulse(Pulse),
+    BrokerStats(BrokerStats),
     Groups(Vec<GroupLag>),
     Extents(Vec<Extent>),
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hawser_broker::{Broker, DiskVitals, Vitals, Waits};
 use hawser_model::Now;
-use hawser_protocol::peer::survey::{DiskPulse, Pulse, Second};
+use hawser_protocol::peer::status_query::{BrokerStats, DiskStats, SecondStats};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
@@ -27,8 +27,8 @@ pub struct Recorder {
 
 #[derive(Default)]
 struct Record {
-    seconds: VecDeque<Second>,
-    disks: Vec<DiskPulse>,
+    seconds: VecDeque<SecondStats>,
+    disks: Vec<DiskStats>,
 }
 
 struct Reading {
@@ -50,10 +50,10 @@ impl Recorder {
         recorder
     }
 
-    pub fn pulse(&self, seconds: u32) -> Pulse {
+    pub fn stats(&self, seconds: u32) -> BrokerStats {
         let record = self.record.lock();
         let first = record.seconds.len().saturating_sub(seconds as usize);
-        Pulse {
+        BrokerStats {
             now: clock::now().wall,
             seconds: record.seconds.range(first..).cloned().collect(),
             connections: self.metrics.client_connections.get().try_into().unwrap_or(0),
@@ -87,7 +87,7 @@ impl Record {
         if self.seconds.len() == RECORDED_SECONDS as usize {
             self.seconds.pop_front();
         }
-        self.seconds.push_back(Second {
+        self.seconds.push_back(SecondStats {
             end: after.at.wall.get() / 1000,
             records_in: rate(new.records_appended - old.records_appended),
             bytes_in: rate(new.bytes_appended - old.bytes_appended),
@@ -95,14 +95,15 @@ impl Record {
             commit_waits: waits.buckets().map(|(_, count)| count as u32).collect(),
         });
         let disks = after.vitals.disks.iter();
-        self.disks = disks.filter_map(|disk| disk_pulse(&before.vitals, disk)).collect();
+        self.disks = disks.filter_map(|disk| disk_stats(&before.vitals, disk)).collect();
     }
 }
 
-fn disk_pulse(before: &Vitals, disk: &DiskVitals) -> Option<DiskPulse> {
+fn disk_stats(before: &Vitals, disk: &DiskVitals) -> Option<DiskStats> {
     let report = disk.report?;
-    let is_same = |old: &&DiskVitals| old.report.is_some_and(|it| it.opening == report.opening);
+    let is_same =
+        |old: &&DiskVitals| old.report.is_some_and(|it| it.disk_session == report.disk_session);
     let old = before.disks.iter().find(is_same).map(|old| &old.sync_waits);
     let mean = disk.sync_waits.since(old.unwrap_or(&Waits::default())).mean();
-    Some(DiskPulse { disk: report.disk, sync_micros: mean.max(disk.backlog).as_micros() as u64 })
+    Some(DiskStats { disk: report.disk, sync_micros: mean.max(disk.backlog).as_micros() as u64 })
 }

@@ -16,7 +16,7 @@ use hawser_broker::{Broker, Vitals};
 use hawser_controller::Controller;
 use hawser_model::{Map, NodeId};
 use hawser_protocol::peer;
-use hawser_protocol::peer::survey::{Answer, GroupLag, Message, Overview, Question};
+use hawser_protocol::peer::status_query::{Answer, GroupLag, Message, Overview, Question};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -37,7 +37,7 @@ const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(2);
 const OVERVIEW_FRESHNESS: Duration = Duration::from_millis(400);
 const LAG_FRESHNESS: Duration = Duration::from_secs(1);
 
-pub struct Surveyor {
+pub struct StatusCollector {
     pub thread: Handle,
     peers: Arc<Peers>,
     machines: Machines,
@@ -55,7 +55,7 @@ pub struct Machines {
     pub controller: Option<Inspector<Controller>>,
 }
 
-impl Surveyor {
+impl StatusCollector {
     pub fn start(
         thread: Handle,
         inbox: Mailbox<(NodeId, Message)>,
@@ -63,7 +63,7 @@ impl Surveyor {
         machines: Machines,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
-        let surveyor = Arc::new(Self {
+        let status_collector = Arc::new(Self {
             recorder: Recorder::start(&thread, machines.broker.clone(), metrics),
             thread,
             peers,
@@ -74,8 +74,8 @@ impl Surveyor {
             next_id: AtomicU64::new(rand::random()),
             waiting: Mutex::default(),
         });
-        surveyor.thread.spawn(Arc::clone(&surveyor).listen(inbox));
-        surveyor
+        status_collector.thread.spawn(Arc::clone(&status_collector).listen(inbox));
+        status_collector
     }
 
     /// Yields each answer as it comes, or `None` for a node that gives none in time.
@@ -91,7 +91,7 @@ impl Surveyor {
             let (id, (asker, answer)) =
                 (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
             self.waiting.lock().insert(id, asker);
-            self.peers.send(node, peer::Message::Survey(Message::Question { id, question }));
+            self.peers.send(node, peer::Message::StatusQuery(Message::Question { id, question }));
             let answer = async move { tokio::time::timeout(patience, answer).await.ok()?.ok() };
             answers.spawn_on(async move { (node, answer.await) }, &self.thread);
         }
@@ -157,7 +157,7 @@ impl Surveyor {
 
     async fn reply(self: Arc<Self>, to: NodeId, id: u64, question: Question) {
         let answer = self.answer(question).await;
-        self.peers.send(to, peer::Message::Survey(Message::Answer { id, answer }));
+        self.peers.send(to, peer::Message::StatusQuery(Message::Answer { id, answer }));
     }
 
     async fn answer(self: &Arc<Self>, question: Question) -> Option<Answer> {
@@ -168,7 +168,7 @@ impl Surveyor {
                 let page = controller.as_ref()?.inspect(move |it| it.partitions(topic, first));
                 Answer::Partitions(page.await??)
             }
-            Question::Pulse { seconds } => Answer::Pulse(self.recorder.pulse(seconds)),
+            Question::BrokerStats { seconds } => Answer::BrokerStats(self.recorder.stats(seconds)),
             Question::Groups => Answer::Groups(within_one_answer(self.own_lags().await?)),
             Question::Extents(ids) => {
                 Answer::Extents(broker.as_ref()?.inspect(move |it| it.extents(&ids)).await?)

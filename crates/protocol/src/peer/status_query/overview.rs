@@ -1,6 +1,6 @@
 //! The whole cluster, as the active controller sees it.
 
-use hawser_model::metadata::{Address, Standing};
+use hawser_model::metadata::{Address, ReplicaState};
 use hawser_model::{NodeId, Timestamp, TopicId};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,7 @@ pub struct Overview {
     /// The largest first. A long list is cut short.
     pub topics: Vec<TopicSummary>,
     /// The oldest first.
-    pub timeline: Vec<Entry>,
+    pub timeline: Vec<ClusterEvent>,
     /// Since this controller took over, for whatever reason.
     pub leader_changes: u64,
 }
@@ -42,15 +42,15 @@ pub struct PartitionView {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaView {
     pub place: Place,
-    pub standing: Standing,
+    pub state: ReplicaState,
     pub leads: bool,
 }
 
 /// One event in the life of the cluster, however many partitions it touched.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct ClusterEvent {
     pub at: Timestamp,
-    pub tone: Tone,
+    pub tone: Severity,
     /// What happened.
     pub title: String,
     /// Why, and what came of it. It may be empty.
@@ -63,7 +63,7 @@ pub struct Entry {
 
 /// The gravest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Tone {
+pub enum Severity {
     Failure,
     Warning,
     Recovery,

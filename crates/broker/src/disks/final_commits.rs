@@ -1,0 +1,31 @@
+//! What the replicas on a failed disk knew to be committed. It can show up another replica as old.
+//!
+//! # Invariant
+//!
+//! Every heartbeat from which the controller could learn that a disk is gone has its last words.
+
+use std::collections::BTreeMap;
+
+use hawser_model::Nonce;
+use hawser_model::metadata::Broker;
+use hawser_protocol::peer::control::FinalCommit;
+
+#[derive(Default)]
+pub struct FinalCommits {
+    by_disk_session: BTreeMap<Nonce, Vec<FinalCommit>>,
+}
+
+impl FinalCommits {
+    pub fn keep(&mut self, disk_session: Nonce, words: Vec<FinalCommit>) {
+        self.by_disk_session.insert(disk_session, words);
+    }
+
+    /// Forgets those of the openings that the metadata no longer has in use.
+    pub fn still_due(&mut self, own: Option<&Broker>) -> Vec<FinalCommit> {
+        self.by_disk_session.retain(|&disk_session, _| {
+            let mut disks = own.into_iter().flat_map(|own| own.disks.values());
+            disks.any(|disk| disk.disk_session == disk_session && disk.state.is_in_use())
+        });
+        self.by_disk_session.values().flatten().copied().collect()
+    }
+}
