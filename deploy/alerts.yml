@@ -110,7 +110,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: One write in a hundred waits over {{ $value | humanizeDuration }}
-          action: Look for a disk that stands out in hawser_disk_sync_seconds_bucket.
+          action: Look for a disk that stands out in hawser_disk_fsync_wait_seconds_bucket.
       - alert: HawserBrokerSaturated
         expr: rate(hawser_broker_step_microseconds_total[5m]) / 1e6 > 0.8
         for: 15m

@@ -43,9 +43,9 @@ pub struct Settings {
     /// How long the brokers and disks must have been unchanged before the balancer acts.
     pub balance_delay: Duration,
     /// Whether leadership goes back to each partition's preferred replica.
-    pub return_leadership: bool,
+    pub auto_leader_rebalance: bool,
     /// How long a preferred replica must have been in sync before it is given leadership again.
-    pub leadership_return_delay: Duration,
+    pub leader_rebalance_delay: Duration,
     /// The most replicas that repair, draining and balancing fill on one disk at a time. Small
     /// replicas count for a fraction of one.
     pub moves_per_disk: u32,
@@ -77,8 +77,8 @@ impl Default for Settings {
             repair_grace: Duration::from_secs(300),
             auto_balance: true,
             balance_delay: Duration::from_secs(60),
-            return_leadership: true,
-            leadership_return_delay: Duration::from_secs(10),
+            auto_leader_rebalance: true,
+            leader_rebalance_delay: Duration::from_secs(10),
             moves_per_disk: 2,
             moves_per_broker: 8,
             copyset_peers: 14,

@@ -81,7 +81,7 @@ impl Clients {
         let (pipelines, complaints) = Default::default();
         Ok(Arc::new(Self {
             newcomers: Newcomers::new(limits.new_producers_per_second),
-            unread: Unread::new(limits.answer_memory_bytes as usize),
+            unread: Unread::new(limits.response_memory_bytes as usize),
             limits,
             crew,
             budget,

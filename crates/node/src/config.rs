@@ -88,7 +88,7 @@ pub struct ClientLimits {
     /// While writes take longer than this, no more are let in than can be answered in this time.
     pub write_queue_time: Duration,
     /// For large answers that have not been read yet.
-    pub answer_memory_bytes: u32,
+    pub response_memory_bytes: u32,
     pub max_connections: u32,
     pub max_connections_per_address: Option<u32>,
     /// From one address.
@@ -103,9 +103,9 @@ pub struct ProcessSettings {
     pub network_threads: u32,
     /// The least time from one of the broker's rounds to the next, while many clients are busy.
     /// A broker with many peers takes a multiple of it.
-    pub round_interval: Duration,
+    pub batching_interval: Duration,
     /// Likewise from one of a disk's syncs to the next.
-    pub sync_interval: Duration,
+    pub fsync_interval: Duration,
     /// How long a hand-over may take before the node exits regardless.
     pub stop_timeout: Duration,
 }
@@ -165,7 +165,7 @@ impl Default for ClientLimits {
             max_requests_in_flight: 32,
             request_memory_bytes: 32 << 20,
             write_queue_time: Duration::from_millis(250),
-            answer_memory_bytes: 256 << 20,
+            response_memory_bytes: 256 << 20,
             max_connections: 100_000,
             max_connections_per_address: None,
             new_producers_per_second: Some(1000),
@@ -179,8 +179,8 @@ impl Default for ProcessSettings {
         Self {
             log_level: tracing::Level::INFO,
             network_threads: 4,
-            round_interval: Duration::from_millis(1),
-            sync_interval: Duration::from_millis(2),
+            batching_interval: Duration::from_millis(1),
+            fsync_interval: Duration::from_millis(2),
             stop_timeout: Duration::from_secs(15),
         }
     }

@@ -64,13 +64,13 @@ metrics! {
     /// Requests read from clients.
     client_requests: Counter,
     /// Requests that were decoded on a thread apart.
-    client_requests_costly: Counter,
+    client_requests_offloaded: Counter,
     /// Requests that had to wait for memory.
     client_requests_delayed: Counter,
     /// Requests that were left unread for a while, because their client was over a quota.
     client_requests_throttled: Counter,
     /// 1 while large writes must take turns on the link, because they were timing out on their way.
-    client_link_jammed: Gauge,
+    client_link_saturated: Gauge,
     /// Bytes of requests.
     client_received_bytes: Counter,
     /// Bytes of responses.
@@ -86,7 +86,7 @@ metrics! {
     /// Disks that have failed or could not be opened.
     disk_failures: Counter,
     /// Times that the node lacked a file descriptor, a thread or kernel memory, and had to wait.
-    shortages: Counter,
+    resource_shortages: Counter,
     /// Lines left out of the log because it could not be written fast enough.
     log_lines_dropped: Counter,
 }
@@ -100,7 +100,7 @@ impl Metrics {
         overview: Option<Arc<Overview>>,
     ) -> String {
         self.log_lines_dropped.inner().store(log::dropped_lines(), Ordering::Relaxed);
-        self.shortages.inner().store(shortage::count(), Ordering::Relaxed);
+        self.resource_shortages.inner().store(shortage::count(), Ordering::Relaxed);
         let mut registry = self.registry();
         if let Some(vitals) = vitals {
             registry.register_collector(Box::new(vitals::Reading(vitals)));

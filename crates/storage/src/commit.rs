@@ -56,7 +56,7 @@ impl Committer {
         now: Instant,
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
-        if self.strain.is_felt(now, shared.options.strain) {
+        if self.strain.is_felt(now, shared.options.slow_commit_margin) {
             shared.inbox.lock().journal.was_strained = true;
         }
         let reported = self.collect(shared, out);

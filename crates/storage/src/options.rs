@@ -29,11 +29,11 @@ pub struct Options {
     /// The most journal that is kept for that. Zero means that the disk never defers.
     pub defer_bytes: u64,
     /// With less room than this a disk does not defer, and sorts what it has put off.
-    pub defer_room_bytes: u64,
+    pub defer_min_free_bytes: u64,
     /// Batches are not sorted until they are this old, since they may expire first.
     pub sort_delay: Duration,
     /// A disk is strained when a round takes this much longer than it should.
-    pub strain: Duration,
+    pub slow_commit_margin: Duration,
     /// How much committed data gathers in memory before it is written to segments.
     pub flush_bytes: u64,
     /// Writes wait while this much is yet to be written to segments.
@@ -69,9 +69,9 @@ impl Default for Options {
             skip_page_cache: false,
             defer_bytes_per_second: 4 * MIB,
             defer_bytes: 32 * GIB,
-            defer_room_bytes: 4 * GIB,
+            defer_min_free_bytes: 4 * GIB,
             sort_delay: Duration::from_secs(60),
-            strain: Duration::from_millis(8),
+            slow_commit_margin: Duration::from_millis(8),
             flush_bytes: 4 * MIB,
             backlog_bytes: 32 * MIB,
             segment_bytes: 1024 * MIB,
@@ -99,9 +99,9 @@ impl Options {
             skip_page_cache: false,
             defer_bytes_per_second: 32 * KIB,
             defer_bytes: 4 * MIB,
-            defer_room_bytes: 64 * KIB,
+            defer_min_free_bytes: 64 * KIB,
             sort_delay: Duration::from_secs(1),
-            strain: Duration::ZERO,
+            slow_commit_margin: Duration::ZERO,
             flush_bytes: KIB,
             backlog_bytes: 16 * KIB,
             segment_bytes: 4 * KIB,

@@ -39,7 +39,7 @@ impl Default for Setup {
             broker: hawser_broker::Settings { auto_create_topics: false, ..Default::default() },
             controller: hawser_controller::Settings {
                 auto_balance: false,
-                return_leadership: false,
+                auto_leader_rebalance: false,
                 ..Default::default()
             },
             storage: hawser_storage::Options::tiny(),

@@ -13,12 +13,12 @@ const RETURNS_PER_BROKER_PER_ROUND: u32 = 8;
 
 impl Decider {
     pub(super) fn return_leadership(&mut self) {
-        if !self.settings.return_leadership {
+        if !self.settings.auto_leader_rebalance {
             return;
         }
         let (draft, mut returns) = (&self.draft, Map::<NodeId, u32>::default());
         let is_due = |&(&id, &since): &(&PartitionId, &_)| {
-            draft.now - since >= self.settings.leadership_return_delay && {
+            draft.now - since >= self.settings.leader_rebalance_delay && {
                 let count = returns.entry(draft.partition(id).replicas[0].node).or_default();
                 *count += 1;
                 *count <= RETURNS_PER_BROKER_PER_ROUND

@@ -32,7 +32,7 @@ impl Decoder {
         {
             return Ok(unshare(request, size));
         }
-        metrics.client_requests_costly.inc();
+        metrics.client_requests_offloaded.inc();
         let decode = move || Request::decode(frame).map(|request| unshare(request, size));
         self.0.spawn_blocking(decode).await.expect("a panic aborts the process")
     }

@@ -103,7 +103,7 @@ impl Intake {
                 state.end_spell();
                 (state.jam.is_some(), state.jam.is_none() && state.expected_bytes == 0)
             });
-            if metrics.client_link_jammed.set(is_jammed.into()) != i64::from(is_jammed) {
+            if metrics.client_link_saturated.set(is_jammed.into()) != i64::from(is_jammed) {
                 report(is_jammed);
                 if let Err(error) = first_window.narrow(is_jammed) {
                     tracing::warn!(%error, "cannot resize new windows; that takes Linux 5.14");

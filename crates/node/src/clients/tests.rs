@@ -308,7 +308,7 @@ async fn only_costly_decompression_leaves_the_thread_and_order_is_kept() {
     assert!(matches!(rig.request().await.1.body, RequestBody::Produce(_)));
     assert!(matches!(rig.request().await.1.body, RequestBody::ApiVersions(_)));
     rig.request().await;
-    assert_eq!(rig.metrics.client_requests_costly.get(), 1);
+    assert_eq!(rig.metrics.client_requests_offloaded.get(), 1);
 }
 
 #[tokio::test]

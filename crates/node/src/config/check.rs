@@ -13,7 +13,7 @@ const MIN_REQUEST_BYTES: u32 = 1 << 10;
 const MIN_REQUEST_MEMORY_BYTES: u32 = 1 << 20;
 const MAX_BACKFILL_CHUNK_BYTES: u32 = 64 << 20;
 const MAX_NETWORK_THREADS: u32 = 64;
-const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(20);
 
 pub type Checked = Result<(), BadSetting>;
 
@@ -90,16 +90,16 @@ fn limits(config: &Config) -> Checked {
     require(fits, "clients.max_request_bytes", "give at least \"1 KiB\"")?;
     let fits = clients.request_memory_bytes >= MIN_REQUEST_MEMORY_BYTES;
     require(fits, "clients.request_memory_bytes", "give at least \"1 MiB\"")?;
-    let fits = clients.answer_memory_bytes >= MIN_REQUEST_MEMORY_BYTES;
-    require(fits, "clients.answer_memory_bytes", "give at least \"1 MiB\"")?;
+    let fits = clients.response_memory_bytes >= MIN_REQUEST_MEMORY_BYTES;
+    require(fits, "clients.response_memory_bytes", "give at least \"1 MiB\"")?;
     let fits = config.broker.backfill_chunk_bytes <= MAX_BACKFILL_CHUNK_BYTES;
     require(fits, "broker.backfill_chunk_bytes", "give at most \"64 MiB\"")?;
     let fits = config.process.network_threads <= MAX_NETWORK_THREADS;
     require(fits, "process.network_threads", "give at most 64")?;
-    let fits = config.process.sync_interval <= MAX_ROUND_INTERVAL;
-    require(fits, "process.sync_interval", "give at most \"20ms\"")?;
-    let fits = config.process.round_interval <= MAX_ROUND_INTERVAL;
-    require(fits, "process.round_interval", "give at most \"20ms\"")
+    let fits = config.process.fsync_interval <= MAX_BATCHING_INTERVAL;
+    require(fits, "process.fsync_interval", "give at most \"20ms\"")?;
+    let fits = config.process.batching_interval <= MAX_BATCHING_INTERVAL;
+    require(fits, "process.batching_interval", "give at most \"20ms\"")
 }
 
 fn times(config: &Config) -> Checked {

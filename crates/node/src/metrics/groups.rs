@@ -23,7 +23,7 @@ impl Collector for Reading {
         type Figure = fn(&TopicLag) -> u64;
         let gauges: [(_, _, Figure); 3] = [
             ("group_lag_records", "Committed, and beyond the group's offsets.", |it| it.records),
-            ("group_worst_lag_records", "In the partition furthest behind.", |it| it.worst_records),
+            ("group_max_lag_records", "In the partition furthest behind.", |it| it.worst_records),
             ("group_partitions_unmeasured", "Left out of the lag, for want of a leader.", |it| {
                 it.unmeasured.into()
             }),

@@ -46,7 +46,7 @@ impl Reading {
         for (name, help, count) in [
             ("replicas", "Replicas of partitions held here.", replicas),
             ("replicas_backfilling", "Replicas that are fetching history.", backfilling),
-            ("replicas_offline", "Replicas whose partition has no leader.", offline),
+            ("replicas_without_leader", "Replicas whose partition has no leader.", offline),
             ("partitions_led", "Partitions led here.", leading),
             (
                 "partitions_under_replicated",
@@ -97,7 +97,7 @@ impl Reading {
             }
         }
         let (name, help) =
-            ("disk_sync_seconds", "From a write being handed over to its being durable.");
+            ("disk_fsync_wait_seconds", "From a write being handed over to its being durable.");
         let mut family = out.encode_descriptor(name, help, None, MetricType::Histogram)?;
         disks
             .iter()

@@ -31,7 +31,7 @@ impl BrokerThreads {
     pub fn start(settings: &ProcessSettings) -> Result<Self> {
         let (home, crowd) = (threads::spawn_event_loop("broker")?, Crowd::default());
         // A write passes a network thread more often than it passes the state machine.
-        let rest = crowd.rest_of(settings.round_interval / 2);
+        let rest = crowd.rest_of(settings.batching_interval / 2);
         Ok(Self {
             broker: Crew::new(home, settings.network_threads as usize, rest),
             bulk: threads::spawn_event_loop("bulk")?,
@@ -57,13 +57,13 @@ impl Node<'_> {
             self.authenticator.clone(),
             metrics,
         )?;
-        let ProcessSettings { round_interval, sync_interval, .. } = self.config.process;
+        let ProcessSettings { batching_interval, fsync_interval, .. } = self.config.process;
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
             relay: Relay::new(events.clone()),
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
-            disks: self.open_disks(&events, threads.crowd.rest_of(sync_interval))?,
-            pace: Pace::new(threads.crowd.rest_of(round_interval)),
+            disks: self.open_disks(&events, threads.crowd.rest_of(fsync_interval))?,
+            pace: Pace::new(threads.crowd.rest_of(batching_interval)),
             peers: Arc::clone(&self.peers),
             authenticator: self.authenticator.clone(),
             ready: self.admit_when_ready(clients, port),

@@ -70,8 +70,8 @@ impl Deferral {
         let margin = if self.stance == Stance::Deferring { 1 } else { 2 };
         let borne_bytes = (BORNE_JOURNALS * options.journal_bytes).max(load.kept_bytes / 2);
         let may_defer = margin * load.kept_bytes < options.defer_bytes
-            && load.free_bytes / margin >= options.defer_room_bytes;
-        let is_cramped = load.free_bytes < options.defer_room_bytes && load.kept_bytes > 0;
+            && load.free_bytes / margin >= options.defer_min_free_bytes;
+        let is_cramped = load.free_bytes < options.defer_min_free_bytes && load.kept_bytes > 0;
         self.stance = if is_cramped || load.wasted_bytes > borne_bytes {
             Stance::Reclaiming
         } else if may_defer && (goes_on || is_busy && load.was_strained) {

@@ -26,7 +26,7 @@ const CRAMPED: &[(&str, &str)] = &[
     ("storage.checkpoint_interval", "2s"),
     ("storage.flush_bytes", "128 KiB"),
     ("storage.index_interval_bytes", "4 KiB"),
-    ("controller.leadership_return_delay", "2s"),
+    ("controller.leader_rebalance_delay", "2s"),
     ("controller.snapshot_bytes", "16384"),
     ("controller.repair_grace", "3s"),
 ];

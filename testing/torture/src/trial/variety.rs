@@ -8,8 +8,8 @@ use crate::record::Load;
 /// Any load makes a disk busy, and most rounds strain it.
 const EAGER_TO_DEFER: &[(&str, &str)] = &[
     ("storage.defer_bytes_per_second", "16 KiB"),
-    ("storage.strain", "0s"),
-    ("storage.defer_room_bytes", "1 MiB"),
+    ("storage.slow_commit_margin", "0s"),
+    ("storage.defer_min_free_bytes", "1 MiB"),
 ];
 const SORTING: &[(&str, &str)] =
     &[("storage.journal_bytes", "2 MiB"), ("storage.sort_delay", "2s")];
@@ -19,7 +19,7 @@ const DEFERRING: &[(&str, &str)] =
 const CROWDED: &[(&str, &str)] = &[
     ("clients.request_memory_bytes", "2 MiB"),
     ("clients.max_request_bytes", "2 MiB"),
-    ("clients.answer_memory_bytes", "8 MiB"),
+    ("clients.response_memory_bytes", "8 MiB"),
     ("clients.max_requests_in_flight", "3"),
     ("clients.write_queue_time", "5ms"),
 ];

@@ -27,7 +27,7 @@ const RACKS: u32 = 3;
 const PORTS: u16 = 27;
 const FIRST_PORT_TRIED: u16 = 9292;
 const SETTINGS: [&str; 3] =
-    ["cluster=demo", "testing.fault_injection=true", "controller.leadership_return_delay=3s"];
+    ["cluster=demo", "testing.fault_injection=true", "controller.leader_rebalance_delay=3s"];
 /// Waits on a pipe that only the demo holds open, and so cleans up even if the demo is killed.
 const SWEEP: &str = r#"read -r _; "$0" cluster down --kill --dir "$1"; rm -rf "$1""#;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -130,7 +130,7 @@ async fn a_flood_of_requests_is_served_no_faster_than_its_quota() {
 
 #[tokio::test]
 async fn readers_that_do_not_read_are_given_ever_less_and_then_dropped() {
-    let mut rig = Rig::new(|limits| limits.answer_memory_bytes = 16 * MIB as u32).await;
+    let mut rig = Rig::new(|limits| limits.response_memory_bytes = 16 * MIB as u32).await;
     let mut hoarders = Vec::new();
     for _ in 0..40 {
         // The answer is stuck behind another, where not even the kernel can take it.
@@ -201,7 +201,7 @@ async fn huge_requests_reach_the_broker_one_to_a_step_while_writes_and_small_one
 
 #[tokio::test]
 async fn a_slow_reader_that_keeps_reading_outlasts_one_that_has_stopped() {
-    let mut rig = Rig::new(|limits| limits.answer_memory_bytes = 64 * MIB as u32).await;
+    let mut rig = Rig::new(|limits| limits.response_memory_bytes = 64 * MIB as u32).await;
     let mut readers = Vec::new();
     for number in 0..2 {
         // Unlike a socket, a pipe holds no more than it is told to.
