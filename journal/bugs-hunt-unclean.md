@@ -17,6 +17,10 @@ the tests are `cargo test -p hawser-sim --test stories write_offs`.
 | An illegible marker in `__consumer_offsets` left its offsets pending for good. | A loading coordinator takes each transaction's outcome from the producer state. |
 | Moving a replica between disks while a rack was away counted as asking for two replicas in one rack (`racks.rs` in the controller's stories). | Only a choice of brokers does. |
 | Two hidden transactions may share their marker's offset. If a piece of a snapshot ended between them, the follower never heard of the second (`transfer.rs`). | A piece takes all that share an offset. |
+| A flipped bit in the last group commit before a crash passed for a torn write. With the other disks lost, ten acknowledged records were gone on a real cluster, and the status said healthy. One in an earlier, uncommitted batch cost the rest of the log. | Each group commit carries a 64-bit CRC, by which recovery corrects one bit anywhere in it. |
+
+With the 32-bit CRC that was there, one torn megabyte in 500 would pass for a flipped bit. The longer one costs a second pass over
+each group commit while it is in the cache; that has not been measured.
 
 For the ids of a coordinator that was cut short, raising the serial was the other option. It would let running producers go on, but their
 next marker would commit whatever the forgotten transaction had written. A new producer id leaves that transaction open for an operator.
@@ -30,7 +34,8 @@ advance its position, so it compares leader epochs now.
 - With 4, 6 and 9 brokers in three racks, all 60 partitions of uneven size were back in three racks two seconds after the rack's return,
   also with its disks emptied.
 - A second process with a live broker's id, restarted 2,400 times while controllers were killed one by one and all together, never displaced it.
-- Two disks emptied and one bit flipped on the third, 18 times, under load and at rest: each time one batch was lost.
+- Two disks emptied and one bit flipped on the third, 18 times, under load and at rest: each time one batch was lost, and
+  the operator was told in all but the case above.
 - A log start offset beyond the survivor's end deletes none of the new records. A partition with one replica has the same way back.
 - By reading only: `remove-broker`, reassignment and config changes lower neither replicas nor min ISR unasked, and a snapshot in
   pieces starts again after a change of leader, a reconnection or an expiry.

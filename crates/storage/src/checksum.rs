@@ -13,18 +13,23 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-/// Flips back the one bit that keeps `bytes` from having the `expected` checksum. False if no
+/// Long enough to correct a bit by.
+pub fn long_checksum(bytes: &[u8]) -> u64 {
+    crc_fast::crc64_nvme(bytes)
+}
+
+/// Flips back the one bit that keeps `bytes` from having the `expected` long checksum. False if no
 /// single bit does.
 ///
 /// A CRC is linear, so a flipped bit changes it by an amount that depends only on the bit's
-/// distance from the end. Other damage passes for one flipped bit with a chance of one in 2^32 for
-/// each bit of `bytes`, so this is for framing, which is short, and never for records.
-pub fn correct_flipped_bit(bytes: &mut [u8], expected: u32) -> bool {
-    const CASTAGNOLI_REFLECTED: u32 = 0x82f6_3b78;
-    let difference = checksum(bytes) ^ expected;
-    let mut effect = 1_u32;
+/// distance from the end. Other damage passes for one flipped bit with a chance of one in 2^64 for
+/// each bit of `bytes`.
+pub fn correct_flipped_bit(bytes: &mut [u8], expected: u64) -> bool {
+    const NVME_REFLECTED: u64 = 0x9a6c_9329_ac4b_c9b5;
+    let difference = long_checksum(bytes) ^ expected;
+    let mut effect = 1_u64;
     let flipped = (0..bytes.len() * 8).rev().find(|_| {
-        effect = (effect >> 1) ^ ((effect & 1) * CASTAGNOLI_REFLECTED);
+        effect = (effect >> 1) ^ ((effect & 1) * NVME_REFLECTED);
         effect == difference
     });
     flipped.inspect(|bit| bytes[bit / 8] ^= 1 << (bit % 8)).is_some()
@@ -91,9 +96,9 @@ mod tests {
             let mut twice = bytes;
             twice[(bit / 8 + 1) % sound.len()] ^= 1;
 
-            assert!(correct_flipped_bit(&mut bytes, checksum(&sound)));
+            assert!(correct_flipped_bit(&mut bytes, long_checksum(&sound)));
             assert_eq!(bytes, sound);
-            assert!(!correct_flipped_bit(&mut twice, checksum(&sound)));
+            assert!(!correct_flipped_bit(&mut twice, long_checksum(&sound)));
         }
     }
 }

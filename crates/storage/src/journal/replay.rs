@@ -2,9 +2,10 @@
 //!
 //! # Invariant
 //!
-//! A round is begun only when the one before is synced. So a flawed round is a torn tail only if
-//! no later round can be found; otherwise it was durable, and has rotted. A journal that ends in a
-//! file which is gone, or is not as it was created, has lost rounds too.
+//! A round is begun only when the one before is synced. So a round that is flawed in more than one
+//! bit is a torn tail only if no later round can be found; otherwise it was durable, and has
+//! rotted. A journal that ends in a file which is gone, or is not as it was created, has lost
+//! rounds too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -71,11 +72,14 @@ impl<'a> Replay<'a> {
 
     /// `None` at the journal's end, or where it cannot be followed any further.
     pub fn next_round(&mut self) -> io::Result<Option<Vec<Record>>> {
-        let found = self.round_here().or_else(|| self.corrected_round_here());
+        let is_sound = |records: &[Record]| records.iter().all(|it| it.payload.is_some());
+        let found = match self.round_here() {
+            Some(round) if is_sound(&round.1) => Some(round),
+            flawed => {
+                self.corrected_round_here().or_else(|| flawed.filter(|_| self.has_later_round()))
+            }
+        };
         let Some((header, records)) = found else { return Ok(None) };
-        if records.iter().any(|record| record.payload.is_none()) && !self.has_later_round() {
-            return Ok(None);
-        }
         let start = self.place.position as usize;
         let end = self.contents.len().min(start + header.round_bytes() as usize);
         self.in_doubt = header.was_cached.then(|| (self.place, self.contents.slice(start..end)));
@@ -117,23 +121,20 @@ impl<'a> Replay<'a> {
         Some((header, header.records(&self.contents, position)?))
     }
 
-    /// Corrupt framing would cost every round after it, so one flipped bit there is corrected.
-    fn corrected_round_here(&mut self) -> Option<(Header, Vec<Record>)> {
-        if !self.has_later_round() {
-            return None;
-        }
-        let Place { file, position, .. } = self.place;
-        let mut buffer = AlignedBuffer::default();
-        let contents = buffer.get(self.contents.len());
-        contents.copy_from_slice(&self.contents);
-        let round = contents.get_mut(position as usize..)?;
-        if !Header::correct(self.folder.salt(file.id), position, round) {
-            return None;
-        }
+    /// A flipped bit in the framing would cost every later round, one in an uncommitted batch the
+    /// rest of its log, and one in the last round would pass for a torn write. So it is corrected.
+    fn corrected_round_here(&self) -> Option<(Header, Vec<Record>)> {
+        let Place { file, position, round } = self.place;
+        let rest = self.contents.get(position as usize..)?;
+        let header = Header::decode_despite_flipped_bit(self.folder.salt(file.id), position, rest);
+        let header = header.filter(|it| it.round == round)?;
+        let mut bytes = rest.get(..header.round_bytes() as usize)?.to_vec();
+        let mut records = header.correct(&mut bytes).then(|| header.records(&bytes, 0))??;
+        // The file stays as it is, so nothing may point into this round.
+        records.iter_mut().for_each(|record| record.journaled = None);
         let disk = self.folder.label.disk;
         tracing::warn!(%disk, file = %file.name(), position, "corrected a flipped bit in the journal");
-        self.contents = buffer.freeze(self.contents.len());
-        self.round_here()
+        Some((header, records))
     }
 
     fn enter(&mut self, place: Place) -> io::Result<()> {

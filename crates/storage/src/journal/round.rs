@@ -12,14 +12,14 @@ use bytes::{Buf, BufMut, Bytes};
 
 use super::{BLOCK, JournalFile, Place};
 use crate::checksum::{
-    SEAL_BYTES, Salt, checksum, correct_flipped_bit, decode_despite_flipped_bit,
+    SEAL_BYTES, Salt, checksum, correct_flipped_bit, decode_despite_flipped_bit, long_checksum,
 };
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, File};
 use crate::record::{Entry, Journaled, Record};
 
 const MAGIC: &[u8; 3] = b"HWJ";
-pub const ROUND_HEADER_BYTES: usize = 40;
+pub const ROUND_HEADER_BYTES: usize = 48;
 
 #[derive(Clone, Copy)]
 pub struct Header {
@@ -29,6 +29,8 @@ pub struct Header {
     entry_bytes: u64,
     payload_bytes: u64,
     entry_checksum: u32,
+    /// Of the entries and the payloads together. It serves only to correct a flipped bit.
+    body_checksum: u64,
 }
 
 /// An entry, with its payload's size and checksum.
@@ -37,7 +39,11 @@ type Framed<E> = (E, u64, u32);
 impl Header {
     /// With its padding.
     pub fn round_bytes(&self) -> u64 {
-        (ROUND_HEADER_BYTES as u64 + self.entry_bytes + self.payload_bytes).next_multiple_of(BLOCK)
+        ((ROUND_HEADER_BYTES + self.body_bytes()) as u64).next_multiple_of(BLOCK)
+    }
+
+    fn body_bytes(&self) -> usize {
+        (self.entry_bytes + self.payload_bytes) as usize
     }
 
     pub fn decode(salt: Salt, position: u64, bytes: &[u8]) -> Option<Self> {
@@ -49,21 +55,25 @@ impl Header {
             entry_bytes: fields.get_u64_le(),
             payload_bytes: fields.get_u64_le(),
             entry_checksum: fields.get_u32_le(),
+            body_checksum: fields.get_u64_le(),
         })
     }
 
-    /// Corrects one flipped bit in the header or the entries of the round that begins `bytes`,
-    /// which lie at `position`. False if there is none, or more is wrong.
-    pub fn correct(salt: Salt, position: u64, bytes: &mut [u8]) -> bool {
-        let Some((header, rest)) = bytes.split_at_mut_checked(ROUND_HEADER_BYTES) else {
-            return false;
-        };
+    /// The header that begins `bytes`, even if one of its bits is flipped.
+    pub fn decode_despite_flipped_bit(salt: Salt, position: u64, bytes: &[u8]) -> Option<Self> {
         let decode = |header: &[u8]| Self::decode(salt, position, header);
-        let Some(sound) = decode(header) else {
-            return decode_despite_flipped_bit(header, decode).is_some();
-        };
-        let entries = rest.get_mut(..sound.entry_bytes as usize);
-        entries.is_some_and(|entries| correct_flipped_bit(entries, sound.entry_checksum))
+        let mut header = *bytes.first_chunk::<ROUND_HEADER_BYTES>()?;
+        decode(&header).or_else(|| decode_despite_flipped_bit(&mut header, decode))
+    }
+
+    /// Corrects a flipped bit in the rest of this header's round, which begins `bytes`. False if
+    /// more is wrong.
+    pub fn correct(&self, bytes: &mut [u8]) -> bool {
+        let body = bytes.get_mut(ROUND_HEADER_BYTES..ROUND_HEADER_BYTES + self.body_bytes());
+        body.is_some_and(|body| {
+            long_checksum(body) == self.body_checksum
+                || correct_flipped_bit(body, self.body_checksum)
+        })
     }
 
     fn encode(&self, salt: Salt, position: u64, out: &mut [u8]) {
@@ -74,6 +84,7 @@ impl Header {
         fields.put_u64_le(self.entry_bytes);
         fields.put_u64_le(self.payload_bytes);
         fields.put_u32_le(self.entry_checksum);
+        fields.put_u64_le(self.body_checksum);
         salt.seal(position, &mut out[..ROUND_HEADER_BYTES]);
     }
 
@@ -132,13 +143,14 @@ impl RoundWriter {
         folder: &Folder,
         records: impl Iterator<Item = &'a Record> + Clone,
     ) -> io::Result<u64> {
-        let header = self.encode_entries(records.clone());
+        let mut header = self.encode_entries(records.clone());
         let round = self.buffer.get(header.round_bytes() as usize);
-        header.encode(folder.salt(self.place.file.id), self.place.position, round);
         let mut rest = &mut round[ROUND_HEADER_BYTES..];
         rest.put_slice(&self.entries);
         records.for_each(|record| rest.put_slice(record.payload()));
         rest.fill(0);
+        header.body_checksum = long_checksum(&round[ROUND_HEADER_BYTES..][..header.body_bytes()]);
+        header.encode(folder.salt(self.place.file.id), self.place.position, round);
         assert!(self.place.position + header.round_bytes() <= self.place.file.bytes);
         self.file.write_at(self.place.position, round)?;
         self.file.sync()?;
@@ -184,6 +196,7 @@ impl RoundWriter {
             entry_bytes: self.entries.len() as u64,
             payload_bytes,
             entry_checksum: checksum(&self.entries),
+            body_checksum: 0,
         }
     }
 }

@@ -166,6 +166,34 @@ fn one_flipped_bit_anywhere_in_a_round_costs_at_most_the_batch_that_it_is_in() {
 }
 
 #[test]
+fn one_flipped_bit_costs_nothing_in_the_last_round_or_in_an_uncommitted_batch() {
+    let mut rig = Rig::new();
+    for range in [0..2, 2..4] {
+        rig.write(Change::Append {
+            replica_id: REPLICA,
+            batches: batches(range),
+            committed: Offset::ZERO,
+        });
+    }
+    let image = rig.memory.image();
+    for (name, at) in [0, 2].map(|offset| rig.find(".journal", offset)) {
+        for byte in at - at % BLOCK_BYTES as u64..at + 10 {
+            rig.memory.restore(&image);
+            rig.memory.flip_bit(&name, byte * 8 + byte % 8);
+
+            for _ in 0..2 {
+                let found = rig.restart();
+                assert!(!found.lossy && !found.replicas[0].lost_tail, "byte {byte}");
+                assert_eq!(found.replicas[0].uncommitted, batches(0..4), "byte {byte}");
+            }
+            rig.append(4..5);
+            rig.checkpoint();
+            assert_eq!(rig.read(0..5), Ok(batches(0..5)), "byte {byte}");
+        }
+    }
+}
+
+#[test]
 fn corrupted_framing_makes_the_disk_lossy_until_the_next_write() {
     for corrupted in 0..11 {
         let mut rig = Rig::new();

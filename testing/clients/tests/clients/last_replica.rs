@@ -129,9 +129,10 @@ fn ensure_in_a_segment(cluster: &Cluster, text: &[u8]) -> Result<()> {
 
 /// The batch may be in the journal as well, from which a restart would restore it.
 fn flip_a_bit_of_each(cluster: &Cluster, text: &[u8]) -> Result<()> {
-    for kind in ["segment", "journal"] {
+    // Recovery would correct one flipped bit in the journal.
+    for (kind, bits) in [("segment", 0b01), ("journal", 0b11)] {
         for (file, position) in places_of(&cluster.node(SURVIVOR).disks[0], kind, text)? {
-            file.write_all_at(&[text[0] ^ 1], position)?;
+            file.write_all_at(&[text[0] ^ bits], position)?;
             file.sync_all()?;
         }
     }

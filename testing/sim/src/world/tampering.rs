@@ -89,22 +89,31 @@ impl Sim {
         self.confess(bay, Tampering::Anything);
     }
 
-    /// Flips a bit of some file whose name contains `kind`. False if there is none.
+    /// Corrupts a byte of some file whose name contains `kind`. False if there is none.
     pub fn corrupt(&mut self, bay: Bay, kind: &str) -> bool {
+        let found = self.pick_byte(bay, kind);
+        found.map(|(name, position)| self.corrupt_byte(bay, &name, position)).is_some()
+    }
+
+    /// The same, with a single bit even in the journal.
+    pub fn flip_any_bit(&mut self, bay: Bay, kind: &str) -> bool {
+        let found = self.pick_byte(bay, kind);
+        found.map(|(name, position)| self.flip_bit(bay, &name, position)).is_some()
+    }
+
+    fn pick_byte(&mut self, bay: Bay, kind: &str) -> Option<(String, usize)> {
         let files = self.drive(bay).files.clone();
         let named =
             files.files().into_iter().filter(|(name, size)| name.contains(kind) && *size > 0);
-        let Some((name, _)) = self.dice.pick(named) else { return false };
+        let (name, _) = self.dice.pick(named)?;
         // Much of a journal is padding, where corruption is harmless.
         let bytes = files.read(&name).unwrap_or_default();
         let written = bytes.iter().enumerate().filter(|(_, byte)| **byte != 0);
         let written: Vec<usize> = written.map(|(position, _)| position).collect();
-        let Some(position) = self.dice.pick(written) else { return false };
-        self.flip_bit(bay, &name, position);
-        true
+        Some((name, self.dice.pick(written)?))
     }
 
-    /// Flips a bit of `text`, where it lies in a file whose name contains `kind`.
+    /// Corrupts a byte of `text`, where it lies in a file whose name contains `kind`.
     pub fn corrupt_within(&mut self, bay: Bay, kind: &str, text: &[u8]) {
         let files = self.drive(bay).files.clone();
         let mut named = files.files().into_iter().filter(|(name, _)| name.contains(kind));
@@ -113,13 +122,24 @@ impl Sim {
             Some((name, position))
         });
         let (name, position) = found.expect("some such file holds the text");
-        self.flip_bit(bay, &name, position);
+        self.corrupt_byte(bay, &name, position);
+    }
+
+    /// Recovery corrects one flipped bit in the journal, so there it takes two.
+    fn corrupt_byte(&mut self, bay: Bay, name: &str, position: usize) {
+        self.flip_bits(bay, name, position, if name.ends_with(".journal") { 2 } else { 1 });
     }
 
     pub fn flip_bit(&mut self, bay: Bay, name: &str, position: usize) {
+        self.flip_bits(bay, name, position, 1);
+    }
+
+    fn flip_bits(&mut self, bay: Bay, name: &str, position: usize, count: u64) {
         info!("corruption byte {position} of {name} on {bay:?}");
-        let bit = position as u64 * 8 + self.dice.number(0..=7);
-        self.drive(bay).files.flip_bit(name, bit);
+        let first = self.dice.number(0..=7);
+        for bit in first..first + count {
+            self.drive(bay).files.flip_bit(name, position as u64 * 8 + bit % 8);
+        }
         self.confess(
             bay,
             if name.ends_with(".journal") {

@@ -129,7 +129,7 @@ impl Story {
         let disk = self.sim.disk_holding(self.scans, C);
         let (batch, bytes_before_body) = match flip {
             Flip::Anywhere(kind) => {
-                return assert!(self.sim.corrupt(disk, kind), "there is no {kind}");
+                return assert!(self.sim.flip_any_bit(disk, kind), "there is no {kind}");
             }
             Flip::Body(place) => (&batches[place], vec![0]),
             Flip::FrameHeader(place) => (&batches[place], vec![1 + place]),

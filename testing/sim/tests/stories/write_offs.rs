@@ -21,16 +21,20 @@ fn stage() -> Sim {
     Sim::with(setup)
 }
 
+fn find(sim: &mut Sim, disk: Bay, kind: &str, text: &[u8]) -> (String, usize) {
+    let files = sim.drive(disk).files.clone();
+    let mut named = files.files().into_iter().filter(|(name, _)| name.ends_with(kind));
+    let found = named.find_map(|(name, _)| {
+        let position = files.read(&name).unwrap().windows(text.len()).position(|it| it == text)?;
+        Some((name, position))
+    });
+    found.expect("some such file holds the text")
+}
+
 /// Flips one bit in each of the bytes that lie this far before the batch's body.
 fn corrupt(sim: &mut Sim, id: PartitionId, node: NodeId, batch: &Batch, before_body: &[usize]) {
     let disk = sim.disk_holding(id, node);
-    let files = sim.drive(disk).files.clone();
-    let segments = files.files().into_iter().filter(|(name, _)| name.ends_with(".segment"));
-    let mut found = segments.filter_map(|(name, _)| {
-        let bytes = files.read(&name).unwrap();
-        Some((bytes.windows(batch.body.len()).position(|it| it == batch.body)?, name))
-    });
-    let (position, name) = found.next().expect("a segment has the batch");
+    let (name, position) = find(sim, disk, ".segment", &batch.body);
     before_body.iter().for_each(|back| sim.flip_bit(disk, &name, position - back));
 }
 
@@ -65,6 +69,25 @@ fn elect_the_stale_replica(sim: &mut Sim, id: PartitionId) {
         elect_unclean(sim, id);
     }
     sim.run_for(seconds(3));
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_writes_before_a_crash_costs_the_last_replica_nothing() {
+    let values = ["parcel-17", "parcel-18", "parcel-19"];
+    for flipped in values {
+        let (mut sim, scans, mut truck) = three_replicas();
+        values.iter().for_each(|value| _ = sim.write(&truck.pack(value)));
+        let disks = [A, B, C].map(|node| sim.disk_holding(scans, node));
+        [A, B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+        disks[..2].iter().for_each(|&disk| sim.wipe(disk));
+
+        let (name, position) = find(&mut sim, disks[2], ".journal", flipped.as_bytes());
+        sim.flip_bit(disks[2], &name, position);
+        start_all(&mut sim);
+        sim.run_until_settled();
+
+        assert_eq!(sim.consume(scans), values);
+    }
 }
 
 #[test]
