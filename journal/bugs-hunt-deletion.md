@@ -13,3 +13,26 @@ A restart needed space for a second copy of the log, too. `cargo test -p hawser 
 More ballast would only have put it off, and space that is released can be taken by others. The store now has two files, each filled with zeros
 to the size that the log reaches between snapshots, and overwrites them in turn. To keep them small, `controller.snapshot_bytes` fell from
 4 MiB to 1 MiB. A copy-on-write file system needs free space even to overwrite, and there the controller still waits.
+
+## The cluster time
+
+| what went wrong | the cure |
+|---|---|
+| A broker that was added while every clock was ten days behind made the cluster believe them at once, since more clocks agreed than ever before. Records were then stamped ten days old | Once three clocks have vouched for the time, no number overrules it |
+| A salvage dropped the surviving controller's note of the time, so a leap of every clock deleted records at once | The note is kept |
+| A controller that was paused for 100 s and stayed active ran 100 s behind, and retention with it, for over an hour | A pause of up to five minutes counts as time that has passed, as an outage does |
+
+## The cost of log start offsets
+
+Each request became an entry of its own, and each entry is a message to every broker: 200 proposals in a second made 200 entries. They are now
+gathered for 50 ms. Each of them also emptied every broker's cache of Metadata answers, which do not contain the start.
+
+## Found sound
+
+- A start is a record of its own, and leaves the partition epoch alone, so it voids no change to the ISR. A salvage may lose it, as the guarantees say.
+- After an unclean election the log may end before the committed start. New records at those offsets survive restarts and can be deleted in their turn
+  (`processes/log_start.rs`; the simulator's checks cannot follow a log that is cut short).
+- A broker that starts while no majority agrees lets nothing expire by age, and stamps nothing earlier than the steady time.
+- Storage still gets the wall clock, but only the scrub reads it, to date its last pass.
+- A purge looks back 1,000 offsets for the last record. More than that can follow it only as markers and aborted records, and then no reader is
+  given the record at the end offset minus one in Kafka either.

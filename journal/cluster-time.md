@@ -36,7 +36,7 @@ and in whichever direction, things seem younger than they are.
 
 - We first let the first majority of a new cluster set the time for good. But a cluster's first majority is one broker and one controller,
   perhaps on one machine. Now a greater number of agreeing clocks than has ever vouched for the time overrules it.
-  The simulator [then showed](what-may-be-gone.md#what-it-finds-on-the-mended-code) that this must go backwards only.
+  The simulator [then showed](what-may-be-gone.md#what-it-finds-on-the-mended-code) that this must go backwards only. It also [ends once three clocks have agreed](bugs-hunt-deletion.md).
 - We meant to let the rate-limited time fall back at once, since an earlier time deletes nothing. But it is also the floor for stamps: if
   all clocks fell behind for a moment, records would be stamped ten days old.
 - A transaction's timeout was worked out again from its age each time that it added a partition. With ages counted short, that

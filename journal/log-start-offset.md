@@ -40,7 +40,8 @@ the kept verdict, and a full follower's trimming by itself. Neither other option
 
 - Nothing is deleted while the controllers have no quorum. Compaction goes on, but purges no tombstones.
 - The controllers must be able to commit on a full file system. At first [they could not](bugs-hunt-deletion.md).
-- Each advance is one small metadata record. A broker has one request open at a time, which carries all of its proposals.
+- Each advance is one small metadata record. A broker has one request open at a time, which carries all of its proposals,
+  and the controller commits them at most every 50 ms.
 - A full replica of a partition that has no leader frees nothing by retention.
 
 The start carries the epoch of the leader that proposed it. After an unclean election the log may end before the start, and new records then

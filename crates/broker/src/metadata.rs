@@ -18,6 +18,8 @@ struct Affected {
     replicas: Vec<(PartitionId, ReplicaId)>,
     brokers: Vec<NodeId>,
     quotas: bool,
+    /// Log start offsets change often, and are no part of the answer to a Metadata request.
+    metadata_answers: bool,
 }
 
 impl Affected {
@@ -47,7 +49,7 @@ impl Broker {
         if !is_ours || snapshot.position.index <= self.cluster.position.index {
             return;
         }
-        let mut affected = Affected::default();
+        let mut affected = Affected { metadata_answers: true, ..Affected::default() };
         affected.add(self.config.id, self.cluster.partitions().chain(snapshot.partitions()));
         affected.brokers.extend(snapshot.brokers().map(|broker| broker.id));
         affected.quotas = snapshot.quotas() != self.cluster.quotas();
@@ -72,6 +74,7 @@ impl Broker {
     }
 
     fn note_affected(&self, record: &Record, affected: &mut Affected) {
+        affected.metadata_answers |= !matches!(record, Record::LogStart(..));
         match record {
             Record::Genesis(_) | Record::Access(_) | Record::Throttle(_) => {}
             Record::Quota(_) => affected.quotas = true,
@@ -92,7 +95,9 @@ impl Broker {
     }
 
     fn act_on(&mut self, mut affected: Affected) {
-        self.metadata_cache.clear();
+        if affected.metadata_answers {
+            self.metadata_cache.clear();
+        }
         if affected.quotas {
             self.effects.push(Effect::Limit(self.cluster.quotas().clone()));
         }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
-use hawser_protocol::peer::admin::{Reply, Status};
+use hawser_protocol::peer::admin::{Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
 use hawser_protocol::peer::control::{Registration, TimeReply, WitnessReport};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
@@ -19,6 +19,7 @@ use crate::decider::{Admission, Decider, Draft, News};
 use crate::feed::Feed;
 use crate::intake::{Ask, Intake};
 use crate::ledger::Ledger;
+use crate::log_start_batch::LogStartBatch;
 use crate::quorum::Quorum;
 use crate::{Effect, Settings};
 
@@ -32,6 +33,7 @@ pub struct Active {
     decider: Decider,
     feed: Feed,
     intake: Intake,
+    log_starts: LogStartBatch,
     /// Registrations that were accepted, and whose brokers have not been told yet.
     welcomes: BTreeMap<NodeId, Nonce>,
     /// The answers of this step, whose decisions have not been proposed yet.
@@ -79,6 +81,7 @@ impl Active {
             decider,
             feed: Feed::default(),
             intake: Intake::default(),
+            log_starts: LogStartBatch::default(),
             welcomes: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
@@ -104,6 +107,9 @@ impl Active {
             FromBroker::Ask { id, request } if Intake::concerns(&request) => {
                 self.intake.push(Ask { from, id, request });
                 self.let_in(now, quorum);
+            }
+            FromBroker::Ask { id, request: request @ Request::AdvanceLogStarts(_) } => {
+                self.log_starts.push(Ask { from, id, request });
             }
             FromBroker::Ask { id, request } => self.answer(now, Ask { from, id, request }, quorum),
             FromBroker::Metadata(_) => {}
@@ -213,6 +219,9 @@ impl Active {
     /// Proposes all that was decided in this step as one entry.
     pub fn propose(&mut self, now: Now, quorum: &mut Quorum) {
         self.let_in(now.instant, quorum);
+        for ask in self.log_starts.take_if_due(now.instant) {
+            self.answer(now.instant, ask, quorum);
+        }
         let decisions = self.decider.finish_step(now);
         if !decisions.is_empty() {
             quorum.propose(&decisions);

@@ -16,6 +16,7 @@ mod event;
 mod feed;
 mod intake;
 mod ledger;
+mod log_start_batch;
 mod notes;
 mod quorum;
 pub mod rules;

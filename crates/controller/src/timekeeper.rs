@@ -24,9 +24,11 @@ const AGREEMENT: Duration = Duration::from_secs(10);
 /// A broker that has not reported its clock for this long has no say.
 const READING_LIFETIME: Duration = Duration::from_secs(5);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(128);
-/// A new active controller cannot have measured the time since its predecessor's last note. It
-/// takes the majority's word for an interval of up to this length.
+/// A new active controller cannot have measured the time since its predecessor's last note, and a
+/// paused one cannot tell the pause from a leap. An interval of up to this length is believed.
 const LONGEST_BELIEVED_OUTAGE: Duration = Duration::from_secs(300);
+/// Once this many clocks have vouched for the steady time, no greater number overrules it.
+const ENOUGH_VOUCHERS: usize = 3;
 /// In the first hour of a gap the steady time runs this fraction faster or slower. The correction
 /// then doubles every hour: a gap of a minute closes in about an hour, and a week in 14.
 const FIRST_CORRECTION_DIVISOR: u32 = 64;
@@ -38,10 +40,10 @@ const REPORTED_GAP: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SteadyTime {
     time: Timestamp,
-    /// The most clocks that have agreed with it at once. Only a greater number can overrule it.
-    /// That is how a new cluster sets it, and corrects it if its first nodes were ahead. It is
-    /// never overruled forwards, or a broker that joined during a leap of all clocks would expire
-    /// records.
+    /// The most clocks that have agreed with it at once, up to [`ENOUGH_VOUCHERS`]. A greater
+    /// number overrules it. That is how a new cluster sets it, and corrects it if its first nodes
+    /// were ahead. It is never overruled forwards, or a broker that joined during a leap would
+    /// expire records.
     vouchers: usize,
 }
 
@@ -50,6 +52,8 @@ pub struct Timekeeper {
     now: Now,
     /// The same moment, on the clock that stops while the controller is paused.
     awake: Instant,
+    /// How far the two differ. `None` before the first step.
+    paused_for: Option<Duration>,
     brokers: BTreeMap<NodeId, Heard>,
     /// As of `steady_at`, which is on the clock that stops.
     steady: SteadyTime,
@@ -75,7 +79,8 @@ struct Review {
     median: Timestamp,
     /// The latest time that a majority of the nodes have reached, if a majority agree.
     majority: Option<Timestamp>,
-    agreeing: usize,
+    /// How many clocks agree, up to [`ENOUGH_VOUCHERS`].
+    vouchers: usize,
     wrong_clocks: Vec<WrongClock>,
 }
 
@@ -85,6 +90,7 @@ impl Timekeeper {
             own_id,
             now: Now::default(),
             awake,
+            paused_for: None,
             brokers: BTreeMap::new(),
             steady: inherited,
             steady_at: awake,
@@ -97,7 +103,12 @@ impl Timekeeper {
 
     /// Begins a step. `awake` leaves out the time for which the controller was paused.
     pub fn advance(&mut self, now: Now, awake: Instant) {
-        (self.now, self.awake) = (now, awake);
+        let paused_for = now.instant - awake;
+        let pause = paused_for.saturating_sub(self.paused_for.unwrap_or(paused_for));
+        if pause <= LONGEST_BELIEVED_OUTAGE {
+            self.steady.time = self.steady.time + pause.min(now.wall - self.now.wall);
+        }
+        (self.now, self.awake, self.paused_for) = (now, awake, Some(paused_for));
     }
 
     pub fn hear(&mut self, broker: NodeId, reading: ClockReading) {
@@ -134,13 +145,13 @@ impl Timekeeper {
         let SteadyTime { time, vouchers } = self.steady;
         let is_short_outage = std::mem::take(&mut self.is_inherited)
             && majority.distance(time) <= LONGEST_BELIEVED_OUTAGE;
-        let is_overruled = self.review.agreeing > vouchers && (vouchers == 0 || majority <= time);
+        let is_overruled = self.review.vouchers > vouchers && (vouchers == 0 || majority <= time);
         if is_short_outage || is_overruled {
             return self.trust_clocks();
         }
         let has_gap = majority.distance(time) > AGREEMENT;
         if !has_gap {
-            self.steady.vouchers = vouchers.max(self.review.agreeing);
+            self.steady.vouchers = vouchers.max(self.review.vouchers);
         }
         self.gap_age = if has_gap { self.gap_age + elapsed } else { Duration::ZERO };
         let doublings = self.gap_age.div_duration_f64(CORRECTION_DOUBLES_AFTER) as u32;
@@ -152,7 +163,7 @@ impl Timekeeper {
     /// Takes the majority's word at once, if there is a majority.
     pub fn trust_clocks(&mut self) {
         if let Some(time) = self.review.majority {
-            let vouchers = self.steady.vouchers.max(self.review.agreeing);
+            let vouchers = self.steady.vouchers.max(self.review.vouchers);
             (self.steady, self.gap_age) = (SteadyTime { time, vouchers }, Duration::ZERO);
         }
     }
@@ -200,7 +211,7 @@ impl Review {
             .collect();
         let (agreeing, quorum) = (times.len() - wrong_clocks.len(), nodes / 2 + 1);
         let majority = (agreeing >= quorum).then(|| times[times.len() - quorum]);
-        Self { at, median, majority, agreeing, wrong_clocks }
+        Self { at, median, majority, vouchers: agreeing.min(ENOUGH_VOUCHERS), wrong_clocks }
     }
 }
 

@@ -12,7 +12,7 @@ use hawser_model::{LeaderEpoch, PartitionEpoch};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
-use crate::notes::Notes;
+use crate::notes::Note;
 
 /// Counters leap by this, and by one more for each entry that is known to be lost. The log's index
 /// leaps alike, so a second salvage from the same old state clears the first.
@@ -38,8 +38,9 @@ impl Ledger {
     pub fn adopt(&mut self, cluster: Arc<Cluster>) {
         let last_structural = |cluster: &Cluster| cluster.witness().map(|it| it.last_structural);
         if last_structural(&cluster) != last_structural(&self.cluster) {
-            // They may name topics and brokers that are gone.
-            self.notes = Notes::default();
+            // The other notes may name topics and brokers that are gone.
+            let time = Note::Time(std::mem::take(&mut self.notes).steady_time());
+            self.notes.apply(&time);
         }
         (self.applied, self.cluster) = (cluster.position, cluster);
     }

@@ -9,6 +9,9 @@ const CONTROLLER: usize = 3;
 struct Cluster {
     keeper: Timekeeper,
     elapsed: Duration,
+    /// The part of that for which the controller was paused.
+    paused: Duration,
+    registered: BTreeSet<NodeId>,
     /// Each node's error in milliseconds, or `None` while it is silent.
     errors: [Option<i64>; 4],
 }
@@ -22,7 +25,8 @@ impl Cluster {
 
     fn founded_with(errors: [Option<i64>; 4]) -> Self {
         let keeper = Timekeeper::new(node(CONTROLLER), SteadyTime::default(), Instant::default());
-        Self { keeper, elapsed: Duration::ZERO, errors }
+        let (elapsed, paused, registered) = Default::default();
+        Self { keeper, elapsed, paused, registered, errors }
     }
 
     fn true_time(&self) -> Timestamp {
@@ -31,8 +35,13 @@ impl Cluster {
 
     fn restart_after(&mut self, outage: Duration) {
         self.elapsed += outage;
-        let now = Instant::default() + self.elapsed;
+        let now = Instant::default() + (self.elapsed - self.paused);
         self.keeper = Timekeeper::new(node(CONTROLLER), self.keeper.steady_time(), now);
+    }
+
+    fn pause_for(&mut self, pause: Duration) {
+        self.elapsed += pause;
+        self.paused += pause;
     }
 
     fn run_for(&mut self, duration: Duration) {
@@ -40,13 +49,15 @@ impl Cluster {
             self.elapsed += SECOND;
             let (instant, time) = (Instant::default() + self.elapsed, self.true_time());
             let clocks = self.errors.map(|error| Some(Timestamp::new(time.get() + error?)));
-            self.keeper.advance(Now { instant, wall: clocks[CONTROLLER].unwrap() }, instant);
+            let awake = Instant::default() + (self.elapsed - self.paused);
+            self.keeper.advance(Now { instant, wall: clocks[CONTROLLER].unwrap() }, awake);
             for (index, wall) in clocks.into_iter().enumerate().take(CONTROLLER) {
                 let Some(wall) = wall else { continue };
                 let reading = ClockReading { wall, taken_at: instant, ..ClockReading::default() };
                 self.keeper.hear(node(index), reading);
+                self.registered.insert(node(index));
             }
-            self.keeper.review((0..CONTROLLER).map(node));
+            self.keeper.review(self.registered.iter().copied());
         }
     }
 
@@ -134,8 +145,9 @@ fn a_long_outage_is_made_up_within_a_day_or_when_an_operator_says_so() {
 
 #[test]
 fn the_first_nodes_of_a_new_cluster_are_overruled_by_a_greater_number() {
-    let mut cluster = Cluster::founded_with([Some(DAY_MS), Some(DAY_MS), None, Some(DAY_MS)]);
+    let mut cluster = Cluster::founded_with([Some(DAY_MS), None, None, Some(DAY_MS)]);
     cluster.run_for(SECOND);
+    assert_eq!(cluster.errors_told(), (Some(DAY_MS), DAY_MS));
     cluster.errors = [Some(0); 4];
     cluster.run_for(SECOND);
 
@@ -150,4 +162,32 @@ fn a_broker_that_joins_while_every_clock_is_ahead_does_not_make_the_time_leap() 
     cluster.run_for(SECOND);
 
     assert!(cluster.errors_told().0.unwrap() <= 1000);
+}
+
+#[test]
+fn a_broker_that_joins_while_every_clock_is_behind_does_not_make_stamps_early() {
+    let mut cluster = Cluster::founded_with([Some(0), Some(0), None, Some(0)]);
+    cluster.run_for(SECOND);
+    cluster.errors = [Some(-10 * DAY_MS); 4];
+    cluster.run_for(10 * SECOND);
+
+    assert!(cluster.errors_told().1 > -1000);
+}
+
+#[test]
+fn a_short_pause_of_the_controller_is_made_up_at_once() {
+    let mut cluster = Cluster::new();
+    cluster.pause_for(100 * SECOND);
+    cluster.run_for(SECOND);
+
+    assert_eq!(cluster.errors_told(), (Some(0), 0));
+}
+
+#[test]
+fn a_long_pause_is_not_believed_since_both_kinds_of_clock_may_have_leapt() {
+    let mut cluster = Cluster::new();
+    cluster.pause_for(24 * HOUR);
+    cluster.run_for(SECOND);
+
+    assert!(cluster.errors_told().0.unwrap() < 1000 - DAY_MS);
 }

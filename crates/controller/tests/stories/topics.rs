@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use hawser_controller::{Event, Settings};
-use hawser_model::metadata::Topic;
-use hawser_model::{Cleanup, NodeId, Nonce};
+use hawser_model::metadata::{LogStart, Topic};
+use hawser_model::{Cleanup, NodeId, Nonce, Offset};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{
-    ConfigChange, Edit, Layout, NewPartitions, NewTopic, Reply, Request,
+    ConfigChange, DeletionReason, Edit, Layout, NewPartitions, NewTopic, Reply, Request,
+    StartProposal,
 };
 use hawser_protocol::peer::control::{AskId, FromBroker};
 
@@ -205,4 +206,26 @@ fn large_topics_are_created_one_after_another_as_the_brokers_take_them_up() {
     assert_eq!(created(&world), 2000, "but they are not awaited for ever");
     world.paused.clear();
     world.wait_for(seconds(1), |world| created(world) == 4000).unwrap();
+}
+
+#[test]
+fn log_start_offsets_are_committed_in_batches_however_often_they_are_proposed() {
+    let mut world = World::with_brokers(3);
+    let (active, partitions) = (world.active().unwrap(), world.create_topic("scans", 200));
+    let first_entry = world.cluster().position.index;
+
+    for (serial, &partition) in (0..).zip(&partitions) {
+        let start = LogStart { epoch: world.partition(partition).epoch, offset: Offset::new(7) };
+        let proposal = StartProposal { partition, start, reason: DeletionReason::DeleteRecords };
+        let id = AskId { boot: Nonce::default(), serial };
+        let request = Request::AdvanceLogStarts(vec![proposal]);
+        let message = Message::ToController(FromBroker::Ask { id, request });
+        world.tell(active, Event::Message { from: A, message });
+        world.run_for(millis(5));
+    }
+    world.run_for(millis(500));
+
+    assert!(partitions.iter().all(|&id| world.partition(id).start.offset == Offset::new(7)));
+    let entries = world.cluster().position.index - first_entry;
+    assert!(entries <= 25, "each of {entries} entries was sent to every broker");
 }

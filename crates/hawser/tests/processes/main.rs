@@ -10,6 +10,7 @@ mod duplicate_id;
 mod escapes;
 mod full_file_system;
 mod local_cluster;
+mod log_start;
 mod moves;
 mod node;
 mod replication_factor;

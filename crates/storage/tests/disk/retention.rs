@@ -143,6 +143,40 @@ fn the_padding_of_backfilled_history_does_not_count_toward_the_size_that_must_be
 }
 
 #[test]
+fn history_that_a_repair_has_replaced_counts_only_once_toward_the_size_that_must_be_kept() {
+    let limit = batches(30..100).iter().map(|it| it.size() as u64).sum();
+    let mut rig = retaining(Retention { segment_bytes: 3000, ..FOR_EVER });
+    rig.append(0..100);
+    rig.checkpoint();
+    (30..100).step_by(4).for_each(|offset| rig.fill(offset..offset + 2));
+
+    let retention = Retention { bytes: Some(limit), segment_bytes: 3000, ..FOR_EVER };
+    rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
+
+    assert!(expired_within(&mut rig, 5 * SECOND) <= Some(30));
+}
+
+#[test]
+fn nothing_beyond_a_gap_is_found_worth_compacting() {
+    let mut rig = Rig::new();
+    let (age, retention) = (Duration::ZERO, Retention { segment_age: SECOND, ..FOR_EVER });
+    let compaction =
+        Compaction { min_age: age, max_age: SECOND, tombstone_age: age, dirty_thousandths: 0 };
+    append_at(&mut rig, 0, 0, 0);
+    jump_to(&mut rig, 5);
+    append_at(&mut rig, 5, 0, 0);
+
+    rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: Some(compaction) });
+    rig.pass(5 * SECOND);
+
+    let goals = rig.take(|it| match it {
+        Completion::Compactable { before, .. } => Some(before.get()),
+        _ => None,
+    });
+    assert_eq!(goals.iter().max(), Some(&1));
+}
+
+#[test]
 fn retention_by_size_keeps_at_least_that_size() {
     let mut rig = retaining(Retention { bytes: Some(10_000), segment_bytes: 3000, ..FOR_EVER });
     rig.append(0..100);

@@ -215,3 +215,21 @@ fn a_replica_of_one_controllers_disk_is_good_for_its_very_last_decision() {
     assert!(carries_on(&mut sim));
     assert_eq!(sim.consume(scans), ["kept"]);
 }
+
+#[test]
+fn a_salvage_does_not_make_the_cluster_believe_a_leap_of_every_clock() {
+    const TEN_DAYS_MILLIS: i64 = 10 * 24 * 3_600_000;
+    let mut sim = Sim::with_brokers(3);
+    let pair = leave_one_behind(&mut sim);
+    let scans = sim.create_partition([A, B, C]);
+    sim.write(&Parcel::plain(scans, "kept"));
+
+    lose(&mut sim, &pair);
+    sim.nodes().for_each(|node| sim.skew_clock(node, TEN_DAYS_MILLIS));
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    sim.run_until_settled();
+    sim.run_for(seconds(5));
+
+    assert_eq!(sim.consume(scans), ["kept"]);
+}

@@ -4,7 +4,8 @@
 //!
 //! # Invariant
 //!
-//! It is emptied whenever the metadata changes, so what it holds is what would be said afresh.
+//! It is emptied whenever the metadata changes in more than log start offsets, so what it holds is
+//! what would be said afresh.
 
 use std::collections::BTreeMap;
 
