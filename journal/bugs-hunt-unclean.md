@@ -37,5 +37,12 @@ advance its position, so it compares leader epochs now.
 - Two disks emptied and one bit flipped on the third, 18 times, under load and at rest: each time one batch was lost, and
   the operator was told in all but the case above.
 - A log start offset beyond the survivor's end deletes none of the new records. A partition with one replica has the same way back.
+- A move that waits for a corrupt batch ends once that is given up, and an election in the middle of a move keeps the replication factor.
 - By reading only: `remove-broker`, reassignment and config changes lower neither replicas nor min ISR unasked, and a snapshot in
   pieces starts again after a change of leader, a reconnection or an expiry.
+
+## Left
+
+- A corrupt batch that its disk did not yet know to be committed still ends the log if it bypassed the journal or a checkpoint had passed it.
+- A transaction that a coordinator has lost all record of stays open until an operator aborts it.
+- The simulator's random runs hold no unclean elections. Only stories do.

@@ -204,7 +204,13 @@ impl Checks {
                 change()
             );
         }
-        if let Some(moving) = before.moving.as_ref().filter(|_| after.moving.is_none()) {
+        let given_up = self.history(id).and_then(|history| history.given_up);
+        let survivor =
+            after.leader.filter(|_| given_up.is_some() && after.written_off != before.written_off);
+        // An unclean election starts the move's target afresh.
+        if let Some(moving) =
+            before.moving.as_ref().filter(|_| after.moving.is_none() && survivor.is_none())
+        {
             let holds = |it: &Partition, replica_id| {
                 it.replica(replica_id).is_some_and(|it| it.state.is_holder())
             };
@@ -214,9 +220,6 @@ impl Checks {
         }
 
         let committed = self.history(id).map_or(Offset::ZERO, super::History::end);
-        let given_up = self.history(id).and_then(|history| history.given_up);
-        let survivor =
-            after.leader.filter(|_| given_up.is_some() && after.written_off != before.written_off);
         let holders = after.replicas.iter().filter(|replica| replica.state.is_holder());
         for replica in holders.filter(|replica| Some(replica.id) != survivor) {
             let was_holder = before.replica(replica.id).is_some_and(|it| it.state.is_holder());

@@ -238,3 +238,45 @@ fn a_log_start_offset_beyond_the_survivors_end_deletes_none_of_the_records_that_
         assert_eq!(sim.consume(scans), ["new"]);
     }
 }
+
+#[test]
+fn a_move_that_waits_for_a_corrupt_batch_ends_once_that_is_given_up() {
+    for (target, is_follower_down) in [[D, B, C], [A, B, D]].into_iter().zip([false, true]) {
+        let mut setup = short_memory(4);
+        setup.storage.defer_bytes = 0;
+        let (mut sim, scans, mut truck) = three_replicas_in(setup);
+        let mut history = write_history(&mut sim, &mut truck, 10);
+        let batch = sim.consume_batches(scans).remove(4);
+        sim.run_for(seconds(5));
+        sim.checks.expect_loss_before(scans, Offset::new(10));
+        [A, B, C].into_iter().for_each(|node| corrupt(&mut sim, scans, node, &batch, &[0]));
+        reassign(&mut sim, scans, target);
+        if is_follower_down {
+            sim.kill(B, Crash);
+        }
+        sim.run_for(seconds(8));
+
+        assert!(elect_unclean(&mut sim, scans).contains("1 records between offsets 4 and 5 "));
+        start_all(&mut sim);
+        sim.run_until_settled();
+
+        history.remove(4);
+        assert_eq!((brokers_of(&sim, scans), sim.consume(scans)), (target.into(), history));
+    }
+}
+
+#[test]
+fn an_unclean_election_in_the_middle_of_a_move_keeps_the_replication_factor() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(5));
+    let history = write_history(&mut sim, &mut truck, 10);
+    sim.run_for(seconds(2));
+    lose_follower(&mut sim, scans, C);
+    sim.lose(is_backfill);
+    reassign(&mut sim, scans, [A, D, E]);
+    sim.run_for(seconds(1));
+    elect_the_stale_replica(&mut sim, scans);
+    sim.clear_all();
+    sim.run_until_settled();
+
+    assert_eq!((brokers_of(&sim, scans), sim.consume(scans)), (vec![C, D, E], history));
+}
