@@ -58,6 +58,8 @@ pub struct Broker {
     pub(crate) fetches: Fetches,
     pub(crate) metadata_cache: MetadataCache,
     pub(crate) creation_warnings: Every,
+    /// In the Metadata answers that wait for a topic to be created.
+    pub(crate) awaited_partitions: usize,
     pub(crate) producer_ids: ProducerIds,
     pub(crate) probation: Probation,
     pub(crate) coordinators: Coordinators,
@@ -89,6 +91,7 @@ impl Broker {
             fetches: Fetches::new(config.boot),
             metadata_cache: MetadataCache::default(),
             creation_warnings: Every::default(),
+            awaited_partitions: 0,
             probation: Probation::default(),
             producer_ids: ProducerIds::new(config.producer_id_key),
             coordinators: Coordinators::default(),

@@ -1,4 +1,4 @@
-//! Lets requests for new partitions in no faster than the brokers take up the results.
+//! Lets requests for new partitions and configs in no faster than the brokers take up the results.
 //!
 //! Every broker is told of every partition. Fifty large topics at once would keep the controller
 //! from its quorum for a second, and then bury its heartbeats under a gigabyte of metadata.
@@ -37,7 +37,12 @@ pub struct Ask {
 
 impl Intake {
     pub fn concerns(request: &Request) -> bool {
-        matches!(request, Request::CreateTopics { .. } | Request::CreatePartitions { .. })
+        matches!(
+            request,
+            Request::CreateTopics { .. }
+                | Request::CreatePartitions { .. }
+                | Request::AlterTopics { .. }
+        )
     }
 
     pub fn push(&mut self, ask: Ask) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hawser_broker::{Broker, Effect, Event};
+use hawser_protocol::kafka::Response;
 use tokio::sync::Notify;
 
 use crate::api::Phase;
@@ -13,6 +14,7 @@ use crate::config::Role;
 use crate::disks::Disks;
 use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
+use crate::listings::Listings;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::pace::Pace;
@@ -38,13 +40,19 @@ impl BrokerLoop {
     pub async fn run(mut self, config: hawser_broker::Config) {
         let mut broker = Broker::new(config, clock::now());
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
+        let mut listings = Listings::default();
         self.events.receive_now(&mut events);
         loop {
             let now = clock::now();
             self.pace.begin_round(&events, now.instant);
             self.metrics.broker_steps.inc();
             self.metrics.broker_events.inc_by(events.len() as u64);
-            let next = broker.step(now, events.drain(..), &mut effects);
+            for abandoned in listings.set_aside(&mut events) {
+                self.answers.put(abandoned, Response::Silence);
+            }
+            let due = events.drain(..).chain(listings.for_step(|| clock::now().instant));
+            let next = broker.step(now, due, &mut effects);
+            let next = listings.next_due().map_or(next, |due| due.min(next));
             let took = clock::now().instant - now.instant;
             self.metrics.broker_step_microseconds.inc_by(took.as_micros() as u64);
 

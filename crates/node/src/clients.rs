@@ -5,6 +5,7 @@
 //! A connection's requests reach the broker in order, overlap there, and are answered in order.
 //! Whatever one client sends, or fails to send or to read, the others are served.
 
+mod admin_turns;
 mod admission;
 mod allowances;
 mod answers;
@@ -27,6 +28,7 @@ use hawser_model::Map;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 
+use self::admin_turns::AdminTurns;
 use self::admission::{Admission, Seat};
 pub use self::answers::Outbox;
 use self::budget::Budget;
@@ -55,6 +57,7 @@ pub struct Clients {
     budget: Budget,
     intake: Intake,
     lane: Lane,
+    admin_turns: AdminTurns,
     limiter: Limiter,
     newcomers: Newcomers,
     unread: Unread,
@@ -87,6 +90,7 @@ impl Clients {
             budget,
             intake: Intake::default(),
             lane: Lane::default(),
+            admin_turns: AdminTurns::default(),
             limiter: Limiter::default(),
             decoder,
             tls,

@@ -65,6 +65,8 @@ struct GroupsReport {
     groups: Vec<GroupLag>,
     /// The groups that these brokers coordinate are missing.
     silent: Vec<NodeId>,
+    /// How many groups did not fit their brokers' answers.
+    left_out: usize,
 }
 
 impl Console {
@@ -126,7 +128,10 @@ impl Console {
         let mut report = GroupsReport::default();
         for (id, answer) in self.status_collector.ask(questions).join_all().await {
             match answer {
-                Some(Answer::Groups(groups)) => report.groups.extend(groups),
+                Some(Answer::Groups { groups, left_out }) => {
+                    report.groups.extend(groups);
+                    report.left_out += left_out;
+                }
                 _ => report.silent.push(id),
             }
         }

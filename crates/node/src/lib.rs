@@ -30,6 +30,7 @@ mod disks;
 mod http;
 mod inspector;
 mod lifecycle;
+mod listings;
 mod lobby;
 mod log;
 mod mailbox;

@@ -169,7 +169,7 @@ impl StatusCollector {
                 Answer::Partitions(page.await??)
             }
             Question::BrokerStats { seconds } => Answer::BrokerStats(self.recorder.stats(seconds)),
-            Question::Groups => Answer::Groups(within_one_answer(self.own_lags().await?)),
+            Question::Groups => within_one_answer(self.own_lags().await?),
             Question::Extents(ids) => {
                 Answer::Extents(broker.as_ref()?.inspect(move |it| it.extents(&ids)).await?)
             }
@@ -178,14 +178,14 @@ impl StatusCollector {
 }
 
 /// The answer shares a link with heartbeats, so it has only as many groups as fit a few megabytes.
-fn within_one_answer(mut groups: Vec<GroupLag>) -> Vec<GroupLag> {
+fn within_one_answer(mut groups: Vec<GroupLag>) -> Answer {
     const MOST_BYTES: usize = 4 << 20;
     const ROW_BYTES: usize = 32;
-    let mut bytes = 0;
+    let (count, mut bytes) = (groups.len(), 0);
     groups.retain(|group| {
         let topics = group.topics.iter().map(|lag| ROW_BYTES + lag.topic.len());
         let with_it = bytes + ROW_BYTES + group.group.len() + topics.sum::<usize>();
         (with_it <= MOST_BYTES).then(|| bytes = with_it).is_some()
     });
-    groups
+    Answer::Groups { left_out: count - groups.len(), groups }
 }

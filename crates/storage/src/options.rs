@@ -40,6 +40,8 @@ pub struct Options {
     pub backlog_bytes: u64,
     /// The most that a segment holds, whatever its topic allows.
     pub segment_bytes: u64,
+    /// A segment may grow to this size within its first second, whatever its topic allows.
+    pub burst_segment_bytes: u64,
     /// How much of a segment one index entry stands for. Fixed when the disk is labelled.
     pub index_interval_bytes: u64,
     /// The most files that are held open while they wait for a sync.
@@ -75,6 +77,7 @@ impl Default for Options {
             flush_bytes: 4 * MIB,
             backlog_bytes: 32 * MIB,
             segment_bytes: 1024 * MIB,
+            burst_segment_bytes: 32 * KIB,
             index_interval_bytes: 64 * KIB,
             open_files: 256,
             reserve_bytes: 128 * MIB,
@@ -105,6 +108,7 @@ impl Options {
             flush_bytes: KIB,
             backlog_bytes: 16 * KIB,
             segment_bytes: 4 * KIB,
+            burst_segment_bytes: 0,
             index_interval_bytes: 512,
             open_files: 4,
             reserve_bytes: 16 * KIB,

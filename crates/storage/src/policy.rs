@@ -8,6 +8,10 @@ use hawser_protocol::batch::Batch;
 use crate::Options;
 use crate::segment::Segment;
 
+/// Each segment costs a file and an fsync, which the whole disk waits for. A topic with tiny limits
+/// must not get one for every batch of a burst.
+const BURST: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy)]
 pub struct Policy {
     pub retention: Retention,
@@ -18,6 +22,8 @@ pub struct Policy {
 pub struct SegmentLimits {
     bytes: u64,
     age: Duration,
+    /// Whatever those say, a segment takes what comes within [`BURST`] until it has this size.
+    least_bytes: u64,
 }
 
 impl Policy {
@@ -38,7 +44,8 @@ impl Policy {
 
     pub fn limits(&self, options: &Options) -> SegmentLimits {
         let bytes = self.retention.segment_bytes.min(options.segment_bytes);
-        SegmentLimits { bytes, age: self.segment_age() }
+        let least_bytes = options.burst_segment_bytes;
+        SegmentLimits { bytes, age: self.segment_age(), least_bytes }
     }
 
     /// Compaction merges old with new, unless that would keep the old from expiring.
@@ -68,8 +75,9 @@ impl SegmentLimits {
             bytes += batch.size() as u64;
             // Time runs backwards when clocks that were all ahead are set right. A segment that was
             // begun meanwhile must end too, or nothing in it would expire until that time had come.
-            let is_young = appended_at.distance(*begun_at.get_or_insert(appended_at)) < self.age;
-            is_first || is_young && bytes <= self.bytes
+            let age = appended_at.distance(*begun_at.get_or_insert(appended_at));
+            let is_within = |most_age, most_bytes| age < most_age && bytes <= most_bytes;
+            is_first || is_within(self.age, self.bytes) || is_within(BURST, self.least_bytes)
         };
         batches.into_iter().take_while(is_admitted).count()
     }

@@ -18,9 +18,9 @@ use super::wire::{code_of, distinct};
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
-/// One answer lists about this many idle producers. A partition whose producers no longer fit has
-/// only those with an open transaction listed, which are all that `find-hanging` needs.
-const MOST_PRODUCERS: usize = 100_000;
+/// A partition whose producers no longer fit the answer is refused.
+const MOST_PRODUCERS: usize = 1_000_000;
+const TOO_MANY: &str = "one answer lists at most a million producers; ask about fewer partitions";
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeProducersRequest) {
     let topics = distinct(request.topics, |topic| topic.name.clone());
@@ -63,29 +63,29 @@ fn describe_partition(
     let answer = move |broker: &mut Broker, found: Result<Vec<_>, _>| {
         let response = PartitionResponse::default()
             .with_partition_index(index)
-            .with_error_code(code_of(&found));
+            .with_error_code(code_of(&found))
+            .with_error_message(
+                (found == Err(ErrorCode::PolicyViolation)).then(|| TOO_MANY.into()),
+            );
         part.fill(broker, response.with_active_producers(found.unwrap_or_default()));
     };
     let replica_id =
         broker.check_topic(rights, Read, topic).and_then(|()| own_replica(broker, topic, index));
-    let hosted = replica_id.ok().and_then(|replica_id| broker.replicas.get(replica_id));
-    let count = hosted.map_or(0, |hosted| hosted.replica.log.producer_state().producers.count());
-    let fits = room.checked_sub(count).map(|left| *room = left).is_some();
+    // They are listed now and not once the leader is confirmed, when many answers may be due.
+    let found = replica_id.and_then(|replica_id| match broker.as_leading(replica_id) {
+        Some(it) if !it.leader.knows_high_watermark(it.log) => Err(ErrorCode::NotLeaderOrFollower),
+        _ => producers(
+            &broker.replicas.get(replica_id).ok_or(ErrorCode::KafkaStorageError)?.replica.log,
+            room,
+        ),
+    });
     match replica_id {
         Ok(replica_id) if broker.as_leading(replica_id).is_some() => {
             broker.when_confirmed(replica_id, move |broker, confirmed| {
-                let leading = broker.as_leading(replica_id).filter(|_| confirmed);
-                let leading = leading.filter(|it| it.leader.knows_high_watermark(it.log));
-                let found = leading.map(|leading| producers(leading.log, fits));
-                answer(broker, found.ok_or(ErrorCode::NotLeaderOrFollower));
+                answer(broker, if confirmed { found } else { Err(ErrorCode::NotLeaderOrFollower) });
             });
         }
-        replica_id => {
-            let hosted = replica_id
-                .and_then(|it| broker.replicas.get(it).ok_or(ErrorCode::KafkaStorageError));
-            let found = hosted.map(|hosted| producers(&hosted.replica.log, fits));
-            answer(broker, found);
-        }
+        _ => answer(broker, found),
     }
 }
 
@@ -98,8 +98,9 @@ fn own_replica(broker: &Broker, topic: &TopicRef, index: i32) -> Result<ReplicaI
 }
 
 /// As of the replica's high watermark.
-fn producers(log: &Log, with_idle: bool) -> Vec<ProducerState> {
+fn producers(log: &Log, room: &mut usize) -> Result<Vec<ProducerState>, ErrorCode> {
     let producer_state = log.producer_state();
+    *room = room.checked_sub(producer_state.producers.count()).ok_or(ErrorCode::PolicyViolation)?;
     let describe = |producer: &Producer| {
         let open_since = producer_state.transactions.open_since(producer.id);
         ProducerState::default()
@@ -110,13 +111,5 @@ fn producers(log: &Log, with_idle: bool) -> Vec<ProducerState> {
             .with_coordinator_epoch(producer.last_marker().map_or(-1, TransactionSerial::to_wire))
             .with_current_txn_start_offset(open_since.map_or(-1, Offset::to_wire))
     };
-    if with_idle {
-        return producer_state.producers.all().map(describe).collect();
-    }
-    producer_state
-        .transactions
-        .open()
-        .filter_map(|(id, _)| producer_state.producers.get(id))
-        .map(describe)
-        .collect()
+    Ok(producer_state.producers.all().map(describe).collect())
 }

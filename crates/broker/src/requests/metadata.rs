@@ -20,6 +20,9 @@ use super::wire::text;
 use crate::{Broker, ConnectionId, RequestId};
 
 const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
+/// The answers that wait for a creation may all be due in one step. Once they would describe this
+/// many partitions, further ones do not wait, and their clients ask again.
+const MOST_AWAITED_PARTITIONS: usize = 20_000;
 const TOO_FEW_BROKERS: ErrorCode = ErrorCode::InvalidReplicationFactor;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -147,7 +150,10 @@ fn create_then_answer(
         settings: BTreeMap::new(),
     });
     let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };
-    broker.ask(request, WAIT_FOR_CREATION, move |broker, reply| {
+    let existing = question.iter().flatten().filter_map(|named| broker.find_topic(named).ok());
+    let partitions: usize = existing.map(|topic| topic.partitions.len()).sum();
+    let may_wait = broker.awaited_partitions < MOST_AWAITED_PARTITIONS;
+    let answer = move |broker: &mut Broker, reply| {
         let results = if let Some(Reply::Created(results)) = reply { results } else { Vec::new() };
         let excuses = names.into_iter().enumerate().map(|(place, name)| {
             let rejection = results.get(place).and_then(|it| it.as_ref().err());
@@ -165,5 +171,14 @@ fn create_then_answer(
         let excuses = excuses.collect();
         let response = extras.add_to(describe(broker, &question, &excuses));
         broker.respond(id, response);
+    };
+    if !may_wait {
+        broker.ask(request, WAIT_FOR_CREATION, |_, _| {});
+        return answer(broker, None);
+    }
+    broker.awaited_partitions += partitions;
+    broker.ask(request, WAIT_FOR_CREATION, move |broker, reply| {
+        broker.awaited_partitions -= partitions;
+        answer(broker, reply);
     });
 }

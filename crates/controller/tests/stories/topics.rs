@@ -229,3 +229,31 @@ fn log_start_offsets_are_committed_in_batches_however_often_they_are_proposed() 
     let entries = world.cluster().position.index - first_entry;
     assert!(entries <= 25, "each of {entries} entries was sent to every broker");
 }
+
+#[test]
+fn changes_to_the_configs_of_many_topics_wait_for_the_brokers_too() {
+    let mut world = World::with_brokers(3);
+    let topics: Vec<_> =
+        (0..10).map(|it| world.create_topic(&it.to_string(), 1)[0].topic).collect();
+    world.settle();
+    let active = world.active().unwrap();
+    world.paused.extend([B, C]);
+    for serial in 1..=300 {
+        let edits = vec![("retention.ms".to_owned(), Edit::Set(serial.to_string()))];
+        let alter = |&topic| Alteration { topic, replace_all: false, edits: edits.clone() };
+        let request = Request::AlterTopics {
+            topics: topics.iter().map(alter).collect(),
+            validate_only: false,
+        };
+        let id = AskId { boot: Nonce::default(), serial: 1_000_000 + serial };
+        let message = Message::ToController(FromBroker::Ask { id, request });
+        world.tell(active, Event::Message { from: A, message });
+    }
+    let retention =
+        |world: &World| world.cluster().topic(topics[0]).unwrap().settings.retention.age;
+
+    world.run_for(seconds(1));
+    assert!(retention(&world) <= Some(millis(100)), "most brokers have applied none of them");
+    world.paused.clear();
+    world.wait_for(seconds(1), |world| retention(world) == Some(millis(300))).unwrap();
+}

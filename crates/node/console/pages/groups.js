@@ -9,13 +9,14 @@ const MOST_ROWS = 500;
 export const needs = () => ["groups"];
 
 export function view(state) {
-  const { groups, silent = [] } = state.answers.groups ?? {};
+  const { groups, silent = [], left_out: leftOut = 0 } = state.answers.groups ?? {};
   const chosen = groups?.filter(({ group }) => group.includes(state.filter));
   return card(
     { title: "Consumer groups", aside: filterBox(state, "Find a group"), name: "groups" },
     groupTable(chosen),
     silent.length > 0 &&
       h("p.more", `Some may be missing: no answer from broker ${silent.join(", ")}.`),
+    leftOut > 0 && h("p.more", `${leftOut} more groups do not fit here. "hawser group list" shows them all.`),
   );
 }
 

@@ -11,6 +11,7 @@ use hawser_model::metadata::Quotas;
 use hawser_protocol::kafka::Response;
 
 use super::Clients;
+use super::unread::NoRoom;
 use crate::crew::Post;
 
 type Answers = Vec<(RequestId, Response)>;
@@ -58,8 +59,30 @@ impl Clients {
     fn hand_out(&self, answers: impl IntoIterator<Item = (RequestId, Response)>) {
         let pipelines = self.pipelines.read();
         for (id, mut response) in answers {
-            let held = self.unread.hold(&mut response);
-            pipelines[&id.connection].answer(id.serial, response, held);
+            let pipeline = &pipelines[&id.connection];
+            encode_to_be_counted(&mut response, || pipeline.version_of(id.serial));
+            let held = self.unread.hold(&mut response).unwrap_or_else(|NoRoom| {
+                self.metrics.client_connections_evicted.inc();
+                if self.complaints.allows() {
+                    tracing::info!(
+                        "closing a connection: unread answers leave no room for its own"
+                    );
+                }
+                response = Response::HangUp;
+                None
+            });
+            pipeline.answer(id.serial, response, held);
         }
+    }
+}
+
+/// Only once an answer is encoded is its size known. One that cannot be is left for its connection
+/// to report.
+fn encode_to_be_counted(response: &mut Response, version: impl FnOnce() -> i16) {
+    use Response::*;
+    let stays =
+        matches!(response, Produce(_) | Fetch(_) | ApiVersions(_) | Encoded(_) | Silence | HangUp);
+    if !stays && let Ok(body) = response.encode_body(version()) {
+        *response = Encoded(body);
     }
 }

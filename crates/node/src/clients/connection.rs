@@ -117,16 +117,14 @@ impl Connection<'_> {
             if meter.is_on() {
                 Box::pin(self.keep_to_quota(&mut frames, meter)).await?;
             }
+            // The client decides how long this wait is, so the frame must hold no memory yet.
+            let (key, _) = frames.heading().await?;
+            let room = self.pipeline.room_for(key, limits.max_requests_in_flight as usize);
+            unless_closed(&mut frames, room).await?;
             let frame = frames.next().await?;
             self.place.lock().take();
             metrics.client_requests.inc();
             metrics.client_received_bytes.inc_by(frame.bytes.len() as u64);
-            let room = self.pipeline.room_for(frame.key(), limits.max_requests_in_flight as usize);
-            tokio::select! {
-                biased;
-                () = room => {}
-                error = frames.closed_for(LINGER) => return Err(error.into()),
-            }
             let kind = Kind::of(&frame, self.pipeline);
             let (bytes, charge) = match kind {
                 Kind::Ordinary => (frame.bytes, Charge::Nothing),
@@ -141,11 +139,15 @@ impl Connection<'_> {
             if meter.is_on() {
                 meter.charge_request(&mut request, frame_bytes);
             }
+            let turn = match self.clients.admin_turns.next_for(request.header.key) {
+                Some(turn) => Some(Box::pin(unless_closed(&mut frames, turn)).await?),
+                None => None,
+            };
             if kind == Kind::Bulky {
                 Box::pin(lane.enter(frame_bytes)).await;
             }
             let charge = charge.while_with_broker(&mut request, frame_bytes);
-            let serial = self.pipeline.ask(&request.header, charge);
+            let serial = self.pipeline.ask(&request.header, charge, turn);
             let id = RequestId { connection: self.id, serial };
             self.clients.events.send(Event::Request { id, request });
             tokio::task::consume_budget().await;
@@ -162,11 +164,7 @@ impl Connection<'_> {
             let (key, client_id) = frames.heading().await?;
             let Some(delay) = meter.delay(key, client_id) else { return Ok(()) };
             self.clients.metrics.client_requests_throttled.inc();
-            tokio::select! {
-                biased;
-                () = delay => {}
-                error = frames.closed_for(LINGER) => return Err(error.into()),
-            }
+            unless_closed(frames, delay).await?;
         }
     }
 
@@ -232,5 +230,17 @@ impl Connection<'_> {
             let is_idle = before == progress && !self.pipeline.awaits_broker();
             checks = if is_idle { checks + 1 } else { 0 };
         }
+    }
+}
+
+/// Gives up the wait if the client has gone.
+async fn unless_closed<T>(
+    frames: &mut Frames<'_, impl AsyncRead + Unpin>,
+    wait: impl Future<Output = T>,
+) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        outcome = wait => Ok(outcome),
+        error = frames.closed_for(LINGER) => Err(error),
     }
 }

@@ -87,17 +87,25 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     /// The next frame's key and client id, without waiting for the rest of it.
     pub async fn heading(&mut self) -> Result<(Option<ApiKey>, &[u8]), End> {
         while kafka::request_heading(&self.unread)?.is_none() {
+            self.next_size()?;
             socket::read_little(&mut self.socket, &mut self.unread).await?;
         }
         Ok(kafka::request_heading(&self.unread)?.expect("it has come"))
     }
 
+    /// Without its length, once enough has come to tell.
+    fn next_size(&self) -> Result<Option<usize>, End> {
+        match kafka::request_size(&self.unread)?.map(|size| size - LENGTH_BYTES) {
+            Some(size) if size > self.clients.limits.max_request_bytes as usize => {
+                Err(End::TooLarge(size))
+            }
+            size => Ok(size),
+        }
+    }
+
     pub async fn next(&mut self) -> Result<Frame, End> {
         loop {
-            match kafka::request_size(&self.unread)?.map(|size| size - LENGTH_BYTES) {
-                Some(size) if size > self.clients.limits.max_request_bytes as usize => {
-                    return Err(End::TooLarge(size));
-                }
+            match self.next_size()? {
                 Some(size) if LENGTH_BYTES + size <= self.unread.len() => {
                     return Ok(Frame { bytes: self.cut(size), _advance: Advance::default() });
                 }

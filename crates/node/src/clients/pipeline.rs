@@ -13,8 +13,10 @@ use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Header, Response};
 use parking_lot::Mutex;
 
+use super::admin_turns::AdminTurn;
 use super::budget::Charge;
 use super::unread::Held;
+use crate::listings::is_listing;
 
 #[derive(Default)]
 pub struct Pipeline(Mutex<State>);
@@ -39,17 +41,19 @@ struct Slot {
 }
 
 enum Stage {
-    Asked { _charge: Charge },
+    Asked { _charge: Charge, _turn: Option<AdminTurn> },
     Answered(Response),
 }
 
 impl Pipeline {
     /// A Fetch also waits for any earlier one, so that a client that does not read its answers
-    /// keeps few records in memory.
+    /// keeps few records in memory. Any request waits for a listing's answer, which it could
+    /// overtake.
     pub async fn room_for(&self, key: Option<ApiKey>, max_in_flight: usize) {
         let is_fetch = key == Some(ApiKey::Fetch);
         self.when(|state| {
             state.wants_room = state.slots.len() >= max_in_flight
+                || state.slots.back().is_some_and(Slot::awaits_listing)
                 || (is_fetch && state.slots.iter().any(|slot| slot.header.key == ApiKey::Fetch));
             (!state.wants_room).then_some(())
         })
@@ -57,11 +61,19 @@ impl Pipeline {
     }
 
     /// Returns the request's serial.
-    pub fn ask(&self, header: &Header, charge: Charge) -> u64 {
+    pub fn ask(&self, header: &Header, charge: Charge, turn: Option<AdminTurn>) -> u64 {
         let header = Header { client_id: None, ..*header };
         let mut state = self.0.lock();
-        state.slots.push_back(Slot { header, stage: Stage::Asked { _charge: charge } });
+        state
+            .slots
+            .push_back(Slot { header, stage: Stage::Asked { _charge: charge, _turn: turn } });
         state.first + state.slots.len() as u64 - 1
+    }
+
+    /// Of a request that has not been answered.
+    pub fn version_of(&self, serial: u64) -> i16 {
+        let state = self.0.lock();
+        state.slots[(serial - state.first) as usize].header.version
     }
 
     pub fn answer(&self, serial: u64, response: Response, held: Option<Held>) {
@@ -73,7 +85,7 @@ impl Pipeline {
         assert!(matches!(stage, Stage::Asked { .. }), "a request is answered once");
         *stage = Stage::Answered(response);
         state.large.extend(held.map(|held| (serial, held)));
-        if index == 0 || !state.large.is_empty() {
+        if index == 0 || state.wants_room || !state.large.is_empty() {
             state.wake();
         }
     }
@@ -156,6 +168,12 @@ impl Pipeline {
             }
             found.map_or(Poll::Pending, Poll::Ready)
         })
+    }
+}
+
+impl Slot {
+    fn awaits_listing(&self) -> bool {
+        is_listing(self.header.key) && matches!(self.stage, Stage::Asked { .. })
     }
 }
 

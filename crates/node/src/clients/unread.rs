@@ -6,6 +6,9 @@
 //! the less each further one can take, and nobody ever waits. It always gets one batch. While over
 //! half is taken, a client that stops reading a large answer loses its connection. One that is
 //! merely slow does so only when nothing is left to share.
+//!
+//! Other answers cannot be cut. They may overdraw the limit, but a large one that finds
+//! [`OVERDRAFT_FACTOR`] times the limit taken is dropped, and its connection closed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -19,6 +22,7 @@ use super::pipeline::Pipeline;
 /// Smaller answers are not counted, or cut: the kernel buffers more than this anyway.
 const LARGE_BYTES: usize = 64 << 10;
 const SHARES: usize = 16;
+const OVERDRAFT_FACTOR: usize = 2;
 /// The kernel takes a slow reader's answer in lumps, which may be seconds apart.
 const PATIENCE: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,6 +38,10 @@ pub struct Held {
     total: Arc<AtomicUsize>,
 }
 
+/// The answer is large, cannot be cut, and must be dropped.
+#[derive(Debug)]
+pub struct NoRoom;
+
 impl Unread {
     pub fn new(limit_bytes: usize) -> Self {
         Self { limit_bytes, held_bytes: Arc::default() }
@@ -47,16 +55,24 @@ impl Unread {
     }
 
     /// Cuts an answer down to its share, which may have shrunk since it was asked for.
-    pub fn hold(&self, response: &mut Response) -> Option<Held> {
+    pub fn hold(&self, response: &mut Response) -> Result<Option<Held>, NoRoom> {
         let bytes = match response {
             Response::Fetch(fetch) => fetch.cut_to(self.share()),
             Response::Encoded(body) => body.len(),
+            Response::Produce(produce) => size_of_val(&produce.partitions[..]),
             _ => 0,
         };
-        (bytes > LARGE_BYTES).then(|| {
-            self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
-            Held { bytes, total: Arc::clone(&self.held_bytes) }
-        })
+        if bytes <= LARGE_BYTES {
+            return Ok(None);
+        }
+        let before = self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
+        let held = Held { bytes, total: Arc::clone(&self.held_bytes) };
+        let is_cut = matches!(response, Response::Fetch(_));
+        if is_cut || before < OVERDRAFT_FACTOR * self.limit_bytes {
+            Ok(Some(held))
+        } else {
+            Err(NoRoom)
+        }
     }
 
     /// Returns once this connection has been too slow with memory that others need.

@@ -111,6 +111,7 @@ keys! {
     storage.flush_bytes,
     storage.backlog_bytes,
     storage.segment_bytes,
+    storage.burst_segment_bytes,
     storage.index_interval_bytes,
     storage.open_files,
     storage.reserve_bytes,

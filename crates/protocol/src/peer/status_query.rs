@@ -46,7 +46,11 @@ pub enum Answer {
     Overview(Arc<Overview>),
     Partitions(Vec<PartitionView>),
     BrokerStats(BrokerStats),
-    Groups(Vec<GroupLag>),
+    /// `left_out` counts the groups that did not fit.
+    Groups {
+        groups: Vec<GroupLag>,
+        left_out: usize,
+    },
     Extents(Vec<Extent>),
 }
 

@@ -27,6 +27,9 @@ use crate::walk::Walk;
 use crate::{Compacted, CompactionOrder, Completion};
 
 const BYTES_PER_TURN: u64 = 1 << 20;
+/// A batch of 2 KiB may decompress to 64 MiB, and flushes wait for the turn. So it also ends with
+/// the batch that takes its records past this size.
+const DECODED_BYTES_PER_TURN: usize = 16 << 20;
 /// A purge looks this far back for the last record, which transaction markers may follow.
 const LAST_RECORD_LOOKBACK_OFFSETS: u64 = 1000;
 
@@ -113,6 +116,7 @@ impl Pass {
         drop(catalog);
         self.next = self.next.max(start);
         let Some(batches) = self.read(shared)? else { return Ok(Progress::GivenUp) };
+        self.sieve.decoded_bytes = 0;
 
         let Some(output) = &mut self.output else {
             self.note_keys(&batches, shared.options.compaction_keys);
@@ -122,8 +126,15 @@ impl Pass {
             }
             return Ok(Progress::Underway);
         };
-        let kept = batches.iter().filter_map(|it| self.sieve.sift(it, it.header.end() >= self.end));
-        output.write(shared, kept.collect())?;
+        let mut kept = Vec::new();
+        for batch in &batches {
+            kept.extend(self.sieve.sift(batch, batch.header.end() >= self.end));
+            if self.sieve.decoded_bytes >= DECODED_BYTES_PER_TURN {
+                self.next = batch.header.end();
+                break;
+            }
+        }
+        output.write(shared, kept)?;
         if self.next < self.end {
             return Ok(Progress::Underway);
         }
@@ -146,6 +157,10 @@ impl Pass {
             self.sieve.note_keys(batch);
             if self.sieve.keys() >= most_keys || batch.header.end() > self.end {
                 self.end = batch.header.end();
+                return;
+            }
+            if self.sieve.decoded_bytes >= DECODED_BYTES_PER_TURN {
+                self.next = batch.header.end();
                 return;
             }
         }

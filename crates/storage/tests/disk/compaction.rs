@@ -238,3 +238,24 @@ fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
         assert_eq!(contents(&mut rig, end), ["parcel=59"]);
     }
 }
+
+#[test]
+fn batches_that_decompress_to_far_more_than_their_size_are_compacted_one_at_a_time() {
+    const BOMBS: u64 = 20;
+    let mut rig = Rig::with(Options { segment_bytes: 1 << 20, ..Rig::new().options });
+    let builder = Builder::new().compression(Compression::Zstd);
+    let bomb = builder.record(TIME, Some(b"a"), Some(&vec![0; 16 << 20])).finish();
+    let place = |offset| bomb.clone().place(Offset::new(offset), LeaderEpoch::new(1), TIME);
+    let (batches, committed) = ((0..BOMBS).map(place).collect(), Offset::new(BOMBS));
+    rig.write(Change::Append { replica_id: REPLICA, batches, committed });
+    rig.save(BOMBS, b"state");
+    rig.checkpoint();
+
+    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..BOMBS, 0) });
+    let turns = (0..).take_while(|_| rig.work(Lane::Maintenance)).count() as u64;
+
+    // Each is decompressed once to note its keys, and once to be copied.
+    assert!(turns >= 2 * BOMBS, "flushes had only {turns} chances to run");
+    assert!(outcome(&mut rig).is_some());
+    assert_eq!(rig.read(0..BOMBS).unwrap().len(), 1);
+}

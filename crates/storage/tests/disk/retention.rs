@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use hawser_model::{Compaction, Offset, Retention, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, Lane, Priority, ReadError, ReadId, SavedState};
+use hawser_storage::{
+    Change, Command, Completion, Lane, Options, Priority, ReadError, ReadId, SavedState,
+};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets};
 
@@ -240,4 +242,23 @@ fn a_read_over_many_small_segments_of_a_slow_disk_ends_early() {
 
     assert!(rig.memory.operations() - before < 30);
     assert_eq!(rig.read(0..100).unwrap().len(), 100);
+}
+
+#[test]
+fn a_burst_of_small_batches_does_not_get_a_file_for_each_however_small_the_topics_segments() {
+    let by_size = Retention { segment_bytes: 1, ..FOR_EVER };
+    let by_age = Retention { segment_age: Duration::from_millis(1), ..FOR_EVER };
+    for retention in [by_size, by_age] {
+        let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..Options::default() });
+        rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
+        rig.append(0..500);
+        rig.checkpoint();
+        let files = rig.files(".segment").len() as u64;
+        assert!((2..=rig.bytes_in(".segment") / (16 << 10)).contains(&files), "{files}");
+
+        // A slow writer gets the segments that it asked for.
+        (1..=3).for_each(|number| append_at(&mut rig, 499 + number, 0, 2000 * number as i64));
+        rig.checkpoint();
+        assert_eq!(rig.files(".segment").len() as u64, files + 3);
+    }
 }

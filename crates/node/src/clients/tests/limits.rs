@@ -9,9 +9,11 @@ use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::fetch::{self, Fetched, PartitionResult};
 use hawser_protocol::kafka::messages::fetch_request::FetchTopic;
 use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
+use hawser_protocol::kafka::messages::list_groups_response::ListedGroup;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::{
-    JoinGroupRequest, MetadataRequest, ProduceRequest, TopicName,
+    DescribeConfigsRequest, ElectLeadersRequest, GroupId, JoinGroupRequest, ListGroupsRequest,
+    ListGroupsResponse, MetadataRequest, ProduceRequest, TopicName,
 };
 use hawser_protocol::kafka::{TopicRef, produce};
 
@@ -157,6 +159,71 @@ async fn readers_that_do_not_read_are_given_ever_less_and_then_dropped() {
     reader.write_all(&fetch()).await.unwrap();
     let RequestBody::Fetch(again) = rig.request().await.1.body else { panic!() };
     assert!(again.max_bytes as usize > MIB / 2);
+}
+
+#[tokio::test]
+async fn unread_listings_count_too_and_beyond_twice_the_limit_close_their_connections() {
+    let mut rig = Rig::new(|limits| limits.response_memory_bytes = 2 * MIB as u32).await;
+    let group = ListedGroup::default().with_group_id(GroupId("g".repeat(MIB / 64).into()));
+    let groups = ListGroupsResponse::default().with_groups(vec![group; 64]);
+    let mut hoarders = Vec::new();
+    for _ in 0..10 {
+        // The answer is stuck behind another, where not even the kernel can take it.
+        let requests = [pings(1), frame(&ListGroupsRequest::default(), 0, 1)].concat();
+        let hoarder = rig.client_sending(&requests).await;
+        let (ping, listing) = (rig.request().await.0, rig.request().await.0);
+        rig.respond(listing, groups.clone().into());
+        hoarders.push((hoarder, ping));
+    }
+    let mut served = 0;
+    for (hoarder, ping) in hoarders.iter_mut().rev() {
+        rig.answer(*ping);
+        next_answer(hoarder).await;
+        served += next_answer(hoarder).await.iter().count();
+    }
+    assert!((1..=4).contains(&served), "{served} answers of 1 MiB were kept");
+}
+
+#[tokio::test]
+async fn nothing_overtakes_a_listing_but_it_need_only_be_answered_and_not_read() {
+    let mut rig = Rig::new(|_| {}).await;
+    let listing = frame(&ListGroupsRequest::default(), 0, 1);
+    let _client = rig.client_sending(&[fetch(), listing, pings(1)].concat()).await;
+    let (_long_poll, listing) = (rig.request().await, rig.request().await.0);
+    rig.expect_no_request().await;
+    rig.answer(listing);
+    assert!(matches!(rig.request().await.1.body, RequestBody::ApiVersions(_)));
+}
+
+#[tokio::test]
+async fn large_requests_that_wait_behind_their_own_long_polls_hold_no_memory_that_writes_need() {
+    let mut rig = Rig::cramped().await;
+    let topic = FetchTopic::default().with_topic(TopicName("x".repeat(MIB / 64).into()));
+    let large = frame(&FetchRequest::default().with_topics(vec![topic; 100]), 4, 1);
+    for _ in 0..5 {
+        rig.send_meanwhile([fetch(), large.clone()].concat());
+        rig.request().await;
+    }
+    rig.expect_no_request().await;
+    rig.send_meanwhile(produce(Compression::None, &[3 * MIB / 2]));
+    assert!(matches!(rig.request().await.1.body, RequestBody::Produce(_)));
+}
+
+#[tokio::test]
+async fn only_a_few_requests_wait_for_the_controller_at_once_and_changes_hold_up_no_reads() {
+    let mut rig = Rig::new(|_| {}).await;
+    rig.send_meanwhile(frame(&ElectLeadersRequest::default(), 2, 0).repeat(20));
+    let (first, _) = rig.request().await;
+    for _ in 1..admin_turns::AT_ONCE {
+        rig.request().await;
+    }
+    rig.expect_no_request().await;
+
+    rig.send_meanwhile(frame(&DescribeConfigsRequest::default(), 4, 0));
+    assert!(matches!(rig.request().await.1.body, RequestBody::DescribeConfigs(_)));
+    rig.answer(first);
+    assert!(matches!(rig.request().await.1.body, RequestBody::ElectLeaders(_)));
+    rig.expect_no_request().await;
 }
 
 #[tokio::test]

@@ -35,6 +35,8 @@ pub struct Sieve {
     has_records: BTreeSet<ProducerId>,
     /// It has kept something that a later pass could purge.
     pub has_tombstones: bool,
+    /// The size of the records that it has gone through, once decompressed.
+    pub decoded_bytes: usize,
 }
 
 impl Sieve {
@@ -52,6 +54,7 @@ impl Sieve {
             had_records: BTreeSet::new(),
             has_records: BTreeSet::new(),
             has_tombstones: false,
+            decoded_bytes: 0,
         }
     }
 
@@ -65,6 +68,7 @@ impl Sieve {
         }
         let Ok(records) = batch.records() else { return };
         for record in records.iter() {
+            self.decoded_bytes += record.encoded.len();
             self.last_record = Some(record.offset);
             let dirty_key = record.key.filter(|_| batch.header.end() > self.dirty_start);
             self.latest.extend(dirty_key.map(|key| (self.digest(key), record.offset)));
@@ -101,6 +105,7 @@ impl Sieve {
         let is_aborted = self.is_aborted(batch);
         let mut is_empty = true;
         let sifted = batch.retain(|record| {
+            self.decoded_bytes += record.encoded.len();
             let is_kept = !is_aborted && self.keeps(record);
             is_empty &= !is_kept;
             is_kept

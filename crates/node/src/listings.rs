@@ -1,0 +1,148 @@
+//! Holds back the requests that list things, and hands them to the broker as time allows.
+//!
+//! A listing's cost follows what exists, and not the size of its request: 30 bytes can ask for
+//! 100 MB. So listings are rationed by the time that they really take.
+//!
+//! # Invariant
+//!
+//! A step takes no further listing once it has spent [`TIME_PER_STEP`] on them, and the steps after
+//! it take none for longer than that one did. A connection sends nothing more until its listing is
+//! answered, so its requests stay in order, and connections take turns.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hawser_broker::{ConnectionId, Event, RequestId};
+use hawser_model::{Instant, Map};
+use hawser_protocol::kafka::Request;
+use hawser_protocol::kafka::messages::ApiKey;
+
+const TIME_PER_STEP: Duration = Duration::from_millis(10);
+const REST_PER_WORK: u32 = 2;
+
+#[derive(Default)]
+pub struct Listings {
+    waiting: Map<ConnectionId, (RequestId, Request)>,
+    turns: VecDeque<ConnectionId>,
+    rests_until: Instant,
+}
+
+/// Whether a small request of this kind can have a large answer. A Fetch has limits of its own, and
+/// so have the requests that wait for the controller.
+pub fn is_listing(key: ApiKey) -> bool {
+    use ApiKey::*;
+    matches!(
+        key,
+        Metadata
+            | OffsetFetch
+            | ListGroups
+            | DescribeGroups
+            | ConsumerGroupDescribe
+            | ListTransactions
+            | DescribeTransactions
+            | DescribeProducers
+            | DescribeLogDirs
+    )
+}
+
+impl Listings {
+    /// Takes the listings out of `events`. Returns those whose connections have closed, which the
+    /// broker will never see.
+    pub fn set_aside(&mut self, events: &mut Vec<Event>) -> Vec<RequestId> {
+        let is_held = |it: &mut Event| matches!(it, Event::Request { request, .. } if is_listing(request.header.key));
+        for event in events.extract_if(.., is_held) {
+            let Event::Request { id, request } = event else { unreachable!("it is a listing") };
+            let earlier = self.waiting.insert(id.connection, (id, request));
+            assert!(earlier.is_none(), "a connection has one listing at a time");
+            self.turns.push_back(id.connection);
+        }
+        let abandoned = events.iter().filter_map(|event| match event {
+            Event::Disconnected(connection) => self.waiting.remove(connection),
+            _ => None,
+        });
+        abandoned.map(|(id, _)| id).collect()
+    }
+
+    /// The listings of one step. Each must be served before the next is taken.
+    pub fn for_step(&mut self, clock: impl Fn() -> Instant) -> impl Iterator<Item = Event> {
+        let mut began = None;
+        std::iter::from_fn(move || {
+            if began.is_none() && self.turns.is_empty() {
+                return None;
+            }
+            let now = clock();
+            let spent = now - *began.get_or_insert(now);
+            if spent >= TIME_PER_STEP {
+                self.rests_until = now + spent * REST_PER_WORK;
+            }
+            if now < self.rests_until {
+                return None;
+            }
+            let mut turns = std::iter::from_fn(|| self.turns.pop_front());
+            let (id, request) = turns.find_map(|connection| self.waiting.remove(&connection))?;
+            Some(Event::Request { id, request })
+        })
+    }
+
+    /// When a step is due for the listings that wait, if any do.
+    pub fn next_due(&self) -> Option<Instant> {
+        (!self.turns.is_empty()).then_some(self.rests_until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use hawser_protocol::kafka::{Header, RequestBody};
+
+    use super::*;
+
+    fn request(connection: u64, key: ApiKey) -> Event {
+        let header = Header { key, version: 0, correlation_id: 0, client_id: None };
+        let request = Request { header, body: RequestBody::ApiVersions(Default::default()) };
+        Event::Request {
+            id: RequestId { connection: ConnectionId(connection), serial: 0 },
+            request,
+        }
+    }
+
+    fn waiting(count: u64) -> Listings {
+        let mut listings = Listings::default();
+        listings.set_aside(&mut (0..count).map(|it| request(it, ApiKey::OffsetFetch)).collect());
+        listings
+    }
+
+    /// How many listings one step serves, if each takes this long.
+    fn step(listings: &mut Listings, clock: &Cell<Instant>, cost: Duration) -> usize {
+        listings.for_step(|| clock.get()).inspect(|_| clock.update(|now| now + cost)).count()
+    }
+
+    #[test]
+    fn cheap_listings_all_fit_one_step() {
+        let mut listings = waiting(1000);
+        assert_eq!(step(&mut listings, &Cell::default(), Duration::from_micros(2)), 1000);
+        assert_eq!(listings.next_due(), None);
+    }
+
+    #[test]
+    fn costly_listings_get_a_step_each_and_leave_most_of_the_time_to_other_work() {
+        let (mut listings, clock, cost) = (waiting(3), Cell::default(), Duration::from_millis(100));
+        while let Some(due) = listings.next_due() {
+            clock.set(due);
+            assert_eq!(step(&mut listings, &clock, cost), 1);
+            assert_eq!(step(&mut listings, &clock, cost), 0);
+        }
+        assert_eq!(clock.get() - Instant::default(), 7 * cost);
+    }
+
+    #[test]
+    fn a_listing_is_dropped_when_its_connection_closes_and_other_events_pass() {
+        let mut listings = waiting(2);
+        let mut events = vec![request(2, ApiKey::Produce), Event::Disconnected(ConnectionId(0))];
+        let abandoned = listings.set_aside(&mut events);
+        assert_eq!(abandoned, [RequestId { connection: ConnectionId(0), serial: 0 }]);
+        assert_eq!(events.len(), 2);
+        assert_eq!(step(&mut listings, &Cell::default(), Duration::ZERO), 1);
+    }
+}
