@@ -27,6 +27,9 @@ const TOPIC_ID_VERSION: i16 = 13;
 const INSPECTOR: BrokerId = BrokerId(-2);
 /// Bounds the memory that one answer takes, whatever the client would accept.
 const MOST_BYTES: usize = 16 << 20;
+/// A waiting fetch counts its batches again at every commit. So this many are enough to answer
+/// with, whatever its `min_bytes`.
+const ENOUGH_BATCHES: usize = 1000;
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 /// A request that has not been answered yet.
@@ -158,19 +161,22 @@ fn edit(fetches: &mut Fetches, key: SessionKey, version: i16, request: &FetchReq
 fn is_ready(broker: &mut Broker, key: SessionKey) -> bool {
     let session = broker.fetches.get(key);
     let Some(open) = &session.open else { return false };
-    let (mut found_bytes, mut idle) = (0, Vec::new());
+    let (mut found_bytes, mut found_batches, mut idle) = (0, 0, Vec::new());
     for (place, wanted) in session.due() {
         match look::look(broker, wanted, &open.reader) {
             Look::Records(records) => {
-                found_bytes += records.size_up_to(broker, open.min_bytes - found_bytes);
+                let Some(sizes) = records.sizes(broker) else { return true };
+                for size in sizes {
+                    (found_bytes, found_batches) = (found_bytes + size, found_batches + 1);
+                    if found_bytes >= open.min_bytes || found_batches >= ENOUGH_BATCHES {
+                        return true;
+                    }
+                }
                 idle.push((place, records.partition, None));
             }
             Look::Nothing { partition, bounds, .. } => idle.push((place, partition, Some(bounds))),
             Look::NotYet(partition) => idle.push((place, partition, None)),
             Look::Now(_) | Look::PastTheEnd(_) => return true,
-        }
-        if found_bytes >= open.min_bytes {
-            return true;
         }
     }
     broker.fetches.watch(key, idle);

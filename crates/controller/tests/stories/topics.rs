@@ -240,7 +240,7 @@ fn changes_to_the_configs_of_many_topics_wait_for_the_brokers_too() {
     world.paused.extend([B, C]);
     for serial in 1..=300 {
         let edits = vec![("retention.ms".to_owned(), Edit::Set(serial.to_string()))];
-        let alter = |&topic| Alteration { topic, replace_all: false, edits: edits.clone() };
+        let alter = |&topic| ConfigChange { topic, replace_all: false, edits: edits.clone() };
         let request = Request::AlterTopics {
             topics: topics.iter().map(alter).collect(),
             validate_only: false,

@@ -212,7 +212,8 @@ impl Sim {
         let Some(session) = session.filter(|session| !session.closed) else { return };
         let frame = kafka::split_request(&mut bytes).ok().flatten().expect("a whole frame");
         let request = match Request::decode(frame.clone()) {
-            Err(kafka::Malformed::TooLarge { .. }) => {
+            // No simulated client exceeds a limit with a frame that Kafka's longest string would fit.
+            Err(kafka::Malformed::TooLarge { .. }) if frame.len() > i16::MAX as usize => {
                 session.admitted += 1;
                 session.exchanges.push_back(Exchange::HangUp);
                 self.coverage().count("client: sent a request that is too large");

@@ -3,7 +3,7 @@
 use hawser_model::Offset;
 use hawser_protocol::kafka::messages::FetchRequest;
 use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
-use hawser_storage::Lane;
+use hawser_storage::{Lane, Options};
 
 use crate::stage::*;
 
@@ -61,4 +61,22 @@ fn a_partition_that_one_fetch_names_many_times_is_read_once() {
     let request: FetchRequest = requests::fetch(&vec![(&target, want); 100], millis(100));
 
     assert_eq!(sim.request(A, &request, 16).unwrap().responses[0].partitions.len(), 1);
+}
+
+#[test]
+fn a_fetch_does_not_count_thousands_of_batches_again_at_every_append() {
+    let mut sim = Sim::with(Setup { storage: Options::default(), ..Setup::default() });
+    let scans = sim.create_partition([A, B, C]);
+    let want = Want { offset: Offset::ZERO, leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
+    let fetch = requests::fetch(&[(&sim.target(scans), want)], seconds(5)).with_min_bytes(1 << 20);
+    let pending = sim.begin(A, &fetch, 16);
+    let write = |sim: &mut Sim, numbers: std::ops::Range<u32>| {
+        numbers.for_each(|it| drop(sim.send(A, &Parcel::plain(scans, &it.to_string()))));
+        sim.run_for(millis(500));
+    };
+
+    write(&mut sim, 0..900);
+    assert!(!pending.is_answered());
+    write(&mut sim, 900..1100);
+    assert!(pending.is_answered());
 }

@@ -22,7 +22,6 @@ const DELETE: i8 = 1;
 const APPEND: i8 = 2;
 const SUBTRACT: i8 = 3;
 
-/// Each is a message of its own to the controller.
 const MOST_RESOURCES: usize = 10_000;
 
 /// One resource's part of either request.
@@ -30,8 +29,12 @@ struct Wish {
     kind: i8,
     name: StrBytes,
     replace_all: bool,
-    validate_only: bool,
     edits: Checked<Vec<(String, Edit)>>,
+}
+
+enum Change {
+    Topic(ConfigChange),
+    Throttles(Vec<Throttle>),
 }
 
 /// The two responses have the same fields, in different types.
@@ -54,13 +57,18 @@ pub fn replace(broker: &mut Broker, id: RequestId, request: AlterConfigsRequest)
         kind: resource.resource_type,
         name: resource.resource_name.clone(),
         replace_all: true,
-        validate_only: request.validate_only,
         edits: resource.configs.iter().map(|it| parse(&it.name, SET, &it.value)).collect(),
     });
-    grant_all(broker, broker.rights(id), wishes.collect(), move |broker, results| {
-        let rows = rows!(alter_configs_response, request, results);
-        broker.respond(id, AlterConfigsResponse::default().with_responses(rows));
-    });
+    grant_all(
+        broker,
+        broker.rights(id),
+        wishes.collect(),
+        request.validate_only,
+        move |broker, results| {
+            let rows = rows!(alter_configs_response, request, results);
+            broker.respond(id, AlterConfigsResponse::default().with_responses(rows));
+        },
+    );
 }
 
 pub fn edit(broker: &mut Broker, id: RequestId, request: IncrementalAlterConfigsRequest) {
@@ -68,14 +76,19 @@ pub fn edit(broker: &mut Broker, id: RequestId, request: IncrementalAlterConfigs
         kind: resource.resource_type,
         name: resource.resource_name.clone(),
         replace_all: false,
-        validate_only: request.validate_only,
         edits: (resource.configs.iter().map(|it| parse(&it.name, it.config_operation, &it.value)))
             .collect(),
     });
-    grant_all(broker, broker.rights(id), wishes.collect(), move |broker, results| {
-        let rows = rows!(incremental_alter_configs_response, request, results);
-        broker.respond(id, IncrementalAlterConfigsResponse::default().with_responses(rows));
-    });
+    grant_all(
+        broker,
+        broker.rights(id),
+        wishes.collect(),
+        request.validate_only,
+        move |broker, results| {
+            let rows = rows!(incremental_alter_configs_response, request, results);
+            broker.respond(id, IncrementalAlterConfigsResponse::default().with_responses(rows));
+        },
+    );
 }
 
 fn parse(name: &str, operation: i8, value: &Option<StrBytes>) -> Checked<(String, Edit)> {
@@ -96,51 +109,61 @@ fn grant_all(
     broker: &mut Broker,
     rights: Rights,
     wishes: Vec<Wish>,
+    validate_only: bool,
     then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
 ) {
-    controller::with_fresh_metadata(broker, |broker, freshness| {
+    controller::with_fresh_metadata(broker, move |broker, freshness| {
         let repeated = repeated(wishes.iter().map(|wish| (wish.kind, wish.name.clone())));
-        let mut count = 0;
-        let begin = move |broker: &mut Broker, wish: Wish, part| {
+        let (mut count, mut topics, mut topic_parts) = (0, Vec::new(), Vec::new());
+        let begin = |broker: &mut Broker, wish: Wish, part: Part<_>| {
             count += 1;
-            let request = if repeated.contains(&(wish.kind, wish.name.clone())) {
+            let change = if repeated.contains(&(wish.kind, wish.name.clone())) {
                 Err(Rejection::new(ErrorCode::InvalidRequest, "name each resource only once"))
             } else if count > MOST_RESOURCES {
                 let advice =
                     format!("one request may name {MOST_RESOURCES} resources; use several");
                 Err(Rejection::new(ErrorCode::PolicyViolation, advice))
             } else {
-                freshness.qualify(request_for(broker, &rights, wish))
+                freshness.qualify(change_for(broker, &rights, wish))
             };
-            grant(broker, request, part);
+            match change {
+                Ok(Change::Topic(change)) => {
+                    topics.push(Ok(change));
+                    topic_parts.push(part);
+                }
+                Ok(Change::Throttles(_)) if validate_only => part.fill(broker, Ok(())),
+                Ok(Change::Throttles(throttles)) => set_throttles(broker, throttles, part),
+                Err(rejection) => part.fill(broker, Err(rejection)),
+            }
         };
         broker.gather(wishes, begin, then);
+        // The controller paces changes to topics by the request, so they all go in one.
+        let request = |topics| Request::AlterTopics { topics, validate_only };
+        controller::forward(broker, topics, NO_TIMEOUT, request, |broker, results| {
+            topic_parts.into_iter().zip(results).for_each(|(part, it)| part.fill(broker, it));
+        });
     });
 }
 
-fn grant(broker: &mut Broker, request: Checked<Request>, part: Part<Checked<()>>) {
-    let only = |mut requests: Vec<Request>| requests.remove(0);
-    controller::forward(broker, vec![request], NO_TIMEOUT, only, |broker, mut results| {
+fn set_throttles(broker: &mut Broker, throttles: Vec<Throttle>, part: Part<Checked<()>>) {
+    let only = |mut lists: Vec<_>| Request::SetThrottles(lists.remove(0));
+    controller::forward(broker, vec![Ok(throttles)], NO_TIMEOUT, only, |broker, mut results| {
         part.fill(broker, results.remove(0));
     });
 }
 
-fn request_for(broker: &Broker, rights: &Rights, wish: Wish) -> Checked<Request> {
-    let Wish { kind, name, replace_all, validate_only, edits } = wish;
+fn change_for(broker: &Broker, rights: &Rights, wish: Wish) -> Checked<Change> {
+    let Wish { kind, name, replace_all, edits } = wish;
     rights.demand(AlterConfigs, owner(kind, &name))?;
     match kind {
         TOPIC => {
             let topic = controller::topic_id(broker, &TopicRef::Name(name))?;
-            let topics = vec![ConfigChange { topic, replace_all, edits: edits? }];
-            Ok(Request::AlterTopics { topics, validate_only })
+            Ok(Change::Topic(ConfigChange { topic, replace_all, edits: edits? }))
         }
         BROKER => {
             let lifted = THROTTLES.map(|(name, _)| (name.to_owned(), Edit::Delete));
             let edits = lifted.into_iter().filter(|_| replace_all).chain(edits?);
-            let mut throttles: Vec<_> =
-                edits.map(|it| throttle(&name, it)).collect::<Checked<_>>()?;
-            throttles.retain(|_| !validate_only);
-            Ok(Request::SetThrottles(throttles))
+            edits.map(|it| throttle(&name, it)).collect::<Checked<_>>().map(Change::Throttles)
         }
         _ => Err(unknown_resource()),
     }

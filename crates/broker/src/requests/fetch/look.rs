@@ -9,6 +9,7 @@ use std::ops::Range;
 use hawser_access::Operation::Read;
 use hawser_model::metadata::ReplicaState;
 use hawser_model::{NodeId, Offset, PartitionId, ReplicaId};
+use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
 use hawser_replication::{Follower, Log};
@@ -43,17 +44,10 @@ pub struct Records {
 }
 
 impl Records {
-    /// Counts until `enough`. History on disk is taken to be enough.
-    pub fn size_up_to(&self, broker: &Broker, enough: usize) -> usize {
+    /// Of the batches, in bytes. `None` for history on disk.
+    pub fn sizes(&self, broker: &Broker) -> Option<impl Iterator<Item = usize>> {
         let log = &broker.replicas.get(self.replica_id).expect("it was just looked at").replica.log;
-        let Some(mut batches) = log.in_memory(self.range.clone()) else { return enough };
-        let mut size = 0;
-        while size < enough
-            && let Some(batch) = batches.next()
-        {
-            size += batch.size();
-        }
-        size
+        Some(log.in_memory(self.range.clone())?.map(Batch::size))
     }
 }
 
