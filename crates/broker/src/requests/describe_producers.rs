@@ -19,8 +19,8 @@ use crate::gather::Part;
 use crate::{Broker, RequestId};
 
 /// A partition whose producers no longer fit the answer is refused.
-const MOST_PRODUCERS: usize = 1_000_000;
-const TOO_MANY: &str = "one answer lists at most a million producers; ask about fewer partitions";
+const MOST_PRODUCERS: usize = 250_000;
+const TOO_MANY: &str = "one answer lists at most 250,000 producers; ask about fewer partitions";
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeProducersRequest) {
     let topics = distinct(request.topics, |topic| topic.name.clone());
