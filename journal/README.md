@@ -3,6 +3,11 @@
 One entry for each key decision, written when it was made: the problem, the options with their numbers,
 and the wrong guesses. Entries are not kept up to date. For how things are now, see [docs/](../docs/architecture.md).
 
+Each entry begins with its date and status: current, or superseded by another. A new entry also names the commands that
+measured it and the commit of each design that was built, and keeps its raw results in `results/`, in a folder of its own name.
+Entries from before commit c4956c3 use the project's older words: copy for replica, in-sync set for ISR, sync for fsync,
+rot for corruption, round for group commit, and ledger for producer state.
+
 ## The shape
 
 - [What we took from Kafka's design, and what we changed](what-we-took-from-kafka.md)
@@ -83,3 +88,11 @@ and the wrong guesses. Entries are not kept up to date. For how things are now, 
 - [Bugs found by storage's own tests](bugs-storage-tests.md)
 - [Bugs found by the torture harness](bugs-torture.md)
 - [Bugs in the test suite itself](bugs-test-suite.md)
+
+## Building old commits
+
+Commit 2215a02, which holds two losing designs, does not compile as it stands: one pattern lacks a field. To build it:
+
+    git worktree add ../losers 2215a02 && cd ../losers
+    sed -i 's/RangeReply { request, chunk }/RangeReply { request, chunk, .. }/' crates/broker/src/stream/chase.rs
+    cargo build --release -p hawser -p hawser-bench

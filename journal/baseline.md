@@ -1,5 +1,7 @@
 # The baseline
 
+Date: 2027-01-04. Status: current. First written with the code of commit 34e6130.
+
 Every later version is measured against the commit whose subject starts with "Baseline:". It is the
 first that does the whole main job with the benchmark in it: idempotent producers, consumer groups,
 failover and moves, on three synced copies. Nothing in it had been tuned by profile.

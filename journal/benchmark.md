@@ -1,5 +1,7 @@
 # How the benchmark measures
 
+Date: 2027-01-04. Status: current. First written with the code of commit e13bc2b.
+
 **The problem.** The generator shares 32 cores with the cluster, must play 2,400 separate producers,
 and must not flatter either system. Kafka's own perf test is one producer to a JVM, times from the
 actual send, and checks nothing.

@@ -1,5 +1,7 @@
 # Bugs found by the controller's own checks
 
+Date: 2027-01-04. Status: a record of what was found.
+
 The stories in `crates/controller/tests/stories`, and its benchmark. None lost a record.
 
 | found by | bug | mend |

@@ -1,5 +1,7 @@
 # Bugs found by reading the code
 
+Date: 2027-01-04. Status: a record of what was found.
+
 A reviewer who had written none of it looked for what the simulator and the torture harness take on trust.
 All but the controller's were shown by failing stories before they were fixed.
 

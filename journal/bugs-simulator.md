@@ -1,5 +1,7 @@
 # Bugs that the simulator found
 
+Date: 2027-01-04. Status: a record of what was found.
+
 None of these lost an acknowledged record. A seed means one run on one commit only, so it is given only with its commit.
 
 ## A leader and its follower waited for each other for ever

@@ -1,5 +1,7 @@
 # What stock clients and real Kafka showed
 
+Date: 2027-01-04. Status: a record of what was found.
+
 The tests in `testing/clients` were first run against Kafka 4.4.0, before Hawser could serve them. That
 separated the faults of tests and clients from ours.
 

@@ -1,5 +1,7 @@
 # Bugs found by storage's own tests
 
+Date: 2027-01-04. Status: a record of what was found.
+
 The model test gives a disk random commands, runs its lanes inside one another's I/O, cuts the power at any
 operation, and compares all that it says with a plain reference.
 

@@ -1,5 +1,7 @@
 # Bugs in the test suite itself
 
+Date: 2027-01-04. Status: a record of what was found.
+
 A test that fails now and then teaches everyone to run it again. These did, or could have.
 
 ## A reserved port was still taken

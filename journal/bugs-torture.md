@@ -1,7 +1,10 @@
 # Bugs found by the torture harness
 
-Real processes, with the Java client and librdkafka, under faults. One lost acknowledged
-records, and ends the first list. The first three lie where the simulator cannot look: in what a stock client
+Date: 2027-01-04. Status: a record of what was found.
+
+Real processes, with the Java client and librdkafka, under faults. Three bugs lost acknowledged
+records: a broker with older disks that led alone, an unclean election that hid what it gave up and then deleted the intact
+replicas, and wrong clocks. The first three bugs below lie where the simulator cannot look: in what a stock client
 really does, and in what the kernel really does.
 
 ## In the system
@@ -184,7 +187,7 @@ coordinator had only offered, where a real client starts over.
 
 ## On the last code
 
-**Clocks that were days wrong lost and doubled records.** This is not mended. Each of five brokers was set two days ahead, or a month or a year behind, for
+**Clocks that were days wrong lost and doubled records.** It was mended later, by [cluster time](cluster-time.md). Each of five brokers was set two days ahead, or a month or a year behind, for
 a few seconds at a time. Eighteen partitions of young topics, with a retention of seven days, had their start moved past records that
 were seconds old. Some retries were stored twice, and six producers were told that they were out of order. We read the causes from the
 code, and did not isolate them. A record counts as at most an hour later than its broker's clock was, so what is appended during a

@@ -1,5 +1,8 @@
 # The Kafka codec: a library, except where records pass
 
+Date: 2027-01-04. Status: current. First written with the code of commit 385aca2.
+The command lines behind its figures were not recorded.
+
 **Problem.** Some forty requests, most in many versions, must be read and written. Two of them carry
 all the traffic, and any of them may come from an attacker.
 

@@ -1,5 +1,7 @@
 # Compaction on which copies cannot disagree
 
+Date: 2027-01-04. Status: current. First written with the code of commit 3037a43.
+
 **Decision.** The leader sets a common goal, each copy compacts itself, and tombstones go only when every member is
 clean past them. Safety rests on marks that travel with the data, not on the leader's word. The other options were
 reasoned about, not built.

@@ -1,5 +1,7 @@
 # A console that asks only while somebody looks
 
+Date: 2027-01-04. Status: current. First written with the code of commit 388b348.
+
 ## The problem
 
 The controller knew the state of every disk and move, but only a broker could ask it. Nobody knew the

@@ -1,5 +1,8 @@
 # The controller with 1,000 brokers
 
+Date: 2027-01-04. Status: current. First written with the code of commit 600f618.
+Measured with `cargo bench -p hawser-controller`.
+
 `cargo bench -p hawser-controller` drives one real controller with made-up heartbeats: 12 disks and 600
 copies a broker. The figures are its thread's CPU time in ms, from single runs on a busy 32-core machine.
 Sending, and encoding for the wire, are not counted.

@@ -1,5 +1,8 @@
 # Coordinators run ahead of their logs
 
+Date: 2027-01-04. Status: current. First written with the code of commit cf20d98.
+Measured with `hawser-bench group`.
+
 ## The problem
 
 A coordinator's answer must survive its failover, and a deposed one must not answer from old state. Yet a

@@ -1,5 +1,8 @@
 # A strained disk writes once, and sorts later
 
+Date: 2027-01-04. Status: current. First written with the code of commit 4871c14.
+The command lines behind its figures were not recorded.
+
 **Decision.** When a disk is busy and its rounds slow down, batches stay in the journal and segments get pointers
 ([how](../docs/storage.md#deferring)). Under a heavy fleet load the device then writes 3.2 times what is acknowledged,
 instead of 7 times. The price is slower cold history for as long as it is unsorted, and a good deal of code.

@@ -1,5 +1,8 @@
 # Failure detection
 
+Date: 2027-01-04. Status: current. First written with the code of commit 600f618.
+The command lines behind its figures were not recorded.
+
 **Problem.** Writes should resume within a second of a kill and three of a pause, and a busy cluster
 should not flap. Kafka waits out a 9 s session either way.
 

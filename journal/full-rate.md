@@ -1,5 +1,8 @@
 # Getting to 1.5 GB/s on separate machines
 
+Date: 2027-01-04. Status: current. First written with the code of commit 5896267.
+The command lines behind its figures were not recorded.
+
 **The problem.** The first attempt overloaded 149 two-core VMs, and even six brokers missed a p99 of 100 ms.
 A broker among 148 seemed to cost several times as much for each event as one among 24.
 

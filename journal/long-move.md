@@ -1,5 +1,8 @@
 # Moving 2 TB in the simulator
 
+Date: 2027-01-04. Status: current. First written with the code of commit cb1e8a9.
+Measured with `hawser-sim long-move`.
+
 **Problem.** Does a move of a huge, busy copy end, and in bounded memory? No test machine here has 2 TB to spare, and the
 simulator proper copies and hashes every byte.
 

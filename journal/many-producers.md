@@ -1,5 +1,8 @@
 # Twenty-four million producer entries
 
+Date: 2027-01-04. Status: current, with the changes in [producer-sequences.md](producer-sequences.md) and [jump-in-pieces.md](jump-in-pieces.md). First written with the code of commit d3bcaf0.
+The command lines behind its figures were not recorded.
+
 If every scanner writes to every partition, a broker with 400 copies remembers 24 million producers.
 
 **The table.** A hash map of 96-byte entries is between 44% and 87% full, so 110 to 220 bytes each. We keep the

@@ -1,5 +1,9 @@
 # Moves: tail first, and paced by feedback
 
+Date: 2027-01-04. Status: current. First written with the code of commit 382875f.
+The losing design is in 2215a02 ([how to build it](README.md#building-old-commits)), and ac5d4f9 removed it.
+Measured with `hawser-bench move`. The exact options were not recorded.
+
 ## The problem
 
 Kafka's new copy reads the log from its start under a throttle that someone has to guess. Below the write

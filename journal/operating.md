@@ -1,5 +1,7 @@
 # The command line and the runbooks
 
+Date: 2027-01-04. Status: current. First written with the code of commit 9bfbd44.
+
 ## A client of our own
 
 `produce`, `consume` and `group` speak Kafka's protocol through the codec that the broker already has. librdkafka would have

@@ -1,5 +1,8 @@
 # Overload must not look like failure
 
+Date: 2027-01-04. Status: current. First written with the code of commit 47493d4.
+The command lines behind its figures were not recorded.
+
 ## The problem
 
 Past its limit the cluster did not level off. On a machine whose 24 disks share one device, five minutes at 120,000

@@ -1,5 +1,8 @@
 # Placement, repair and balance
 
+Date: 2027-01-04. Status: current. First written with the code of commit 600f618.
+Measured with `cargo bench -p hawser-controller`.
+
 **Problem.** Spread freely, 150 brokers each share a few partitions with nearly every other. Replication
 then cannot batch, and many triples of brokers hold all the copies of something.
 

@@ -1,5 +1,9 @@
 # The pull protocol
 
+Date: 2027-01-04. Status: current. First written with the code of commit 737ecc0.
+The losing design is in 2215a02 ([how to build it](README.md#building-old-commits)), and ac5d4f9 removed it.
+The command lines behind its figures were not recorded.
+
 ## The problem
 
 A Kafka follower sends one fetch at a time, and its next fetch is its acknowledgement. With a sync in

@@ -1,5 +1,8 @@
 # Pushing back on clients
 
+Date: 2027-01-04. Status: current. First written with the code of commit 6e77eda.
+The command lines behind its figures were not recorded.
+
 ## The problem
 
 A broker must bound the memory that requests take, and share it fairly. But a request announces its

@@ -1,5 +1,8 @@
 # Quotas, and clients that mean harm
 
+Date: 2027-01-04. Status: current. First written with the code of commit 9bfbd44.
+The command lines behind its figures were not recorded.
+
 ## What a bad client could do
 
 We attacked one broker of three while a Java producer wrote 2,000 records a second to all three. These are single runs

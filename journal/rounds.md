@@ -1,5 +1,9 @@
 # How long a round lasts
 
+Date: 2027-01-04. Status: current. First written with the code of commit 7bf8182.
+The losing design is in 23b516a, and 718f221 removed it.
+The command lines behind its figures were not recorded.
+
 **The problem.** 150 machines missed a p99 of 100 ms, and we had blamed their network. Their samples said more. Each broker's
 four-core VM had 2.6 cores busy, of which Hawser had one; the rest carried its packets. The generators' two-core VMs were full.
 And the 1 ms round had been [chosen](threads.md#resting-between-rounds) among six brokers, where a round sends to five peers. Tidewater's broker has 14.

@@ -1,5 +1,8 @@
 # Logins, rights, and what TLS costs
 
+Date: 2027-01-04. Status: current. First written with the code of commit a7f5169.
+The command lines behind its figures were not recorded.
+
 TLS was there, but every client could do everything, and anyone who reached the HTTP port could delete a topic.
 The aim was Kafka's model exactly, so that its tools and its users' habits carry over, at no cost while it is off.
 

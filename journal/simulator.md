@@ -1,5 +1,8 @@
 # The simulator
 
+Date: 2027-01-04. Status: current. First written with the code of commit 67d518c.
+Measured with `hawser-sim plant`.
+
 **Problem.** The promises must hold in orders of events that real processes reach once in months.
 [How it works](../testing/sim/README.md); [what it found](bugs-simulator.md).
 

@@ -1,5 +1,9 @@
 # How a broker's work is dealt to threads
 
+Date: 2027-01-04. Status: partly superseded by [network-threads.md](network-threads.md) and [rounds.md](rounds.md). First written with the code of commit 6e77eda.
+Both designs are in d6ee31c, and ab1349f removed the loser.
+The command lines behind its figures were not recorded.
+
 ## The problem
 
 The main load is thousands of producers sending about 1.5 KB a request. The first profile put over a

@@ -1,5 +1,7 @@
 # Markers that may be late, lost or repeated
 
+Date: 2027-01-04. Status: current. First written with the code of commit cf20d98.
+
 ## The problem
 
 Links between brokers are lossy, so a coordinator repeats a marker until it is acknowledged. In the first

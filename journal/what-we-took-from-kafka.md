@@ -1,5 +1,7 @@
 # What we took from Kafka's design, and what we changed
 
+Date: 2027-01-04. Status: current. First written with the code of commit 737ecc0.
+
 Decided before any code, from Kafka's published design and its bug history. Nothing here was measured
 at the time; the entries that it links to have the numbers.
 

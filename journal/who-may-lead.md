@@ -1,5 +1,8 @@
 # Who may lead
 
+Date: 2027-01-04. Status: current. First written with the code of commit 600f618.
+Measured with `hawser-model-check`, as given below.
+
 **Problem.** Fast failover drops copies from the in-sync set on mere suspicion. When a rack loses power,
 three brokers die milliseconds apart. If each death shrank the set, only the last could ever lead again,
 and its disk might be the one that does not come back. And a disk that does come back may be an older

@@ -1,5 +1,8 @@
 # Large appends skip the journal
 
+Date: 2027-01-04. Status: current. First written with the code of commit 983d6ca.
+The command lines behind its figures were not recorded.
+
 **Decision.** A copy whose appends are usually 128 KiB or more writes them once, straight to its segment, through the
 page cache. That doubles or triples the firehose where the disk is the limit. Reusing segment files was built too, gained
 too little, and was taken out.

@@ -23,7 +23,7 @@ enum Chore {
     Test,
     /// The lints, and the packages whose tests need no cluster and nothing installed.
     Quick,
-    /// Formatting, clippy, and the repository's own conventions.
+    /// Formatting, clippy, rustdoc, and the repository's own conventions.
     Lint,
     /// Installs Apache Kafka and the stock clients, under target/clients.
     Install,
@@ -59,7 +59,9 @@ fn install() -> Result<()> {
 fn lint() -> Result<()> {
     run(&mut cargo("fmt --all --check"))?;
     step("tidy", tidy::check)?;
-    run(&mut cargo("clippy --locked --workspace --all-targets -- -D warnings"))
+    run(&mut cargo("clippy --locked --workspace --all-targets -- -D warnings"))?;
+    let mut rustdoc = cargo("doc --locked --workspace --no-deps --document-private-items");
+    run(rustdoc.env("RUSTDOCFLAGS", "-D warnings"))
 }
 
 fn tests_without_a_cluster() -> Result<()> {

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! Every fault is undone after a while, and all at once when the storm ends. What cannot be undone
-//! stays within the [`budget`]. A [`clock`] may stay wrong for good.
+//! stays within the [`budget`]. A clock may stay wrong for good.
 
 pub mod budget;
 mod clock;

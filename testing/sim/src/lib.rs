@@ -3,7 +3,7 @@
 //!
 //! - [`world`] stands in for the shell, and [`clients`] for Kafka's.
 //! - [`checks`] watch every wire and disk, and panic at the first broken promise.
-//! - [`run`] draws a cluster, a workload and [`faults`] from a seed; a [`Campaign`] runs many.
+//! - [`run()`] draws a cluster, a workload and [`faults`] from a seed; a [`Campaign`] runs many.
 //! - [`story`] is for scenarios written by hand.
 //! - A [`LongMove`] leaves out storage, so as to move terabytes.
 
