@@ -4,20 +4,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Offset, Timestamp};
 
-/// What may be absent from a replica's history, and what must be. `purged <= clean <= goal`.
+/// Which records compaction may have removed from a replica's log, and which it must have removed.
+/// Always `purged <= clean <= goal`.
 ///
-/// A record is *dead* if it was aborted, or a later committed record has its key. A *tombstone* is
-/// a tombstone, or the marker of a transaction whose records are all dead.
+/// A record is *dead* if its transaction was aborted, or a later committed record has its key. A
+/// *tombstone* here is a record with a null value, or the marker of a transaction whose records are
+/// all dead. Compaction must keep both kinds for `delete.retention.ms`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CompactionMarks {
-    /// Tombstones before this may be absent.
+    /// Tombstones before this offset may have been removed.
     pub purged: Offset,
-    /// No record is left that was dead once the log had come this far.
+    /// Every record that was already dead when the log ended at this offset has been removed.
     pub clean: Offset,
-    /// Records may be absent if they were dead once the log had come this far.
+    /// A record may have been removed if it was already dead when the log ended at this offset.
     pub goal: Offset,
     /// There may be tombstones before `clean`.
     pub has_tombstones: bool,
-    /// Since this time, every replica has been clean up to this offset.
+    /// An offset up to which every replica has been clean, and the time since when that has been
+    /// so.
     pub agreed: Option<(Offset, Timestamp)>,
 }

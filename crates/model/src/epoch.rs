@@ -1,4 +1,4 @@
-//! Counters that fence: each only rises, and whoever holds an older value is refused.
+//! Epochs: counters that only rise, so that a message which carries an older value can be fenced.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,24 +11,29 @@ number! {
 signed_on_the_wire!(LeaderEpoch, i32);
 
 number! {
-    /// Rises with every change to a partition's metadata. A leader's proposal names the version
-    /// that it is based on, and is void once that has passed.
+    /// Rises with every change to a partition's metadata, except to its log start offset. A
+    /// leader's proposal to change the ISR names the partition epoch that it is based on, and is
+    /// ignored once the epoch has risen.
     PartitionEpoch(u32), "{}"
 }
 
 number! {
-    /// One run of one broker's process. Counts the registrations of the whole cluster, from 1.
+    /// Identifies one run of one broker's process. The controller assigns the next number, starting
+    /// from 1, at each registration anywhere in the cluster.
     BrokerEpoch(u32), "{}"
 }
 
 counted!(LeaderEpoch, PartitionEpoch, BrokerEpoch);
 
-/// How far a replica has come. Among replicas of which at least one holds every committed record,
-/// the greatest holds them all.
+/// How far a replica's log reaches, ordered by epoch and then by end offset. In a set of replicas
+/// of which at least one has every committed record, the replica with the greatest position has
+/// them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPosition {
-    /// The latest epoch whose leader's log, as it was at election, this replica held in full.
-    /// It may be later than the epoch of the last batch.
+    /// The latest leader epoch that this replica has *adopted*: it has recorded on disk that its
+    /// log contains the whole log of that epoch's leader as of the election. This may be later than
+    /// the epoch of the last batch.
     pub epoch: LeaderEpoch,
+    /// The log end offset.
     pub end: Offset,
 }

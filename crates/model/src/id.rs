@@ -1,4 +1,4 @@
-//! Names for nodes, disks, topics, partitions and replicas.
+//! Ids of nodes, disks, topics, partitions and replicas.
 //!
 //! # Invariant
 //!
@@ -19,34 +19,37 @@ number! {
 signed_on_the_wire!(NodeId, i32);
 
 number! {
-    /// Drawn at random when an empty disk is labelled.
+    /// Identifies a disk. It is drawn at random when an empty disk is labelled.
     DiskId(#[serde(with = "hexadecimal")] u64), "{:016x}"
 }
 
 number! {
-    /// Counts the topics ever created.
+    /// Identifies a topic. Ids are assigned in ascending order, and never reused.
     TopicId(u32), "{}"
 }
 
 number! {
-    /// One replica of one partition on one disk. Counts the replicas ever placed.
+    /// Identifies one replica of one partition on one disk. Ids are assigned in ascending order, so
+    /// a replica that is removed and placed again has a new id.
     ReplicaId(u64), "{}"
 }
 
 counted!(TopicId, ReplicaId);
 
 number! {
-    /// Drawn at random when the metadata log begins. Controllers that lost everything and began
-    /// again have another, and brokers will not act on their word.
+    /// Identifies one metadata log, and is drawn at random when the log begins. Controllers that
+    /// lost all their data and began a new log have another id, and brokers ignore them.
     MetadataLogId(u64), "{:016x}"
 }
 
 number! {
-    /// Drawn at random to tell one start of a process, or one opening of a disk, from the others.
+    /// A random number that distinguishes one start of a process (`boot`), or one disk session,
+    /// from all others. A *disk session* lasts from when a broker opens a disk until it closes it.
     Nonce(u64), "{:016x}"
 }
 
-/// In JSON, as in the logs. Most of its readers would round so large a number.
+/// Writes a 64-bit id to JSON as a hexadecimal string, as the logs show it. Most JSON readers would
+/// round so large a number.
 mod hexadecimal {
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serializer};

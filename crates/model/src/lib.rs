@@ -1,4 +1,4 @@
-//! The words that every other crate uses: ids, offsets, epochs, time and the cluster's metadata.
+//! The types that every other crate uses: ids, offsets, epochs, time and the cluster's metadata.
 
 mod compaction;
 mod epoch;
@@ -77,7 +77,7 @@ macro_rules! signed_on_the_wire {
     };
 }
 
-/// For numbers that are given out one after another.
+/// Adds `next` to number types whose values are assigned in sequence.
 macro_rules! counted {
     ($($name:ident),*) => {$(
         impl $name {

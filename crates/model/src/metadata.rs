@@ -1,4 +1,4 @@
-//! What the controllers have decided, as every node sees it.
+//! The cluster's metadata: what the controllers have decided, as every node sees it.
 //!
 //! # Invariant
 //!

@@ -1,4 +1,4 @@
-//! What an idempotent producer stamps on its batches.
+//! The ids, epochs and sequence numbers of idempotent and transactional producers.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,8 @@ number! {
 signed_on_the_wire!(ProducerId, i64);
 
 number! {
-    /// Rises when a producer starts its sequences again, or is replaced. Unrelated to a leader's.
+    /// Rises when a producer restarts its sequence numbers, or is replaced. It is unrelated to the
+    /// leader epoch.
     ProducerEpoch(u16), "{}"
 }
 signed_on_the_wire!(ProducerEpoch, i16);
@@ -27,12 +28,14 @@ number! {
     Recreation(u32), "{}"
 }
 
-/// From the highest bit: a 0, a 1, the issuing process's range (20 bits), the last [`Recreation`]
-/// (10 bits), and a serial number (32 bits).
+/// The layout of an id that Hawser issues, from the highest bit: a 0, a 1, the issuing process's
+/// range (20 bits), the last [`Recreation`] (10 bits), and a serial number (32 bits).
 impl ProducerId {
-    /// Apache Kafka counts its ids up from 0, so those in a topic that came from it never get here.
+    /// Apache Kafka counts its ids up from 0, so ids in a topic copied from Kafka never have this
+    /// bit.
     const ISSUED_HERE: u64 = 1 << 62;
-    /// Not a power of two, because salvaged metadata leaps over 2^20 broker epochs.
+    /// This is not a power of two because recovering lost metadata skips 2^20 broker epochs, and
+    /// the epochs after the skip must not map to the same ranges as those before it.
     const RANGES: u32 = 1_000_000;
     const RECREATIONS: u32 = 1 << 10;
 
@@ -44,8 +47,8 @@ impl ProducerId {
         Self(Self::ISSUED_HERE | (high as u64) << 32 | serial as u64)
     }
 
-    /// Whether this id may have been issued before that re-creation. An id has room to count only
-    /// 1,023 of them, so every id may be older than any later one.
+    /// Whether this id may have been issued before that re-creation of a topic. An id can count
+    /// only 1,023 re-creations, so every id is taken to be older than any re-creation after those.
     pub fn may_predate(self, topic: Recreation) -> bool {
         self.0 < Self::ISSUED_HERE || (self.0 >> 32) as u32 % Self::RECREATIONS < topic.get()
     }
@@ -63,14 +66,14 @@ impl Sequence {
         Self(self.0.wrapping_sub(records) & Self::MASK)
     }
 
-    /// Whether this comes after `other`, going the short way round.
+    /// Whether this comes after `other`, allowing for wrap-around: the shorter distance counts.
     pub const fn is_after(self, other: Self) -> bool {
         let distance = self.minus(other.0).0;
         distance != 0 && distance <= Self::MASK / 2
     }
 }
 
-/// A producer as it names itself. Its epoch fences all who held the id before it.
+/// A producer's id and epoch. A higher epoch fences every earlier producer with the same id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProducerIdentity {
     pub id: ProducerId,

@@ -1,4 +1,4 @@
-//! Time as a value. State machines never read a clock: they are told.
+//! Time as a value. State machines never read a clock: the time is passed in with each event.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -19,14 +19,15 @@ number! {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
     pub instant: Instant,
-    /// It may be wrong by years, so nothing may expire by it. See [`ClusterNow`].
+    /// The wall clock may be wrong by years, so nothing may expire by it. See [`ClusterNow`].
     pub wall: Timestamp,
 }
 
-/// A broker's monotonic clock, and the bounds that the cluster puts on the true time.
+/// A broker's monotonic clock, and the *cluster time*: lower and upper bounds on the true time,
+/// which the controller derives from the wall clocks of all nodes.
 ///
-/// What will expire is stamped with `latest`, and its age is counted up to `earliest`. So doubt
-/// about the time can only make things seem younger than they are.
+/// Anything that will expire is stamped with `latest`, and its age is counted up to `earliest`. So
+/// uncertainty about the time can only make things seem younger than they are.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClusterNow {
     pub instant: Instant,
@@ -35,7 +36,7 @@ pub struct ClusterNow {
 }
 
 impl ClusterNow {
-    /// For when there is no doubt about the time.
+    /// A time that is known exactly, so that both bounds are equal.
     pub fn exactly(instant: Instant, time: Timestamp) -> Self {
         Self { instant, earliest: time, latest: time }
     }

@@ -1,4 +1,4 @@
-//! What can be set on a topic.
+//! Topic configs, in parsed form.
 
 mod names;
 
@@ -12,9 +12,9 @@ pub use names::{SettingValue, TOPIC_SETTINGS, TopicSetting};
 /// A topic's settings, with the cluster's defaults filled in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicSettings {
-    /// What was set on this topic itself, under Kafka's names.
+    /// The configs that were set on this topic itself, under Kafka's names.
     pub overrides: BTreeMap<String, String>,
-    /// Capped, for each partition, at its number of replicas.
+    /// `min.insync.replicas`. For each partition it is capped at the number of replicas.
     pub min_isr: u8,
     pub max_batch_bytes: u32,
     pub timestamps: TimestampKind,
@@ -38,7 +38,7 @@ pub struct Cleanup {
     pub compact: bool,
 }
 
-/// How long a log is kept, and in what pieces it is let go.
+/// `retention.ms`, `retention.bytes`, `segment.ms` and `segment.bytes`. `None` means no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     pub age: Option<Duration>,
@@ -50,11 +50,14 @@ pub struct Retention {
 /// How soon compaction may drop a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compaction {
+    /// `min.compaction.lag.ms`: a younger record is not compacted.
     pub min_age: Duration,
-    /// A record this old is reason enough to compact, and ends its segment.
+    /// `max.compaction.lag.ms`: a record this old triggers compaction, and rolls its segment.
     pub max_age: Duration,
+    /// `delete.retention.ms`: how long a tombstone is kept.
     pub tombstone_age: Duration,
-    /// Otherwise compaction waits until this many thousandths of the log are new.
+    /// `min.cleanable.dirty.ratio`, in thousandths. Unless `max_age` triggers it, compaction waits
+    /// until this share of the log is new.
     pub dirty_thousandths: u16,
 }
 

@@ -31,7 +31,7 @@ use layout::Fields;
 /// The base offset, length and leader epoch that open a batch in Kafka's format.
 pub const PREFIX_BYTES: usize = 16;
 
-/// A batch that has its place in a log.
+/// A batch that has been given its offsets in a log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     pub header: BatchHeader,
@@ -44,29 +44,31 @@ pub struct Batch {
 pub struct BatchHeader {
     pub base: Offset,
     pub epoch: LeaderEpoch,
-    /// The leader's clock at the append.
+    /// When the leader appended the batch.
     pub appended_at: Timestamp,
     pub contents: Contents,
-    /// Of the records as their producer sent them, before any compaction.
+    /// The fingerprint of the records as their producer sent them, before any compaction.
     pub fingerprint: Fingerprint,
 }
 
 /// What a batch's body says about itself: always equal to [`Contents::of`] that body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
-    /// The offsets it covers: at least 1. After compaction it may hold fewer records.
+    /// The number of offsets that the batch covers, at least 1. After compaction it may hold fewer
+    /// records than that.
     pub span: u32,
     pub max_timestamp: Timestamp,
     pub producer: Option<Stamp>,
     pub kind: Kind,
 }
 
-/// Who wrote a batch, and where it comes in their sequence.
+/// The producer id, producer epoch and base sequence of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub id: ProducerId,
     pub epoch: ProducerEpoch,
-    /// Of the first record. `None` on what a coordinator writes on the producer's behalf.
+    /// The sequence number of the first record. `None` on a batch that a coordinator writes on the
+    /// producer's behalf.
     pub sequence: Option<Sequence>,
 }
 
@@ -87,29 +89,30 @@ pub enum Outcome {
     Abort,
 }
 
-/// A batch that has passed every check but has no place in a log yet.
+/// A batch that has passed every check but has not been given offsets yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Submitted {
     pub contents: Contents,
-    /// A compacted topic takes only batches in which this holds.
+    /// Every record has a key. A compacted topic accepts only such batches.
     pub all_keyed: bool,
     pub fingerprints: Fingerprints,
     pub body: Bytes,
 }
 
 impl Submitted {
-    /// Its size in Kafka's format.
+    /// The batch's size in Kafka's format, in bytes.
     pub fn size(&self) -> usize {
         PREFIX_BYTES + self.body.len()
     }
 
-    /// Writes it in Kafka's format, as a producer would.
+    /// Writes the batch in Kafka's format, as a producer would.
     pub fn write(&self, out: &mut impl BufMut) {
         out.put_slice(&layout::prefix(Offset::ZERO, -1, &self.body));
         out.put_slice(&self.body);
     }
 
-    /// Marks every record as written at `time`, for a topic that goes by the broker's clock.
+    /// Marks every record as written at `time`, for a topic whose timestamp type is
+    /// `LogAppendTime`.
     pub fn with_log_append_time(self, time: Timestamp) -> Self {
         let (fields, records) = Fields::of_checked(&self.body);
         let attributes = fields.attributes | layout::LOG_APPEND_TIME;
@@ -131,7 +134,7 @@ impl BatchHeader {
 }
 
 impl Batch {
-    /// Its size in Kafka's format.
+    /// The batch's size in Kafka's format, in bytes.
     pub fn size(&self) -> usize {
         PREFIX_BYTES + self.body.len()
     }
@@ -172,7 +175,7 @@ impl Batch {
         layout::prefix(self.header.base, self.header.epoch.to_wire(), &self.body)
     }
 
-    /// Writes it in Kafka's format.
+    /// Writes the batch in Kafka's format.
     pub fn write(&self, out: &mut impl BufMut) {
         out.put_slice(&self.prefix());
         out.put_slice(&self.body);
@@ -207,7 +210,8 @@ impl Contents {
     }
 }
 
-/// The first batch whatever its size, then as many more as keep the total within `max_bytes`.
+/// Takes the first batch whatever its size, and then as many more as keep the total within
+/// `max_bytes`.
 pub fn up_to_bytes<'a>(batches: impl Iterator<Item = &'a Batch>, max_bytes: usize) -> Vec<Batch> {
     let mut total = 0;
     let fits = |batch: &&Batch| {

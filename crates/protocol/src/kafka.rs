@@ -1,7 +1,7 @@
 //! Kafka's requests and responses.
 //!
 //! Most are the `kafka-protocol` crate's types. Those that carry records are our own, so that the
-//! broker's state machine never replicas or checks a record's bytes.
+//! broker's state machine never copies or checks a record's bytes.
 
 mod api;
 pub mod client;

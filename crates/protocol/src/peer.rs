@@ -2,9 +2,10 @@
 //!
 //! # What the network promises
 //!
-//! Very little. A message arrives intact or not at all, and at most once. Those from one node to
-//! another on one [`Channel`] arrive in order while a connection lasts; when it breaks, any number
-//! are lost, and stragglers may arrive after newer ones. Every protocol here detects that itself.
+//! The network promises very little. A message arrives intact or not at all, and at most once.
+//! Messages from one node to another on one [`Channel`] arrive in order while a connection lasts.
+//! When it breaks, any number are lost, and delayed messages may arrive after newer ones. Every
+//! protocol here detects that itself.
 
 pub mod admin;
 pub mod backfill;
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 pub enum Message {
     ToController(control::FromBroker),
     ToBroker(control::FromController),
-    /// Between controllers, in their own encoding.
+    /// Raft traffic between controllers, in their own encoding.
     Quorum(Bytes),
     Pull(pull::Pull),
     Feed(pull::Feed),
@@ -31,11 +32,11 @@ pub enum Message {
     RangeRequest(backfill::RangeRequest),
     RangeReply(backfill::RangeReply),
     Transaction(transaction::Message),
-    /// For the shell, and not for either role.
+    /// Handled by the `node` crate itself, and not by the broker or controller state machine.
     StatusQuery(status_query::Message),
 }
 
-/// Each has its own connection, so that none queues behind another.
+/// A class of traffic. Each has its own connection, so that none queues behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Channel {
     Control,
@@ -56,7 +57,7 @@ impl Message {
         }
     }
 
-    /// Which role takes it, on a node that has both.
+    /// Whether the controller handles this message, on a node that is both broker and controller.
     pub fn is_for_controller(&self) -> bool {
         matches!(self, Self::ToController(_) | Self::Quorum(_))
     }

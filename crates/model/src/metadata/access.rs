@@ -2,8 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A replica costs nothing, and a change costs in proportion to one user, however many there are.
-//! So the threads that check passwords can each be handed the latest.
+//! Cloning an [`Access`] takes constant time, and a change takes time in proportion to one user's
+//! entries, however many users there are. So each thread that checks passwords can be handed the
+//! latest version.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -33,7 +34,7 @@ counted!(AccessVersion);
 pub enum AccessChange {
     AddAcl(Acl),
     RemoveAcl(Acl),
-    /// `None` removes it, and the account with its last.
+    /// Sets a user's password. `None` removes it, and removing the last one removes the account.
     Credential {
         user: String,
         hash: ScramHash,
@@ -44,12 +45,12 @@ pub enum AccessChange {
 /// A user who has a password.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
-    /// Tells it from a deleted account of the same name.
+    /// Distinguishes this account from a deleted account of the same name.
     pub created: AccessVersion,
     pub credentials: BTreeMap<ScramHash, Credential>,
 }
 
-/// With Kafka's numbers.
+/// A SCRAM mechanism. The discriminants are Kafka's wire codes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ScramHash {
     Sha256 = 1,
@@ -128,7 +129,7 @@ impl ScramHash {
     }
 }
 
-/// With the keys, whoever reads a log could guess at the password at leisure.
+/// Leaves out the keys, which would let anyone who reads a log guess passwords offline.
 impl fmt::Debug for Credential {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Credential").field("iterations", &self.iterations).finish_non_exhaustive()

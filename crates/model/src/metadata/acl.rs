@@ -1,4 +1,4 @@
-//! Access control lists, in Kafka's terms and with its numbers.
+//! Access control lists, with Kafka's terms and wire codes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Acl {
     pub pattern: Pattern,
-    /// Without `User:`. May be [`Acl::WILDCARD`].
+    /// The principal's name, without the `User:` prefix. It may be [`Acl::WILDCARD`].
     pub user: String,
     pub rule: Rule,
 }
@@ -20,7 +20,7 @@ pub struct Acl {
 pub struct Pattern {
     pub kind: ResourceKind,
     pub matching: Matching,
-    /// A literal one may be [`Acl::WILDCARD`].
+    /// The resource's name or prefix. In a literal pattern it may be [`Acl::WILDCARD`].
     pub name: String,
 }
 
@@ -28,7 +28,7 @@ pub struct Pattern {
 pub struct Rule {
     pub permission: Permission,
     pub operation: Operation,
-    /// `None` holds wherever the user connects from.
+    /// The client address that the rule applies to. `None` matches every address.
     pub host: Option<IpAddr>,
 }
 

@@ -11,7 +11,7 @@ use crate::{BrokerEpoch, DiskId, NodeId, Nonce};
 pub struct Broker {
     pub id: NodeId,
     pub broker_epoch: BrokerEpoch,
-    /// The process that holds this broker epoch.
+    /// Identifies the process that was given this broker epoch.
     pub boot: Nonce,
     pub state: BrokerState,
     pub rack: Option<String>,
@@ -25,9 +25,11 @@ pub struct Broker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BrokerState {
     Live,
-    /// Handing over before a clean stop. It gains no leadership and joins no in-sync set.
+    /// In controlled shutdown: the broker is handing over its leaderships. It gains no leadership
+    /// and joins no ISR.
     Stopping,
-    /// Dead or silent. The same broker epoch becomes live again if it is heard from.
+    /// The broker's heartbeats have stopped. If they resume, it becomes live again with the same
+    /// broker epoch.
     Fenced,
 }
 
@@ -35,9 +37,11 @@ pub enum BrokerState {
 pub struct Disk {
     pub path: String,
     pub state: DiskState,
-    /// The broker epoch that last attached it. A shutdown mark counts only if it names this one.
+    /// The broker epoch in which the disk was last attached. A clean-shutdown mark on the disk is
+    /// believed only if it names this epoch.
     pub broker_epoch: BrokerEpoch,
-    /// The opening that was attached. The broker uses the disk once it finds its own here.
+    /// The disk session that the controller last attached. A broker starts to use a disk once it
+    /// finds its own session here.
     pub disk_session: Nonce,
 }
 
@@ -46,16 +50,18 @@ pub enum DiskState {
     Online,
     /// Hung or very slow. Its replicas lead only if no other can. It may recover.
     Stalled,
-    /// Not keeping up, through no fault of its own: its broker is out of file descriptors or
-    /// memory.
+    /// The disk is not keeping up because its broker is out of file descriptors or memory. The disk
+    /// itself is not at fault.
     Starved,
-    /// Serves reads and deletes. Its replicas lead only if no other can. It may recover.
+    /// Out of free space. The disk still serves reads and deletes, its replicas lead only if no
+    /// other can, and it may recover.
     Full,
-    /// Its broker has restarted and not opened it yet.
+    /// The broker has restarted and has not opened this disk yet.
     Absent,
-    /// A read, write or sync failed, or it could not be opened. It may come back, reopened.
+    /// A read, write or fsync failed, or the disk could not be opened. The broker may open it again
+    /// later, in a new disk session.
     Failed,
-    /// Another disk was found in its place.
+    /// Another disk was found at this disk's path.
     Replaced,
 }
 
@@ -66,14 +72,14 @@ pub struct Address {
 }
 
 impl Broker {
-    /// Whether it is running and in touch, though it may be stopping.
+    /// Whether the broker is running and sending heartbeats, though it may be stopping.
     pub fn is_up(&self) -> bool {
         self.state != BrokerState::Fenced
     }
 }
 
 impl DiskState {
-    /// Whether its broker has it open and attached, however well it is doing.
+    /// Whether the disk is open and attached, even if it is slow or full.
     pub fn is_in_use(self) -> bool {
         matches!(self, Self::Online | Self::Stalled | Self::Starved | Self::Full)
     }

@@ -16,14 +16,15 @@ use crate::{
     BrokerEpoch, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId, TopicId, TopicSettings,
 };
 
-/// One decision can place a great many replicas, and their ids have room to spare.
+/// How many replica ids [`Cluster::skip_ids`] skips for each topic id. One decision can place a
+/// great many replicas, and 64-bit ids are plentiful.
 const REPLICAS_PER_SKIP: u64 = 1 << 12;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cluster {
-    /// Set by [`Cluster::reach`].
+    /// The position in the metadata log that this reflects. Set by [`Cluster::reach`].
     pub position: Position,
-    /// As in a [`Witness`]. `None` while such a change is being applied.
+    /// See [`Witness::last_structural`]. `None` while a structural change is being applied.
     last_structural: Option<Position>,
     metadata_log_id: Option<MetadataLogId>,
     /// In the order of their ids. Nearly every decision looks brokers up, so they are hashed too.
@@ -45,7 +46,7 @@ pub struct Cluster {
 pub struct Topic {
     pub id: TopicId,
     pub name: String,
-    /// `None` unless a topic of this name was deleted before.
+    /// Set if a topic of this name may have been deleted before. See [`ReusedNames`].
     pub recreation: Option<Recreation>,
     pub settings: TopicSettings,
     pub partitions: Vec<Partition>,
@@ -85,13 +86,15 @@ impl Cluster {
         }
     }
 
-    /// Ends a change, once its records are in.
+    /// Records that the change at `position` is complete. Call it after applying the change's
+    /// records.
     pub fn reach(&mut self, position: Position) {
         self.position = position;
         self.last_structural.get_or_insert(position);
     }
 
-    /// Passes over the ids that lost decisions may have given out.
+    /// Skips broker epochs, topic ids and replica ids that decisions may have assigned before the
+    /// end of the metadata log was lost.
     pub fn skip_ids(&mut self, count: u32) {
         self.last_broker_epoch = BrokerEpoch::new(self.last_broker_epoch.get() + count);
         self.last_topic = TopicId::new(self.last_topic.get() + count);
@@ -188,7 +191,7 @@ impl Cluster {
         self.topic(*self.topic_ids.get(name)?)
     }
 
-    /// By the id that Kafka clients see.
+    /// Finds a topic by the UUID that Kafka clients see.
     pub fn topic_with_uuid(&self, uuid: Uuid) -> Option<&Topic> {
         self.topic(TopicId::from_uuid(uuid, self.metadata_log_id?)?)
     }
@@ -207,7 +210,7 @@ impl Cluster {
         self.catalog_version
     }
 
-    /// Whether a topic is gone for good, as opposed to newer than this view.
+    /// Whether a topic has been deleted, as opposed to created after this version of the metadata.
     pub fn was_deleted(&self, id: TopicId) -> bool {
         id <= self.last_topic && !self.topics.contains_key(&id)
     }
@@ -225,7 +228,8 @@ impl Cluster {
         Some(self.broker(replica.node)?.disks.get(&replica.disk)?.state)
     }
 
-    /// Whether a replica's broker is live and its disk online, as it must be to get in sync.
+    /// Whether a replica's broker is live and its disk online, as they must be for it to join the
+    /// ISR.
     pub fn is_healthy(&self, replica: &Replica) -> bool {
         self.broker(replica.node).is_some_and(|broker| broker.state == BrokerState::Live)
             && self.disk_state(replica) == Some(DiskState::Online)
@@ -250,7 +254,8 @@ impl Topic {
     /// Holds the state of transactions.
     pub const TRANSACTIONS: &str = "__transaction_state";
 
-    /// Whether only coordinators may write to it. It is always compacted, and never grows or goes.
+    /// Whether this is an internal topic, to which only coordinators may write. Such a topic is
+    /// always compacted, never gains partitions and is never deleted.
     pub fn is_internal_name(name: &str) -> bool {
         name == Self::GROUPS || name == Self::TRANSACTIONS
     }

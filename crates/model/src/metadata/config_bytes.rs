@@ -1,4 +1,4 @@
-//! How much of the metadata is of clients' choosing: topic configs, ACLs, users, quotas, throttles.
+//! The size of the metadata that clients control: topic configs, ACLs, users, quotas and throttles.
 //!
 //! # Invariant
 //!
@@ -42,7 +42,7 @@ impl Cluster {
     }
 }
 
-/// Of the entry that a record leaves behind.
+/// The size in bytes of the entry that exists after a record has been applied.
 pub(super) fn config_bytes_of(record: &Record) -> usize {
     match record {
         Record::Topic { settings, .. } => settings.config_bytes(),
@@ -60,7 +60,7 @@ pub(super) fn config_bytes_of(record: &Record) -> usize {
 }
 
 impl TopicSettings {
-    /// Of the names and values that were set on the topic itself, and their lengths.
+    /// The size in bytes of the config overrides of this topic, with their length prefixes.
     pub fn config_bytes(&self) -> usize {
         const LENGTHS_BYTES: usize = 4;
         self.overrides.iter().map(|(name, value)| name.len() + value.len() + LENGTHS_BYTES).sum()

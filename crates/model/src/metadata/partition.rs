@@ -2,11 +2,11 @@
 //!
 //! # Invariant
 //!
-//! Every replica that is not [`ReplicaState::Behind`] was given every committed record, durably. We
-//! call those the *holders*. A leader commits nothing that a holder lacks, and a holder is
-//! released only when its leader asks while enough others are in sync (or when its disk is proved
-//! to have lost data). So the controller may suspect whom it likes, as often as it likes: that
-//! alone never costs a replica its claim to lead.
+//! Every replica that is not [`ReplicaState::Behind`] has durably stored every committed record. We
+//! call those replicas the *holders*. A leader commits nothing that a holder lacks. A holder is
+//! *released* (becomes `Behind`) only when its leader asks for that while the ISR meets the
+//! minimum, or when its disk is proved to have lost data. So the controller may take any replica
+//! out of the ISR at any time: that alone never makes the replica ineligible to lead.
 
 use std::ops::Range;
 
@@ -16,21 +16,24 @@ use crate::{DiskId, LeaderEpoch, LogPosition, NodeId, Offset, PartitionEpoch, Re
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
+    /// The partition epoch.
     pub version: PartitionEpoch,
+    /// The leader epoch.
     pub epoch: LeaderEpoch,
-    /// Always in sync.
+    /// The leader is always in the ISR. `None` if the partition is offline.
     pub leader: Option<ReplicaId>,
-    /// In order of preference as leader. During a move, the old and the new together; two of
-    /// them may then be on one broker.
+    /// The replicas, in order of preference as leader. During a move this lists both the old and
+    /// the new replicas, and two of them may then be on one broker.
     pub replicas: Vec<Replica>,
-    /// Nothing new is accepted or committed while fewer brokers than this are in sync.
+    /// `min.insync.replicas`: no new record is accepted or committed while the ISR spans fewer
+    /// brokers than this.
     pub min_isr: u8,
-    /// The furthest commit that a broker remembered when its disk failed. A holder that is short
-    /// of this has lost records.
+    /// The furthest position that any broker reported as committed when its disk failed. A holder
+    /// whose log ends before this position has lost records.
     pub known_committed: LogPosition,
     /// The log start offset. No replica deletes a record before it has been committed here.
     pub start: LogStart,
-    /// What unclean elections have given up, if there has been one.
+    /// The records that unclean elections have given up, if there has been such an election.
     pub written_off: Option<Box<WriteOff>>,
     pub moving: Option<Box<Move>>,
 }
@@ -45,10 +48,12 @@ pub struct LogStart {
     pub offset: Offset,
 }
 
-/// The loss that an operator accepted. Leaders give up nothing but this.
+/// The data loss that an operator accepted by asking for an unclean election. Leaders give up no
+/// other committed record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteOff {
-    /// Offsets that no replica has, ascending. A leader that lacks them fills them with nothing.
+    /// Ranges of offsets that no replica has, in ascending order. A leader that lacks such a range
+    /// treats it as empty.
     pub gaps: Vec<Range<Offset>>,
     /// The latest election of a replica that may have lacked the log's last batches.
     pub truncation: Option<Truncation>,
@@ -56,14 +61,14 @@ pub struct WriteOff {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Truncation {
-    /// Where the elected replica's log ended. Later markers will never be sent again, so the leader
-    /// aborts the transactions that are open there.
+    /// The log end offset of the elected replica. Transaction markers that were beyond it will
+    /// never be sent again, so the leader aborts the transactions that are open at this offset.
     pub at: Offset,
-    /// The epoch without a leader that the election ended. It tells one truncation from another.
+    /// The leaderless epoch that the election ended. It distinguishes one truncation from another.
     pub epoch: LeaderEpoch,
 }
 
-/// One replica of a partition: where it lies, and what it is known to hold.
+/// One replica of a partition: its broker and disk, and whether it has every committed record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
     pub id: ReplicaId,
@@ -72,25 +77,29 @@ pub struct Replica {
     pub state: ReplicaState,
 }
 
+/// Whether a replica is a holder (it has every committed record), and whether it may lead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReplicaState {
-    /// A holder that is keeping up.
+    /// A holder that is keeping up with the leader: a member of the ISR.
     InSync,
-    /// A holder that is not keeping up. It may lead.
+    /// A holder that is outside the ISR, but may be elected leader. In Kafka's terms, it is an
+    /// eligible leader replica (ELR).
     Eligible,
-    /// A holder whose disk was reopened without a clean stop, and so may be older than it looks.
-    /// It may lead only after it has been compared with the other holders.
+    /// A holder whose disk was reopened without a clean shutdown, and so may have been restored
+    /// from an older image. It may lead only after its log position has been compared with those of
+    /// the other holders.
     Doubtful,
-    /// May lack committed records. It does not count toward commit, and never leads.
+    /// Not a holder: it may lack committed records. It does not count toward commit, and never
+    /// leads.
     Behind,
 }
 
-/// A change of replicas that is under way.
+/// A partition reassignment that is in progress.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
-    /// The replicas to go back to if it is cancelled.
+    /// The replicas to go back to if the move is cancelled.
     pub original: Vec<ReplicaId>,
-    /// The replicas once it is done.
+    /// The replicas that the partition will have when the move is done.
     pub target: Vec<ReplicaId>,
     pub reason: MoveReason,
 }
@@ -101,7 +110,7 @@ pub enum MoveReason {
     Repair,
     Drain,
     Balance,
-    /// Too many of its replicas share a rack.
+    /// Too many of the partition's replicas share a rack.
     Spread,
 }
 
@@ -110,7 +119,7 @@ impl ReplicaState {
         self != Self::Behind
     }
 
-    /// A holder that is not in sync.
+    /// Whether this is a holder outside the ISR: eligible or doubtful.
     pub fn is_suspect(self) -> bool {
         matches!(self, Self::Eligible | Self::Doubtful)
     }
@@ -147,7 +156,8 @@ impl Partition {
         self.are_enough(self.replicas.iter().filter(|replica| replica.state.is_holder()))
     }
 
-    /// Whether it has no holder that `earlier` had not, and has dropped none that it had.
+    /// Whether this state has no holder that was not one in `earlier`, and still lists every
+    /// replica that was a holder in `earlier`.
     pub fn trusts_no_more_than(&self, earlier: &Self) -> bool {
         let is_holder = |replica: &&Replica| replica.state.is_holder();
         let was_holder =
@@ -156,8 +166,8 @@ impl Partition {
             && earlier.replicas.iter().filter(is_holder).all(|it| self.replica(it.id).is_some())
     }
 
-    /// How many brokers should be in sync. A partition that is gaining replicas is not short of
-    /// them.
+    /// How many brokers should be in the ISR. During a move this is the smaller of the old and new
+    /// replica counts, so that a partition that is gaining replicas does not look under-replicated.
     pub fn replication_factor(&self) -> usize {
         let moving = self.moving.as_ref();
         moving.map_or(self.replicas.len(), |it| it.original.len().min(it.target.len()))
@@ -168,7 +178,7 @@ impl Partition {
     }
 }
 
-/// Two replicas on one broker count once.
+/// Counts the distinct brokers that these replicas are on.
 pub fn count_brokers<'a>(replicas: impl Iterator<Item = &'a Replica> + Clone) -> usize {
     let is_first_on_its_broker = |&(place, replica): &(usize, &Replica)| {
         replicas.clone().take(place).all(|earlier| earlier.node != replica.node)

@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! For each measure, only the most specific entity that matches a client binds it, as in Kafka.
+//! For each kind of quota, only the most specific entity that matches a client applies to it, as in
+//! Kafka.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -10,7 +11,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-/// Whom a quota is for. Clients that agree in the parts that it has share one allowance.
+/// The user, client id, or pair of both that a quota applies to. All clients that match on the
+/// parts that are set share one allowance.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Entity {
     pub user: Option<EntityName>,
@@ -19,7 +21,7 @@ pub struct Entity {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum EntityName {
-    /// Each name that has no quota of its own.
+    /// The default, which applies to each name that has no quota of its own.
     Default,
     Named(String),
 }
@@ -31,7 +33,7 @@ pub enum QuotaKind {
     Requests,
 }
 
-/// Sets or lifts one quota.
+/// Sets one quota, or removes it if `per_second` is `None`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
     pub entity: Entity,
@@ -41,7 +43,7 @@ pub struct Quota {
 
 pub type Rates = BTreeMap<QuotaKind, NonZeroU64>;
 
-/// Cheap to clone.
+/// All client quotas. Cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quotas(Arc<BTreeMap<Entity, Rates>>);
 
@@ -50,7 +52,8 @@ impl Entity {
     pub const USER: &str = "user";
     pub const CLIENT_ID: &str = "client-id";
 
-    /// Each part that it has, under Kafka's name, and with `None` for the default.
+    /// Each part that is set, as Kafka's name for the entity type and the entity's name. The name
+    /// is `None` for the default.
     pub fn parts(&self) -> impl Iterator<Item = (&'static str, Option<&str>)> {
         let parts = [(Self::USER, &self.user), (Self::CLIENT_ID, &self.client_id)];
         parts.into_iter().filter_map(|(kind, whom)| match whom.as_ref()? {
@@ -63,7 +66,7 @@ impl Entity {
 impl QuotaKind {
     pub const ALL: [Self; 3] = [Self::ProducedBytes, Self::FetchedBytes, Self::Requests];
 
-    /// The first two are Kafka's.
+    /// The quota's config key. The two byte rates are Kafka's, and `request_rate` is Hawser's own.
     pub const fn key(self) -> &'static str {
         match self {
             Self::ProducedBytes => "producer_byte_rate",

@@ -5,21 +5,22 @@ use serde::{Deserialize, Serialize};
 use super::{AccessChange, Broker, LogStart, Partition, Quota, Throttle};
 use crate::{MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
 
-/// A committed entry's place in the metadata log.
+/// A committed entry's Raft term and index in the metadata log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     pub term: u64,
     pub index: u64,
 }
 
-/// A broker's testimony that the metadata log came at least this far.
+/// A broker's evidence that the metadata log was committed at least up to `position`. A controller
+/// that may have lost data uses it to find out whether its own log is complete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
     pub metadata_log_id: MetadataLogId,
     pub position: Position,
-    /// The last change up to there that was more than a failover. Any later one only moved leaders,
-    /// distrusted replicas, began moves, advanced log start offsets, or followed the fortunes of
-    /// known brokers and their disks.
+    /// The last *structural* change at or before `position`: one that was more than a failover. Any
+    /// later change only moved leaders, lowered the states of replicas, began moves, advanced log
+    /// start offsets, or updated brokers that were already registered, and their disks.
     pub last_structural: Position,
 }
 
@@ -30,7 +31,7 @@ pub struct Change {
     pub records: Vec<Record>,
 }
 
-/// A decision, stated as its outcome, so that replaying it takes no judgement.
+/// A controller's decision, stated as its outcome, so that replaying it involves no decision logic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// The first record of a log.
@@ -46,9 +47,10 @@ pub enum Record {
     RemoveTopic(TopicId),
     Throttle(Throttle),
     Quota(Box<Quota>),
-    /// Replaces a partition, or adds its topic's next one.
+    /// Replaces a partition's state, or adds the next partition to its topic.
     Partition(PartitionId, Partition),
-    /// Leaves the partition's version as it is, so that it voids no proposal to change the ISR.
+    /// Advances the log start offset. The partition epoch stays as it is, so that a pending
+    /// proposal to change the ISR remains valid.
     LogStart(PartitionId, LogStart),
     Access(Box<AccessChange>),
 }

@@ -5,9 +5,10 @@
 //!
 //! # Invariant
 //!
-//! Each re-creation gets the next number, and each producer id carries the last number that its
-//! broker had seen. So a producer that is older than a topic is never taken for a newer one.
-//! Where memory runs out, the error is the other way, which at worst costs a producer one retry.
+//! Each re-creation gets the next number, and each producer id carries the last number that the
+//! issuing broker had seen. So a producer that is older than a topic is never mistaken for a newer
+//! one. When too many names have been deleted to remember, a new producer may be mistaken for an
+//! older one, which at worst costs that producer one retry.
 
 use std::collections::VecDeque;
 
@@ -19,7 +20,7 @@ const MOST_REMEMBERED: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReusedNames {
-    /// Oldest first.
+    /// The names of deleted topics, oldest first.
     deleted: VecDeque<String>,
     /// Once a name has been dropped from `deleted`, no name is known to be new.
     has_forgotten: bool,
@@ -39,7 +40,7 @@ impl ReusedNames {
         self.deleted.push_back(name);
     }
 
-    /// `None` if the name is new.
+    /// Notes that a topic was created, and numbers the re-creation. `None` if the name is new.
     pub(super) fn created(&mut self, name: &str) -> Option<Recreation> {
         match self.deleted.iter().position(|it| it == name) {
             Some(place) => drop(self.deleted.remove(place)),

@@ -1,8 +1,9 @@
-//! An operator's caps on the history that requested moves replica.
+//! Replication throttles: an operator's limits on the rate at which requested moves copy old
+//! records.
 //!
 //! # Invariant
 //!
-//! A cap is never zero and never touches live replication, so a throttled move still ends.
+//! A throttle is never zero and never applies to live replication, so a throttled move still ends.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -20,10 +21,10 @@ pub enum Flow {
     BetweenDisks,
 }
 
-/// Sets or lifts one cap.
+/// Sets one throttle, or removes it if `bytes_per_second` is `None`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Throttle {
-    /// `None` stands for every broker that has no cap of its own.
+    /// `None` stands for every broker that has no throttle of its own.
     pub broker: Option<NodeId>,
     pub flow: Flow,
     pub bytes_per_second: Option<NonZeroU64>,
@@ -40,7 +41,7 @@ impl Throttles {
         };
     }
 
-    /// The cap that was set on exactly this broker, or as the default.
+    /// The throttle that was set on exactly this broker, or as the default.
     pub fn set_on(&self, broker: Option<NodeId>, flow: Flow) -> Option<NonZeroU64> {
         self.0.get(&(broker, flow)).copied()
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::{Cleanup, TimestampKind, TopicSettings};
 
 const NEVER_MS: &str = "9223372036854775807";
-const ALWAYS_SYNCED: &str = "every write is synced before it is acknowledged";
+const ALWAYS_SYNCED: &str = "every write is fsynced before it is acknowledged";
 const OWN_LAYOUT: &str = "Hawser manages its segment files and their indexes itself";
 const PACED: &str = "moves pace themselves, and never hold back live replication";
 const ONE_FORMAT: &str = "only the current record format is stored and served";
@@ -122,7 +122,7 @@ impl TopicSetting {
         TOPIC_SETTINGS.iter().find(|setting| setting.name == name)
     }
 
-    /// Its value on a topic, written as Kafka would.
+    /// This setting's value on a topic, formatted as Kafka would.
     pub fn value_in(&self, settings: &TopicSettings) -> String {
         match self.value {
             SettingValue::Honoured { get, .. } => get(settings),
@@ -135,7 +135,7 @@ impl TopicSetting {
 }
 
 impl TopicSettings {
-    /// These settings as defaults, with `overrides` on top. The error says what to mend.
+    /// These settings as defaults, with `overrides` on top. The error says what to correct.
     pub fn overridden(&self, overrides: BTreeMap<String, String>) -> Result<Self, String> {
         let mut settings = self.clone();
         for (name, value) in &overrides {

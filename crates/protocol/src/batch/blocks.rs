@@ -1,4 +1,4 @@
-//! Reads the two codecs that come in independent blocks, one block at a time.
+//! Decompresses Snappy and LZ4, which come in independent blocks, one block at a time.
 //!
 //! # Invariant
 //!
@@ -98,7 +98,7 @@ impl<'a> Lz4<'a> {
     const CONTENT_SIZE: u8 = 0x08;
     const CONTENT_CHECKSUM: u8 = 0x04;
     const OPTIONS: u8 = Self::BLOCK_CHECKSUMS | Self::CONTENT_SIZE | Self::CONTENT_CHECKSUM;
-    /// In a block's length.
+    /// The flag in a block's length that marks it as stored uncompressed.
     const UNCOMPRESSED: u32 = 1 << 31;
     /// The buffer starts at this many times a block's length, and grows by the same factor.
     const GUESSED_RATIO: usize = 4;

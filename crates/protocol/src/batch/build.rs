@@ -45,7 +45,7 @@ impl Builder {
         self
     }
 
-    /// As part of this producer's open transaction.
+    /// Makes the batch part of this producer's open transaction.
     pub fn transactional(mut self, stamp: Stamp) -> Self {
         self.fields.attributes |= layout::TRANSACTIONAL;
         self.producer(stamp)

@@ -1,4 +1,4 @@
-//! Decides whether a client's bytes may enter a log.
+//! Validates the record batches that clients produce.
 //!
 //! # Invariant
 //!

@@ -14,7 +14,7 @@ use zstd::zstd_safe::{DCtx, ResetDirective};
 use super::Invalid;
 use super::blocks::{Blocks, Lz4, Snappy};
 
-/// In the order of Kafka's codes.
+/// The variants are in the order of Kafka's codec ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Compression {
     #[default]
@@ -25,7 +25,8 @@ pub enum Compression {
     Zstd,
 }
 
-/// The least that opening a codec is counted as, so that many tiny batches are not free.
+/// The least that one batch counts against the decompression limit, so that many tiny batches are
+/// not free.
 const SETUP_COST_BYTES: usize = 1024;
 
 thread_local! {
@@ -68,8 +69,8 @@ impl Compression {
         self.stream(stored, limit, read_all).0
     }
 
-    /// Lets `consume` read the plain bytes, and tells how many were made. A failure of the stream
-    /// overrides whatever `consume` made of it.
+    /// Lets `consume` read the decompressed bytes, and also returns how many there were. A
+    /// decompression error overrides the result of `consume`.
     pub(super) fn stream<T>(
         self,
         stored: &[u8],

@@ -18,7 +18,8 @@ use twox_hash::XxHash64;
 
 use super::layout::Fields;
 
-/// 40 bits, so that five fit in a producer's state. Batches without a sequence have the default.
+/// A hash of a batch's records. It has 40 bits, so that the fingerprints of a producer's last five
+/// batches fit in its state. Batches without a sequence number have the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 5]);
 
@@ -40,13 +41,13 @@ impl Fingerprints {
         in_log == self.stored || in_log == self.alternative
     }
 
-    /// Stores the one without timestamps, for a client that may renew them in a retry.
+    /// Stores the fingerprint without timestamps, for a client that may change them in a retry.
     pub(crate) fn ignoring_timestamps(self) -> Self {
         Self { stored: self.alternative, alternative: self.stored }
     }
 }
 
-/// Takes in a batch's records as they are parsed.
+/// Hashes a batch's records as they are parsed.
 pub struct Digest {
     records: XxHash64,
     /// Only for a batch at sequence 0.

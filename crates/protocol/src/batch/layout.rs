@@ -1,4 +1,4 @@
-//! Where each field lies in Kafka's batch format, version 2.
+//! The layout of Kafka's batch format, version 2.
 //!
 //! ```text
 //! prefix  base offset (8), length of all that follows (4), leader epoch (4)
@@ -68,7 +68,7 @@ impl Fields {
         Self::split(body).expect("the body was checked on its way in")
     }
 
-    /// Makes a body of these fields and records.
+    /// Encodes these fields and records as a body, with its CRC.
     pub fn seal(self, records: &[u8]) -> Bytes {
         let mut body = Vec::with_capacity(RECORDS_AT + records.len());
         body.put_u8(MAGIC);

@@ -21,7 +21,7 @@ pub struct Record<'a> {
     pub key: Option<&'a [u8]>,
     /// `None` in a tombstone.
     pub value: Option<&'a [u8]>,
-    /// All of it as it lies in the batch, headers included.
+    /// The whole record as it is encoded in the batch, headers included.
     pub encoded: &'a [u8],
 }
 
@@ -101,8 +101,7 @@ impl<'a> Source for &'a [u8] {
     }
 }
 
-/// Passes over keys and values, and shows them to the digest. An error in the stream reads as its
-/// end.
+/// Skips keys and values, and feeds them to the digest. An error in the stream looks like its end.
 pub struct Skim<R> {
     pub stream: R,
     pub digest: Option<Digest>,
@@ -170,7 +169,7 @@ fn read_with_headers<S: Source>(
     record.parse(on_header).filter(|_| record.bytes_left == 0).ok_or(Invalid::Record)
 }
 
-/// Clients refuse a longer one where 32 bits are expected, even if its value is small.
+/// The longest varint that clients accept where 32 bits are expected, even if its value is small.
 const MAX_VARINT_BYTES: usize = 5;
 
 /// Reads no further than the length that a record declares.

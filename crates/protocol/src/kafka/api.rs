@@ -42,7 +42,7 @@ macro_rules! served {
             $($key($response),)*
             /// A body already encoded for the request's version, shared by many clients.
             Encoded(Bytes),
-            /// The request is done with, and the client expects no answer (`acks=0`).
+            /// No response is sent, because the client expects none (`acks=0`).
             Silence,
             /// Closes the connection, once the answers before this one have been sent.
             HangUp,

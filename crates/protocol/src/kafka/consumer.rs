@@ -1,4 +1,5 @@
-//! What the consumers of a classic group tell one another, inside bytes that it only passes on.
+//! The consumer protocol's subscriptions and assignments, which the members of a classic group
+//! exchange as bytes that the coordinator passes on.
 //!
 //! Each message opens with its version, and later versions only add fields at the end.
 
@@ -14,7 +15,8 @@ use super::rationed::Rationed;
 /// Tells a group of consumers from one of, say, connectors.
 pub const PROTOCOL_TYPE: &str = "consumer";
 
-/// Some clients claim a later version than they write, so the first is tried too.
+/// Decodes a message. Some clients claim a later version than they write, so version 0 is tried
+/// too.
 pub fn decode<M: Message + Decodable>(bytes: &Bytes) -> Option<M> {
     let mut body = bytes.clone();
     let claimed = body.try_get_i16().ok()?.clamp(0, M::VERSIONS.max);
@@ -22,7 +24,7 @@ pub fn decode<M: Message + Decodable>(bytes: &Bytes) -> Option<M> {
     read(claimed).or_else(|| read(0))
 }
 
-/// Its names must fit Kafka's strings.
+/// Encodes a message, whose topic names must fit Kafka's strings.
 pub fn encode(message: &impl Encodable, version: i16) -> Bytes {
     let mut bytes = BytesMut::new();
     bytes.put_i16(version);

@@ -40,7 +40,7 @@ pub struct Fetched {
     pub read_from: Option<NodeId>,
 }
 
-/// The part of a log that may be read, taken at one moment.
+/// The offsets that bound what a consumer may read, taken at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bounds {
     pub start: Offset,

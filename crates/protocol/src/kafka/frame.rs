@@ -15,13 +15,14 @@ use super::{Header, Request, RequestBody, Response, limits, old_commit, versions
 use crate::batch::Allowance;
 
 pub const LENGTH_BYTES: usize = 4;
-/// As Kafka's `socket.request.max.bytes`.
+/// The same as the default of Kafka's `socket.request.max.bytes`.
 pub const MAX_PRODUCE_BYTES: usize = 100 << 20;
-/// For requests without records. The largest are the assignments of big groups.
+/// The size limit for requests without records. The largest are the assignments of big groups.
 pub const MAX_OTHER_BYTES: usize = 16 << 20;
 /// A key, a version, a correlation id and a null client id.
 const MIN_REQUEST_BYTES: usize = 10;
-/// A Produce has said its timeout by here, unless its ids are enormous.
+/// A Produce request's timeout lies within this many bytes of its start, unless its ids are
+/// enormous.
 pub const WRITE_HEADING_BYTES: usize = 1024;
 /// Headers of this version and later end in tagged fields.
 const FLEXIBLE_REQUEST_HEADER: i16 = 2;
@@ -49,8 +50,8 @@ pub struct Unencodable {
     pub reason: String,
 }
 
-/// The size of the frame that begins `buffer`, length included, once enough has come to tell.
-/// It is only a claim: let the buffer grow as bytes arrive, not in advance.
+/// The size of the frame that begins `buffer`, length included, once its length has arrived. It is
+/// only a claim: let the buffer grow as bytes arrive, not in advance.
 pub fn request_size(mut buffer: &[u8]) -> Result<Option<usize>, Malformed> {
     let Ok(length) = buffer.try_get_i32() else { return Ok(None) };
     let key = buffer.try_get_i16().ok();
@@ -65,7 +66,7 @@ pub fn request_size(mut buffer: &[u8]) -> Result<Option<usize>, Malformed> {
 /// A request's key, if it is known, and its client id.
 pub type Heading<'a> = (Option<ApiKey>, &'a [u8]);
 
-/// Of the frame that begins `buffer`, once enough has come to tell.
+/// The API key and client id of the frame that begins `buffer`, once they have arrived.
 pub fn request_heading(buffer: &[u8]) -> Result<Option<Heading<'_>>, Malformed> {
     let Some(size) = request_size(buffer)? else { return Ok(None) };
     let Some(&[key_high, key_low, .., length_high, length_low]) =
@@ -79,7 +80,7 @@ pub fn request_heading(buffer: &[u8]) -> Result<Option<Heading<'_>>, Malformed> 
     Ok(buffer.get(start..size.min(start + length)).map(|client_id| (key, client_id)))
 }
 
-/// The timeout of the Produce that begins `buffer`, if that much has come and it wants an answer.
+/// The timeout of the Produce that begins `buffer`, if that field has arrived and `acks` is not 0.
 pub fn write_timeout(buffer: &[u8]) -> Option<Duration> {
     let beginning = buffer.get(LENGTH_BYTES..buffer.len().min(WRITE_HEADING_BYTES))?;
     let mut reader = Reader { bytes: Bytes::copy_from_slice(beginning), flexible: false };
@@ -95,7 +96,7 @@ pub fn write_timeout(buffer: &[u8]) -> Option<Duration> {
     (acks != 0).then_some(timeout)
 }
 
-/// Takes the next frame, without its length, if all of it has come.
+/// Takes the next frame, without its length, if all of it has arrived.
 pub fn split_request(buffer: &mut BytesMut) -> Result<Option<Bytes>, Malformed> {
     Ok(request_size(buffer)?.and_then(|size| split(buffer, size)))
 }
@@ -131,7 +132,7 @@ impl Request {
         let mut header = Header { key, version, correlation_id, client_id: None };
 
         if !versions::is_served(key, version) {
-            // This one a client must send before it can know what we serve.
+            // A client must send ApiVersions before it can know which versions we serve.
             let body = RequestBody::ApiVersions(Default::default());
             return (key == ApiKey::ApiVersions)
                 .then_some(Self { header, body })
@@ -172,7 +173,7 @@ impl Response {
         })
     }
 
-    /// For a [`Response::Encoded`].
+    /// Encodes only the body, for use in a [`Response::Encoded`].
     pub fn encode_body(&self, version: i16) -> Result<Bytes, Unencodable> {
         let mut body = BytesMut::new();
         self.write_body(version, &mut body)?;

@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! No string in a request is longer than [`MAX_STRING_BYTES`], and no list that a broker goes
-//! through once for each of something else is long. No stock client comes near these limits. One
-//! that breaks them has its connection closed, as Kafka closes it for an overlong string.
+//! No string in a request is longer than [`MAX_STRING_BYTES`], and every list that a broker walks
+//! in a nested loop is short. No stock client comes near these limits. One that breaks them has its
+//! connection closed, as Kafka closes it for an overlong string.
 
 use kafka_protocol::messages::ApiKey;
 
@@ -102,7 +102,7 @@ pub(super) fn check(request: &RequestBody) -> Result<(), Malformed> {
         }
         DescribeLogDirs(it) => repeated_names!(it.topics.iter().flatten(), topic, partitions),
         AlterClientQuotas(it) => it.entries.iter().try_for_each(|entry| {
-            // Each change carries a replica of the entity's names to the controller.
+            // Each change carries a copy of the entity's names to the controller.
             at_most(entry.ops.len(), MAX_QUOTA_CHANGES, "changes to one entity's quotas")
         }),
         _ => Ok(()),

@@ -11,7 +11,8 @@ pub const VERSION: i16 = 1;
 pub const SUCCESSOR: i16 = 2;
 const DEFAULT_RETENTION: i64 = -1;
 
-/// The successor has one retention for the request, and no time for each partition.
+/// Rewrites a version 1 request as version 2, which has one retention time for the whole request
+/// and no timestamp for each partition.
 pub fn rewrite(mut old: Reader) -> Option<Bytes> {
     let mut bytes = BytesMut::new();
     let mut new = Writer { out: &mut bytes, flexible: false };
@@ -20,9 +21,9 @@ pub fn rewrite(mut old: Reader) -> Option<Bytes> {
     new.i32(generation);
     new.string(member.as_deref());
     new.i64(DEFAULT_RETENTION);
-    for _ in 0..replica_count(&mut old, &mut new)? {
+    for _ in 0..copy_count(&mut old, &mut new)? {
         new.string(old.nullable_string()?.as_deref());
-        for _ in 0..replica_count(&mut old, &mut new)? {
+        for _ in 0..copy_count(&mut old, &mut new)? {
             let (index, offset, _time) = (old.i32()?, old.i64()?, old.i64()?);
             new.i32(index);
             new.i64(offset);
@@ -32,6 +33,6 @@ pub fn rewrite(mut old: Reader) -> Option<Bytes> {
     Some(bytes.freeze())
 }
 
-fn replica_count(old: &mut Reader, new: &mut Writer) -> Option<usize> {
+fn copy_count(old: &mut Reader, new: &mut Writer) -> Option<usize> {
     old.count().inspect(|&count| new.length(Some(count)))
 }

@@ -13,7 +13,7 @@ use crate::batch::{Allowance, Compression, Invalid, Submitted};
 #[derive(Clone, Debug)]
 pub struct Request {
     pub transactional_id: Option<StrBytes>,
-    /// As sent, valid or not.
+    /// As the client sent it, and not yet validated.
     pub acks: i16,
     pub timeout: Duration,
     pub partitions: Vec<PartitionData>,
@@ -46,7 +46,7 @@ pub struct PartitionResult {
 pub struct Written {
     pub base: Offset,
     pub log_start: Offset,
-    /// Only on a topic that goes by the broker's clock.
+    /// Set only on a topic whose timestamp type is `LogAppendTime`.
     pub log_append_time: Option<Timestamp>,
 }
 

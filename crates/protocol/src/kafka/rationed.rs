@@ -1,8 +1,9 @@
 //! Bounds the memory that the `kafka-protocol` crate spends on one request.
 //!
 //! The crate believes an array's count if that many *bytes* remain, and reserves that many
-//! *elements*, each a hundred times larger. So it reads through a buffer that admits to no more
-//! bytes than the request has fields left to spend. Long strings and bytes count as one field.
+//! *elements*, each a hundred times larger. So the crate is given a buffer that never reports more
+//! remaining bytes than the number of fields that the request may still contain. Long strings and
+//! bytes count as one field.
 
 use std::ops::Range;
 
@@ -15,7 +16,7 @@ pub const MAX_FIELDS: usize = 1 << 19;
 pub struct Rationed {
     bytes: Bytes,
     fields_left: usize,
-    /// Of the strings and byte arrays read so far, in bytes.
+    /// The length in bytes of the longest string or byte array read so far.
     pub longest_field: usize,
 }
 
@@ -49,12 +50,13 @@ impl ByteBuf for Rationed {
         self.bytes.slice(range)
     }
 
-    /// A replica: what the broker keeps of a request must not keep a whole read buffer alive.
+    /// Returns a copy, because what the broker keeps of a request must not keep a whole read buffer
+    /// alive.
     fn get_bytes(&mut self, size: usize) -> Bytes {
-        let replica_id = Bytes::copy_from_slice(&self.bytes[..size]);
+        let copy = Bytes::copy_from_slice(&self.bytes[..size]);
         self.bytes.advance(size);
         self.longest_field = self.longest_field.max(size);
-        replica_id
+        copy
     }
 
     fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {

@@ -7,7 +7,7 @@ use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 
 use super::{ErrorCode, SERVED};
 
-/// Clients use the second transaction protocol and broker-assigned groups only if they see these.
+/// Clients use transactions v2 and the KIP-848 consumer protocol only if they see these.
 const FEATURES: [(&str, i16); 2] = [("group.version", 1), ("transaction.version", 2)];
 
 pub fn is_served(key: ApiKey, version: i16) -> bool {

@@ -107,7 +107,7 @@ impl Writer<'_> {
         self.out.put_slice(text.unwrap_or_default().as_bytes());
     }
 
-    /// Of an array or of bytes.
+    /// Writes the length of an array or of a byte string.
     pub fn length(&mut self, length: Option<usize>) {
         if self.flexible {
             varint::write(self.out, length.map_or(0, |length| length as u64 + 1));
@@ -116,7 +116,8 @@ impl Writer<'_> {
         }
     }
 
-    /// An answer's partitions, with each run of those that have the same topic under that topic.
+    /// Writes a response's partitions, grouping each run of partitions of one topic under that
+    /// topic.
     pub fn topics<P>(
         &mut self,
         partitions: &[P],

@@ -17,7 +17,8 @@ pub use status::{ClockStatus, WrongClock};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Changes nothing. Its answer proves that a position is up to date.
+    /// Changes nothing. The answer carries a metadata position that was committed after the request
+    /// arrived, so a broker that has applied that position is up to date.
     Barrier,
     CreateTopics {
         topics: Vec<NewTopic>,
@@ -32,12 +33,12 @@ pub enum Request {
         topics: Vec<ConfigChange>,
         validate_only: bool,
     },
-    /// From leaders only. The metadata then shows which were granted.
+    /// Sent only by partition leaders. The metadata then shows which proposals were granted.
     AdvanceLogStarts(Vec<StartProposal>),
     SetThrottles(Vec<Throttle>),
-    /// Each inner list takes effect whole or not at all.
+    /// Changes users and ACLs. Each inner list takes effect atomically.
     ChangeAccess(Vec<Vec<AccessChange>>),
-    /// One list for each entity.
+    /// Changes client quotas. There is one inner list for each entity.
     SetQuotas(Vec<Vec<Quota>>),
     /// Carries out each operation in turn, or with `dry_run` only says what it would do.
     Operate {
@@ -47,7 +48,7 @@ pub enum Request {
     Status,
 }
 
-/// Lists are in the order of the request.
+/// The answer to a [`Request`]. Lists are in the order of the request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Done,
@@ -55,7 +56,7 @@ pub enum Reply {
     Each(Vec<Result<(), Rejection>>),
     Plans(Vec<Result<Plan, Rejection>>),
     Status(Box<Status>),
-    /// From the broker itself: whoever asked lacks the right.
+    /// Made by the broker and not the controller: the client is not authorized.
     Forbidden(Rejection),
 }
 
@@ -102,7 +103,7 @@ impl Rejection {
 pub struct NewTopic {
     pub name: String,
     pub layout: Layout,
-    /// Under Kafka's names.
+    /// The topic's config overrides, under Kafka's names.
     pub settings: BTreeMap<String, String>,
 }
 
@@ -116,13 +117,14 @@ pub enum Layout {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CreatedTopic {
-    /// `None` if it was only validated.
+    /// `None` if the request was `validate_only`.
     pub id: Option<TopicId>,
     pub partitions: u32,
     pub replicas: u16,
     pub settings: TopicSettings,
 }
 
+/// Raises a topic's partition count to `total`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewPartitions {
     pub topic: TopicId,
@@ -135,7 +137,7 @@ pub struct NewPartitions {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConfigChange {
     pub topic: TopicId,
-    /// Whatever is not named goes back to the cluster's default.
+    /// If set, every config that `edits` does not name goes back to the cluster's default.
     pub replace_all: bool,
     pub edits: Vec<(String, Edit)>,
 }

@@ -1,6 +1,6 @@
-//! History, fetched by range from any replica that has it.
+//! Backfill: fetching a range of old records from any replica that has it, to fill a gap in a log.
 //!
-//! Only committed records travel this way. They are the same on every replica, but for what
+//! Only committed records travel this way. They are the same on every replica, except for what
 //! compaction has dropped, so no leader and no epoch is involved.
 
 use std::ops::Range;
@@ -29,16 +29,16 @@ pub struct RangeReply {
 /// What compaction may have done to a chunk.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Provenance {
-    /// True of the source throughout the read.
+    /// The source replica's compaction marks, which held throughout the read.
     pub marks: CompactionMarks,
-    /// The source lacks none of its history.
+    /// The source replica has no gaps.
     pub is_complete: bool,
 }
 
-/// Every batch that a log has in a range. Compaction may have left gaps between them.
+/// Every batch that a log has in a range. Compaction may have left unused offsets between them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
-    /// Never empty, and never ends within a batch.
+    /// The offsets covered. The range is never empty, and never ends within a batch.
     pub range: Range<Offset>,
     pub batches: Vec<Batch>,
 }

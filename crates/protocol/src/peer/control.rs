@@ -1,4 +1,4 @@
-//! Between a broker and the active controller.
+//! Messages between a broker and the active controller.
 //!
 //! A broker states what it sees and wants in heartbeats, and repeats it until the metadata shows
 //! that it was heard. So a lost message or a new controller needs no special case.
@@ -21,22 +21,23 @@ pub enum FromBroker {
     /// Repeated until the broker finds its own `boot` in the metadata.
     Register(Box<Registration>),
     Heartbeat(Box<Heartbeat>),
-    /// Repeated, with the same id, if the active controller changes or no answer comes.
+    /// An admin request. The broker repeats it, with the same id, if the active controller changes
+    /// or no answer comes.
     Ask {
         id: AskId,
         request: admin::Request,
     },
-    /// All the metadata that it has, in answer to [`FromController::RequestMetadata`].
+    /// All the metadata that the broker has, in answer to [`FromController::RequestMetadata`].
     Metadata(Arc<Cluster>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromController {
-    /// From a controller that is not the active one.
+    /// Says that the sender is not the active controller.
     Standby,
     /// The active controller's answer to a heartbeat, and its greeting when it takes over.
     Alive { committed: Position, time: Option<TimeReply> },
-    /// The registration must name this as the broker epoch that it replaces.
+    /// Asks the broker to register again, naming `latest` as the broker epoch that it replaces.
     Challenge { boot: Nonce, latest: BrokerEpoch },
     /// The registration cannot succeed, and the broker exits with this advice.
     Refused { boot: Nonce, reason: String },
@@ -45,23 +46,27 @@ pub enum FromController {
     /// The committed changes that follow index `after`. Pushed as they commit. Their indexes may
     /// skip, since some entries of the log concern only the controllers.
     Changes { after: u64, changes: Vec<Arc<Change>> },
-    /// Holds as of `position`, which was committed after the question arrived.
+    /// The answer to an admin request. It is true as of `position`, which was committed after the
+    /// request arrived.
     Answer { id: AskId, position: Position, reply: admin::Reply },
-    /// The controllers have lost metadata that this broker still has.
+    /// The controllers have lost metadata that this broker still has, and ask it to send all of it.
     RequestMetadata,
 }
 
+/// Matches an answer to its request: the process that asked, and a number that is unique within it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AskId {
     pub boot: Nonce,
     pub serial: u64,
 }
 
-/// Begins an broker epoch. All of the broker's disks are absent until they arrive.
+/// Asks for a new broker epoch. All of the broker's disks are absent until a heartbeat reports them
+/// as opened.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Registration {
     pub boot: Nonce,
-    /// Keeps a straggler from an earlier process from displacing a later one.
+    /// The broker epoch that this one replaces. It keeps a delayed registration from an earlier
+    /// process from displacing a later one.
     pub replaces: Option<BrokerEpoch>,
     pub rack: Option<String>,
     pub kafka: Address,
@@ -70,7 +75,7 @@ pub struct Registration {
     pub clock: ClockReading,
 }
 
-/// A broker's vote on what the time is.
+/// A reading of a broker's wall clock, from which the controller derives the cluster time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReading {
     pub wall: Timestamp,
@@ -88,27 +93,30 @@ pub struct TimeReply {
     pub latest: Timestamp,
 }
 
-/// What a broker can tell a controller that is unsure how far the metadata log had come.
+/// What a broker, as a witness, can tell a controller that is unsure how far the metadata log had
+/// been committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WitnessReport {
-    /// Its disks are still being opened.
+    /// The broker's disks are still being opened.
     NotYet,
-    /// The furthest position in its memory or on its disks.
+    /// The furthest metadata position in the broker's memory or on its disks.
     Seen(Option<Witness>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub broker_epoch: BrokerEpoch,
-    /// Rises within an broker epoch, so that a straggler can be ignored.
+    /// Rises within a broker epoch, so that a delayed heartbeat can be ignored.
     pub serial: u64,
-    /// Also shows a new controller whether this was sent since it took over.
+    /// The metadata position that the broker has applied. It also shows a new controller whether
+    /// this heartbeat was sent after it took over.
     pub applied: Position,
-    /// How long ago it last got [`FromController::Alive`]. A broker that cannot hear is fenced.
+    /// How long ago the broker last received [`FromController::Alive`]. A broker that can send but
+    /// not receive is fenced.
     pub unanswered_for: Duration,
     pub witness_report: WitnessReport,
     pub clock: ClockReading,
-    /// Asks for its leaderships to be handed over.
+    /// Requests a controlled shutdown: the broker's leaderships are to be handed over.
     pub stopping: bool,
     /// Opened disks that the metadata does not show as attached yet.
     pub arrivals: Vec<OpenedDisk>,
@@ -116,25 +124,31 @@ pub struct Heartbeat {
     pub disks: Vec<DiskReport>,
     /// The paths that could not be opened.
     pub unreadable: Vec<String>,
-    /// Of each replica on a disk that has failed, until the metadata shows that disk as out of use.
+    /// One report for each replica on a disk that has failed. They are repeated until the metadata
+    /// shows that disk as out of use.
     pub final_commits: Vec<FinalCommit>,
-    /// New ones at once, and unsettled ones again with each periodic heartbeat.
+    /// Proposed ISR changes. A new one is sent at once, and an unsettled one is repeated with each
+    /// periodic heartbeat.
     pub proposals: Vec<Proposal>,
-    /// Every replica here whose partition has no leader.
+    /// Every replica on this broker whose partition has no leader.
     pub candidates: Vec<Candidate>,
-    /// Replicas whose figures have changed, about once a second; all of them to a new controller.
+    /// The replicas whose statistics have changed, about once a second. A new controller is sent
+    /// all of them.
     pub replicas: Vec<ReplicaReport>,
 }
 
+/// A disk that a broker has opened and asks the controller to attach, with what recovery found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenedDisk {
     pub disk: DiskId,
     pub path: String,
     pub disk_session: Nonce,
+    /// The disk's write counter. A lower value than was reported before shows that the disk was
+    /// restored from an older image.
     pub position: u64,
-    /// The broker epoch that closed it cleanly, if nothing was written since.
+    /// The broker epoch in which the disk was closed cleanly, if nothing was written since.
     pub closed_by: Option<BrokerEpoch>,
-    /// Its journal was corrupt: any of its replicas may have lost durable records.
+    /// The disk's journal was corrupt, so any of its replicas may have lost durable records.
     pub lossy: bool,
     /// Replicas that have lost durable records that may have been committed.
     pub corrupt: Vec<ReplicaId>,
@@ -153,17 +167,18 @@ pub struct DiskReport {
     pub free_bytes: u64,
 }
 
-/// What a replica knew to be committed when its disk failed.
+/// A final commit report: the position that a replica knew to be committed when its disk failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinalCommit {
     pub replica_id: ReplicaId,
     pub committed: LogPosition,
 }
 
-/// A leader's wish for its in-sync set.
+/// A leader's request to change the ISR, like Kafka's AlterPartition.
 ///
-/// If `version` is current the controller always answers with a new version, granting as much as
-/// it may. So a leader knows that a proposal is settled exactly when the version has moved.
+/// If `version` is the current partition epoch, the controller always raises the epoch, and grants
+/// as much of the request as it may. So a leader knows that a proposal is settled exactly when the
+/// partition epoch has changed.
 ///
 /// In-sync replicas that are left out become eligible. If enough are then in sync and the leader
 /// is among them, all other holders are released. A leader resigns by leaving itself out, which
@@ -172,13 +187,14 @@ pub struct FinalCommit {
 pub struct Proposal {
     pub partition: PartitionId,
     pub version: PartitionEpoch,
-    /// A joiner is admitted only if it is healthy, and still the same [`Joiner`].
+    /// The replicas to add to the ISR. Each is admitted only if it is healthy, and its broker epoch
+    /// and disk session are still those that the leader saw.
     pub join: Vec<Joiner>,
     /// The replicas that are in sync now and are to stay so.
     pub keep: Vec<ReplicaId>,
 }
 
-/// A replica as the leader saw it catch up: in this run of its broker, on this opening of its disk.
+/// A replica that the leader saw catch up, with its broker epoch and disk session at that time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Joiner {
     pub replica_id: ReplicaId,
@@ -186,7 +202,8 @@ pub struct Joiner {
     pub disk_session: Nonce,
 }
 
-/// A replica's position, taken after it learnt that `epoch` has no leader.
+/// A replica's log position, read after it learnt that `epoch` has no leader. The controller
+/// compares these to elect one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
     pub partition: PartitionId,
@@ -194,9 +211,9 @@ pub struct Candidate {
     pub epoch: LeaderEpoch,
     pub position: LogPosition,
     pub committed: LogPosition,
-    /// None of its history is missing, nor what it knew of producers.
+    /// The replica has no gaps, and its producer state is complete.
     pub complete: bool,
-    /// The oldest of its gaps, ascending, up to [`MOST_REPORTED_GAPS`].
+    /// The oldest of the replica's gaps, ascending, up to [`MOST_REPORTED_GAPS`].
     pub gaps: Vec<Range<Offset>>,
     pub producer_state_condition: ProducerStateCondition,
 }
@@ -222,9 +239,9 @@ pub struct ReplicaReport {
     pub bytes: u64,
     pub bytes_per_second: u64,
     pub backfill: Option<BackfillReport>,
-    /// The oldest of its gaps, ascending, up to [`MOST_REPORTED_GAPS`].
+    /// The oldest of the replica's gaps, ascending, up to [`MOST_REPORTED_GAPS`].
     pub gaps: Vec<Range<Offset>>,
-    /// It holds committed records that its leader lacks, and has stopped.
+    /// The replica has committed records that its leader lacks, and has stopped following.
     pub in_conflict: bool,
 }
 
@@ -234,6 +251,6 @@ pub struct BackfillReport {
     /// An estimate, from the size of the records seen so far.
     pub remaining_bytes: u64,
     pub bytes_per_second: u64,
-    /// No peer could serve the last range that it asked for.
+    /// No other replica could serve the last range that was requested.
     pub lacks_source: bool,
 }

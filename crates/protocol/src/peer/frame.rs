@@ -1,4 +1,4 @@
-//! How messages between nodes lie on a connection.
+//! The framing of messages between nodes.
 //!
 //! ```text
 //! connection  magic (4), protocol version (2), a frame with the Hello, a frame for each Message
@@ -10,7 +10,7 @@
 //! # Invariant
 //!
 //! Every byte is covered by exactly one checksum: the frame's, or its batch's own. So records are
-//! summed once on the way in and not at all on the way out, and decoding does not replica them.
+//! checksummed once on the way in and not at all on the way out, and decoding does not copy them.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use crc_fast::{CrcAlgorithm, Digest};
@@ -31,15 +31,15 @@ const HEADER_BYTES: usize = 12;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
-/// Opens every connection between nodes. One comes the other way only to answer a probe, or to name
-/// the process that already has the caller's id.
+/// The first frame on every connection between nodes. The accepting node sends one back only to
+/// answer a probe, or to name the process that already has the caller's node id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub cluster: String,
     pub node: NodeId,
     /// Tells the sender from any other process that has, or had, the same id.
     pub boot: Nonce,
-    /// Whom the sender believes that it has reached.
+    /// The node that the sender meant to connect to.
     pub to: NodeId,
     /// Where the sender listens for its peers.
     pub address: Address,
@@ -48,7 +48,7 @@ pub struct Hello {
     pub is_probe: bool,
 }
 
-/// Nothing after it on the connection can be trusted.
+/// A frame that cannot be read. Nothing after it on the connection can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadFrame {
     #[error("the other end is not a Hawser node; Kafka clients belong on the Kafka port")]
@@ -57,7 +57,7 @@ pub enum BadFrame {
     Version(u16),
     #[error("a frame claims an impossible length")]
     Length,
-    #[error("a frame was corrupt on its way")]
+    #[error("a frame was corrupted in transit")]
     Checksum,
     #[error("a frame is intact but unreadable; do both nodes run the same release?")]
     Encoding,
@@ -75,7 +75,7 @@ impl Hello {
         write_head(self, &[], out).expect("a node's own name and address are short");
     }
 
-    /// Takes it from the front of `buffer`, if all of it has come.
+    /// Takes a `Hello` from the front of `buffer`, if all of it has arrived.
     pub fn split(buffer: &mut BytesMut) -> Result<Option<Self>, BadFrame> {
         let Some((greeting, rest)) = buffer.split_at_checked(GREETING_BYTES) else {
             return Ok(None);
@@ -97,7 +97,8 @@ impl Message {
         Ok(())
     }
 
-    /// Appends the start of its frame, and returns the bodies that are the rest.
+    /// Appends the start of the message's frame to `out`, and returns the batch bodies that must
+    /// follow it.
     pub fn encode_head(mut self, out: &mut BytesMut) -> Result<Vec<Bytes>, TooLarge> {
         let mut bodies = Vec::new();
         self.for_each_batch(|batch| bodies.push(std::mem::take(&mut batch.body)));
@@ -105,12 +106,13 @@ impl Message {
         Ok(bodies)
     }
 
-    /// The size of the frame that begins `buffer`, once enough has come to tell.
+    /// The size of the frame that begins `buffer`, once its header has arrived.
     pub fn frame_size(buffer: &[u8]) -> Result<Option<usize>, BadFrame> {
         frame_size(buffer, MAX_MESSAGE_BYTES)
     }
 
-    /// Takes the next one from `buffer`, if all of it has come. Its batches share that memory.
+    /// Takes the next message from `buffer`, if all of it has arrived. Its batches share that
+    /// memory.
     pub fn split(buffer: &mut BytesMut) -> Result<Option<Self>, BadFrame> {
         let Some(size) = whole_frame(buffer, MAX_MESSAGE_BYTES)? else { return Ok(None) };
         let (head, mut bodies) = open_frame(buffer.split_to(size).freeze())?;
@@ -147,7 +149,7 @@ impl Message {
     }
 }
 
-/// On an error, `out` is as it was.
+/// Appends a frame's header and head. On an error, `out` is unchanged.
 fn write_head(
     value: &impl Serialize,
     bodies: &[Bytes],

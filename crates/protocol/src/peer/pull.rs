@@ -1,8 +1,13 @@
-//! The live stream: one for each follower broker and leader broker, for all that they share.
+//! Live replication. Each pair of follower broker and leader broker has one stream, which carries
+//! all the partitions that they share.
 //!
-//! The follower opens a session and says what it follows and what it has on disk. The leader
-//! sends what is new as soon as it has it, within the follower's credit. Both number their
-//! messages; on a gap the follower opens a new session and starts over. A stream with nothing
+//! A [`Pull`] is the follower's message, and corresponds to a replica fetch request in Kafka. A
+//! [`Feed`] is the leader's message, and corresponds to the fetch response. Unlike in Kafka, they
+//! do not alternate: the leader pushes.
+//!
+//! The follower opens a session and says what it follows and what it has on disk. The leader sends
+//! what is new as soon as it has it, within the follower's credit. Both number their messages; if
+//! one is missing, the follower opens a new session and starts over. A stream with nothing
 //! unacknowledged is silent.
 
 use std::time::Duration;
@@ -13,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 
-/// A later session of a follower replaces an earlier one.
+/// Identifies one session of a stream. A follower's later session replaces an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Session {
     pub follower: BrokerEpoch,
@@ -32,13 +37,13 @@ pub struct Envelope {
     pub urgent: bool,
 }
 
-/// From follower to leader.
+/// A replica fetch request, from follower to leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pull {
     pub envelope: Envelope,
     /// How many bytes the leader may have sent that are not yet known to be received.
     pub credit: u32,
-    /// Only what has changed, by the follower's replica.
+    /// What has changed since the last pull, keyed by the follower's replica id.
     pub updates: Vec<(ReplicaId, Update)>,
 }
 
@@ -46,53 +51,57 @@ pub struct Pull {
 pub enum Update {
     Follow(Attempt, Box<Follow>),
     Progress(Progress),
-    /// The follower has learnt of this epoch. A leader of an earlier one is deposed.
+    /// The follower has learnt of this leader epoch. A leader of an earlier epoch is deposed.
     Unfollow {
         epoch: LeaderEpoch,
     },
 }
 
-/// Counts a session's follows, so that what answers an earlier one is never applied to a later.
+/// Numbers the [`Follow`] requests of a session, so that the answer to an earlier request is never
+/// applied to a later one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attempt(pub u64);
 
-/// Asks to be fed, and describes the follower's log well enough to find where it differs.
+/// Asks the leader to start sending a partition's records, and describes the follower's log well
+/// enough to find where the two logs diverge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Follow {
     pub partition: PartitionId,
     pub epoch: LeaderEpoch,
-    /// The opening of the disk that the follower's replica lies on.
+    /// The session of the disk that the follower's replica is on.
     pub disk_session: Nonce,
     pub committed: Offset,
     pub end: Offset,
     /// Where each epoch begins, from that of the last committed batch on.
     pub epochs: Vec<(LeaderEpoch, Offset)>,
-    /// The follower's saved state is corrupt: it can only start again from a snapshot.
+    /// The follower's saved producer state is corrupt, so it can only start again from a snapshot.
     pub needs_snapshot: bool,
-    /// If its disk has none, it is sent no new records.
+    /// If the follower's disk has no free space, the leader sends it no new records.
     pub has_free_space: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The follower's disk holds the leader's log up to here.
+    /// The follower has fsynced the leader's log up to this offset.
     pub durable: Offset,
-    /// The disk also records that it has adopted this epoch. Only then does `durable` count.
+    /// The follower has also recorded on disk that it has adopted this leader epoch. Only then does
+    /// `durable` count toward commit.
     pub adopted: bool,
-    /// None of the history is missing.
+    /// The follower's log has no gaps.
     pub complete: bool,
-    /// It has been compacted up to here.
+    /// The follower's log has been compacted up to this offset.
     pub clean: Offset,
 }
 
-/// From leader to follower.
+/// A replica fetch response, from leader to follower.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Feed {
     Items {
         envelope: Envelope,
         items: Vec<Item>,
     },
-    /// The leader has missed a pull of this session, or does not know it.
+    /// The leader has missed a pull of this session, or does not know the session. The follower
+    /// must open a new one.
     Reset(Session),
 }
 
@@ -122,19 +131,20 @@ pub enum Step {
     },
     /// Answers a [`Follow`]: the leader lacks records that the follower knows to be committed.
     Conflict,
-    /// A part of the state that the next jump completes, when that is too large for one step. A
-    /// later piece overrides an earlier one.
+    /// A part of the producer state that the next jump completes, when the state is too large for
+    /// one step. A later piece overrides an earlier one.
     Piece(ProducerSnapshot),
-    /// The pieces so far are of no use. Others follow.
+    /// The pieces sent so far are obsolete. New ones follow.
     DiscardPieces,
-    /// What the follower needs next is no longer in the leader's memory. It resumes at the
-    /// committed offset `at`, with the state as of there, and backfills the gap.
+    /// The records that the follower needs next are no longer in the leader's memory. The follower
+    /// *jumps*: it resumes at the committed offset `at`, with the producer state as of that offset,
+    /// and backfills the gap that it skipped. `start` is the log start offset.
     Jump {
         at: Offset,
         start: Offset,
         producer_state: ProducerSnapshot,
     },
-    /// The next batches, if any, and the leader's bounds.
+    /// The next batches, if any, with the leader's high watermark and log start offset.
     Append {
         batches: Vec<Batch>,
         committed: Offset,
@@ -145,26 +155,27 @@ pub enum Step {
     RequestProgress,
 }
 
-/// What a broker keeps telling its leaders and followers, outside any session, while it has a
-/// backlog on a disk that it still trusts.
+/// Sent repeatedly to a broker's leaders and followers, outside any session, while it has a backlog
+/// of writes on a disk that it still considers healthy. Peers use these reports to tell an
+/// overloaded cluster from one failing broker.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct BacklogReport {
-    /// How long its oldest unsynced write has waited.
+    /// How long the broker's oldest write has been waiting for an fsync.
     pub backlog: Duration,
-    /// How long one sync takes on its slowest disk.
+    /// How long one group commit takes on the broker's slowest disk.
     pub round: Duration,
 }
 
-/// What a leader says about compaction. Both are zero on a topic that has never been compacted.
+/// The leader's compaction offsets. Both are zero on a topic that has never been compacted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CompactionTargets {
-    /// Every replica is to be compacted up to here.
+    /// Every replica is to be compacted up to this offset.
     pub goal: Offset,
-    /// Every replica has been.
+    /// Every replica has been compacted up to this offset.
     pub horizon: Offset,
 }
 
-/// A partition's producers, epochs and transactions.
+/// A partition's encoded producer state: its producers, leader epochs and transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ProducerSnapshot {
     Whole(Bytes),

@@ -1,7 +1,8 @@
-//! Questions that one node puts to others, for the console and for metrics.
+//! Status queries: questions that one node asks others, for the console and for metrics.
 //!
-//! They are asked only while somebody looks, change nothing, and may go unanswered. The answers
-//! are not confirmed with a quorum, so they are for people to read and never for code to act on.
+//! They are asked only while somebody is viewing the console or scraping metrics, change nothing,
+//! and may go unanswered. The answers are not confirmed with a quorum, so they are for people to
+//! read and never for code to act on.
 
 mod overview;
 mod stats;
@@ -20,7 +21,7 @@ pub enum Message {
         id: u64,
         question: Question,
     },
-    /// `None` from a node that is in no position to say, such as a standby controller.
+    /// `answer` is `None` from a node that cannot answer, such as a standby controller.
     Answer {
         id: u64,
         answer: Option<Answer>,
@@ -33,11 +34,11 @@ pub enum Question {
     Overview,
     /// For the active controller: a page of a topic's partitions.
     Partitions { topic: TopicId, first: u32 },
-    /// For a broker: its traffic in so many of the last seconds.
+    /// For a broker: its traffic in each of the last `seconds` seconds.
     BrokerStats { seconds: u32 },
     /// For a broker: the groups that it coordinates.
     Groups,
-    /// For a broker: how far these partitions reach, of those that it leads.
+    /// For a broker: the committed offset range of each of these partitions that it leads.
     Extents(Vec<PartitionId>),
 }
 
@@ -54,7 +55,7 @@ pub enum Answer {
     Extents(Vec<Extent>),
 }
 
-/// The committed records of a partition.
+/// A partition's log start offset and high watermark.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Extent {
     pub partition: PartitionId,
@@ -70,14 +71,15 @@ pub struct GroupLag {
     pub topics: Vec<TopicLag>,
 }
 
-/// Over the partitions of one topic in which a group has committed an offset.
+/// A group's consumer lag, summed over the partitions of one topic in which it has committed an
+/// offset.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicLag {
     pub topic: String,
     pub partitions: u32,
-    /// Those whose leader did not say where they end. They add nothing to the lag.
+    /// How many partitions' leaders did not report an end offset. They add nothing to the lag.
     pub unmeasured: u32,
     pub records: u64,
-    /// In the partition that is furthest behind.
+    /// The lag in records of the partition that is furthest behind.
     pub worst_records: u64,
 }

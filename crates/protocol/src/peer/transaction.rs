@@ -1,6 +1,7 @@
-//! What passes between a transaction's coordinator and the leaders of its partitions.
+//! Messages between a transaction coordinator and the leaders of the transaction's partitions.
 //!
-//! Questions are repeated until they are answered, and each message is harmless however late.
+//! Requests are repeated until they are answered, and each message is harmless however late it
+//! arrives.
 
 use std::sync::Arc;
 
@@ -12,12 +13,15 @@ use crate::batch::Outcome;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// From a leader that has been sent a transaction's first write to these partitions.
+    /// From a leader that has received a transaction's first write to these partitions. The
+    /// coordinator adds them to the transaction (v2), or verifies that the client has (v1).
     AddPartitions(AskId, AddPartitions),
-    /// The open transaction that lists them, or one of Kafka's final error codes.
+    /// The answer: the open transaction that includes the partitions, or a Kafka error code that is
+    /// not retriable.
     PartitionsAdded(AskId, Result<TransactionSerial, i16>),
+    /// From the coordinator: asks a leader to write the transaction marker to these partitions.
     Mark(Delivery),
-    /// Names those of the partitions that have committed the marker.
+    /// The answer: it names those of the partitions that have committed the marker.
     Marked(Delivery),
 }
 
@@ -32,9 +36,11 @@ pub struct AddPartitions {
 /// The two versions of Kafka's transaction protocol (KIP-890).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Protocol {
-    /// The client lists its partitions, and keeps its epoch from one transaction to the next.
+    /// The client adds its partitions to the transaction, and keeps its producer epoch from one
+    /// transaction to the next.
     V1,
-    /// Leaders list their partitions, and each transaction has an epoch of its own.
+    /// Leaders add their partitions to the transaction, and each transaction has its own producer
+    /// epoch.
     V2,
 }
 
@@ -45,7 +51,7 @@ pub struct Delivery {
     pub partitions: Vec<PartitionId>,
 }
 
-/// Ends one transaction in one partition.
+/// A transaction marker, which commits or aborts one transaction in one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marker {
     pub producer: ProducerIdentity,
@@ -54,7 +60,8 @@ pub struct Marker {
 }
 
 impl Protocol {
-    /// Of a request at `version`, if its kind has had the second protocol `since` that version.
+    /// The protocol of a request at `version`, for an API that implies transactions v2 from version
+    /// `since` on.
     pub fn at(version: i16, since: i16) -> Self {
         if version >= since { Self::V2 } else { Self::V1 }
     }

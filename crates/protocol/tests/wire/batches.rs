@@ -86,7 +86,7 @@ fn lz4_is_read_with_every_option_that_java_knows_in_the_memory_that_it_needs() {
 }
 
 #[test]
-fn each_lie_in_a_header_is_found() {
+fn each_false_field_in_a_header_is_detected() {
     let two = [on_the_wire(&scans(Compression::None)), on_the_wire(&scans(Compression::None))];
     let mut flipped = two[0].clone();
     flipped[at::RECORDS + 8] ^= 1;
@@ -125,7 +125,7 @@ fn a_missing_max_timestamp_is_put_right() {
 }
 
 #[test]
-fn a_bomb_is_refused_in_little_memory() {
+fn a_decompression_bomb_is_refused_in_little_memory() {
     let zeros = vec![0; Allowance::BATCH_BYTES];
     for codec in &Compression::ALL[1..] {
         let builder = Builder::new().compression(*codec);

@@ -43,7 +43,7 @@ fn no_string_is_longer_than_kafka_allows_though_flexible_versions_could_say_more
 }
 
 #[test]
-fn a_replicas_assignment_is_no_string_and_may_be_long() {
+fn a_members_assignment_is_not_a_string_and_may_be_long() {
     let part = SyncGroupRequestAssignment::default().with_assignment(vec![0; 1 << 20].into());
     let request = SyncGroupRequest::default().with_assignments(vec![part]);
     assert!(Request::decode(frame(&request, 5)).is_ok());

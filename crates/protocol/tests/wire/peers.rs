@@ -62,7 +62,7 @@ fn no_flipped_bit_gets_through() {
 }
 
 #[test]
-fn strangers_and_other_versions_are_told_apart() {
+fn other_protocols_and_other_versions_are_told_apart() {
     assert_eq!(Hello::split(&mut BytesMut::from("GET / HTTP/1.1")), Err(BadFrame::NotHawser));
     assert_eq!(Hello::split(&mut BytesMut::from("HWSR\0\x63")), Err(BadFrame::Version(99)));
 }

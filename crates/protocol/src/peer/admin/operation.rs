@@ -12,7 +12,8 @@ pub enum Operation {
         brokers: Vec<NodeId>,
         may_change_replication_factor: bool,
     },
-    /// Goes back to the original replicas, as soon as that costs no in-sync replica.
+    /// Cancels a move. The partition goes back to its original replicas as soon as that costs no
+    /// in-sync replica.
     Cancel(PartitionId),
     /// Moves a broker's replica to another of its disks.
     MoveToDisk {
@@ -20,10 +21,11 @@ pub enum Operation {
         to: Place,
     },
     ElectPreferred(PartitionId),
-    /// Gives a offline partition to the best replica that can be reached, or starts it empty if
+    /// Gives an offline partition to the best replica that can be reached, or starts it empty if
     /// there is none. Whatever that replica lacks is lost, and the plan says so.
     ElectUnclean(PartitionId),
-    /// Kafka's unclean election: the same, but it never starts a partition empty.
+    /// Kafka's unclean leader election. It is like `ElectUnclean`, but never starts a partition
+    /// empty.
     ElectSurvivor(PartitionId),
     /// Moves everything off a broker, or one of its disks, and places nothing more there.
     Drain {
@@ -49,8 +51,8 @@ pub struct Place {
     pub disk: DiskId,
 }
 
-/// What an operation does. Draining and rebalancing start a few moves at a time, and choose each
-/// as things stand then, so for them this is a forecast.
+/// What an operation does, or would do. Draining and rebalancing start a few moves at a time, and
+/// choose each from the cluster's state at that moment, so their plans are only forecasts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     pub moves: Vec<PlannedMove>,

@@ -15,29 +15,30 @@ pub struct Status {
     pub missing_controllers: Vec<NodeId>,
     pub totals: Totals,
     pub brokers: Vec<BrokerStatus>,
-    /// The most under-replicated first. A long list is cut short; the totals count them all.
+    /// The partitions most at risk come first. A long list is cut short, but `totals` counts them
+    /// all.
     pub under_replicated: Vec<UnderReplicatedPartition>,
-    /// A long list is cut short here too.
+    /// The moves in progress. A long list is cut short.
     pub moves: Vec<MoveStatus>,
-    /// A rebalance was asked for, and has not come to rest yet.
+    /// An operator asked for a rebalance, and it has not finished yet.
     pub rebalancing: bool,
     pub clocks: ClockStatus,
 }
 
-/// What is amiss with the nodes' wall clocks. By default, nothing.
+/// What is wrong with the nodes' wall clocks. The default value means that nothing is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockStatus {
     /// The brokers, and perhaps the active controller, whose clocks differ from the median.
     pub wrong_clocks: Vec<WrongClock>,
-    /// How far the majority's clocks are ahead of the time that the cluster has seen pass, after
-    /// they all jumped or the cluster was stopped for long. Negative if they are behind it.
+    /// How far the majority's clocks are ahead of the cluster time, in milliseconds, after they all
+    /// jumped or the cluster was stopped for long. Negative if they are behind it.
     pub leap_ms: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WrongClock {
     pub node: NodeId,
-    /// Negative if it is behind.
+    /// How far the node's clock is ahead of the median, in milliseconds. Negative if it is behind.
     pub ahead_ms: i64,
 }
 
@@ -64,21 +65,22 @@ impl ClockStatus {
     }
 }
 
-/// All but the first count partitions.
+/// Counts for the whole cluster. Every field except `topics` counts partitions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
     pub topics: u32,
     pub partitions: u32,
     pub offline: u32,
-    /// Led, but refusing writes for want of in-sync replicas.
+    /// Partitions that have a leader, but refuse writes because the ISR is below the minimum.
     pub under_min_isr: u32,
-    /// With fewer in-sync replicas than they should have. Includes the two above.
+    /// Partitions whose ISR is smaller than their replication factor, including those that are
+    /// offline or under min ISR.
     pub under_replicated: u32,
-    /// Asked to keep only one replica.
+    /// Partitions with a replication factor of 1.
     pub unprotected: u32,
-    /// With more replicas in one rack than they need have.
+    /// Partitions with more replicas in one rack than necessary.
     pub poorly_spread: u32,
-    /// The same, but an operator placed them so. Not counted in the line above.
+    /// Poorly spread partitions that an operator placed that way. `poorly_spread` excludes them.
     pub poorly_spread_on_request: u32,
     pub moving: u32,
 }
@@ -101,10 +103,10 @@ pub struct DiskStatus {
     pub path: String,
     pub state: DiskState,
     pub draining: bool,
-    /// A drain is done when this is 0.
+    /// The number of replicas on the disk. A drain is done when this is 0.
     pub replicas: u32,
     pub log_bytes: u64,
-    /// Both are 0 until its broker has reported to this controller.
+    /// This and `free_bytes` are 0 until the disk's broker has reported to this controller.
     pub total_bytes: u64,
     pub free_bytes: u64,
 }
@@ -117,7 +119,7 @@ pub struct UnderReplicatedPartition {
     pub in_sync: u32,
     pub replicas: u32,
     pub writable: bool,
-    /// In words for the operator.
+    /// What the partition needs in order to recover, in words for the operator.
     pub waiting_for: Vec<String>,
 }
 
@@ -128,6 +130,6 @@ pub struct MoveStatus {
     pub remaining_bytes: u64,
     pub bytes_per_second: u64,
     pub eta_seconds: Option<u64>,
-    /// Why it is making no progress, if it is not.
+    /// Why the move is making no progress, or `None` if it is advancing.
     pub stalled: Option<String>,
 }

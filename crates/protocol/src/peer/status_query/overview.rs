@@ -11,11 +11,12 @@ pub struct Overview {
     pub status: Status,
     /// Where each broker that is not down listens for its peers.
     pub peers: Vec<(NodeId, Address)>,
-    /// The largest first. A long list is cut short.
+    /// The topics, largest first. A long list is cut short.
     pub topics: Vec<TopicSummary>,
-    /// The oldest first.
+    /// The event log, oldest first.
     pub timeline: Vec<ClusterEvent>,
-    /// Since this controller took over, for whatever reason.
+    /// How many times a partition's leader has changed, for any reason, since this controller
+    /// became active.
     pub leader_changes: u64,
 }
 
@@ -27,7 +28,8 @@ pub struct TopicSummary {
     pub replicas: u32,
     pub under_replicated: u32,
     pub compacted: bool,
-    /// Of one replica of each partition. Both are kept only as exactly as placement needs them.
+    /// The topic's size, counting one replica of each partition. This and the rate below are only
+    /// as exact as replica placement needs them to be.
     pub bytes: u64,
     pub bytes_per_second: u64,
 }
@@ -46,7 +48,7 @@ pub struct ReplicaView {
     pub leads: bool,
 }
 
-/// One event in the life of the cluster, however many partitions it touched.
+/// One entry of the event log. It describes one incident, however many partitions that affected.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterEvent {
     pub at: Timestamp,
@@ -55,13 +57,13 @@ pub struct ClusterEvent {
     pub title: String,
     /// Why, and what came of it. It may be empty.
     pub detail: String,
-    /// Those that it is about.
+    /// The brokers that the event is about.
     pub brokers: Vec<NodeId>,
-    /// Those brokers went down.
+    /// The event is that those brokers went down.
     pub is_departure: bool,
 }
 
-/// The gravest first.
+/// The variants are ordered from most to least severe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Severity {
     Failure,

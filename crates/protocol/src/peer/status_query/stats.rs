@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BrokerStats {
-    /// By the broker's own clock, so that the asker can allow for the difference.
+    /// The time by the broker's own clock, so that the node that asked can correct for clock skew.
     pub now: Timestamp,
-    /// The oldest first.
+    /// One entry for each second, oldest first.
     pub seconds: Vec<SecondStats>,
     pub connections: u64,
     pub disks: Vec<DiskStats>,
@@ -15,7 +15,7 @@ pub struct BrokerStats {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SecondStats {
-    /// When it ended, in seconds since 1970.
+    /// When this second ended, in seconds since 1970.
     pub end: i64,
     pub records_in: u64,
     pub bytes_in: u64,
@@ -24,10 +24,11 @@ pub struct SecondStats {
     pub commit_waits: Vec<u32>,
 }
 
-/// In the last second.
+/// One disk's statistics for the last second.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DiskStats {
     pub disk: DiskId,
-    /// The mean wait for a sync, or the age of one that has not ended, if that is longer.
+    /// The mean wait for an fsync, or the age of one that has not finished if that is longer, in
+    /// microseconds.
     pub sync_micros: u64,
 }
