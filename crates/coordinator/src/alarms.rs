@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! An alarm may ring early but never late. Putting a deadline off therefore needs no work here:
-//! the owner wakes, finds nothing due, and sets the alarm again.
+//! An alarm may fire early, but never late. Postponing a deadline therefore needs no work here: the
+//! owner wakes, finds nothing due, and sets the alarm again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,7 @@ pub struct Alarms {
 }
 
 impl Alarms {
+    /// Makes sure that the owner's alarm fires at `time` or earlier.
     pub fn ring_by(&mut self, owner: &Name, time: Instant) {
         if self.by_owner.get(owner).is_some_and(|set| *set <= time) {
             return;

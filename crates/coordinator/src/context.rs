@@ -1,4 +1,4 @@
-//! What a coordinator is told with each request, and what it leaves behind.
+//! The inputs that a coordinator gets with each request, and the outputs that it produces.
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{ClusterNow, LeaderEpoch, ProducerId, ProducerIdentity, TransactionSerial};
@@ -10,7 +10,7 @@ use crate::{Entry, Settings};
 
 pub struct Context<'a> {
     pub now: ClusterNow,
-    /// Of the coordinator's own partition.
+    /// The leader epoch of the coordinator's own partition.
     pub epoch: LeaderEpoch,
     pub settings: &'a Settings,
     pub cluster: &'a Cluster,
@@ -21,15 +21,17 @@ pub struct Context<'a> {
 /// Replies and deliveries must wait until these entries, and all before them, are committed.
 #[derive(Debug, Default)]
 pub struct Output {
-    /// Each is appended as one batch, so it survives whole or not at all.
+    /// Entries for the coordinator's log. Each is appended as one batch, so it survives whole or
+    /// not at all.
     pub entries: Vec<Entry>,
     pub replies: Vec<(Ticket, Reply)>,
-    /// Each comes again until all its partitions have committed its marker.
+    /// Transaction markers to send. Each is output again until all its partitions have committed
+    /// it.
     pub deliveries: Vec<Delivery>,
 }
 
-/// Stands for a request that may have to wait for others. It gets exactly one [`Reply`], unless
-/// the machine is dropped first.
+/// Identifies a request that may have to wait for others. It gets exactly one [`Reply`], unless the
+/// coordinator is dropped first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
@@ -44,8 +46,8 @@ pub enum Reply {
 /// A call on a transactional id has succeeded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Granted {
-    /// Who the caller is from now on.
+    /// The producer id and epoch that the caller must use from now on.
     pub producer: ProducerIdentity,
-    /// Of its open or latest transaction.
+    /// The serial number of the open or latest transaction.
     pub serial: TransactionSerial,
 }

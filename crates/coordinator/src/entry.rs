@@ -2,11 +2,12 @@
 //!
 //! # Invariant
 //!
-//! A record holds the whole of the thing that its key names, never a change to it, and a deleted
-//! thing leaves a tombstone. Keeping only the last record of each key therefore keeps the state.
+//! A record holds the whole state of the thing that its key names, never a change to it, and a
+//! deleted thing leaves a tombstone. Compaction, which keeps only the last record of each key,
+//! therefore keeps the state.
 //!
-//! Keys and values open with [`FORMAT`], and go on in `postcard`. A type that is stored is never
-//! edited: its successor is a new variant at the end of the enum that holds it.
+//! Keys and values begin with [`FORMAT`], and the rest is in `postcard`. A type that is stored is
+//! never edited: its successor is a new variant at the end of the enum that holds it.
 
 use bytes::Bytes;
 use hawser_model::{ProducerIdentity, Timestamp};
@@ -15,15 +16,15 @@ use hawser_protocol::peer::transaction::Marker;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Stands where Kafka's own records have their type, and is none of those, so that tools which
-/// read Kafka's internal topics skip ours instead of misreading them.
+/// Takes the place of the type field in Kafka's own records, and matches none of Kafka's types, so
+/// that tools which read Kafka's internal topics skip our records instead of misreading them.
 const FORMAT: [u8; 2] = *b"H1";
 
 /// One batch of a coordinator's log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
     Records(Vec<Record>),
-    /// Counts only once its producer's marker commits it.
+    /// Records that take effect only once their producer's marker commits them.
     Transactional(ProducerIdentity, Vec<Record>),
     Marker(Marker),
 }
@@ -34,13 +35,14 @@ pub struct Record {
     pub value: Option<Bytes>,
 }
 
-/// The partition stays unserved: answering from part of its state would be worse.
+/// A record cannot be decoded. The coordinator then does not start, because answering from part of
+/// its state would be worse.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a record is not in a format that this version knows; was it written by a newer one?")]
 pub struct Unreadable;
 
 impl Entry {
-    /// Of its keys and values.
+    /// The total size of the entry's keys and values, in bytes.
     pub fn bytes(&self) -> usize {
         let (Self::Records(records) | Self::Transactional(_, records)) = self else { return 0 };
         records.iter().map(|it| it.key.len() + it.value.as_ref().map_or(0, Bytes::len)).sum()
@@ -63,23 +65,19 @@ impl Entry {
         builder.finish()
     }
 
-    /// The batch may have been compacted, even to nothing.
+    /// Reads an entry back from the log. Compaction may have removed some or all of the batch's
+    /// records.
     pub fn from_batch(batch: &Batch) -> Result<Self, Unreadable> {
         let contents = batch.header.contents;
         let producer =
             contents.producer.map(|Stamp { id, epoch, .. }| ProducerIdentity { id, epoch });
         let producer = producer.ok_or(Unreadable);
         let records = || {
-            let replica_id = |record: hawser_protocol::batch::Record| {
+            let copy = |record: hawser_protocol::batch::Record| {
                 let key = Bytes::copy_from_slice(record.key.ok_or(Unreadable)?);
                 Ok(Record { key, value: record.value.map(Bytes::copy_from_slice) })
             };
-            batch
-                .records()
-                .map_err(|_| Unreadable)?
-                .iter()
-                .map(replica_id)
-                .collect::<Result<_, _>>()
+            batch.records().map_err(|_| Unreadable)?.iter().map(copy).collect::<Result<_, _>>()
         };
         Ok(match contents.kind {
             Kind::Plain => Self::Records(records()?),

@@ -1,20 +1,21 @@
-//! The groups of one partition of `__consumer_offsets`: who is in each, and how far it has read.
+//! The group coordinator for one partition of `__consumer_offsets`: the members and committed
+//! offsets of its groups.
 //!
 //! # Invariant
 //!
-//! Replaying the log gives back every offset, and every member that was ever handed a generation
-//! or an epoch, with its assignment. Only the clocks start afresh. So a new coordinator carries on
-//! where the old one stopped, and forces no rebalance.
+//! Replaying the log restores every offset, and every member that was ever told a generation or an
+//! epoch, with its assignment. Only the timers start again. So a new coordinator carries on where
+//! the old one stopped, and forces no rebalance.
 
 mod admin;
 mod classic;
 mod commit;
 mod consumer;
 mod group;
+mod memory_size;
 mod offsets;
 mod record;
 mod scope;
-mod weight;
 
 pub use admin::Progress;
 pub use commit::{Commit, Committer, Position};
@@ -38,30 +39,30 @@ use self::record::Key;
 use self::scope::Scope;
 use crate::alarms::Alarms;
 use crate::entry::Record;
-use crate::room::{self, Room};
+use crate::memory_budget::{self, MemoryBudget};
 use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
 
 #[derive(Debug, Default)]
 pub struct Groups {
     groups: BTreeMap<Name, Group>,
-    /// Where each open transaction has offsets pending.
+    /// For each open transaction, the groups and partitions in which it has pending offsets.
     pending: BTreeMap<ProducerId, BTreeSet<(Name, PartitionId)>>,
     alarms: Alarms,
     member_ids_issued: u32,
-    room: Room,
+    memory_budget: MemoryBudget,
 }
 
-/// Who is behind a member, for operators to see.
+/// The client that a member connects from, as the describe requests show it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Client {
     pub id: Name,
     pub host: IpAddr,
-    /// `None` if no ACL binds it.
+    /// The principal, or `None` if ACLs do not apply to this client.
     pub user: Option<Name>,
 }
 
 impl Client {
-    /// As Java prints an address, which is what Kafka's tools expect.
+    /// The address as Java prints it, which is what Kafka's tools expect.
     fn shown_host(&self) -> StrBytes {
         format!("/{}", self.host).into()
     }
@@ -77,8 +78,9 @@ impl Groups {
         request: &JoinGroupRequest,
     ) {
         let id = &request.group_id;
-        let result =
-            self.find_room(context, id, weight::of_join(&client, request)).and_then(|bytes| {
+        let result = self
+            .check_memory(context, id, memory_size::of_join(&client, request))
+            .and_then(|bytes| {
                 self.with_group(context, id, |group, scope| {
                     let join =
                         classic::Join::new(ticket, client, version, request, scope.settings)?;
@@ -90,8 +92,9 @@ impl Groups {
 
     pub fn sync(&mut self, context: &mut Context, ticket: Ticket, request: &SyncGroupRequest) {
         let id = &request.group_id;
-        let room = check_group_id(id).and(self.find_room(context, id, weight::of_sync(request)));
-        let result = room.and_then(|bytes| {
+        let checked =
+            check_group_id(id).and(self.check_memory(context, id, memory_size::of_sync(request)));
+        let result = checked.and_then(|bytes| {
             self.with_group(context, id, |group, scope| {
                 group.sync(scope, ticket, request).inspect(|()| group.member_bytes += bytes)
             })
@@ -106,7 +109,7 @@ impl Groups {
     ) -> Result<(), ErrorCode> {
         self.with_members(context, &request.group_id, |members, scope| match members {
             Membership::Classic(group) => group.heartbeat(scope, request),
-            Membership::Consumer(group) => group.guest_heartbeat(scope, request),
+            Membership::Consumer(group) => group.classic_heartbeat(scope, request),
         })
     }
 
@@ -130,10 +133,10 @@ impl Groups {
         version: i16,
         request: &ConsumerGroupHeartbeatRequest,
     ) -> Result<ConsumerGroupHeartbeatResponse, Rejection> {
-        let claim = weight::of_heartbeat(&client, request);
+        let charge = memory_size::of_heartbeat(&client, request);
         let heartbeat = consumer::Heartbeat::new(client, version, request, context.cluster)?;
-        let room = self.find_room(context, &request.group_id, claim);
-        let bytes = room.map_err(|code| Rejection::new(code, room::ADVICE))?;
+        let checked = self.check_memory(context, &request.group_id, charge);
+        let bytes = checked.map_err(|code| Rejection::new(code, memory_budget::ADVICE))?;
         self.with_group(context, &request.group_id, |group, scope| {
             let members = group.for_consumer_heartbeat(scope, heartbeat.is_joining())?;
             members.heartbeat(scope, heartbeat).inspect(|_| group.member_bytes += bytes)
@@ -150,7 +153,8 @@ impl Groups {
         self.with_group(context, id, |group, scope| act(&mut group.membership, scope))
     }
 
-    /// Acts on a group. One that does not exist is blank, and is kept only if the act fills it.
+    /// Runs `act` on a group. A group that does not exist is created blank, and is kept only if
+    /// `act` gives it some state.
     fn with_group<T>(
         &mut self,
         context: &mut Context,
@@ -161,12 +165,12 @@ impl Groups {
         let group = self.groups.entry(id.clone()).or_default();
         let mut scope = Scope::new(context, &id, &mut self.alarms, &mut self.member_ids_issued);
         let result = act(group, &mut scope);
-        group.hand_back_guests(&mut scope);
+        group.convert_to_classic_if_ready(&mut scope);
         group.plan_sweep(&mut scope);
         scope.finish();
-        let weight = if group.is_blank() { 0 } else { group.weight(&id) };
-        self.room.used_bytes += weight;
-        self.room.used_bytes -= std::mem::replace(&mut group.booked_bytes, weight);
+        let bytes = if group.is_blank() { 0 } else { group.memory_size(&id) };
+        self.memory_budget.used_bytes += bytes;
+        self.memory_budget.used_bytes -= std::mem::replace(&mut group.charged_bytes, bytes);
         if group.is_blank() {
             self.groups.remove(&id);
             self.alarms.cancel(&id);
@@ -196,7 +200,7 @@ impl Groups {
 }
 
 impl Machine for Groups {
-    /// Markers come this way on the live coordinator too, as soon as they are appended.
+    /// The live coordinator also gets transaction markers this way, as soon as they are appended.
     fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable> {
         let (records, producer) = match entry {
             Entry::Records(records) => (records, None),

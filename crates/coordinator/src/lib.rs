@@ -6,18 +6,18 @@
 //!
 //! # Invariant
 //!
-//! A machine runs ahead of its log: it acts on an entry as soon as it has written it. So the broker
-//! lets nothing that a machine says be seen until every entry written so far is committed and its
-//! own leadership is confirmed, and it drops the machine if either fails. The next leader replays
-//! the log, and so knows all that any client was ever told.
+//! A coordinator runs ahead of its log: it acts on an entry as soon as it has written it. So the
+//! broker holds back every reply and marker until every entry written so far is committed and its
+//! own leadership is confirmed, and it drops the coordinator if either fails. The next leader
+//! replays the log, and so knows all that any client was ever told.
 
 mod alarms;
 mod context;
 mod entry;
 pub mod groups;
 mod machine;
+mod memory_budget;
 mod pattern;
-mod room;
 mod settings;
 pub mod transactions;
 mod wire;

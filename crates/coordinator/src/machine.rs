@@ -4,7 +4,7 @@ use hawser_model::Instant;
 
 use crate::{Context, Entry, Unreadable};
 
-/// A coordinator, whatever it coordinates.
+/// The state machine of a group coordinator or a transaction coordinator.
 pub trait Machine: Default {
     /// Applies the next entry of the log.
     fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable>;
@@ -12,10 +12,10 @@ pub trait Machine: Default {
     /// The entries that followed those replayed so far were lost in an unclean election.
     fn replay_truncation(&mut self) {}
 
-    /// Starts the clocks, once the whole log is replayed.
+    /// Starts the timers, once the whole log is replayed.
     fn resume(&mut self, context: &mut Context);
 
-    /// Does what has come due.
+    /// Handles the timers that have expired.
     fn wake(&mut self, context: &mut Context);
 
     fn next_wake(&self) -> Option<Instant>;

@@ -1,9 +1,10 @@
-//! How much memory one coordinator's clients may make it hold.
+//! The limit on how much memory clients may make one coordinator hold.
 //!
 //! # Invariant
 //!
-//! Only requests are refused, never the log, and only those that would add something. Newcomers
-//! are refused at the limit, and those already in at twice that, so that they can still rebalance.
+//! Only requests that would add state are refused. Replaying the log never is. New groups, members,
+//! offsets and transactional ids are refused at the limit, and growth of existing ones at twice the
+//! limit, so that they can still rebalance.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use hawser_model::Instant;
 
 use crate::Context;
 
-/// Rough costs in memory, beside the names and bytes that a client chooses.
+/// Rough memory costs in bytes, not counting the names and data that a client supplies.
 pub const GROUP_BYTES: usize = 2048;
 pub const MEMBER_BYTES: usize = 1024;
 pub const OFFSET_BYTES: usize = 160;
@@ -25,24 +26,26 @@ pub const ADVICE: &str = "this coordinator is full; stop whoever makes so many g
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
-pub struct Room {
+pub struct MemoryBudget {
     pub used_bytes: usize,
     next_warning: Instant,
 }
 
-/// What a request would add.
+/// The memory that a request would add.
 #[derive(Clone, Copy)]
-pub struct Claim {
+pub struct Charge {
     pub bytes: usize,
-    pub is_newcomer: bool,
+    /// The request creates a group, member, offset or transactional id.
+    pub is_new: bool,
 }
 
-impl Room {
-    /// Most answers have no place for advice, so the log gets it.
-    pub fn admits(&mut self, context: &Context, name: &str, claim: Claim) -> bool {
+impl MemoryBudget {
+    /// Whether the request fits the budget. Most responses have no field for advice, so a refusal
+    /// is logged.
+    pub fn admits(&mut self, context: &Context, name: &str, charge: Charge) -> bool {
         let limit = context.settings.memory_bytes;
-        let most = if claim.is_newcomer { limit } else { limit.saturating_mul(2) };
-        let fits = claim.bytes == 0 || self.used_bytes + claim.bytes <= most;
+        let most = if charge.is_new { limit } else { limit.saturating_mul(2) };
+        let fits = charge.bytes == 0 || self.used_bytes + charge.bytes <= most;
         if !fits && context.now.instant >= self.next_warning {
             self.next_warning = context.now.instant + WARNING_INTERVAL;
             tracing::warn!(refused = name, used_bytes = self.used_bytes, "{ADVICE}");

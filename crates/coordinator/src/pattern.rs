@@ -14,11 +14,12 @@ use regex_automata::{Anchored, Input};
 const MAX_WORKING_BYTES: usize = 256 << 10;
 const MAX_DFA_BYTES: usize = 2 << 20;
 
-/// Must match a whole name. Classes such as `\w` are of ASCII only, as in Kafka's RE2/J.
+/// A regular expression that must match a whole name. Classes such as `\w` match ASCII only, as in
+/// Kafka's RE2/J.
 pub struct Pattern(dense::DFA<Vec<u32>>);
 
 impl Pattern {
-    /// The error says what to change.
+    /// Compiles a pattern. The error tells the client what to change.
     pub fn new(text: &str) -> Result<Self, String> {
         let dialect = syntax::Config::new().unicode(false).utf8(false);
         // Checked alone first: `a)(b` is no pattern, but would become one inside the brackets.

@@ -9,21 +9,22 @@ const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 pub struct Settings {
     /// How many partitions each of the two internal topics is created with.
     pub partitions: u32,
-    /// The bounds on the session that a classic member may ask for.
+    /// The bounds on the session timeout that a classic member may ask for.
     pub min_session_timeout: Duration,
     pub max_session_timeout: Duration,
     /// An empty classic group forms once nobody new has joined for this long.
     pub initial_rebalance_delay: Duration,
-    /// The session of a member whose partitions the broker assigns.
+    /// The session timeout of a consumer-protocol (KIP-848) member.
     pub consumer_session_timeout: Duration,
-    /// How often such a member calls in while its group is settled.
+    /// The heartbeat interval of a consumer-protocol member while its group is stable.
     pub consumer_heartbeat_interval: Duration,
     /// How long an offset is kept once nobody in its group reads its topic.
     pub offset_retention: Duration,
     pub max_transaction_timeout: Duration,
     /// How long an unused transactional id is remembered.
     pub transactional_id_expiry: Duration,
-    /// Beyond this, a coordinator takes no new group, member, offset or transactional id.
+    /// The memory budget of one coordinator. Beyond it, no new group, member, offset or
+    /// transactional id is accepted.
     pub memory_bytes: usize,
     /// The tombstones of a group's offsets are written in batches of about this size.
     pub tombstone_batch_bytes: usize,

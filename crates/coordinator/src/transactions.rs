@@ -1,11 +1,12 @@
-//! The transactional ids of one partition of `__transaction_state`.
+//! The transaction coordinator for one partition of `__transaction_state`.
 //!
 //! # Invariant
 //!
-//! No transaction hangs. A leader lets a transaction into its partition only once the partition is
-//! listed here, and only if it has not yet seen that transaction's marker. An open transaction is
-//! aborted at its timeout, and the marker of one that has ended goes out again and again, from
-//! whichever broker leads this partition, until every listed partition has committed it.
+//! No transaction hangs. A leader lets a transaction into its partition only once the partition has
+//! been added to the transaction here, and only if it has not yet seen that transaction's marker.
+//! An open transaction is aborted at its timeout, and the marker of one that has ended is sent
+//! repeatedly, by whichever broker leads the coordinator's partition, until every added partition
+//! has committed it.
 
 mod admin;
 mod state;
@@ -24,14 +25,14 @@ use serde::{Deserialize, Serialize};
 use self::state::{Phase, State, Verdict};
 use crate::alarms::Alarms;
 use crate::entry::Record;
-use crate::room::{Claim, Room, TRANSACTION_BYTES, TRANSACTION_PARTITION_BYTES};
+use crate::memory_budget::{Charge, MemoryBudget, TRANSACTION_BYTES, TRANSACTION_PARTITION_BYTES};
 use crate::{Context, Entry, Granted, Machine, Name, Reply, Ticket, Unreadable};
 
 /// How soon markers that were not acknowledged go out again.
 const REDELIVERY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How long a call waits for the previous transaction's markers before its client is told to retry.
-const PATIENCE: Duration = Duration::from_secs(2);
+const MARKER_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub struct Transactions {
@@ -39,22 +40,23 @@ pub struct Transactions {
     /// While loading: the ids whose latest state may have been lost in an unclean election.
     stale: BTreeSet<Name>,
     alarms: Alarms,
-    room: Room,
+    memory_budget: MemoryBudget,
 }
 
 #[derive(Clone, Debug)]
 pub enum Call {
-    /// Fences whoever held the id. A producer that says who it was is refused if it was replaced.
+    /// InitProducerId: fences the previous producer with this transactional id. A producer that
+    /// gives its `former` id and epoch is refused if another has replaced it.
     Init {
         timeout: Duration,
         former: Option<ProducerIdentity>,
     },
-    /// Lists partitions, opening a transaction if none is open.
+    /// Adds partitions to the transaction, opening one if none is open.
     Add {
         producer: ProducerIdentity,
         partitions: Vec<PartitionId>,
     },
-    /// Succeeds only if the open transaction lists them all.
+    /// Succeeds only if all these partitions have been added to the open transaction.
     Verify {
         producer: ProducerIdentity,
         partitions: Vec<PartitionId>,
@@ -69,15 +71,16 @@ pub enum Call {
 #[derive(Debug)]
 struct Transaction {
     state: State,
-    /// When it times out, its markers go out again, or its id expires.
+    /// When the transaction times out, its markers are sent again, or its id expires.
     due_at: Instant,
     /// The start of the open transaction that `due_at` was set for. Its timeout is worked out once
-    /// and then left to the monotonic clock, so that doubt about the time cannot keep extending it.
+    /// and then left to the monotonic clock, so that uncertainty about the cluster time cannot keep
+    /// extending it.
     timed_since: Option<Timestamp>,
-    /// Calls that came while markers were on their way, each with the end of its patience.
+    /// Calls that came while markers were on their way, each with its deadline.
     waiting: Vec<(Instant, Ticket, Call)>,
-    /// Its share of the coordinator's room.
-    booked_bytes: usize,
+    /// How many bytes of the coordinator's memory budget are charged to this transactional id.
+    charged_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,13 +101,17 @@ impl Transactions {
             // Waiting here spares the client a back-off between one transaction and the next.
             Ok(None) => {
                 let transaction = self.ids.get_mut(id).expect("only a known id is busy");
-                return transaction.waiting.push((context.now.instant + PATIENCE, ticket, call));
+                return transaction.waiting.push((
+                    context.now.instant + MARKER_WAIT_TIMEOUT,
+                    ticket,
+                    call,
+                ));
             }
         };
         context.out.replies.push((ticket, reply));
     }
 
-    /// `None` if it must be asked again once the markers are in.
+    /// `None` if the call must be tried again once the markers are committed.
     fn decide(
         &mut self,
         context: &mut Context,
@@ -116,8 +123,8 @@ impl Transactions {
             let Call::Init { timeout, .. } = call else {
                 return Err(ErrorCode::InvalidProducerIdMapping);
             };
-            let claim = Claim { bytes: weight(id), is_newcomer: true };
-            if !self.room.admits(context, id, claim) {
+            let charge = Charge { bytes: memory_size(id), is_new: true };
+            if !self.memory_budget.admits(context, id, charge) {
                 return Err(ErrorCode::PolicyViolation);
             }
             let state = State::new(context, *timeout);
@@ -127,7 +134,7 @@ impl Transactions {
             return Ok(Some(granted));
         };
         let bytes = transaction.state.partitions_added_by(call) * TRANSACTION_PARTITION_BYTES;
-        if !self.room.admits(context, id, Claim { bytes, is_newcomer: false }) {
+        if !self.memory_budget.admits(context, id, Charge { bytes, is_new: false }) {
             return Err(ErrorCode::PolicyViolation);
         }
         let verdict = transaction.state.decide(context, call)?;
@@ -175,12 +182,14 @@ impl Transactions {
         self.schedule(context, &id);
     }
 
-    /// Books its room, sends what markers are owed, and sets the alarm for whatever comes next.
+    /// Updates the id's charge to the memory budget, sends any outstanding markers, and sets the
+    /// alarm for whatever comes next.
     fn schedule(&mut self, context: &mut Context, id: &Name) {
         let transaction = self.ids.get_mut(id).expect("only a known id is scheduled");
-        let bytes = weight(id) + transaction.state.partition_count() * TRANSACTION_PARTITION_BYTES;
-        self.room.used_bytes += bytes;
-        self.room.used_bytes -= std::mem::replace(&mut transaction.booked_bytes, bytes);
+        let bytes =
+            memory_size(id) + transaction.state.partition_count() * TRANSACTION_PARTITION_BYTES;
+        self.memory_budget.used_bytes += bytes;
+        self.memory_budget.used_bytes -= std::mem::replace(&mut transaction.charged_bytes, bytes);
         let (state, now) = (&transaction.state, context.now);
         let timed_since = transaction.timed_since.take();
         let wait = match &state.phase {
@@ -226,7 +235,7 @@ impl Transactions {
                 }
             }
             Phase::Idle { .. } => {
-                self.room.used_bytes -= transaction.booked_bytes;
+                self.memory_budget.used_bytes -= transaction.charged_bytes;
                 self.ids.remove(id);
                 let tombstone = Record::new(&Key::Transaction(id.clone()), None::<&Value>);
                 context.out.entries.push(Entry::Records(vec![tombstone]));
@@ -242,12 +251,12 @@ impl Transaction {
             due_at: Instant::default(),
             timed_since: None,
             waiting: Vec::new(),
-            booked_bytes: 0,
+            charged_bytes: 0,
         }
     }
 }
 
-fn weight(id: &str) -> usize {
+fn memory_size(id: &str) -> usize {
     TRANSACTION_BYTES + id.len()
 }
 

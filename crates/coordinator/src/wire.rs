@@ -24,7 +24,7 @@ pub fn milliseconds(value: impl TryInto<u64>) -> Option<Duration> {
     value.try_into().ok().map(Duration::from_millis)
 }
 
-/// Gathers partitions under their topics, as Kafka's messages list them. Skips deleted ones.
+/// Gathers partitions under their topics, as Kafka's messages list them. Skips deleted topics.
 pub fn by_topic(
     partitions: impl IntoIterator<Item = PartitionId>,
     cluster: &Cluster,

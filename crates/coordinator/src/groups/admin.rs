@@ -13,7 +13,7 @@ use super::group::{Group, Membership};
 use crate::wire::text;
 use crate::{Context, Name};
 
-/// How far a group has read.
+/// A group's state and committed offsets, from which its lag is computed.
 pub struct Progress {
     pub group: Name,
     pub state: &'static str,
@@ -36,7 +36,7 @@ impl Groups {
         })
     }
 
-    /// Walks every offset, so it is for when someone asks.
+    /// This visits every committed offset, so call it only on demand.
     pub fn progress(&self) -> impl Iterator<Item = Progress> {
         self.groups.iter().filter(|(_, group)| !group.is_blank()).map(|(id, group)| {
             let (state, members) = match &group.membership {
@@ -54,7 +54,7 @@ impl Groups {
         Some(group.describe())
     }
 
-    /// `None` unless the broker assigns its partitions.
+    /// `None` unless the group uses the consumer protocol (KIP-848).
     pub fn describe_consumer(
         &self,
         id: &str,

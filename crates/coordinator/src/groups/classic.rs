@@ -1,18 +1,18 @@
 //! The classic group protocol: members join, one of them assigns, and all fetch the result.
 //!
 //! The coordinator never reads an assignment, so any protocol type works, and so does cooperative
-//! rebalancing, which is two ordinary rounds.
+//! rebalancing, which is two ordinary rebalances.
 //!
 //! # Invariant
 //!
 //! A generation is written to the log, with its members, before any of them hears of it, and so is
 //! its assignment. No number is ever given to two generations, whichever coordinator ends the
-//! round.
+//! rebalance.
 
 mod join;
 mod member;
+mod rebalance;
 mod roster;
-mod round;
 mod sync;
 
 pub use join::Join;
@@ -41,12 +41,13 @@ pub struct Classic {
     members: BTreeMap<Name, Member>,
     /// The current member id of each static member.
     instances: BTreeMap<Name, Name>,
-    /// Ids that have been handed out but not yet joined with, and when each lapses.
-    invited: BTreeMap<Name, Instant>,
-    /// When members that have not joined the round, or not fetched its result, are given up on.
+    /// Member ids that were sent with `MEMBER_ID_REQUIRED` but have not joined yet, and when each
+    /// expires.
+    pending_members: BTreeMap<Name, Instant>,
+    /// The rebalance timeout: when members that have not sent JoinGroup, or SyncGroup, are removed.
     deadline: Option<Instant>,
-    /// In a new group's first round: when it ends, unless someone else arrives.
-    gathered_at: Option<Instant>,
+    /// When the initial rebalance delay of a new group ends. Each member that joins extends it.
+    initial_delay_ends_at: Option<Instant>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ pub struct Generation {
     protocol_type: Name,
     protocol: Name,
     leader: Name,
-    /// `None` if the group has never had a member.
+    /// When the phase last changed. `None` if the group has never had a member.
     changed_at: Option<Timestamp>,
 }
 
@@ -77,10 +78,10 @@ impl Classic {
         Self { generation, ..Self::default() }
     }
 
-    /// What each member, or id handed out, has brought with it.
+    /// The size in bytes of the client-supplied data of each member and each pending member id.
     pub fn member_bytes(&self) -> impl Iterator<Item = usize> {
         let members = self.members.values().map(|member| member.profile.bytes());
-        members.chain(self.invited.keys().map(|_| 0))
+        members.chain(self.pending_members.keys().map(|_| 0))
     }
 
     pub fn restore(&mut self, generation: Generation) {
@@ -119,8 +120,8 @@ impl Classic {
         }
     }
 
-    /// Members commit while a round gathers, as they let go of their partitions. Once it has
-    /// ended, they must learn their new ones first.
+    /// Members may commit while the group is joining, as they revoke their partitions. While it is
+    /// syncing, they must fetch their new assignment first.
     pub fn admit_commit(&mut self, scope: &Scope, commit: &Commit) -> Result<(), ErrorCode> {
         self.hear_from(scope, commit.member, commit.instance, commit.generation)?;
         match self.generation.phase {
@@ -149,7 +150,7 @@ impl Classic {
         id: &str,
         instance: Option<&str>,
     ) -> Result<(), ErrorCode> {
-        if self.invited.remove(id).is_some() {
+        if self.pending_members.remove(id).is_some() {
             return Ok(());
         }
         // An operator knows a static member by its instance id alone.
@@ -188,7 +189,7 @@ impl Classic {
 
     fn remove(&mut self, scope: &mut Scope, id: &Name, why: ErrorCode) -> Profile {
         let mut member = self.members.remove(id).expect("only a member is removed");
-        member.turn_away(scope, why);
+        member.refuse_waiting(scope, why);
         if let Some(instance) = &member.profile.instance {
             self.instances.remove(instance);
         }
@@ -203,7 +204,9 @@ impl Classic {
     }
 
     pub fn is_blank(&self) -> bool {
-        self.generation.changed_at.is_none() && self.members.is_empty() && self.invited.is_empty()
+        self.generation.changed_at.is_none()
+            && self.members.is_empty()
+            && self.pending_members.is_empty()
     }
 
     pub fn member_count(&self) -> usize {

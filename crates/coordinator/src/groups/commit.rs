@@ -2,18 +2,18 @@
 //!
 //! # Invariant
 //!
-//! While a group has members, a commit that names a member is taken only from its current self.
-//! One that was replaced, removed or left behind by a rebalance cannot move an offset.
+//! While a group has members, a commit that names a member is accepted only if that member is
+//! current. One that was replaced, removed or left behind by a rebalance cannot move an offset.
 
 use hawser_model::{PartitionId, ProducerIdentity};
 use hawser_protocol::kafka::ErrorCode;
 
 use super::group::{Group, Membership};
+use super::memory_size::empty_group_bytes;
 use super::record::{Item, Value};
 use super::scope::Scope;
-use super::weight::weigh_name;
 use super::{Committed, Groups, check_group_id};
-use crate::room::Claim;
+use crate::memory_budget::Charge;
 use crate::{Context, Entry};
 
 /// The group's id is repeated in every record, so a small request could write a huge batch.
@@ -25,10 +25,11 @@ const MEMBER_EPOCH_VERSION: i16 = 9;
 #[derive(Debug)]
 pub struct Commit<'a> {
     pub group: &'a str,
-    /// Empty if the client is no member.
+    /// The member id. Empty if the client is not a member of the group.
     pub member: &'a str,
     pub instance: Option<&'a str>,
-    /// Or the member's epoch. Negative if the client is no member.
+    /// The generation, or the member epoch in the consumer protocol. Negative if the client is not
+    /// a member of the group.
     pub generation: i32,
     pub by: Committer,
     pub offsets: Vec<(PartitionId, Committed)>,
@@ -46,7 +47,7 @@ pub enum Committer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position<'a> {
     pub committed: Option<&'a Committed>,
-    /// An open transaction may yet replace it.
+    /// An open transaction has written an offset that may replace the committed one.
     pub pending: bool,
 }
 
@@ -66,9 +67,9 @@ impl Commit<'_> {
 
 impl Groups {
     pub fn commit(&mut self, context: &mut Context, commit: Commit) -> Result<(), ErrorCode> {
-        let claim = self.claim_of(&commit);
+        let charge = self.charge_for(&commit);
         if commit.group.len() * commit.offsets.len() > MAX_COMMIT_BYTES
-            || !self.room.admits(context, commit.group, claim)
+            || !self.memory_budget.admits(context, commit.group, charge)
         {
             return Err(ErrorCode::InvalidCommitOffsetSize);
         }
@@ -96,23 +97,25 @@ impl Groups {
         Ok(())
     }
 
-    /// To move an offset adds nothing, unless a transaction keeps the new one beside the old.
-    fn claim_of(&self, commit: &Commit) -> Claim {
+    /// The memory that a commit would add. Replacing an offset adds only the growth of its
+    /// metadata, unless a transaction keeps the new offset beside the old one.
+    fn charge_for(&self, commit: &Commit) -> Charge {
         let offsets = self.groups.get(commit.group).map(|group| &group.offsets);
-        let own = if offsets.is_none() { weigh_name(commit.group) } else { 0 };
-        let mut claim = Claim { bytes: own, is_newcomer: false };
+        let own = if offsets.is_none() { empty_group_bytes(commit.group) } else { 0 };
+        let mut charge = Charge { bytes: own, is_new: false };
         for (partition, new) in &commit.offsets {
             let old = offsets.and_then(|offsets| offsets.get(*partition));
-            claim.bytes += match old.filter(|_| !commit.is_transactional()) {
+            charge.bytes += match old.filter(|_| !commit.is_transactional()) {
                 Some(replaced) => new.bytes().saturating_sub(replaced.bytes()),
                 None => new.bytes() + commit.group.len(),
             };
-            claim.is_newcomer |= old.is_none();
+            charge.is_new |= old.is_none();
         }
-        claim
+        charge
     }
 
-    /// Refuses a reader that claims a membership which it does not hold.
+    /// Refuses an OffsetFetch that names an unknown member, or an epoch that the member has not
+    /// reached.
     pub fn admit_reader(&self, group: &str, member: &str, epoch: i32) -> Result<(), ErrorCode> {
         match self.groups.get(group).map(|group| &group.membership) {
             Some(Membership::Consumer(group)) if epoch >= 0 => group.admit_reader(member, epoch),
@@ -128,7 +131,8 @@ impl Groups {
         }
     }
 
-    /// The partitions for which a group has an offset, in order. Some may have been deleted.
+    /// The partitions for which a group has an offset, in order. Some of their topics may have been
+    /// deleted.
     pub fn partitions_read(&self, group: &str) -> impl Iterator<Item = PartitionId> {
         self.groups.get(group).into_iter().flat_map(|group| group.offsets.partitions())
     }

@@ -1,15 +1,16 @@
 //! The consumer protocol (KIP-848): the broker assigns, and members converge one by one.
 //!
 //! Each change of members, subscriptions or topics starts a new group epoch with a new *target*
-//! for every member. A member reaches that epoch once it has let go of what is no longer its own.
+//! assignment for every member. A member reaches that epoch once it has revoked the partitions that
+//! are not in its target.
 //!
 //! # Invariant
 //!
-//! No partition is held by two members: one is handed on only after its holder has confirmed that
-//! it let go, or has been removed from the group.
+//! No partition is held by two members. One is reassigned only after its owner has confirmed that
+//! it revoked it, or has been removed from the group.
 
 mod assignor;
-mod guests;
+mod classic_members;
 mod heartbeat;
 mod member;
 mod migration;
@@ -35,20 +36,22 @@ use super::record::{Item, Value};
 use super::scope::Scope;
 use crate::Name;
 
-/// Assigning runs on the broker's one thread, and costs in proportion to the partitions. So a group
-/// rests for a millisecond for each this many, and a crowd that arrives at once is assigned once.
+/// The assignor runs on the broker's one thread, and takes time in proportion to the number of
+/// partitions. So after each run, a group waits one millisecond for every this many partitions
+/// before the next. Many members that join at once are then assigned in one run.
 const PARTITIONS_PER_MILLISECOND_OF_REST: usize = 50;
 
 #[derive(Debug, Default)]
 pub struct Consumer {
     revision: Revision,
     members: BTreeMap<Name, Member>,
-    /// The partitions that some member has been given and has not yet given back.
+    /// The partitions that some member has been assigned and has not yet finished revoking.
     held: Set<PartitionId>,
     resolver: Resolver,
     /// When the targets last changed under this coordinator.
     reassigned_at: Option<Instant>,
-    /// Members or their wishes have changed since then, and will be heeded at this time.
+    /// Set if members or subscriptions have changed since `reassigned_at`: when the assignor will
+    /// run next.
     advance_at: Option<Instant>,
 }
 
@@ -59,7 +62,7 @@ pub struct Revision {
 }
 
 impl Consumer {
-    /// What each member has brought with it.
+    /// The size in bytes of each member's client-supplied data.
     pub fn member_bytes(&self) -> impl Iterator<Item = usize> {
         self.members.iter().map(|(id, member)| id.len() + member.profile.bytes())
     }
@@ -152,16 +155,17 @@ impl Consumer {
         scope.erase(Item::Member(id.clone()));
     }
 
-    /// A static member takes the place of its former self.
-    fn succeed(&mut self, scope: &mut Scope, former_id: Name, id: &Name) {
+    /// Moves a static member's state from its former member id to its new one.
+    fn replace_static_member(&mut self, scope: &mut Scope, former_id: Name, id: &Name) {
         let mut member = self.members.remove(&former_id).expect("it holds the instance id");
         scope.erase(Item::Member(former_id));
-        (member.profile.away, member.profile.guest) = (false, None);
+        (member.profile.away, member.profile.classic_member) = (false, None);
         member.save(scope, id);
         self.members.insert(id.clone(), member);
     }
 
-    /// Starts a new epoch, because the members or their wishes have changed. It may have to wait.
+    /// Starts a new group epoch because the members, their subscriptions or their assignors have
+    /// changed. This is postponed if the assignor has run too recently.
     fn advance(&mut self, scope: &mut Scope) {
         let partitions: usize = self.members.values().map(|it| it.profile.target.len()).sum();
         let rest = Duration::from_millis((partitions / PARTITIONS_PER_MILLISECOND_OF_REST) as u64);
@@ -174,7 +178,8 @@ impl Consumer {
         self.begin_epoch(scope);
     }
 
-    /// Starts a new epoch if topics have come, gone or grown in a way that matters to the group.
+    /// Starts a new group epoch if topics have been created, deleted or grown in a way that changes
+    /// a target.
     fn follow_topics(&mut self, scope: &mut Scope) {
         if !self.resolver.is_current(scope.cluster) && self.retarget(scope) {
             self.begin_epoch(scope);
@@ -187,7 +192,7 @@ impl Consumer {
         scope.write(Item::Group, Value::ConsumerGroup(self.revision.clone()));
     }
 
-    /// Whether any member's target changed.
+    /// Runs the assignor, and returns whether any member's target changed.
     fn retarget(&mut self, scope: &mut Scope) -> bool {
         self.resolve(scope.cluster);
         let readers = self.members.iter().map(|(id, Member { profile, .. })| Reader {
@@ -221,7 +226,7 @@ impl Consumer {
     /// partitions that the member has held without a break since the epoch it names (KIP-1251).
     pub fn admit_commit(&self, commit: &Commit) -> Result<(), ErrorCode> {
         let profile = self.identify(commit.member, None)?;
-        let is_told_of_epochs = !commit.is_transactional() && profile.guest.is_none();
+        let is_told_of_epochs = !commit.is_transactional() && profile.classic_member.is_none();
         if is_told_of_epochs && !commit.knows_member_epochs() {
             return Err(ErrorCode::UnsupportedVersion);
         }
@@ -235,7 +240,8 @@ impl Consumer {
         }
     }
 
-    /// An earlier epoch will do: the question may have crossed a heartbeat, and changes nothing.
+    /// Checks the member epoch in an OffsetFetch. An earlier epoch is accepted, because the request
+    /// may have crossed a heartbeat, and it changes nothing.
     pub fn admit_reader(&self, member: &str, epoch: i32) -> Result<(), ErrorCode> {
         let has_had_it = epoch <= self.identify(member, None)?.epoch;
         if has_had_it { Ok(()) } else { Err(ErrorCode::StaleMemberEpoch) }

@@ -2,8 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A group with any member of the consumer protocol is of that protocol, and hosts the others. It
-//! is classic again once only they are left. A change writes every member anew, in one entry.
+//! A group that has any consumer-protocol member uses that protocol, and may also have classic
+//! members. It becomes classic again once only those are left. A change of protocol rewrites every
+//! member, in one log entry.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,18 +28,19 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 pub struct Group {
     pub membership: Membership,
     pub offsets: Offsets,
-    /// At least what its members weigh.
+    /// An upper bound on the memory that the members take, in bytes.
     pub member_bytes: usize,
-    /// Its share of the coordinator's room.
-    pub booked_bytes: usize,
+    /// How many bytes of the coordinator's memory budget are charged to this group.
+    pub charged_bytes: usize,
     sweep_at: Option<Instant>,
-    /// Only while the log is replayed: its deletion has begun, and has not ended yet.
+    /// Used only while the log is replayed: the group's deletion has begun, and has not ended yet.
     is_being_deleted: bool,
 }
 
 #[derive(Debug)]
 pub enum Membership {
-    /// Members agree on their assignment in rounds. Also a group that only stores offsets.
+    /// The classic protocol, in which one member computes the assignment. A group that only stores
+    /// offsets is classic too.
     Classic(Classic),
     /// The broker assigns, and moves partitions one member at a time (KIP-848).
     Consumer(Consumer),
@@ -51,7 +53,7 @@ impl Default for Membership {
 }
 
 impl Group {
-    /// Whether there is nothing to tell it from a group that never was.
+    /// Whether the group has no state at all, and so is the same as one that does not exist.
     pub fn is_blank(&self) -> bool {
         self.offsets.is_empty()
             && matches!(&self.membership, Membership::Classic(group) if group.is_blank())
@@ -98,21 +100,23 @@ impl Group {
             Membership::Classic(classic) if classic.has_members() => {
                 let advice = "the group's members use a classic protocol or assignor that the \
                               broker cannot stand in for: stop them all before switching";
-                let hosting = classic.roster().and_then(|it| Consumer::hosting(scope, it));
-                let hosting = hosting.ok_or(Rejection::new(ErrorCode::GroupIdNotFound, advice))?;
-                classic.disband(scope);
-                self.membership = Membership::Consumer(hosting);
+                let from_classic =
+                    classic.roster().and_then(|it| Consumer::from_classic(scope, it));
+                let from_classic =
+                    from_classic.ok_or(Rejection::new(ErrorCode::GroupIdNotFound, advice))?;
+                classic.refuse_waiting_requests(scope);
+                self.membership = Membership::Consumer(from_classic);
             }
             _ => {}
         }
         Ok(self.make_consumer())
     }
 
-    pub fn hand_back_guests(&mut self, scope: &mut Scope) {
+    pub fn convert_to_classic_if_ready(&mut self, scope: &mut Scope) {
         if let Membership::Consumer(group) = &self.membership
-            && let Some(roster) = group.deserted_guests(scope)
+            && let Some(roster) = group.classic_roster(scope)
         {
-            self.membership = Membership::Classic(Classic::reassembled(scope, roster));
+            self.membership = Membership::Classic(Classic::from_roster(scope, roster));
         }
     }
 
@@ -174,7 +178,7 @@ impl Group {
             Membership::Classic(group) => group.resume(scope),
             Membership::Consumer(group) => group.resume(scope),
         }
-        self.member_bytes = self.weigh_members(scope.group);
+        self.member_bytes = self.measure_members(scope.group);
     }
 
     pub fn wake(&mut self, scope: &mut Scope) {
@@ -182,7 +186,7 @@ impl Group {
             Membership::Classic(group) => group.wake(scope),
             Membership::Consumer(group) => group.wake(scope),
         }
-        self.member_bytes = self.weigh_members(scope.group);
+        self.member_bytes = self.measure_members(scope.group);
         if self.sweep_at.take_if(|at| *at <= scope.now.instant).is_some() {
             self.sweep(scope);
         }
@@ -193,7 +197,8 @@ impl Group {
         scope.wake_by(*self.sweep_at.get_or_insert(next));
     }
 
-    /// Expires offsets that nobody reads, and then the group if nothing is left of it.
+    /// Expires the offsets of topics that no member subscribes to, and then the group if nothing is
+    /// left of it.
     fn sweep(&mut self, scope: &mut Scope) {
         let read = self.topics_read(scope);
         let vacated_at = self.vacated_at();
@@ -212,7 +217,7 @@ impl Group {
         }
     }
 
-    /// When its last member left, if it has had members and has none now.
+    /// When the last member left, if the group has had members and has none now.
     fn vacated_at(&self) -> Option<Timestamp> {
         match &self.membership {
             _ if self.has_members() => None,
@@ -221,7 +226,8 @@ impl Group {
         }
     }
 
-    /// `None` if its members are not consumers, so that there is no telling.
+    /// The topics that the members subscribe to. `None` if they are not consumers, so that the
+    /// topics are unknown.
     pub fn topics_read(&mut self, scope: &mut Scope) -> Option<BTreeSet<TopicId>> {
         match &mut self.membership {
             Membership::Classic(group) => group.topics_read(scope.cluster),
@@ -229,7 +235,7 @@ impl Group {
         }
     }
 
-    /// The group must have no members.
+    /// Deletes the group and its offsets. The group must have no members.
     pub fn delete(&mut self, scope: &mut Scope) {
         self.offsets.erase_all(scope);
         self.membership = Membership::default();

@@ -14,25 +14,26 @@ use serde::{Deserialize, Serialize};
 
 use super::record::Item;
 use super::scope::Scope;
-use crate::room::OFFSET_BYTES;
+use crate::memory_budget::OFFSET_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Committed {
-    /// The client's own number: it need not lie in the log, and may be negative.
+    /// The offset as the client sent it. It need not lie in the log, and may be negative.
     pub offset: i64,
     pub leader_epoch: Option<LeaderEpoch>,
     pub metadata: String,
     pub at: Timestamp,
-    /// Old clients may ask for their own.
+    /// A retention time for this offset alone, which old clients may set.
     pub retention: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
 pub struct Offsets {
     committed: BTreeMap<PartitionId, Committed>,
-    /// In the order of the log, all later than the committed one. Never an empty list.
+    /// Offsets written by open transactions, in log order and all later than the committed one. No
+    /// list is empty.
     pending: BTreeMap<PartitionId, Vec<(ProducerId, Committed)>>,
-    /// What all of them weigh.
+    /// The estimated memory of all committed and pending offsets, in bytes.
     bytes: usize,
 }
 
@@ -43,7 +44,8 @@ impl Committed {
 }
 
 impl Offsets {
-    /// The group's id is repeated in each offset's record, and in its tombstone.
+    /// The estimated memory of these offsets, in bytes. It counts the group id once for each, since
+    /// each offset's record and tombstone repeats it.
     pub fn bytes(&self, group: &str) -> usize {
         self.bytes + group.len() * (self.committed.len() + self.pending.len())
     }
@@ -73,7 +75,7 @@ impl Offsets {
         self.committed.iter().map(|(partition, offset)| (*partition, offset))
     }
 
-    /// Those that no open transaction may replace.
+    /// The committed offsets that no open transaction may replace.
     pub fn settled(&self) -> impl Iterator<Item = (PartitionId, &Committed)> {
         self.committed().filter(|(partition, _)| !self.is_pending(*partition))
     }

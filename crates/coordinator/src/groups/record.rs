@@ -28,6 +28,7 @@ pub enum Value {
     ClassicMember(classic::Profile),
     ConsumerGroup(consumer::Revision),
     ConsumerMember(consumer::Profile),
-    /// Of a group without members whose offsets' tombstones follow, and then its own.
+    /// Marks the start of an empty group's deletion. The tombstones of its offsets follow, and then
+    /// its own.
     Deleting,
 }

@@ -1,4 +1,4 @@
-//! The means by which one group acts on the world while it handles one event.
+//! What one group uses to write records, reply and set timers while it handles one event.
 //!
 //! # Invariant
 //!
@@ -88,7 +88,8 @@ impl<'a> Scope<'a> {
         self.alarms.ring_by(self.group, time);
     }
 
-    /// Unlike any that this or an earlier coordinator of the partition has issued.
+    /// A member id that differs from any that this or an earlier coordinator of the partition has
+    /// issued.
     pub fn new_member_id(&mut self) -> Uuid {
         *self.member_ids_issued = self.member_ids_issued.wrapping_add(1);
         let serial = u64::from(self.epoch.get()) << 32 | u64::from(*self.member_ids_issued);

@@ -17,7 +17,7 @@ use super::state::{Phase, State};
 use crate::pattern::Pattern;
 use crate::wire::{milliseconds, text};
 
-/// Every state that Kafka has a name for. The last two never show here.
+/// Every state that Kafka has a name for. Hawser never reports the last two.
 const STATES: [&str; 8] = [
     "Empty",
     "Ongoing",
@@ -94,7 +94,7 @@ impl Transactions {
     }
 }
 
-/// When its unfinished transaction began, and the partitions that still await its marker.
+/// When the unfinished transaction began, and the partitions that still await its marker.
 fn unfinished(state: &State) -> Option<(Timestamp, &BTreeSet<PartitionId>)> {
     match &state.phase {
         Phase::Idle { .. } => None,

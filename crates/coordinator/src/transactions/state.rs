@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! An outcome is decided once, and nothing else happens to the id until its markers are all in.
-//! Whatever ends a transaction behind its producer's back also raises the epoch, so the producer
-//! cannot carry on as if its earlier writes still counted.
+//! An outcome is decided once, and nothing else happens to the id until its markers are all
+//! committed. Whatever ends a transaction without its producer's knowledge also raises the epoch,
+//! so the producer cannot carry on as if its earlier writes still counted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,13 +25,14 @@ const LAST_EPOCH: ProducerEpoch = ProducerEpoch::new(i16::MAX as u16);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct State {
     pub producer: ProducerIdentity,
-    /// What the same producer was called before, while it may not have heard of the change.
-    /// `None` if the change was made for another producer.
+    /// The same producer's previous id and epoch, while it may not have heard of the change. `None`
+    /// if the epoch was bumped for another producer.
     former: Option<ProducerIdentity>,
     pub timeout: Duration,
-    /// Of the open or latest transaction.
+    /// The serial number of the open or latest transaction.
     serial: TransactionSerial,
-    /// What unclean elections had cut from that transaction's partitions before it listed them.
+    /// For each of the transaction's partitions, the latest truncation by an unclean election
+    /// before the partition was added.
     earlier_truncations: BTreeMap<PartitionId, Truncation>,
     pub phase: Phase,
     pub updated_at: Timestamp,
@@ -48,9 +49,10 @@ pub enum Phase {
 pub enum Verdict {
     Unchanged,
     Changed,
-    /// Ask again when the markers are in.
+    /// Nothing changed. The call must be tried again when the markers are committed.
     Busy,
-    /// Changed, but ask again when the markers are in.
+    /// The open transaction is being aborted. The call must be tried again when the markers are
+    /// committed.
     Aborting,
 }
 
@@ -80,7 +82,7 @@ impl State {
         }
     }
 
-    /// At most.
+    /// An upper bound on how many partitions this call would add to the transaction.
     pub fn partitions_added_by(&self, call: &Call) -> usize {
         let Call::Add { partitions: more, .. } = call else { return 0 };
         match &self.phase {
@@ -91,7 +93,7 @@ impl State {
         }
     }
 
-    /// An error changes nothing.
+    /// Applies a call. On an error, the state is unchanged.
     pub fn decide(&mut self, context: &mut Context, call: &Call) -> Result<Verdict, ErrorCode> {
         match call {
             Call::Init { timeout, former } => self.init(context, *timeout, *former),
@@ -109,19 +111,19 @@ impl State {
         timeout: Duration,
         former: Option<ProducerIdentity>,
     ) -> Result<Verdict, ErrorCode> {
-        let already_renamed = former.is_some() && former == self.former;
-        if !already_renamed && former.is_some_and(|former| former != self.producer) {
+        let already_bumped = former.is_some() && former == self.former;
+        if !already_bumped && former.is_some_and(|former| former != self.producer) {
             return Err(ErrorCode::ProducerFenced);
         }
         match self.phase {
             Phase::Ending { .. } => Ok(Verdict::Busy),
             Phase::Open { .. } => {
-                self.close_and_rename(context, Outcome::Abort, former);
+                self.close_and_bump_epoch(context, Outcome::Abort, former);
                 Ok(Verdict::Aborting)
             }
             Phase::Idle { .. } => {
-                if !already_renamed {
-                    self.rename(context, former);
+                if !already_bumped {
+                    self.bump_epoch(context, former);
                 }
                 self.timeout = timeout;
                 self.phase = Phase::Idle { last: None };
@@ -191,13 +193,13 @@ impl State {
             (Protocol::V1, Phase::Open { .. }) => self.close(outcome, producer),
             (Protocol::V1, _) if is_repeat => return Ok(Verdict::Unchanged),
             (Protocol::V2, Phase::Open { .. }) => {
-                self.close_and_rename(context, outcome, Some(producer));
+                self.close_and_bump_epoch(context, outcome, Some(producer));
             }
             (Protocol::V2, Phase::Ending { .. }) => return Ok(Verdict::Busy),
             // The client cannot know whether any of its writes got as far as opening a transaction.
             // One may still be on its way, and the new epoch keeps it out.
             (Protocol::V2, Phase::Idle { .. }) if outcome == Outcome::Abort => {
-                self.rename(context, Some(producer));
+                self.bump_epoch(context, Some(producer));
                 self.phase = Phase::Idle { last: Some(outcome) };
             }
             _ => return Err(ErrorCode::InvalidTxnState),
@@ -205,17 +207,18 @@ impl State {
         Ok(Verdict::Changed)
     }
 
-    /// Whether an unclean election has cut one of the open transaction's partitions short since it
-    /// was listed. The new leader has then aborted what was left of it there.
+    /// Whether an unclean election has truncated one of the open transaction's partitions since it
+    /// was added. The new leader has then aborted what was left of the transaction there.
     fn may_have_lost_writes(&self, cluster: &Cluster) -> bool {
         let Phase::Open { partitions, .. } = &self.phase else { return false };
         truncations(cluster, partitions)
             .any(|(id, it)| self.earlier_truncations.get(&id) != Some(&it))
     }
 
-    /// For an id whose later states were lost. Partitions may know its producer by a higher epoch
-    /// and serial, and would refuse it. Or they may have a transaction of its open that nobody here
-    /// knows of, which its next marker would decide. So it gets another producer id.
+    /// Gives a new producer id to a transactional id whose latest states were lost in an unclean
+    /// election. Partitions may know the old producer id by a higher epoch and serial number, and
+    /// would refuse it. They may also have an open transaction of that producer which the
+    /// coordinator no longer knows of, and which its next marker would decide.
     pub fn start_afresh(&mut self, context: &mut Context) {
         if matches!(self.phase, Phase::Open { .. }) {
             self.close(Outcome::Abort, next_epoch(self.producer));
@@ -223,12 +226,13 @@ impl State {
         (self.producer, self.former) = (new_identity(context), None);
     }
 
-    /// The producer was only slow, not replaced, so it may claim the new epoch and go on.
+    /// Aborts the open transaction. The producer has not been replaced, so it may claim the new
+    /// epoch and go on.
     pub fn time_out(&mut self, context: &mut Context) {
-        self.close_and_rename(context, Outcome::Abort, Some(self.producer));
+        self.close_and_bump_epoch(context, Outcome::Abort, Some(self.producer));
     }
 
-    /// Whether this completed a transaction, because no partition lacks its marker any more.
+    /// Completes the transaction if every partition has its marker, and returns whether it did.
     pub fn finish(&mut self) -> bool {
         let done = matches!(&self.phase, Phase::Ending { unmarked, .. } if unmarked.is_empty());
         if done {
@@ -263,18 +267,19 @@ impl State {
         self.phase = Phase::Ending { since: *since, marker, unmarked: std::mem::take(partitions) };
     }
 
-    /// The markers carry the next epoch, which shuts the old one out of each partition.
-    fn close_and_rename(
+    /// Ends the transaction and bumps the epoch. The markers carry the new epoch, which fences the
+    /// old one in each partition.
+    fn close_and_bump_epoch(
         &mut self,
         context: &mut Context,
         outcome: Outcome,
         former: Option<ProducerIdentity>,
     ) {
         self.close(outcome, next_epoch(self.producer));
-        self.rename(context, former);
+        self.bump_epoch(context, former);
     }
 
-    fn rename(&mut self, context: &mut Context, former: Option<ProducerIdentity>) {
+    fn bump_epoch(&mut self, context: &mut Context, former: Option<ProducerIdentity>) {
         let next = next_epoch(self.producer);
         self.producer = if next.epoch < LAST_EPOCH { next } else { new_identity(context) };
         self.former = former;

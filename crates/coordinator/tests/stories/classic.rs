@@ -121,7 +121,7 @@ impl Stage<Groups> {
         assert_eq!(left, Ok(vec![Ok(())]));
     }
 
-    /// Takes the members through a whole round.
+    /// Takes the members through a whole rebalance.
     pub fn form<const N: usize>(&mut self, mut members: [Member; N]) -> [Member; N] {
         let tickets = members.each_mut().map(|member| self.join(member));
         self.pass(SECOND);
@@ -149,7 +149,7 @@ fn members_that_start_together_share_the_first_generation() {
     stage.pass(SECOND * 4 / 10);
     let late = stage.join(&mut second);
     stage.pass(SECOND * 4 / 10);
-    assert!(stage.reply(early).is_none(), "the second arrival put the round off");
+    assert!(stage.reply(early).is_none(), "the second arrival postponed the rebalance");
 
     stage.pass(SECOND / 10);
     assert_eq!(stage.joined(&mut first, early).members.len(), 2);
@@ -177,7 +177,7 @@ fn a_failover_forces_no_rebalance() {
 }
 
 #[test]
-fn a_round_goes_on_under_the_next_coordinator() {
+fn a_rebalance_goes_on_under_the_next_coordinator() {
     let mut stage = Stage::<Groups>::new();
     let [mut stayer, leaver] = stage.form([Member::new(), Member::new()]);
     stage.leave(&leaver);
@@ -206,7 +206,7 @@ fn a_silent_member_is_removed_when_its_session_ends() {
 }
 
 #[test]
-fn a_member_that_beats_but_never_rejoins_is_left_behind() {
+fn a_member_that_heartbeats_but_never_rejoins_is_left_behind() {
     let mut stage = Stage::<Groups>::new();
     let [stuck] = stage.form([Member::new()]);
     let mut newcomer = Member::new();
@@ -253,7 +253,7 @@ fn a_restarted_static_member_fences_its_old_self_and_keeps_its_assignment() {
 }
 
 #[test]
-fn a_static_member_that_restarts_with_other_topics_starts_a_round() {
+fn a_static_member_that_restarts_with_other_topics_starts_a_rebalance() {
     let mut stage = Stage::<Groups>::new();
     let [_, other] = stage.form([Member::fixed("a"), Member::fixed("b")]);
     stage.join(&mut Member { topic: "invoices", ..Member::fixed("a") });

@@ -14,7 +14,7 @@ use crate::classic::{self, GROUP};
 use crate::offsets::CLIENT;
 use crate::stage::{METADATA_LOG_ID, SECOND, Stage, at, client, text};
 
-/// Reads every topic whose name begins with "scans", and may take 30 s to let go of a partition.
+/// Reads every topic whose name begins with "scans", and may take 30 s to revoke a partition.
 #[derive(Clone, Default)]
 pub struct Member {
     id: String,
@@ -82,7 +82,7 @@ pub fn stage_with(partitions: u32) -> Stage<Groups> {
 }
 
 #[test]
-fn a_partition_changes_hands_only_after_its_holder_has_let_go() {
+fn a_partition_is_reassigned_only_after_its_owner_has_revoked_it() {
     let mut stage = stage_with(2);
     let (mut giver, mut taker) = (Member::new("giver"), Member::new("taker"));
     stage.call_in(&mut giver).unwrap();
@@ -100,7 +100,7 @@ fn a_partition_changes_hands_only_after_its_holder_has_let_go() {
 }
 
 #[test]
-fn a_member_that_will_not_let_go_is_removed() {
+fn a_member_that_does_not_revoke_is_removed() {
     let mut stage = stage_with(2);
     let (mut hoarder, mut taker) = (Member::new("hoarder"), Member::new("taker"));
     stage.call_in(&mut hoarder).unwrap();
@@ -125,7 +125,7 @@ fn a_group_follows_its_topics_as_they_appear_and_grow() {
 }
 
 #[test]
-fn a_crowd_that_arrives_at_once_is_assigned_once() {
+fn many_members_that_join_at_once_are_assigned_in_one_run() {
     for is_interrupted in [false, true] {
         let mut stage = stage_with(5000);
         let mut crowd: Vec<_> = (0..200).map(Member::new).collect();
@@ -206,7 +206,7 @@ fn a_commit_from_an_older_epoch_counts_only_for_partitions_held_ever_since() {
 }
 
 #[test]
-fn a_member_whose_question_crossed_a_heartbeat_may_still_read_offsets() {
+fn a_member_whose_offset_fetch_crossed_a_heartbeat_may_still_read_offsets() {
     let mut stage = stage_with(2);
     let mut members = [Member::new("a"), Member::new("b")];
     stage.call_in(&mut members[0]).unwrap();

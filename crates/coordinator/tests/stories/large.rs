@@ -71,7 +71,7 @@ fn a_deletion_that_a_crash_cuts_short_is_finished_by_the_next_coordinator_and_on
 }
 
 #[test]
-fn a_groups_id_takes_room_once_for_each_offset_whose_record_repeats_it() {
+fn a_groups_id_takes_memory_once_for_each_offset_whose_record_repeats_it() {
     let mut stage = Stage::<Groups>::new();
     stage.settings.memory_bytes = 1 << 20;
     let scans = stage.topic("scans", OFFSETS);
@@ -80,7 +80,7 @@ fn a_groups_id_takes_room_once_for_each_offset_whose_record_repeats_it() {
 }
 
 #[test]
-fn a_transactions_partitions_take_room_until_it_ends() {
+fn a_transactions_partitions_take_memory_until_it_ends() {
     let mut stage = Stage::<Transactions>::new();
     stage.settings.memory_bytes = 64 << 10;
     let scans = stage.topic("scans", 5000);

@@ -3,8 +3,8 @@
 mod classic;
 mod consumer;
 mod large;
+mod memory_budget;
 mod migration;
 mod offsets;
-mod room;
 mod stage;
 mod transactions;

@@ -1,4 +1,4 @@
-//! A coordinator that is full refuses newcomers, and serves those that it has.
+//! A coordinator that is full refuses new groups and members, and serves those that it has.
 
 use hawser_coordinator::groups::{Commit, Committed};
 use hawser_coordinator::transactions::Call;
@@ -10,11 +10,11 @@ use crate::offsets::CLIENT;
 use crate::stage::{DAY, SECOND, Stage, at};
 use crate::{classic, consumer};
 
-const ROOM_BYTES: usize = 64 << 10;
+const BUDGET_BYTES: usize = 64 << 10;
 
 fn small_coordinator() -> (Stage<Groups>, PartitionId) {
     let mut stage = Stage::<Groups>::new();
-    stage.settings.memory_bytes = ROOM_BYTES;
+    stage.settings.memory_bytes = BUDGET_BYTES;
     let scans = stage.topic("scans", 2);
     (stage, at(scans, 0))
 }
@@ -43,7 +43,7 @@ fn join(stage: &mut Stage<Groups>, metadata_bytes: usize) -> Result<(), ErrorCod
 }
 
 #[test]
-fn a_full_coordinator_takes_no_newcomer_and_neither_does_its_successor() {
+fn a_full_coordinator_takes_no_new_group_and_neither_does_its_successor() {
     let (mut stage, scans) = small_coordinator();
     let groups = fill(&mut stage, scans);
     for _ in 0..2 {
@@ -70,7 +70,7 @@ fn a_member_that_is_in_goes_on_when_its_coordinator_fills_up() {
 }
 
 #[test]
-fn all_the_room_comes_back_as_offsets_and_invitations_expire() {
+fn all_the_memory_comes_back_as_offsets_and_pending_member_ids_expire() {
     let (mut stage, scans) = small_coordinator();
     let groups = fill(&mut stage, scans);
     stage.pass(8 * DAY);
@@ -98,7 +98,7 @@ fn one_group_never_outgrows_the_batch_that_saves_it() {
 #[test]
 fn transactional_ids_are_refused_until_some_expire() {
     let mut stage = Stage::<Transactions>::new();
-    stage.settings.memory_bytes = ROOM_BYTES;
+    stage.settings.memory_bytes = BUDGET_BYTES;
     let is_refused = |stage: &mut Stage<Transactions>, truck: usize| {
         let (id, init) =
             (format!("truck-{truck:04}"), Call::Init { timeout: SECOND, former: None });

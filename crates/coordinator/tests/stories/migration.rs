@@ -94,7 +94,7 @@ fn take_reply(stage: &mut Stage<Groups>, member: &mut classic::Member, ticket: T
         None => Next::Await(ticket),
         Some(Reply::Joined(joined)) => {
             (member.id, member.generation) = (joined.member_id.to_string(), joined.generation_id);
-            Next::Await(stage.send_sync(member, deal(joined)))
+            Next::Await(stage.send_sync(member, uniform(joined)))
         }
         Some(Reply::Synced(synced)) => {
             let given: Assignment = wire::decode(&synced.assignment).unwrap();
@@ -113,11 +113,11 @@ fn take_reply(stage: &mut Stage<Groups>, member: &mut classic::Member, ticket: T
     }
 }
 
-/// A leader deals in turn, but holds back what another member still owns.
-fn deal(joined: &JoinGroupResponse) -> Vec<SyncGroupRequestAssignment> {
+/// A leader assigns round-robin, but holds back what another member still owns.
+fn uniform(joined: &JoinGroupResponse) -> Vec<SyncGroupRequestAssignment> {
     let owned_by = |place: usize| {
-        let said: Subscription = wire::decode(&joined.members[place].metadata).unwrap();
-        said.owned_partitions.into_iter().flat_map(|it| it.partitions)
+        let metadata: Subscription = wire::decode(&joined.members[place].metadata).unwrap();
+        metadata.owned_partitions.into_iter().flat_map(|it| it.partitions)
     };
     let count = joined.members.len();
     let part = |place: usize| {
@@ -171,7 +171,7 @@ fn a_group_is_upgraded_and_rolled_back_one_member_at_a_time() {
 }
 
 #[test]
-fn a_guest_commits_by_its_generation_until_it_is_removed_for_not_joining_again() {
+fn a_classic_member_commits_by_its_generation_until_it_is_removed_for_not_joining_again() {
     let mut stage = stage_with(PARTITIONS as u32);
     let scans = at(stage.cluster.topic_named("scans").unwrap().id, 0);
     let mut readers = [Reader::classic(false)];

@@ -64,7 +64,7 @@ impl Stage<Transactions> {
     }
 }
 
-/// The truck has a transaction open in two partitions.
+/// The producer "truck" has a transaction open in two partitions.
 fn under_way() -> (Stage<Transactions>, ProducerIdentity, [PartitionId; 2]) {
     let mut stage = Stage::<Transactions>::new();
     let both = [at(stage.topic("scans", 1), 0), at(stage.topic("invoices", 1), 0)];
@@ -74,7 +74,7 @@ fn under_way() -> (Stage<Transactions>, ProducerIdentity, [PartitionId; 2]) {
 }
 
 #[test]
-fn a_rebooted_truck_aborts_and_fences_its_old_self() {
+fn a_restarted_producer_aborts_its_transaction_and_fences_its_old_epoch() {
     let (mut stage, old, both) = under_way();
     let reboot = stage.send(init(None));
     assert_eq!(stage.answer(reboot), None, "not before the old transaction is gone");
@@ -146,7 +146,7 @@ fn the_next_transaction_waits_for_the_markers_but_not_for_ever() {
 }
 
 #[test]
-fn a_write_is_vouched_for_only_while_its_partition_is_in_an_open_transaction() {
+fn a_write_is_verified_only_while_its_partition_is_in_an_open_transaction() {
     let (mut stage, producer, [scans, _]) = under_way();
     let verify = |partition| Call::Verify { producer, partitions: vec![partition] };
     assert_eq!(stage.call(verify(scans)), Ok(producer));
@@ -170,11 +170,11 @@ fn a_repeated_end_gets_the_same_answer_and_a_contrary_one_is_refused() {
 }
 
 #[test]
-fn a_delayed_end_cannot_end_the_next_transaction_of_the_second_protocol() {
+fn a_delayed_end_cannot_end_the_next_transaction_of_transactions_v2() {
     let (mut stage, truck, both) = under_way();
-    let renamed = stage.call(end(truck, Commit, Protocol::V2)).unwrap();
+    let bumped = stage.call(end(truck, Commit, Protocol::V2)).unwrap();
     stage.deliver();
-    stage.call(add(renamed, &both)).unwrap();
+    stage.call(add(bumped, &both)).unwrap();
 
     assert_eq!(stage.call(end(truck, Commit, Protocol::V2)), Err(ProducerFenced));
     assert_eq!(stage.state(), "Ongoing");

@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! There is always a protocol that every member speaks, and each instance id belongs to one member.
+//! There is always a protocol that every member supports, and each instance id belongs to one
+//! member.
 
 use bytes::Bytes;
 use hawser_protocol::kafka::ErrorCode;
@@ -15,11 +16,11 @@ use crate::groups::scope::Scope;
 use crate::wire::{milliseconds, name, text};
 use crate::{Name, Reply, Settings, Ticket};
 
-/// From this version on, a client learns its id before it joins, so that a lost answer does not
-/// leave a member behind that nobody plays.
-const INVITATION_VERSION: i16 = 4;
+/// From this version on, a client is told its member id before it joins (KIP-394), so that a lost
+/// response does not leave a member in the group that no client knows of.
+const MEMBER_ID_REQUIRED_VERSION: i16 = 4;
 
-/// From this version on, a leader can be told that the assignment stands.
+/// From this version on, the group's leader can be told to skip computing an assignment (KIP-814).
 const SKIP_ASSIGNMENT_VERSION: i16 = 9;
 
 /// How much of a client's name goes into its member id, which must fit a Kafka string.
@@ -29,7 +30,7 @@ const MAX_PREFIX_CHARS: usize = 255;
 pub struct Join {
     pub ticket: Ticket,
     version: i16,
-    /// Empty the first time.
+    /// The member id. It is empty in a member's first JoinGroup.
     pub id: Name,
     pub protocol_type: Name,
     pub profile: Profile,
@@ -63,11 +64,11 @@ impl Join {
         Ok(Self { ticket, version, id, protocol_type, profile })
     }
 
-    pub fn needs_invitation(&self) -> bool {
-        self.profile.instance.is_none() && self.version >= INVITATION_VERSION
+    pub fn needs_member_id(&self) -> bool {
+        self.profile.instance.is_none() && self.version >= MEMBER_ID_REQUIRED_VERSION
     }
 
-    pub fn invitation(&self) -> Reply {
+    pub fn member_id_required(&self) -> Reply {
         let response = JoinGroupResponse::default().with_member_id(text(&self.id));
         Reply::Joined(response.with_error_code(ErrorCode::MemberIdRequired.code()))
     }
@@ -85,7 +86,7 @@ impl Classic {
             return Err(ErrorCode::InconsistentGroupProtocol);
         }
         if !join.id.is_empty() {
-            if join.profile.instance.is_some() || self.invited.remove(&join.id).is_none() {
+            if join.profile.instance.is_some() || self.pending_members.remove(&join.id).is_none() {
                 return self.rejoin(scope, join);
             }
             self.add(scope, join);
@@ -94,7 +95,7 @@ impl Classic {
         join.id = join.new_id(scope);
         match join.profile.instance.as_ref().and_then(|instance| self.instances.get(instance)) {
             Some(former) => self.replace(scope, &former.clone(), join),
-            None if join.needs_invitation() => self.invite(scope, join),
+            None if join.needs_member_id() => self.add_pending_member(scope, join),
             None => self.add(scope, join),
         }
         Ok(())
@@ -105,25 +106,25 @@ impl Classic {
         let mut protocols = join.profile.protocols.iter();
         same_type
             && !join.protocol_type.is_empty()
-            && protocols.any(|(name, _)| self.all_speak(name))
+            && protocols.any(|(name, _)| self.all_support(name))
     }
 
-    pub(super) fn all_speak(&self, protocol: &str) -> bool {
+    pub(super) fn all_support(&self, protocol: &str) -> bool {
         self.members.values().all(|member| member.profile.metadata(protocol).is_some())
     }
 
-    fn invite(&mut self, scope: &mut Scope, join: Join) {
-        scope.reply(join.ticket, join.invitation());
+    fn add_pending_member(&mut self, scope: &mut Scope, join: Join) {
+        scope.reply(join.ticket, join.member_id_required());
         let lapses_at = scope.now.instant + join.profile.session_timeout;
-        self.invited.insert(join.id, lapses_at);
+        self.pending_members.insert(join.id, lapses_at);
         scope.wake_by(lapses_at);
     }
 
     fn add(&mut self, scope: &mut Scope, join: Join) {
         self.generation.protocol_type = join.protocol_type;
         self.insert(&join.id, join.profile);
-        self.extend_gathering(scope);
-        self.join_round(scope, &join.id, join.ticket);
+        self.extend_initial_delay(scope);
+        self.join_rebalance(scope, &join.id, join.ticket);
     }
 
     pub(super) fn insert(&mut self, id: &Name, profile: Profile) -> &mut Member {
@@ -131,8 +132,9 @@ impl Classic {
         self.members.entry(id.clone()).or_insert(Member::new(profile))
     }
 
-    /// A member that has nothing new to say may only have missed its answer. A leader of a stable
-    /// group, though, rejoins when it sees that the topics have changed.
+    /// Handles a JoinGroup from a known member. If its protocols are unchanged, it may only have
+    /// missed the response, and gets it again. But the leader of a stable group rejoins when it
+    /// sees that the topics have changed, so its JoinGroup always starts a rebalance.
     fn rejoin(&mut self, scope: &mut Scope, join: Join) -> Result<(), ErrorCode> {
         let Join { id, ticket, profile, .. } = join;
         let (phase, leads) = (self.generation.phase, self.generation.leader == id);
@@ -144,12 +146,13 @@ impl Classic {
             return Ok(());
         }
         member.profile = Profile { instance: member.profile.instance.take(), ..profile };
-        self.join_round(scope, &id, ticket);
+        self.join_rebalance(scope, &id, ticket);
         Ok(())
     }
 
-    /// A static member has restarted. It fences its former self and takes over its assignment,
-    /// without a rebalance if it wants the same as before.
+    /// Handles a static member that has restarted. It fences its former member id and takes over
+    /// that member's assignment, without a rebalance if its topics and the group's protocol are
+    /// unchanged.
     fn replace(&mut self, scope: &mut Scope, former_id: &Name, join: Join) {
         let Join { id, ticket, version, profile, .. } = join;
         let former = self.remove(scope, former_id, ErrorCode::FencedInstanceId);
@@ -162,14 +165,14 @@ impl Classic {
         }
         let same_protocol = self.vote() == self.generation.protocol;
         if !(self.generation.phase == Phase::Stable && same_topics && same_protocol) {
-            return self.join_round(scope, &id, ticket);
+            return self.join_rebalance(scope, &id, ticket);
         }
         self.enter(scope, Phase::Stable);
         let mut response = self.joined(&id);
         if leads && version >= SKIP_ASSIGNMENT_VERSION {
             response.skip_assignment = true;
         } else if leads {
-            // An older client would assign afresh if it knew that it leads.
+            // An older client would compute a new assignment if it knew that it is the leader.
             response = response.with_leader(text(former_id)).with_members(Vec::new());
         }
         let member = self.members.get_mut(&id).expect("it was just inserted");

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A member has at most one request waiting, and its session does not run while it waits: it is
-//! the group that is slow then, not the member.
+//! A member has at most one request waiting. Its session cannot expire while it waits, because it
+//! is then the group that is slow, and not the member.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,30 +15,32 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes, consumer};
 use serde::{Deserialize, Serialize};
 
 use crate::groups::Client;
+use crate::groups::memory_size::of_item;
 use crate::groups::record::{Item, Value};
 use crate::groups::scope::Scope;
-use crate::groups::weight::of_item;
 use crate::wire::text;
 use crate::{Name, Reply, Ticket};
 
 #[derive(Debug)]
 pub struct Member {
     pub profile: Profile,
-    /// Its JoinGroup while the group is joining, its SyncGroup while the group is syncing.
+    /// The request that awaits a response: a JoinGroup while the group is joining, or a SyncGroup
+    /// while it is syncing.
     waiting: Option<Ticket>,
     expires_at: Instant,
-    /// It has not asked for its assignment in this generation.
+    /// The member has not sent SyncGroup in this generation.
     pub owes_sync: bool,
 }
 
-/// What the log keeps of a member.
+/// The part of a member's state that is written to the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Profile {
     pub instance: Option<Name>,
     pub client: Client,
     pub session_timeout: Duration,
     pub rebalance_timeout: Duration,
-    /// The protocols that it speaks, best first, each with what it has to tell the leader.
+    /// The protocols that the member supports, in order of preference, each with its metadata for
+    /// the leader.
     pub protocols: Vec<(Name, Bytes)>,
     pub assignment: Bytes,
 }
@@ -60,13 +62,14 @@ impl Member {
         self.waiting.is_some()
     }
 
-    /// A second request means that the client has given up on the first.
+    /// Holds a request until it can be answered. An earlier one is refused, since the client has
+    /// given up on it.
     pub fn wait(&mut self, scope: &mut Scope, ticket: Ticket) {
-        self.turn_away(scope, ErrorCode::RebalanceInProgress);
+        self.refuse_waiting(scope, ErrorCode::RebalanceInProgress);
         self.waiting = Some(ticket);
     }
 
-    /// Answers its waiting request, if it has one.
+    /// Answers the member's waiting request, if it has one.
     pub fn answer(&mut self, scope: &mut Scope, reply: Reply) {
         if let Some(ticket) = self.waiting.take() {
             scope.reply(ticket, reply);
@@ -75,7 +78,7 @@ impl Member {
         }
     }
 
-    pub fn turn_away(&mut self, scope: &mut Scope, why: ErrorCode) {
+    pub fn refuse_waiting(&mut self, scope: &mut Scope, why: ErrorCode) {
         self.answer(scope, Reply::Refused(why));
     }
 
@@ -87,7 +90,8 @@ impl Member {
 impl Profile {
     pub fn bytes(&self) -> usize {
         let names = self.instance.iter().chain([&self.client.id]).map(|name| name.len());
-        let protocols = self.protocols.iter().map(|(name, said)| of_item(name) + said.len());
+        let protocols =
+            self.protocols.iter().map(|(name, metadata)| of_item(name) + metadata.len());
         names.chain(protocols).sum::<usize>() + self.assignment.len()
     }
 
@@ -95,7 +99,7 @@ impl Profile {
         self.protocols.iter().find(|(name, _)| **name == *protocol).map(|(_, metadata)| metadata)
     }
 
-    /// `None` unless its metadata is a consumer's.
+    /// `None` unless the member's metadata is in the consumer protocol's format.
     pub fn subscription(&self) -> Option<consumer::Subscription> {
         consumer::decode(&self.protocols.first()?.1)
     }

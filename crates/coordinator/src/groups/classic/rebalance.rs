@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Every wait has a deadline, after which the group goes on without those who kept it waiting.
+//! Every wait has a deadline, after which the group goes on without the members that it waited for.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -19,53 +19,54 @@ use crate::wire::text;
 use crate::{Name, Reply, Ticket};
 
 impl Classic {
-    pub(super) fn join_round(&mut self, scope: &mut Scope, id: &str, ticket: Ticket) {
-        self.begin_round(scope);
-        self.members.get_mut(id).expect("only a member joins a round").wait(scope, ticket);
-        self.end_round_if_ready(scope);
+    pub(super) fn join_rebalance(&mut self, scope: &mut Scope, id: &str, ticket: Ticket) {
+        self.begin_rebalance(scope);
+        self.members.get_mut(id).expect("only a member joins a rebalance").wait(scope, ticket);
+        self.end_rebalance_if_ready(scope);
     }
 
     pub(super) fn rebalance(&mut self, scope: &mut Scope) {
-        self.begin_round(scope);
-        self.end_round_if_ready(scope);
+        self.begin_rebalance(scope);
+        self.end_rebalance_if_ready(scope);
     }
 
-    /// A new group waits for a pause in arrivals. Otherwise its first member would be given
-    /// everything, and would hear of the others only at its next heartbeat.
-    pub(super) fn extend_gathering(&mut self, scope: &mut Scope) {
-        if self.generation.phase == Phase::Empty || self.gathered_at.is_some() {
-            let pause_ends = scope.now.instant + scope.settings.initial_rebalance_delay;
-            scope.wake_by(*self.gathered_at.insert(pause_ends));
+    /// Starts or extends the initial rebalance delay. Without it, a new group's first member would
+    /// be assigned every partition, and would hear of the others only at its next heartbeat.
+    pub(super) fn extend_initial_delay(&mut self, scope: &mut Scope) {
+        if self.generation.phase == Phase::Empty || self.initial_delay_ends_at.is_some() {
+            let delay_ends_at = scope.now.instant + scope.settings.initial_rebalance_delay;
+            scope.wake_by(*self.initial_delay_ends_at.insert(delay_ends_at));
         }
     }
 
-    fn begin_round(&mut self, scope: &mut Scope) {
+    fn begin_rebalance(&mut self, scope: &mut Scope) {
         if self.generation.phase == Phase::Joining {
             return;
         }
         for member in self.members.values_mut() {
-            member.turn_away(scope, ErrorCode::RebalanceInProgress);
+            member.refuse_waiting(scope, ErrorCode::RebalanceInProgress);
         }
         self.set_deadline(scope);
         self.enter(scope, Phase::Joining);
     }
 
-    fn end_round_if_ready(&mut self, scope: &mut Scope) {
-        let gathering = self.gathered_at.is_some_and(|at| at > scope.now.instant);
-        if !self.has_members() || !gathering && self.members.values().all(Member::is_waiting) {
-            self.end_round(scope);
+    fn end_rebalance_if_ready(&mut self, scope: &mut Scope) {
+        let is_delayed = self.initial_delay_ends_at.is_some_and(|at| at > scope.now.instant);
+        if !self.has_members() || !is_delayed && self.members.values().all(Member::is_waiting) {
+            self.end_rebalance(scope);
         }
     }
 
-    fn end_round(&mut self, scope: &mut Scope) {
-        self.gathered_at = None;
+    fn end_rebalance(&mut self, scope: &mut Scope) {
+        self.initial_delay_ends_at = None;
         if !self.has_members() {
             self.deadline = None;
             self.generation.number += 1;
             return self.enter(scope, Phase::Empty);
         }
         self.set_deadline(scope);
-        // Only absent static members are left: they have until their sessions end.
+        // Without a leader, only static members that have not rejoined are left. They stay until
+        // their sessions expire.
         let Some(leader) = self.choose_leader() else { return };
         self.generation.number += 1;
         self.generation.leader = leader;
@@ -86,14 +87,14 @@ impl Classic {
         Some(id.clone())
     }
 
-    /// Of the protocols that all speak, the one that most like best.
+    /// Chooses the protocol that most members prefer, among those that all of them support.
     pub(super) fn vote(&self) -> Name {
         let mut common = BTreeMap::new();
         let mut votes = BTreeMap::<&Name, usize>::new();
         for member in self.members.values() {
             let mut names = member.profile.protocols.iter().map(|(name, _)| name);
             let choice =
-                names.find(|name| *common.entry(*name).or_insert_with(|| self.all_speak(name)));
+                names.find(|name| *common.entry(*name).or_insert_with(|| self.all_support(name)));
             let choice = choice.expect("a member is let in only if it can agree");
             *votes.entry(choice).or_default() += 1;
         }
@@ -134,8 +135,8 @@ impl Classic {
 
     pub fn wake(&mut self, scope: &mut Scope) {
         let now = scope.now.instant;
-        self.invited.retain(|_, lapses_at| *lapses_at > now);
-        self.gathered_at.take_if(|at| *at <= now);
+        self.pending_members.retain(|_, lapses_at| *lapses_at > now);
+        self.initial_delay_ends_at.take_if(|at| *at <= now);
         let overdue = self.deadline.take_if(|deadline| *deadline <= now).is_some();
         let joining = self.generation.phase == Phase::Joining;
         let is_lost = |member: &Member| {
@@ -149,12 +150,13 @@ impl Classic {
             self.remove(scope, id, ErrorCode::UnknownMemberId);
         }
         if joining && overdue {
-            self.end_round(scope);
+            self.end_rebalance(scope);
         } else if joining || !lost.is_empty() {
             self.rebalance(scope);
         }
         let sessions = self.members.values().filter_map(Member::expires_at);
-        let others = self.invited.values().chain(&self.deadline).chain(&self.gathered_at);
+        let others =
+            self.pending_members.values().chain(&self.deadline).chain(&self.initial_delay_ends_at);
         if let Some(next) = sessions.chain(others.copied()).min() {
             scope.wake_by(next);
         }

@@ -1,4 +1,5 @@
-//! A classic group's members, on their way to the other protocol or back from it.
+//! The list of a classic group's members, for converting the group to the consumer protocol or
+//! back.
 
 use hawser_protocol::kafka::{ErrorCode, consumer};
 
@@ -12,22 +13,23 @@ pub struct Roster {
 }
 
 impl Classic {
-    /// `None` unless its members are consumers.
+    /// `None` unless the group's protocol type is `consumer`.
     pub fn roster(&self) -> Option<Roster> {
         let members = self.members.iter().map(|(id, member)| (id.clone(), member.profile.clone()));
         let roster = || Roster { generation: self.generation.number, members: members.collect() };
         self.is_of_consumers().then(roster)
     }
 
-    /// Tells those who are waiting to ask again.
-    pub fn disband(&mut self, scope: &mut Scope) {
+    /// Tells the members whose requests are waiting to join again.
+    pub fn refuse_waiting_requests(&mut self, scope: &mut Scope) {
         for member in self.members.values_mut() {
-            member.turn_away(scope, ErrorCode::RebalanceInProgress);
+            member.refuse_waiting(scope, ErrorCode::RebalanceInProgress);
         }
     }
 
-    /// It begins with a round, since none of its members knows that it leads.
-    pub fn reassembled(scope: &mut Scope, roster: Roster) -> Self {
+    /// Makes a classic group of these members. It begins with a rebalance, since none of them has
+    /// been told that it is the leader.
+    pub fn from_roster(scope: &mut Scope, roster: Roster) -> Self {
         let (number, protocol_type) = (roster.generation, consumer::PROTOCOL_TYPE.into());
         let generation = Generation { number, protocol_type, ..Generation::default() };
         let mut group = Self { generation, ..Self::default() };

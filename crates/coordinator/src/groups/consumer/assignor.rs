@@ -1,4 +1,4 @@
-//! Who should read which partition.
+//! The server-side assignors, which decide which member should read which partition.
 //!
 //! # Invariant
 //!
@@ -19,7 +19,8 @@ pub enum Assignor {
 }
 
 pub struct Reader<'a> {
-    /// Orders the readers. A static member's is its instance id, which outlasts a restart.
+    /// The key that readers are sorted by. For a static member it is the instance id, which
+    /// survives a restart.
     pub name: &'a str,
     pub topics: &'a BTreeSet<TopicId>,
     pub previous: &'a BTreeSet<PartitionId>,
@@ -27,7 +28,7 @@ pub struct Reader<'a> {
 
 /// Topics that have the same readers, so that their partitions are interchangeable.
 struct Pool {
-    /// Places in the list of readers, in the order of their names.
+    /// Indexes into the list of readers, sorted by the readers' names.
     readers: Vec<usize>,
     topics: Vec<TopicId>,
 }
@@ -44,23 +45,25 @@ impl Assignor {
         }
     }
 
-    pub fn most_wanted(wishes: impl Iterator<Item = Self>) -> Self {
-        let lead: i64 = wishes.map(|wish| if wish == Self::Range { 1 } else { -1 }).sum();
+    pub fn most_wanted(preferences: impl Iterator<Item = Self>) -> Self {
+        let lead: i64 =
+            preferences.map(|preference| if preference == Self::Range { 1 } else { -1 }).sum();
         if lead > 0 { Self::Range } else { Self::Uniform }
     }
 
-    /// In the order of `readers`. `size` gives a topic's number of partitions.
+    /// Returns each reader's partitions, in the order of `readers`. `size` gives a topic's number
+    /// of partitions.
     pub fn assign(
         self,
         readers: &[Reader],
         size: &impl Fn(TopicId) -> u32,
     ) -> Vec<BTreeSet<PartitionId>> {
         let pools = pools(readers);
-        let hands = match self {
-            Self::Uniform => Deal::new(readers, &pools, size).even_out(&pools),
+        let assignments = match self {
+            Self::Uniform => UniformAssignment::new(readers, &pools, size).even_out(&pools),
             Self::Range => in_ranges(readers.len(), &pools, size),
         };
-        hands.into_iter().map(BTreeSet::from_iter).collect()
+        assignments.into_iter().map(BTreeSet::from_iter).collect()
     }
 }
 
@@ -90,32 +93,33 @@ fn in_ranges(
     pools: &[Pool],
     size: &impl Fn(TopicId) -> u32,
 ) -> Vec<Vec<PartitionId>> {
-    let mut hands = vec![Vec::new(); readers];
+    let mut assignments = vec![Vec::new(); readers];
     for pool in pools {
         for &topic in &pool.topics {
             let (size, takers) = (size(topic), pool.readers.len() as u32);
             let mut partitions = (0..size).map(|index| PartitionId { topic, index });
             for (rank, reader) in (0..size).zip(&pool.readers) {
                 let share = size / takers + u32::from(rank < size % takers);
-                hands[*reader].extend(partitions.by_ref().take(share as usize));
+                assignments[*reader].extend(partitions.by_ref().take(share as usize));
             }
         }
     }
-    hands
+    assignments
 }
 
-/// The uniform assignor at work.
-struct Deal {
+/// The uniform assignor's working state.
+struct UniformAssignment {
     /// How many partitions each reader has in all.
     loads: Vec<usize>,
     /// What each reader has of each pool, by pool and reader.
-    hands: Map<(usize, usize), Vec<PartitionId>>,
+    assignments: Map<(usize, usize), Vec<PartitionId>>,
 }
 
-impl Deal {
-    /// Readers keep what they had, and the rest goes to whoever has least.
+impl UniformAssignment {
+    /// Lets readers keep the partitions that they had, and gives each other partition to the reader
+    /// that has fewest.
     fn new(readers: &[Reader], pools: &[Pool], size: &impl Fn(TopicId) -> u32) -> Self {
-        let mut deal = Self { loads: vec![0; readers.len()], hands: Map::default() };
+        let mut uniform = Self { loads: vec![0; readers.len()], assignments: Map::default() };
         let mut owners = Map::default();
         for (place, reader) in readers.iter().enumerate() {
             let kept = reader.previous.iter().filter(|kept| reader.topics.contains(&kept.topic));
@@ -126,29 +130,34 @@ impl Deal {
             for &topic in &pool.topics {
                 for partition in (0..size(topic)).map(|index| PartitionId { topic, index }) {
                     match owners.get(&partition) {
-                        Some(owner) => deal.give(number, *owner, partition),
+                        Some(owner) => uniform.give(number, *owner, partition),
                         None => orphans.push((number, partition)),
                     }
                 }
             }
         }
-        // Those with the least choice go first.
+        // The partitions with the fewest possible readers are assigned first.
         orphans.sort_by_key(|(number, _)| pools[*number].readers.len());
         for orphans in orphans.chunk_by(|a, b| a.0 == b.0) {
             let (number, pool) = (orphans[0].0, &pools[orphans[0].0]);
-            let mut takers = deal.by_load(pool);
+            let mut takers = uniform.by_load(pool);
             for &(_, partition) in orphans {
                 let (load, rank) = takers.pop_first().expect("a pool has a reader");
-                deal.give(number, pool.readers[rank], partition);
+                uniform.give(number, pool.readers[rank], partition);
                 takers.insert((load + 1, rank));
             }
         }
-        // A hand gives from its end, and so gives a part of each topic rather than whole ones.
-        deal.hands.values_mut().for_each(|hand| hand.sort_by_key(|partition| partition.index));
-        deal
+        // Partitions are moved from the end of each list, so with this order a reader gives up a
+        // part of each topic rather than whole topics.
+        uniform
+            .assignments
+            .values_mut()
+            .for_each(|assignment| assignment.sort_by_key(|partition| partition.index));
+        uniform
     }
 
-    /// This ends, because each move lowers the sum of the squares of the loads.
+    /// Moves partitions until no move makes the loads more even. This terminates, because each move
+    /// lowers the sum of the squares of the loads.
     fn even_out(mut self, pools: &[Pool]) -> Vec<Vec<PartitionId>> {
         let mut moved = true;
         while std::mem::take(&mut moved) {
@@ -156,15 +165,20 @@ impl Deal {
                 moved |= self.even_out_pool(number, pool);
             }
         }
-        let mut hands = vec![Vec::new(); self.loads.len()];
-        self.hands.into_iter().for_each(|((_, reader), hand)| hands[reader].extend(hand));
-        hands
+        let mut assignments = vec![Vec::new(); self.loads.len()];
+        self.assignments
+            .into_iter()
+            .for_each(|((_, reader), assignment)| assignments[reader].extend(assignment));
+        assignments
     }
 
     /// Moves partitions from the heaviest readers to the lightest. True if any moved.
     fn even_out_pool(&mut self, number: usize, pool: &Pool) -> bool {
-        let has_some = |deal: &Self, rank: usize| {
-            deal.hands.get(&(number, pool.readers[rank])).is_some_and(|hand| !hand.is_empty())
+        let has_some = |uniform: &Self, rank: usize| {
+            uniform
+                .assignments
+                .get(&(number, pool.readers[rank]))
+                .is_some_and(|assignment| !assignment.is_empty())
         };
         let mut takers = self.by_load(pool);
         let mut givers: BTreeSet<_> =
@@ -173,7 +187,8 @@ impl Deal {
         while let (Some(&(least, taker)), Some(&(most, giver))) = (takers.first(), givers.last())
             && most > least + 1
         {
-            let partition = self.hands.get_mut(&(number, pool.readers[giver])).and_then(Vec::pop);
+            let partition =
+                self.assignments.get_mut(&(number, pool.readers[giver])).and_then(Vec::pop);
             self.loads[pool.readers[giver]] -= 1;
             self.give(number, pool.readers[taker], partition.expect("a giver has some"));
             for (rank, old, new) in [(giver, most, most - 1), (taker, least, least + 1)] {
@@ -193,7 +208,7 @@ impl Deal {
     }
 
     fn give(&mut self, pool: usize, reader: usize, partition: PartitionId) {
-        self.hands.entry((pool, reader)).or_default().push(partition);
+        self.assignments.entry((pool, reader)).or_default().push(partition);
         self.loads[reader] += 1;
     }
 }
@@ -205,14 +220,14 @@ mod tests {
 
     use super::*;
 
-    type Hands = Vec<BTreeSet<PartitionId>>;
+    type Assignments = Vec<BTreeSet<PartitionId>>;
 
     fn assign(
         assignor: Assignor,
         reads: &[BTreeSet<TopicId>],
         sizes: &[u32],
-        had: &Hands,
-    ) -> Hands {
+        had: &Assignments,
+    ) -> Assignments {
         let (nothing, names) = (BTreeSet::new(), ["a", "b", "c", "d", "e", "f", "g", "h"]);
         let readers = reads.iter().enumerate().map(|(place, topics)| Reader {
             name: names[place],
@@ -233,30 +248,30 @@ mod tests {
         ) {
             let assignor = if range { Assignor::Range } else { Assignor::Uniform };
             let had = assign(assignor, &before, &sizes, &Vec::new());
-            let hands = assign(assignor, &reads, &sizes, &had);
+            let assignments = assign(assignor, &reads, &sizes, &had);
 
-            let mut dealt: Vec<_> = hands.iter().flatten().copied().collect();
+            let mut dealt: Vec<_> = assignments.iter().flatten().copied().collect();
             dealt.sort();
             let topics: BTreeSet<_> = reads.iter().flatten().copied().collect();
             let all = topics.into_iter().flat_map(|topic| {
                 (0..sizes[topic.get() as usize]).map(move |index| PartitionId { topic, index })
             });
             prop_assert_eq!(dealt, all.collect::<Vec<_>>());
-            for (hand, topics) in hands.iter().zip(&reads) {
-                prop_assert!(hand.iter().all(|partition| topics.contains(&partition.topic)));
+            for (assignment, topics) in assignments.iter().zip(&reads) {
+                prop_assert!(assignment.iter().all(|partition| topics.contains(&partition.topic)));
             }
-            prop_assert_eq!(&assign(assignor, &reads, &sizes, &hands), &hands);
+            prop_assert_eq!(&assign(assignor, &reads, &sizes, &assignments), &assignments);
         }
 
         #[test]
         fn uniform_leaves_nobody_two_ahead_of_a_reader_who_could_help(
             reads in subscriptions(), sizes in vec(1..20u32, 4),
         ) {
-            let hands = assign(Assignor::Uniform, &reads, &sizes, &Vec::new());
-            for hand in &hands {
-                for (other, topics) in hands.iter().zip(&reads) {
-                    let could_help = hand.iter().any(|partition| topics.contains(&partition.topic));
-                    prop_assert!(!could_help || hand.len() <= other.len() + 1);
+            let assignments = assign(Assignor::Uniform, &reads, &sizes, &Vec::new());
+            for assignment in &assignments {
+                for (other, topics) in assignments.iter().zip(&reads) {
+                    let could_help = assignment.iter().any(|partition| topics.contains(&partition.topic));
+                    prop_assert!(!could_help || assignment.len() <= other.len() + 1);
                 }
             }
         }
@@ -265,17 +280,17 @@ mod tests {
         fn uniform_moves_only_the_newcomers_share(count in 1..7usize, sizes in vec(1..40u32, 4)) {
             let all: BTreeSet<_> = (0..4).map(TopicId::new).collect();
             let had = assign(Assignor::Uniform, &vec![all.clone(); count], &sizes, &Vec::new());
-            let hands = assign(Assignor::Uniform, &vec![all; count + 1], &sizes, &had);
-            prop_assert!(had.iter().zip(&hands).all(|(had, hand)| hand.is_subset(had)));
-            prop_assert_eq!(hands[count].len(), sizes.iter().sum::<u32>() as usize / (count + 1));
+            let assignments = assign(Assignor::Uniform, &vec![all; count + 1], &sizes, &had);
+            prop_assert!(had.iter().zip(&assignments).all(|(had, assignment)| assignment.is_subset(had)));
+            prop_assert_eq!(assignments[count].len(), sizes.iter().sum::<u32>() as usize / (count + 1));
         }
     }
 
     #[test]
     fn range_gives_a_reader_the_same_partitions_of_topics_of_one_size() {
         let both: BTreeSet<_> = (0..2).map(TopicId::new).collect();
-        let hands = assign(Assignor::Range, &[both.clone(), both], &[3, 3], &Vec::new());
-        let indexes = |place: usize| hands[place].iter().map(|p| p.index).collect::<Vec<_>>();
+        let assignments = assign(Assignor::Range, &[both.clone(), both], &[3, 3], &Vec::new());
+        let indexes = |place: usize| assignments[place].iter().map(|p| p.index).collect::<Vec<_>>();
         assert_eq!((indexes(0), indexes(1)), (vec![0, 1, 0, 1], vec![2, 2]));
     }
 }

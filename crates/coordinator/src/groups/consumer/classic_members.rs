@@ -1,8 +1,9 @@
-//! Members that speak the classic protocol, in a group whose partitions the broker assigns.
+//! Classic members in a group that uses the consumer protocol, as happens during a migration.
 //!
-//! A guest's generation is its member epoch. Its JoinGroup says what it owns, and is one step
-//! toward its target; SyncGroup fetches the result; Heartbeat asks it to join again when a step is
-//! due. No guest is ever told that it leads, so none assigns.
+//! A classic member's generation is its member epoch. Its JoinGroup says which partitions it owns,
+//! and takes one reconciliation step toward its target. SyncGroup fetches the result, and Heartbeat
+//! tells it to rejoin when another step is due. No classic member is told that it is the leader, so
+//! none computes an assignment.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::{ErrorCode, consumer as wire_format};
 
-use super::member::{Guest, Member, Profile};
+use super::member::{ClassicMember, Member, Profile};
 use super::{Consumer, Subscription};
 use crate::groups::classic::{self, Join};
 use crate::groups::scope::Scope;
@@ -24,15 +25,20 @@ use crate::wire::{by_topic, name, text};
 use crate::{Name, Reply};
 
 impl Profile {
-    /// Takes on all that a classic member says of itself.
-    pub(super) fn host(&mut self, guest: classic::Profile, said: &wire_format::Subscription) {
-        let classic::Profile { client, session_timeout, rebalance_timeout, protocols, .. } = guest;
-        let topics = Arc::new(said.topics.iter().map(name).collect());
+    /// Updates this profile from the data in a classic member's JoinGroup.
+    pub(super) fn update_from_classic(
+        &mut self,
+        classic_member: classic::Profile,
+        subscription: &wire_format::Subscription,
+    ) {
+        let classic::Profile { client, session_timeout, rebalance_timeout, protocols, .. } =
+            classic_member;
+        let topics = Arc::new(subscription.topics.iter().map(name).collect());
         self.subscription = Subscription { topics, ..Subscription::default() };
-        self.rack = said.rack_id.as_ref().map(name);
+        self.rack = subscription.rack_id.as_ref().map(name);
         (self.client, self.rebalance_timeout) = (client, rebalance_timeout);
         (self.assignor, self.away) = (None, false);
-        self.guest = Some(Guest { session_timeout, protocols });
+        self.classic_member = Some(ClassicMember { session_timeout, protocols });
     }
 
     pub(super) fn classic_assignment(&self, cluster: &Cluster) -> Bytes {
@@ -46,33 +52,35 @@ impl Profile {
 
 impl Consumer {
     pub fn join(&mut self, scope: &mut Scope, mut join: Join) -> Result<(), ErrorCode> {
-        let said = join.profile.subscription().filter(|_| self.can_agree_with(&join));
-        let said = said.ok_or(ErrorCode::InconsistentGroupProtocol)?;
-        let owned = owned(&said, scope.cluster);
+        let subscription = join.profile.subscription().filter(|_| self.can_agree_with(&join));
+        let subscription = subscription.ok_or(ErrorCode::InconsistentGroupProtocol)?;
+        let owned = owned(&subscription, scope.cluster);
         let is_first_time = join.id.is_empty();
         if is_first_time {
             join.id = join.new_id(scope);
-            if join.needs_invitation() {
-                scope.reply(join.ticket, join.invitation());
+            if join.needs_member_id() {
+                scope.reply(join.ticket, join.member_id_required());
                 return Ok(());
             }
         }
-        let is_new = self.seat(scope, &join, is_first_time, &owned)?;
-        let Join { id, ticket, profile: guest, .. } = join;
+        let is_new = self.admit_classic_member(scope, &join, is_first_time, &owned)?;
+        let Join { id, ticket, profile: classic_member, .. } = join;
         let response = JoinGroupResponse::default()
             .with_protocol_type(Some(wire_format::PROTOCOL_TYPE.into()))
-            .with_protocol_name(guest.protocols.first().map(|(protocol, _)| text(protocol)))
+            .with_protocol_name(
+                classic_member.protocols.first().map(|(protocol, _)| text(protocol)),
+            )
             .with_member_id(text(&id));
 
-        let profile = &mut self.members.get_mut(&id).expect("it was just seated").profile;
-        let wishes = (profile.subscription.clone(), profile.assignor);
-        profile.host(guest, &said);
-        if is_new || wishes != (profile.subscription.clone(), profile.assignor) {
+        let profile = &mut self.members.get_mut(&id).expect("it was just added").profile;
+        let preferences = (profile.subscription.clone(), profile.assignor);
+        profile.update_from_classic(classic_member, &subscription);
+        if is_new || preferences != (profile.subscription.clone(), profile.assignor) {
             self.advance(scope);
         } else {
             self.follow_topics(scope);
         }
-        let member = self.members.get_mut(&id).expect("it was just seated");
+        let member = self.members.get_mut(&id).expect("it was just added");
         member.profile.reconcile(self.revision.epoch, Some(&owned), &mut self.held);
         member.renew(scope);
         member.watch_revocation(scope);
@@ -81,19 +89,23 @@ impl Consumer {
         Ok(())
     }
 
-    /// The guests must have a protocol in common, in case they are left to themselves.
+    /// The classic members must have a protocol in common, in case the group becomes classic again.
     fn can_agree_with(&self, join: &Join) -> bool {
-        let guests = || self.members.values().filter_map(|member| member.profile.guest.as_ref());
-        let all_speak = |wanted: &Name| {
-            guests().all(|guest| guest.protocols.iter().any(|(name, _)| name == wanted))
+        let classic_members =
+            || self.members.values().filter_map(|member| member.profile.classic_member.as_ref());
+        let all_support = |wanted: &Name| {
+            classic_members().all(|classic_member| {
+                classic_member.protocols.iter().any(|(name, _)| name == wanted)
+            })
         };
         *join.protocol_type == *wire_format::PROTOCOL_TYPE
-            && join.profile.protocols.iter().any(|(name, _)| all_speak(name))
+            && join.profile.protocols.iter().any(|(name, _)| all_support(name))
     }
 
-    /// Returns whether the group has gained a member. Invitations are not remembered, so any id
-    /// will do, but not from one that was removed and still takes partitions for its own.
-    fn seat(
+    /// Finds or adds the joining member, and returns whether the group has gained one. Pending
+    /// member ids are not remembered, so any unknown id is accepted, except from a member that was
+    /// removed and still claims to own partitions.
+    fn admit_classic_member(
         &mut self,
         scope: &mut Scope,
         join: &Join,
@@ -101,13 +113,13 @@ impl Consumer {
         owned: &BTreeSet<PartitionId>,
     ) -> Result<bool, ErrorCode> {
         let instance = join.profile.instance.as_deref();
-        let is_invited =
+        let is_pending_member =
             instance.is_none() && owned.is_empty() && !self.members.contains_key(&join.id);
-        if !is_first_time && !is_invited {
-            return self.identify_guest(&join.id, instance).map(|_| false);
+        if !is_first_time && !is_pending_member {
+            return self.identify_classic_member(&join.id, instance).map(|_| false);
         }
         if let Some(former_id) = instance.and_then(|instance| self.member_with_instance(instance)) {
-            self.succeed(scope, former_id, &join.id);
+            self.replace_static_member(scope, former_id, &join.id);
             return Ok(false);
         }
         let profile = Profile::new(join.profile.instance.clone(), join.profile.client.clone());
@@ -122,7 +134,12 @@ impl Consumer {
     ) -> Result<SyncGroupResponse, ErrorCode> {
         let instance = request.group_instance_id.as_deref();
         let group_epoch = self.revision.epoch;
-        let member = self.hear_guest(scope, &request.member_id, instance, request.generation_id)?;
+        let member = self.hear_from_classic_member(
+            scope,
+            &request.member_id,
+            instance,
+            request.generation_id,
+        )?;
         if member.profile.epoch != group_epoch && !member.profile.is_revoking() {
             return Err(ErrorCode::RebalanceInProgress);
         }
@@ -132,36 +149,40 @@ impl Consumer {
             .with_assignment(member.profile.classic_assignment(scope.cluster)))
     }
 
-    pub fn guest_heartbeat(
+    pub fn classic_heartbeat(
         &mut self,
         scope: &mut Scope,
         request: &HeartbeatRequest,
     ) -> Result<(), ErrorCode> {
         let (id, instance) = (request.member_id.as_str(), request.group_instance_id.as_deref());
-        self.hear_guest(scope, id, instance, request.generation_id)?;
+        self.hear_from_classic_member(scope, id, instance, request.generation_id)?;
         self.follow_topics(scope);
         let member = self.members.get_mut(id).expect("it was just heard from");
         if !member.profile.has_a_step_due(self.revision.epoch, &self.held) {
             return Ok(());
         }
-        member.hurry(scope);
+        member.start_rejoin_timeout(scope);
         Err(ErrorCode::RebalanceInProgress)
     }
 
-    fn identify_guest(&self, id: &str, instance: Option<&str>) -> Result<&Profile, ErrorCode> {
+    fn identify_classic_member(
+        &self,
+        id: &str,
+        instance: Option<&str>,
+    ) -> Result<&Profile, ErrorCode> {
         let profile = self.identify(id, instance)?;
-        profile.guest.as_ref().map(|_| profile).ok_or(ErrorCode::UnknownMemberId)
+        profile.classic_member.as_ref().map(|_| profile).ok_or(ErrorCode::UnknownMemberId)
     }
 
-    /// Renews the session of a guest that knows its epoch.
-    fn hear_guest(
+    /// Renews the session of a classic member whose generation is current.
+    fn hear_from_classic_member(
         &mut self,
         scope: &mut Scope,
         id: &str,
         instance: Option<&str>,
         generation: i32,
     ) -> Result<&mut Member, ErrorCode> {
-        if self.identify_guest(id, instance)?.epoch != generation {
+        if self.identify_classic_member(id, instance)?.epoch != generation {
             return Err(ErrorCode::IllegalGeneration);
         }
         let member = self.members.get_mut(id).expect("it was just identified");
@@ -170,8 +191,11 @@ impl Consumer {
     }
 }
 
-pub(super) fn owned(said: &wire_format::Subscription, cluster: &Cluster) -> BTreeSet<PartitionId> {
-    let listed = said.owned_partitions.iter();
+pub(super) fn owned(
+    subscription: &wire_format::Subscription,
+    cluster: &Cluster,
+) -> BTreeSet<PartitionId> {
+    let listed = subscription.owned_partitions.iter();
     listed.flat_map(|it| partitions_named(&it.topic, &it.partitions, cluster)).collect()
 }
 

@@ -16,7 +16,7 @@ use hawser_protocol::kafka::messages::{
 
 use super::Consumer;
 use super::assignor::Assignor;
-use super::member::{LEAVE_FOR_A_WHILE, Member, Profile};
+use super::member::{LEAVE_TEMPORARILY, Member, Profile};
 use super::subscription::Subscription;
 use crate::Name;
 use crate::groups::Client;
@@ -24,15 +24,17 @@ use crate::groups::scope::Scope;
 use crate::pattern::Pattern;
 use crate::wire::{by_topic, milliseconds, name, text};
 
-/// What a member sends in place of its epoch.
+/// Values of the member epoch that have a special meaning in a request.
 const JOIN: i32 = 0;
 const LEAVE: i32 = -1;
 
-/// How often members call in while partitions are changing hands. Each handover takes a heartbeat
-/// from the giver and one from the taker, and one change of members tends to bring more.
-const BRISK_INTERVAL: Duration = Duration::from_millis(200);
+/// The heartbeat interval while partitions are being reassigned. It is short because each handover
+/// takes one heartbeat from the old owner and one from the new, and one change of members tends to
+/// bring more.
+const RECONCILING_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Each is compiled and matched against every topic, whenever a topic is created or deleted.
+/// The limit on a group's distinct regex subscriptions. Each is compiled and matched against every
+/// topic whenever a topic is created or deleted.
 const MOST_PATTERNS: usize = 10;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -53,7 +55,8 @@ impl From<ErrorCode> for Rejection {
     }
 }
 
-/// A request that is well formed. What it leaves out has not changed since the last one.
+/// A validated request. A field that it leaves out has not changed since the member's last
+/// heartbeat.
 pub struct Heartbeat<'a> {
     request: &'a Request,
     client: Client,
@@ -91,13 +94,14 @@ impl<'a> Heartbeat<'a> {
         self.request.member_epoch == JOIN
     }
 
-    /// A client repeats everything when it doubts that its last heartbeat was answered.
+    /// Whether this is a full heartbeat. A client sends every field when it is unsure that its last
+    /// heartbeat was answered.
     fn is_full(&self) -> bool {
         let request = self.request;
         request.rebalance_timeout_ms >= 0 && request.topic_partitions.is_some()
     }
 
-    /// What a member with this subscription has after this heartbeat.
+    /// The subscription that results from applying this heartbeat to `subscription`.
     fn applied_to(&self, mut subscription: Subscription) -> Subscription {
         if let Some(topics) = &self.request.subscribed_topic_names {
             subscription.topics = Arc::new(topics.iter().map(|topic| name(topic)).collect());
@@ -110,8 +114,8 @@ impl<'a> Heartbeat<'a> {
         subscription
     }
 
-    /// Returns whether the member now wants something else of the assignor.
-    fn update_wishes(&self, profile: &mut Profile) -> bool {
+    /// Updates the member's subscription and assignor, and returns whether either changed.
+    fn update_preferences(&self, profile: &mut Profile) -> bool {
         let subscription = self.applied_to(profile.subscription.clone());
         let assignor = self.assignor.or(profile.assignor);
         let changed = subscription != profile.subscription || assignor != profile.assignor;
@@ -119,7 +123,7 @@ impl<'a> Heartbeat<'a> {
         changed
     }
 
-    /// Returns whether anything changed.
+    /// Updates the member's rack, rebalance timeout and client, and returns whether any changed.
     fn update_details(&self, profile: &mut Profile) -> bool {
         let before = (profile.rack.clone(), profile.rebalance_timeout, profile.client.clone());
         let rack = self.request.rack_id.as_ref().map(name).or(profile.rack.take());
@@ -141,12 +145,12 @@ fn flaw(version: i16, request: &Request) -> Option<&'static str> {
         (request.member_id.is_empty() && (version > 0 || !joining), "the member id is empty"),
         (request.instance_id.as_deref() == Some(""), "the instance id is empty"),
         (request.rack_id.as_deref() == Some(""), "the rack id is empty"),
-        (request.member_epoch < LEAVE_FOR_A_WHILE, "the member epoch is invalid"),
+        (request.member_epoch < LEAVE_TEMPORARILY, "the member epoch is invalid"),
         (joining && request.rebalance_timeout_ms < 0, "a joining member needs a rebalance timeout"),
         (joining && !owns_nothing, "a joining member must list no partitions"),
         (joining && !subscribes, "a joining member needs topic names or a pattern"),
         (
-            request.member_epoch == LEAVE_FOR_A_WHILE && request.instance_id.is_none(),
+            request.member_epoch == LEAVE_TEMPORARILY && request.instance_id.is_none(),
             "only a member with an instance id can leave for a while",
         ),
     ];
@@ -174,10 +178,10 @@ impl Consumer {
         self.check_patterns(&id, &beat)?;
         let is_new = beat.is_joining() && self.enrol(scope, &id, &beat)?;
         let profile = self.identify(&id, request.instance_id.as_deref())?;
-        if profile.guest.is_some() {
+        if profile.classic_member.is_some() {
             return Err(ErrorCode::UnknownMemberId.into());
         }
-        if let LEAVE | LEAVE_FOR_A_WHILE = request.member_epoch {
+        if let LEAVE | LEAVE_TEMPORARILY = request.member_epoch {
             self.leave(scope, &id, request.member_epoch);
             let response = Response::default().with_member_epoch(request.member_epoch);
             return Ok(response.with_member_id(Some(text(&id))));
@@ -218,7 +222,7 @@ impl Consumer {
     }
 
     /// Returns whether the group has gained a member. A static member that comes back takes the
-    /// place of its former self instead.
+    /// place of its former member id instead.
     fn enrol(&mut self, scope: &mut Scope, id: &Name, beat: &Heartbeat) -> Result<bool, Rejection> {
         let instance = beat.request.instance_id.as_ref().map(name);
         let former_id = instance.as_ref().and_then(|instance| self.member_with_instance(instance));
@@ -230,13 +234,13 @@ impl Consumer {
                 .insert(id.clone(), Member::new(Profile::new(instance, beat.client.clone())));
             return Ok(true);
         };
-        // A static member of the classic protocol stops without a word.
+        // A static member of the classic protocol stops without leaving the group.
         let former = &self.members[&former_id].profile;
-        if former_id != *id && !former.away && former.guest.is_none() {
+        if former_id != *id && !former.away && former.classic_member.is_none() {
             let message = "another running member has this instance id";
             return Err(Rejection::new(ErrorCode::UnreleasedInstanceId, message));
         }
-        self.succeed(scope, former_id, id);
+        self.replace_static_member(scope, former_id, id);
         Ok(false)
     }
 
@@ -258,8 +262,8 @@ impl Consumer {
         let member = self.members.get_mut(id).expect("it was just identified");
         member.renew(scope);
         let new_details = beat.update_details(&mut member.profile);
-        let new_wishes = beat.update_wishes(&mut member.profile) || is_new;
-        if new_wishes {
+        let new_preferences = beat.update_preferences(&mut member.profile) || is_new;
+        if new_preferences {
             self.advance(scope);
         } else {
             self.follow_topics(scope);
@@ -271,7 +275,7 @@ impl Consumer {
         if moved {
             member.watch_revocation(scope);
         }
-        if moved || new_details || new_wishes {
+        if moved || new_details || new_preferences {
             member.save(scope, id);
         }
         moved
@@ -282,7 +286,7 @@ impl Consumer {
         let recent = self.reassigned_at.is_some_and(|at| scope.now.instant - at < usual);
         let settled =
             !recent && self.advance_at.is_none() && profile.is_settled(self.revision.epoch);
-        if settled { usual } else { usual.min(BRISK_INTERVAL) }
+        if settled { usual } else { usual.min(RECONCILING_INTERVAL) }
     }
 }
 

@@ -1,9 +1,10 @@
-//! One member of a consumer group, and its way from what it holds to what it should hold.
+//! One member of a consumer-protocol group, and the reconciliation of its assignment with its
+//! target.
 //!
 //! # Invariant
 //!
-//! A member gives up first and gains afterwards. Its epoch rises only when it holds nothing that
-//! the group's epoch has meant for someone else.
+//! A member revokes partitions before it gains any. Its epoch rises only when it holds no partition
+//! that the group's current targets give to another member.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,23 +19,24 @@ use super::assignor::Assignor;
 use super::subscription::Subscription;
 use crate::Name;
 use crate::groups::Client;
+use crate::groups::memory_size::of_item;
 use crate::groups::record::{Item, Value};
 use crate::groups::scope::Scope;
-use crate::groups::weight::of_item;
 use crate::wire::{by_topic, text};
 
-/// Stands in place of the epoch of a static member that is restarting.
-pub const LEAVE_FOR_A_WHILE: i32 = -2;
+/// The member epoch that a static member sends when it leaves temporarily, in order to restart.
+pub const LEAVE_TEMPORARILY: i32 = -2;
 
 #[derive(Debug)]
 pub struct Member {
     pub profile: Profile,
     expires_at: Instant,
-    /// When it is removed if it still has not let go, or a guest has not joined again.
+    /// When the member is removed if it has not revoked its partitions, or, for a classic member,
+    /// has not rejoined.
     revoke_by: Option<Instant>,
 }
 
-/// What the log keeps of a member.
+/// The part of a member's state that is written to the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Profile {
     pub instance: Option<Name>,
@@ -43,23 +45,26 @@ pub struct Profile {
     pub rebalance_timeout: Duration,
     pub subscription: Subscription,
     pub assignor: Option<Assignor>,
-    /// Set if it speaks the classic protocol.
-    pub guest: Option<Guest>,
-    /// A static member that is restarting. Its partitions wait for it until its session ends.
+    /// Set if the member uses the classic protocol.
+    pub classic_member: Option<ClassicMember>,
+    /// This is a static member that is restarting. Its partitions are kept for it until its session
+    /// expires.
     pub away: bool,
     pub epoch: i32,
-    /// What it goes by if it missed the answers that have raised its epoch since.
+    /// The epoch that the member still sends if it missed the responses that have raised its epoch
+    /// since.
     previous_epoch: i32,
     pub target: BTreeSet<PartitionId>,
-    /// What it may read, each with the epoch in which it was given.
+    /// The partitions that the member may read, each with the epoch in which it was assigned.
     assigned: BTreeMap<PartitionId, i32>,
-    /// What it has been told to give up.
+    /// The partitions that the member has been told to revoke, each with the epoch in which it was
+    /// assigned.
     revoking: BTreeMap<PartitionId, i32>,
 }
 
-/// What a classic member has that the others have not.
+/// The state that only a classic member has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Guest {
+pub struct ClassicMember {
     pub session_timeout: Duration,
     /// Kept for when the group is classic again.
     pub protocols: Vec<(Name, Bytes)>,
@@ -75,7 +80,11 @@ impl Member {
     }
 
     pub fn renew(&mut self, scope: &mut Scope) {
-        let own = self.profile.guest.as_ref().map(|guest| guest.session_timeout);
+        let own = self
+            .profile
+            .classic_member
+            .as_ref()
+            .map(|classic_member| classic_member.session_timeout);
         self.expires_at =
             scope.now.instant + own.unwrap_or(scope.settings.consumer_session_timeout);
         scope.wake_by(self.expires_at);
@@ -87,8 +96,8 @@ impl Member {
         scope.wake_by(self.due_at());
     }
 
-    /// Starts its time for a step, unless that is running already.
-    pub fn hurry(&mut self, scope: &mut Scope) {
+    /// Starts the rebalance timeout for a classic member to rejoin, unless it is running already.
+    pub fn start_rejoin_timeout(&mut self, scope: &mut Scope) {
         self.revoke_by.get_or_insert(scope.now.instant + self.profile.rebalance_timeout);
         scope.wake_by(self.due_at());
     }
@@ -99,12 +108,13 @@ impl Member {
 }
 
 impl Profile {
-    /// Not counting its partitions.
+    /// The size in bytes of the member's client-supplied data, not counting its partitions.
     pub fn bytes(&self) -> usize {
         let names = self.instance.iter().chain(&self.rack).chain(&self.subscription.pattern);
         let names = names.chain([&self.client.id]).chain(self.subscription.topics.iter());
-        let protocols = self.guest.iter().flat_map(|guest| &guest.protocols);
-        let protocols = protocols.map(|(name, said)| of_item(name) + said.len());
+        let protocols =
+            self.classic_member.iter().flat_map(|classic_member| &classic_member.protocols);
+        let protocols = protocols.map(|(name, metadata)| of_item(name) + metadata.len());
         names.map(|name| of_item(name)).chain(protocols).sum()
     }
 
@@ -116,7 +126,7 @@ impl Profile {
             rebalance_timeout: Duration::ZERO,
             subscription: Subscription::default(),
             assignor: None,
-            guest: None,
+            classic_member: None,
             away: false,
             epoch: 0,
             previous_epoch: 0,
@@ -139,7 +149,8 @@ impl Profile {
         given.is_some_and(|given| *given <= since)
     }
 
-    /// At the group's epoch, it holds nothing outside its target, so counting is enough.
+    /// Whether the member has reached its target. At the group's epoch it holds nothing outside its
+    /// target, so comparing counts is enough.
     pub fn is_settled(&self, group_epoch: i32) -> bool {
         self.epoch == group_epoch && self.assigned.len() == self.target.len()
     }
@@ -153,7 +164,7 @@ impl Profile {
         !self.is_settled(group_epoch) && (self.epoch != group_epoch || can_gain())
     }
 
-    /// Gives it those of the partitions that nobody holds, as if they had been meant for it.
+    /// Adds each of the partitions that no member holds to this member's assignment and target.
     pub fn keep(
         &mut self,
         partitions: impl IntoIterator<Item = PartitionId>,
@@ -173,15 +184,16 @@ impl Profile {
         !self.away && (epoch == self.epoch || missed_answers && owns_no_more)
     }
 
-    /// However many answers in a row it misses, it will call in with this epoch again.
+    /// Remembers the epoch that the member sent. However many responses in a row it misses, it will
+    /// send this epoch again.
     pub fn note_claim(&mut self, epoch: i32) {
         if (1..self.epoch).contains(&epoch) {
             self.previous_epoch = epoch;
         }
     }
 
-    /// Takes one step toward its target, given what it says it owns, if it says.
-    /// Returns whether anything changed.
+    /// Takes one reconciliation step toward the target. `owned` is what the member says that it
+    /// owns, if it says. Returns whether anything changed.
     pub fn reconcile(
         &mut self,
         group_epoch: i32,
@@ -211,7 +223,7 @@ impl Profile {
         before != (self.epoch, self.assigned.len())
     }
 
-    /// Frees what it was told to give up.
+    /// Frees the partitions that the member was told to revoke, for other members to take.
     pub fn release(&mut self, held: &mut Set<PartitionId>) {
         for partition in std::mem::take(&mut self.revoking).into_keys() {
             held.remove(&partition);
@@ -222,10 +234,10 @@ impl Profile {
         let Subscription { topics, pattern, .. } = &self.subscription;
         described::Member::default()
             .with_member_id(text(id))
-            .with_member_type(self.guest.is_none().into())
+            .with_member_type(self.classic_member.is_none().into())
             .with_instance_id(self.instance.as_deref().map(text))
             .with_rack_id(self.rack.as_deref().map(text))
-            .with_member_epoch(if self.away { LEAVE_FOR_A_WHILE } else { self.epoch })
+            .with_member_epoch(if self.away { LEAVE_TEMPORARILY } else { self.epoch })
             .with_client_id(text(&self.client.id))
             .with_client_host(self.client.shown_host())
             .with_subscribed_topic_names(topics.iter().map(|topic| text(topic).into()).collect())

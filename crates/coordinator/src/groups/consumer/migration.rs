@@ -1,4 +1,4 @@
-//! Takes over the members of a classic group, and hands them back.
+//! Converts a classic group that has members to the consumer protocol, and back.
 //!
 //! # Invariant
 //!
@@ -7,31 +7,35 @@
 
 use hawser_protocol::kafka::consumer as wire_format;
 
-use super::guests::{owned, partitions_named};
+use super::classic_members::{owned, partitions_named};
 use super::member::{Member, Profile};
 use super::{Consumer, Revision};
 use crate::groups::classic::{self, Roster};
 use crate::groups::scope::Scope;
 
 impl Consumer {
-    /// `None` unless they are plain consumers. An assignor that sends data of its own to its
-    /// members, as that of Kafka Streams does, has no equal here.
-    pub fn hosting(scope: &mut Scope, roster: Roster) -> Option<Self> {
+    /// Makes a consumer-protocol group of a classic group's members. `None` unless they are plain
+    /// consumers: an assignor that sends its own user data to the members, as that of Kafka Streams
+    /// does, has no equivalent here.
+    pub fn from_classic(scope: &mut Scope, roster: Roster) -> Option<Self> {
         let revision = Revision { epoch: roster.generation, changed_at: scope.now.latest };
         let mut group = Self { revision, ..Self::default() };
         let mut claims = Vec::new();
-        for (id, guest) in roster.members {
-            let (said, given) = (guest.subscription()?, assignment_of(&guest)?);
-            let mut profile = Profile::new(guest.instance.clone(), guest.client.clone());
-            profile.host(guest, &said);
+        for (id, classic_member) in roster.members {
+            let (subscription, given) =
+                (classic_member.subscription()?, assignment_of(&classic_member)?);
+            let mut profile =
+                Profile::new(classic_member.instance.clone(), classic_member.client.clone());
+            profile.update_from_classic(classic_member, &subscription);
             profile.epoch = roster.generation;
             for listed in &given.assigned_partitions {
                 let given = partitions_named(&listed.topic, &listed.partitions, scope.cluster);
                 profile.keep(given, &mut group.held);
             }
-            claims.push((id, profile, owned(&said, scope.cluster)));
+            claims.push((id, profile, owned(&subscription, scope.cluster)));
         }
-        // In the middle of a round a member has no assignment, or is still letting go of its last.
+        // In the middle of a rebalance a member has no assignment, or is still revoking its last
+        // one.
         for (id, mut profile, owned) in claims {
             profile.keep(owned, &mut group.held);
             let mut member = Member::new(profile);
@@ -43,22 +47,23 @@ impl Consumer {
         Some(group)
     }
 
-    /// The members, once only guests are left and all of them are of one generation.
-    pub fn deserted_guests(&self, scope: &Scope) -> Option<Roster> {
+    /// The members, if only classic members are left and all have reached their targets. The group
+    /// can then become classic again.
+    pub fn classic_roster(&self, scope: &Scope) -> Option<Roster> {
         let generation = self.revision.epoch;
         let is_ready =
-            |it: &Member| it.profile.guest.is_some() && it.profile.is_settled(generation);
+            |it: &Member| it.profile.classic_member.is_some() && it.profile.is_settled(generation);
         if !self.has_members() || !self.members.values().all(is_ready) {
             return None;
         }
         let members = self.members.iter().map(|(id, Member { profile, .. })| {
-            let guest = profile.guest.clone()?;
+            let classic_member = profile.classic_member.clone()?;
             let profile = classic::Profile {
                 instance: profile.instance.clone(),
                 client: profile.client.clone(),
-                session_timeout: guest.session_timeout,
+                session_timeout: classic_member.session_timeout,
                 rebalance_timeout: profile.rebalance_timeout,
-                protocols: guest.protocols,
+                protocols: classic_member.protocols,
                 assignment: profile.classic_assignment(scope.cluster),
             };
             Some((id.clone(), profile))

@@ -1,4 +1,4 @@
-//! What members ask to read, and which topics that comes to.
+//! Members' subscriptions, and the topics that they resolve to.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -22,7 +22,7 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    /// `matched` has the topics of the patterns that have been matched already.
+    /// Finds the subscribed topics. `matched` caches the topics that each pattern matches.
     fn resolve<'a>(
         &self,
         cluster: &'a Cluster,
@@ -59,7 +59,7 @@ impl Resolver {
         self.version == Some(version_of(cluster))
     }
 
-    /// From here on it knows these subscriptions and no others.
+    /// Resolves these subscriptions, and forgets all others.
     pub fn refresh<'a>(&mut self, all: impl Iterator<Item = &'a Subscription>, cluster: &Cluster) {
         let mut known = std::mem::take(&mut self.resolved);
         if !self.is_current(cluster) {
