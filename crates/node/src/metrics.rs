@@ -1,4 +1,7 @@
-//! What a node counts. Each figure is an atomic, so counting takes no lock.
+//! A node's Prometheus metrics. Each is an atomic, so counting takes no lock.
+//!
+//! A metric's help text must be enough for an operator who has nothing else: it says what is
+//! counted, in which unit, and what a bad value means.
 
 mod cluster;
 mod groups;
@@ -17,17 +20,17 @@ use prometheus_client::registry::Registry;
 use crate::{log, process, shortage};
 
 macro_rules! metrics {
-    ($(#[doc = $help:literal] $name:ident: $kind:ty,)*) => {
+    ($($(#[doc = $help:literal])+ $name:ident: $kind:ty,)*) => {
         #[derive(Default)]
         pub struct Metrics {
-            $(#[doc = $help] pub $name: $kind,)*
+            $($(#[doc = $help])+ pub $name: $kind,)*
         }
 
         impl Metrics {
             fn registry(&self) -> Registry {
                 let mut registry = Registry::with_prefix("hawser");
                 $(
-                    let help = $help.trim().trim_end_matches('.');
+                    let help = concat!($($help),+).trim().trim_end_matches('.');
                     registry.register(stringify!($name), help, self.$name.clone());
                 )*
                 registry
@@ -37,62 +40,82 @@ macro_rules! metrics {
 }
 
 metrics! {
-    /// 1 if the node is ready.
+    /// 1 if this node is ready: a broker serves clients, or a controller has caught up with the
+    /// others. While it is 0, GET /health says what the node waits for.
     ready: Gauge,
-    /// 1 on the controller that decides.
+    /// 1 on the active controller, and 0 on every other node. If the sum over the cluster is 0, no
+    /// leader can be elected and no broker can start.
     active_controller: Gauge,
-    /// Steps of the broker's state machine.
+    /// Steps of the broker's state machine. One step handles all the requests, messages and disk
+    /// completions that have arrived since the previous step.
     broker_steps: Counter,
-    /// Events given to the broker's state machine.
+    /// Requests, messages and disk completions handled by the broker's state machine. Divided by
+    /// the number of steps, it shows how well work is being batched.
     broker_events: Counter,
-    /// Time spent in the broker's state machine.
+    /// Microseconds spent in the broker's state machine, which runs on one thread. A rate near
+    /// 1,000,000 a second means that the broker is saturated.
     broker_step_microseconds: Counter,
-    /// Network threads at work. With none, the state machine's thread serves the sockets.
+    /// Network threads in use. At 0, which is normal under light load, the state machine's thread
+    /// serves the sockets itself. The maximum is process.network_threads.
     network_threads: Gauge,
-    /// Open client connections.
+    /// Open connections on the Kafka port. The limit is clients.max_connections.
     client_connections: Gauge,
-    /// Client connections closed at once, for being over a limit.
+    /// Client connections closed on arrival because of a connection limit. If it rises, clients are
+    /// being turned away, and the log names the limit.
     client_connections_refused: Counter,
-    /// Client connections closed for a bad or stalled request, an unread answer, or a new producer.
+    /// Client connections that the broker closed because of a malformed or stalled request, an
+    /// unread response or too many new producers, or to admit a new connection in place of one that
+    /// had not logged in. The log names misbehaving clients.
     client_connections_evicted: Counter,
-    /// TLS handshakes that a client got wrong, or that showed no good certificate.
+    /// TLS handshakes on the Kafka port that failed. If it rises, some client does not speak TLS,
+    /// does not trust this node, or has no valid certificate.
     client_handshakes_failed: Counter,
-    /// Logins that failed, on the Kafka port or over HTTP.
+    /// Failed logins, on the Kafka port or over HTTP. If it rises, a client has a wrong password or
+    /// someone is guessing passwords.
     logins_refused: Counter,
-    /// Links from other nodes that were refused.
+    /// Connections on the peer port that were refused. If it rises, some caller has the wrong
+    /// cluster name, protocol version, node secret or certificate.
     peer_links_refused: Counter,
-    /// Requests read from clients.
+    /// Kafka requests read from clients, of every type.
     client_requests: Counter,
-    /// Requests that were decoded on a thread apart.
+    /// Requests that were decoded on a background thread, because their size or compression would
+    /// have delayed other clients. This is normal with large batches.
     client_requests_offloaded: Counter,
-    /// Requests that had to wait for memory.
+    /// Requests that had to wait at their socket for request memory. A steady rise means that
+    /// clients send faster than the broker can answer.
     client_requests_delayed: Counter,
-    /// Requests that were left unread for a while, because their client was over a quota.
+    /// Requests that were held back because their client had exceeded a quota.
     client_requests_throttled: Counter,
-    /// 1 while large writes must take turns on the link, because they were timing out on their way.
+    /// 1 while the broker admits large Produce requests only a few at a time, because they were
+    /// timing out on a saturated network link. Otherwise 0.
     client_link_saturated: Gauge,
-    /// Bytes of requests.
+    /// Bytes of Kafka requests received from clients.
     client_received_bytes: Counter,
-    /// Bytes of responses.
+    /// Bytes of Kafka responses sent to clients.
     client_sent_bytes: Counter,
-    /// Messages sent to other nodes.
+    /// Messages sent to other nodes, for replication, backfill and metadata.
     peer_sent_messages: Counter,
-    /// Bytes sent to other nodes.
+    /// Bytes sent to other nodes, for replication, backfill and metadata.
     peer_sent_bytes: Counter,
-    /// Bytes received from other nodes.
+    /// Bytes received from other nodes, for replication, backfill and metadata.
     peer_received_bytes: Counter,
-    /// Links to other nodes that broke.
+    /// Connections to other nodes that broke. It rises when a peer restarts. A steady rise points
+    /// to a faulty network.
     peer_links_broken: Counter,
-    /// Disks that have failed or could not be opened.
+    /// Times that a disk of this node failed or could not be opened. The log has the I/O error. A
+    /// failed disk stays offline until it is opened again.
     disk_failures: Counter,
-    /// Times that the node lacked a file descriptor, a thread or kernel memory, and had to wait.
+    /// Times that the node had to wait for a file descriptor, a thread or kernel memory. If it
+    /// rises, raise the process's limits, above all the one on open files.
     resource_shortages: Counter,
-    /// Lines left out of the log because it could not be written fast enough.
+    /// Lines dropped from the node's text log because standard error was not read fast enough. If
+    /// it rises, the log is incomplete. No record is affected.
     log_lines_dropped: Counter,
 }
 
 impl Metrics {
-    /// In Prometheus's format, with whatever this node's state machines had to show.
+    /// Renders every metric in Prometheus's text format. The arguments are what this node's
+    /// broker, group coordinators and active controller reported, if it has them.
     pub fn text(
         &self,
         vitals: Option<Vitals>,
@@ -112,7 +135,7 @@ impl Metrics {
             registry.register_collector(Box::new(cluster::Reading(overview)));
         }
         let mut text = format!(
-            "# HELP process_cpu_seconds Processor time used, by all threads.\n\
+            "# HELP process_cpu_seconds Seconds of CPU time used by all threads of this node.\n\
              # TYPE process_cpu_seconds counter\n\
              process_cpu_seconds_total {}\n",
             process::processor_time().as_secs_f64()
@@ -123,7 +146,7 @@ impl Metrics {
     }
 }
 
-/// The library writes a label's value as it is given, and clients choose some of them.
+/// Escapes a label value. The library does not, and clients choose some values, such as group ids.
 fn escape(value: &str) -> String {
     escape_lines(value).replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }

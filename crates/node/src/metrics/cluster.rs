@@ -29,7 +29,9 @@ pub struct Reading(pub Arc<Overview>);
 
 impl Collector for Reading {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
-        let (name, help) = ("cluster_leader_changes", "Since this controller took over.");
+        let name = "cluster_leader_changes";
+        let help = "Partition leader changes since this controller became active. A steady rise \
+                    without restarts or moves points to a broker or disk that keeps failing.";
         let mut changes = out.encode_descriptor(name, help, None, MetricType::Counter)?;
         changes.encode_counter::<NoLabelSet, _, u64>(&self.0.leader_changes, None)?;
         encode_states(&self.0.status, &mut out)?;
@@ -39,14 +41,17 @@ impl Collector for Reading {
 }
 
 fn encode_states(Status { brokers, .. }: &Status, out: &mut DescriptorEncoder) -> fmt::Result {
-    let mut family =
-        out.encode_descriptor("cluster_brokers", "By state.", None, MetricType::Gauge)?;
+    let help = "Registered brokers, by state: live, stopping (in controlled shutdown) or down \
+                (fenced by the controller).";
+    let mut family = out.encode_descriptor("cluster_brokers", help, None, MetricType::Gauge)?;
     for (name, state) in BROKER_STATES {
         let count = brokers.iter().filter(|broker| broker.state == state).count() as u64;
         family.encode_family(&[("state", name)])?.encode_gauge(&count)?;
     }
-    let mut family =
-        out.encode_descriptor("cluster_disks", "By state.", None, MetricType::Gauge)?;
+    let help = "Disks of all brokers, by state: online, stalled (hung or very slow), starved (its \
+                broker lacks file descriptors or memory), full, absent (not yet opened after a \
+                restart) or failed. Only online is healthy.";
+    let mut family = out.encode_descriptor("cluster_disks", help, None, MetricType::Gauge)?;
     for (name, state) in DISK_STATES {
         let disks = brokers.iter().flat_map(|broker| &broker.disks);
         let count = disks.filter(|disk| disk.state == state).count() as u64;
@@ -58,12 +63,15 @@ fn encode_states(Status { brokers, .. }: &Status, out: &mut DescriptorEncoder) -
 fn encode_clocks(clocks: &ClockStatus, out: &mut DescriptorEncoder) -> fmt::Result {
     let wrong = (
         "cluster_wrong_clocks",
-        "Nodes whose wall clock is more than 10 seconds from the median of all nodes.",
+        "Nodes whose wall clock is more than 10 seconds from the median of all nodes. Their \
+         clocks are ignored, and `hawser status` names them.",
         clocks.wrong_clocks.len() as i64,
     );
     let leap = (
         "cluster_clock_leap_seconds",
-        "How far the majority's clocks are ahead of the cluster time, if that is over a minute.",
+        "Seconds by which most nodes' clocks are ahead of the cluster time (negative if behind), \
+         or 0 if that is under a minute. While it is positive, retention by time and expiry run \
+         that much late.",
         clocks.leap_ms.unwrap_or(0) / 1000,
     );
     [wrong, leap].iter().try_for_each(|(name, help, value)| {
@@ -75,32 +83,66 @@ fn encode_totals(status: &Status, out: &mut DescriptorEncoder) -> fmt::Result {
     let totals = status.totals;
     let missing = status.missing_controllers.len() as u32;
     let counts = [
-        ("cluster_controllers_missing", "Not heard from by the active one.", missing),
-        ("cluster_topics", "Topics.", totals.topics),
-        ("cluster_partitions", "Partitions.", totals.partitions),
+        (
+            "cluster_controllers_missing",
+            "Controllers that the active controller has not heard from recently. If a majority is \
+             lost, no leader can be elected.",
+            missing,
+        ),
+        ("cluster_topics", "Topics in the cluster, including the internal ones.", totals.topics),
+        (
+            "cluster_partitions",
+            "Partitions in the cluster, including those of internal topics.",
+            totals.partitions,
+        ),
         (
             "cluster_partitions_under_replicated",
-            "With a replica out of sync.",
+            "Partitions whose ISR is smaller than their replication factor, including those that \
+             are offline or under min ISR. They survive fewer failures than they should.",
             totals.under_replicated,
         ),
         (
             "cluster_partitions_under_min_isr",
-            "Led, with too few in sync to write.",
+            "Partitions that have a leader but an ISR smaller than min.insync.replicas. They \
+             refuse writes.",
             totals.under_min_isr,
         ),
-        ("cluster_partitions_offline", "Without a leader.", totals.offline),
-        ("cluster_partitions_poorly_spread", "In too few racks.", totals.poorly_spread),
-        ("cluster_moves", "Partitions that are being moved or rebuilt.", totals.moving),
+        (
+            "cluster_partitions_offline",
+            "Partitions without a leader. They can be neither read nor written.",
+            totals.offline,
+        ),
+        (
+            "cluster_partitions_poorly_spread",
+            "Partitions whose replicas are in fewer racks than they could be, unless an operator \
+             placed them so. The loss of one rack may stop their writes.",
+            totals.poorly_spread,
+        ),
+        (
+            "cluster_moves",
+            "Partitions that are being reassigned, whether on request or to repair, drain or \
+             balance.",
+            totals.moving,
+        ),
     ];
-    let over_moves = |figure: fn(&MoveStatus) -> u64| status.moves.iter().map(figure).sum::<u64>();
+    let over_moves = |value: fn(&MoveStatus) -> u64| status.moves.iter().map(value).sum::<u64>();
     let moves = [
         (
             "cluster_moves_stalled",
-            "Making no progress.",
+            "Reassignments that are making no progress. `hawser status` gives the reason for \
+             each.",
             over_moves(|it| it.stalled.is_some().into()),
         ),
-        ("cluster_move_remaining_bytes", "Yet to be copied.", over_moves(|it| it.remaining_bytes)),
-        ("cluster_move_bytes_per_second", "Being copied.", over_moves(|it| it.bytes_per_second)),
+        (
+            "cluster_move_remaining_bytes",
+            "Bytes that the reassignments in progress have yet to copy.",
+            over_moves(|it| it.remaining_bytes),
+        ),
+        (
+            "cluster_move_bytes_per_second",
+            "Bytes a second that the reassignments in progress are copying.",
+            over_moves(|it| it.bytes_per_second),
+        ),
     ];
     let counts = counts.map(|(name, help, count)| (name, help, u64::from(count)));
     counts.iter().chain(&moves).try_for_each(|(name, help, value)| {

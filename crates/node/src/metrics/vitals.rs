@@ -1,4 +1,4 @@
-//! A reading of the broker's state machine, as metrics.
+//! The metrics that come from the broker's state machine: writes, replicas and disks.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -24,16 +24,43 @@ impl Reading {
     fn encode_writes(&self, out: &mut DescriptorEncoder) -> fmt::Result {
         let tally = &self.0.tally;
         for (name, help, count) in [
-            ("records_appended", "Records taken from producers.", tally.records_appended),
-            ("bytes_appended", "Their size, as stored.", tally.bytes_appended),
-            ("batches_duplicate", "Retries that were not stored again.", tally.batches_duplicate),
-            ("batches_fenced", "Batches from an old producer epoch.", tally.batches_fenced),
-            ("batches_refused", "Batches answered with an error.", tally.batches_refused),
+            (
+                "records_appended",
+                "Records from producers that this broker appended as leader.",
+                tally.records_appended,
+            ),
+            (
+                "bytes_appended",
+                "Bytes of the record batches that this broker appended as leader, as compressed \
+                 by their producers. Replication is not counted.",
+                tally.bytes_appended,
+            ),
+            (
+                "batches_duplicate",
+                "Batches that were recognised as an idempotent producer's retry, and not stored \
+                 again. It rises after a failover or a client's timeout, and is harmless.",
+                tally.batches_duplicate,
+            ),
+            (
+                "batches_fenced",
+                "Batches refused with INVALID_PRODUCER_EPOCH. If it rises, a producer that was \
+                 replaced or timed out is still writing.",
+                tally.batches_fenced,
+            ),
+            (
+                "batches_refused",
+                "Produced batches that were answered with any error code, retriable or not. It \
+                 rises briefly at a leader change. A steady rise means that writes are failing.",
+                tally.batches_refused,
+            ),
         ] {
             let mut metric = out.encode_descriptor(name, help, None, MetricType::Counter)?;
             metric.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
         }
-        let (name, help) = ("commit_wait_seconds", "From a batch's append to its answer.");
+        let name = "commit_wait_seconds";
+        let help = "Seconds from the leader's append of a batch to the response to its producer, \
+                    which covers replication and the fsync on every replica in the ISR. High \
+                    values point to a slow disk or a slow link between brokers.";
         histogram(
             out.encode_descriptor(name, help, None, MetricType::Histogram)?,
             &tally.commit_waits,
@@ -44,17 +71,45 @@ impl Reading {
         let Vitals { replicas, backfilling, offline, .. } = self.0;
         let Vitals { leading, under_replicated, under_min_isr, moving, .. } = self.0;
         for (name, help, count) in [
-            ("replicas", "Replicas of partitions held here.", replicas),
-            ("replicas_backfilling", "Replicas that are fetching history.", backfilling),
-            ("replicas_without_leader", "Replicas whose partition has no leader.", offline),
-            ("partitions_led", "Partitions led here.", leading),
+            (
+                "replicas",
+                "Partition replicas on this broker, leaders and followers alike.",
+                replicas,
+            ),
+            (
+                "replicas_backfilling",
+                "Replicas on this broker that lack part of their log and are fetching it from \
+                 other replicas. It should return to 0 after a restart, a reassignment or a \
+                 repair.",
+                backfilling,
+            ),
+            (
+                "replicas_without_leader",
+                "Replicas on this broker whose partition is offline, that is, has no leader.",
+                offline,
+            ),
+            (
+                "partitions_led",
+                "Partitions that this broker leads. It should be about equal on all brokers.",
+                leading,
+            ),
             (
                 "partitions_under_replicated",
-                "Led here, with a replica out of sync.",
+                "Partitions led by this broker whose ISR is smaller than their replication \
+                 factor. They survive fewer failures than they should.",
                 under_replicated,
             ),
-            ("partitions_under_min_isr", "Led here, with too few in sync to write.", under_min_isr),
-            ("partitions_moving", "Led here, and being moved.", moving),
+            (
+                "partitions_under_min_isr",
+                "Partitions led by this broker whose ISR is smaller than min.insync.replicas. \
+                 They refuse writes.",
+                under_min_isr,
+            ),
+            (
+                "partitions_moving",
+                "Partitions led by this broker that are being reassigned.",
+                moving,
+            ),
         ] {
             out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&count)?;
         }
@@ -62,42 +117,69 @@ impl Reading {
     }
 
     fn encode_disks(&self, out: &mut DescriptorEncoder) -> fmt::Result {
-        type Figure = fn(&DiskVitals) -> Option<f64>;
-        let gauges: [(_, _, Figure); _] = [
-            ("disk_online", "1 unless it is opening, stalled, starved, full or failed.", |disk| {
-                Some(disk.report.is_some_and(|report| report.state == DiskState::Online).into())
+        type Value = fn(&DiskVitals) -> Option<f64>;
+        let gauges: [(_, _, Value); _] = [
+            (
+                "disk_online",
+                "1 if the disk is healthy. 0 while it is being opened, or is stalled, starved of \
+                 file descriptors, full or failed. `hawser status` says which.",
+                |disk| Some(disk.report.is_some_and(|it| it.state == DiskState::Online).into()),
+            ),
+            ("disk_size_bytes", "Capacity of the disk's file system, in bytes.", |disk| {
+                Some(disk.report?.total_bytes as f64)
             }),
-            ("disk_size_bytes", "Its size.", |disk| Some(disk.report?.total_bytes as f64)),
-            ("disk_free_bytes", "Its room.", |disk| Some(disk.report?.free_bytes as f64)),
-            ("disk_deferred_bytes", "Journal that waits to be sorted into segments.", |disk| {
-                Some(disk.deferred_bytes as f64)
-            }),
-            ("disk_scrub_checked_bytes", "What the scrub's current pass has checked.", |disk| {
-                Some(disk.scrub.checked_bytes as f64)
-            }),
-            ("disk_scrub_size_bytes", "What the scrub's current pass has to check.", |disk| {
-                Some(disk.scrub.total_bytes as f64)
-            }),
-            ("disk_scrub_completed_timestamp_seconds", "When its last pass ended.", |disk| {
-                Some(disk.scrub.completed_at?.get() as f64 / 1000.0)
-            }),
-            ("disk_backlog_seconds", "The age of its oldest write that is not durable.", |disk| {
-                Some(disk.backlog.as_secs_f64())
-            }),
+            (
+                "disk_free_bytes",
+                "Free space on the disk, in bytes. Below storage.reserve_bytes the disk counts as \
+                 full, and its partitions' leaders move elsewhere.",
+                |disk| Some(disk.report?.free_bytes as f64),
+            ),
+            (
+                "disk_deferred_bytes",
+                "Bytes of journal that are kept because a busy disk has put off copying their \
+                 batches to segments. They are durable. At storage.defer_bytes the disk must \
+                 write everything twice again, which can halve its throughput.",
+                |disk| Some(disk.deferred_bytes as f64),
+            ),
+            (
+                "disk_scrub_checked_bytes",
+                "Bytes that the current pass of the scrub, which reads the disk back in search of \
+                 corruption, has checked so far.",
+                |disk| Some(disk.scrub.checked_bytes as f64),
+            ),
+            (
+                "disk_scrub_size_bytes",
+                "Bytes that the current pass of the scrub has to check in all.",
+                |disk| Some(disk.scrub.total_bytes as f64),
+            ),
+            (
+                "disk_scrub_completed_timestamp_seconds",
+                "Unix time, in seconds, at which the scrub last finished a pass over the disk. If \
+                 that is longer ago than storage.scrub_period, corruption may lie undetected.",
+                |disk| Some(disk.scrub.completed_at?.get() as f64 / 1000.0),
+            ),
+            (
+                "disk_backlog_seconds",
+                "Age, in seconds, of the oldest write to the disk that has not been fsynced yet. \
+                 Above a second or so, the disk is overloaded or hung.",
+                |disk| Some(disk.backlog.as_secs_f64()),
+            ),
         ];
-        // Of two openings of one path, the later counts.
+        // A path that was opened again after a failure is listed twice. The later entry wins.
         let disks: BTreeMap<_, _> =
             self.0.disks.iter().map(|disk| (label(&disk.path), disk)).collect();
-        for (name, help, figure) in gauges {
+        for (name, help, value_of) in gauges {
             let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
             for (label, value) in
-                disks.iter().filter_map(|(label, disk)| Some((label, figure(disk)?)))
+                disks.iter().filter_map(|(label, disk)| Some((label, value_of(disk)?)))
             {
                 family.encode_family(label)?.encode_gauge(&value)?;
             }
         }
-        let (name, help) =
-            ("disk_fsync_wait_seconds", "From a write being handed over to its being durable.");
+        let name = "disk_fsync_wait_seconds";
+        let help = "Seconds from submitting a write to this disk until it has been fsynced, \
+                    queueing included. A disk that stands out here slows every partition that has \
+                    a replica on it.";
         let mut family = out.encode_descriptor(name, help, None, MetricType::Histogram)?;
         disks
             .iter()
