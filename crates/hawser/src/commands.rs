@@ -24,7 +24,7 @@ use signal_hook::consts::SIGPIPE;
 #[derive(Parser)]
 #[command(name = "hawser", version)]
 pub enum Command {
-    /// Watch a cluster lose a disk and a broker under load, and keep every message
+    /// Run a local cluster that loses a disk and a broker under load, and keeps every record
     Demo(demo::Arguments),
     /// Run one node in the foreground
     Node(node::Arguments),
@@ -41,24 +41,24 @@ pub enum Command {
     Consume(consume::Arguments),
     /// Show consumer groups and their lag, or move their offsets
     Group(group::Arguments),
-    /// Limit how fast a user or a client may write, read or ask
+    /// List, set or remove client quotas
     Quota(quota::Arguments),
     #[command(flatten)]
     Operate(operate::Command),
     /// Compare the committed contents of every replica
     Verify(verify::Arguments),
-    /// Open a disk on a running broker, or dump a stopped one's
+    /// Open a disk (a log directory) on a running broker, or dump a disk of a stopped broker
     #[command(subcommand)]
     Disk(disk::Command),
-    /// Make a node's disks misbehave (needs testing.fault_injection = true)
+    /// Inject faults into a node's disks (needs testing.fault_injection = true)
     Fault(fault::Arguments),
-    /// Print a script that completes this command in a shell
+    /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     if !matches!(command, Command::Node(_) | Command::Demo(_)) {
-        // Piped into `head`, it ends quietly, as other commands do.
+        // When the output is piped into `head`, exit quietly, as other Unix commands do.
         signal_hook::flag::register_conditional_default(SIGPIPE, Arc::new(true.into()))?;
     }
     match command {

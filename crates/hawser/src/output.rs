@@ -1,4 +1,5 @@
-//! The one way to standard output and standard error.
+//! Everything that the command line prints, to standard output or standard error, goes through
+//! here.
 //!
 //! # Invariant
 //!

@@ -10,13 +10,13 @@ mod up;
 use anyhow::Result;
 
 pub use self::launch::Launch;
-pub use self::layout::{Wishes, lay_out};
+pub use self::layout::{ClusterOptions, lay_out};
 
 const DEFAULT_DIR: &str = "hawser-data";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Start a cluster, or start again the one that is in the folder
+    /// Start a cluster, or restart the one that is already in the folder
     Up(up::Arguments),
     /// Stop a cluster, keeping its data
     Down(down::Arguments),

@@ -18,7 +18,8 @@ use self::aborted::Aborted;
 use crate::remote::{self, Brokers, Group, Isolation, Offsets, Position, Target};
 use crate::show::Format;
 
-/// One thread asks every leader in turn, so it waits here and not at any of them.
+/// One thread fetches from every leader in turn, so it sleeps between polls: a long poll at one
+/// leader would hold up the others.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -36,13 +37,13 @@ pub struct Arguments {
     /// Stop after this many records
     #[arg(long, short = 'n')]
     count: Option<u64>,
-    /// [default: all]
+    /// Read only these partitions [default: all]
     #[arg(long = "partition", short, value_delimiter = ',', value_name = "PARTITION")]
     partitions: Vec<u32>,
-    /// Go on from this group's offsets, and commit them. It must have no members
+    /// Start from this group's committed offsets, and commit new ones. The group must be empty
     #[arg(long, short)]
     group: Option<String>,
-    /// Also show open and aborted transactions
+    /// Also show open and aborted transactions (isolation.level=read_uncommitted)
     #[arg(long)]
     uncommitted: bool,
     /// %v value, %k key, %p partition, %o offset, %d date, %h headers, %t tab, %% percent
@@ -51,18 +52,18 @@ pub struct Arguments {
 }
 
 struct Reader<'a> {
-    asked: &'a Arguments,
+    arguments: &'a Arguments,
     isolation: Isolation,
     next: Offsets,
-    /// Empty if there is no end.
+    /// The offset at which to stop in each partition. Empty without `--until`.
     ends: Offsets,
     records_left: u64,
 }
 
-pub fn run(asked: &Arguments) -> Result<()> {
-    let (topic, mut brokers) = (&asked.topic, Brokers::of(&asked.target)?);
-    let mut reader = Reader::new(asked, &mut brokers)?;
-    let group = asked.group.as_deref().map(Group);
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let (topic, mut brokers) = (&arguments.topic, Brokers::of(&arguments.target)?);
+    let mut reader = Reader::new(arguments, &mut brokers)?;
+    let group = arguments.group.as_deref().map(Group);
     if let Some(group) = &group {
         group.ensure_empty(&mut brokers)?;
         let mut committed = group.offsets(&mut brokers)?.remove(topic).unwrap_or_default();
@@ -71,7 +72,7 @@ pub fn run(asked: &Arguments) -> Result<()> {
     }
     while !reader.unfinished().is_empty() {
         let (before, mut text) = (reader.next.clone(), Vec::new());
-        let outcome = brokers.persist(|brokers| reader.read(brokers, &mut text));
+        let outcome = brokers.retry(|brokers| reader.read(brokers, &mut text));
         crate::output::write_data(&text)?;
         outcome?;
         match &group {
@@ -84,16 +85,16 @@ pub fn run(asked: &Arguments) -> Result<()> {
 }
 
 impl<'a> Reader<'a> {
-    fn new(asked: &'a Arguments, brokers: &mut Brokers) -> Result<Self> {
+    fn new(arguments: &'a Arguments, brokers: &mut Brokers) -> Result<Self> {
         let isolation =
-            if asked.uncommitted { Isolation::Everything } else { Isolation::Committed };
-        let partitions = brokers.choose(&asked.topic, &asked.partitions)?;
+            if arguments.uncommitted { Isolation::Everything } else { Isolation::Committed };
+        let partitions = brokers.choose(&arguments.topic, &arguments.partitions)?;
         let mut locate = |position| {
-            brokers.persist(|it| it.locate(&asked.topic, &partitions, position, isolation))
+            brokers.retry(|it| it.locate(&arguments.topic, &partitions, position, isolation))
         };
-        let (next, ends) = (locate(asked.from)?, asked.until.map(locate).transpose()?);
-        let records_left = asked.count.unwrap_or(u64::MAX);
-        Ok(Self { asked, isolation, next, ends: ends.unwrap_or_default(), records_left })
+        let (next, ends) = (locate(arguments.from)?, arguments.until.map(locate).transpose()?);
+        let records_left = arguments.count.unwrap_or(u64::MAX);
+        Ok(Self { arguments, isolation, next, ends: ends.unwrap_or_default(), records_left })
     }
 
     fn unfinished(&self) -> Vec<i32> {
@@ -108,9 +109,9 @@ impl<'a> Reader<'a> {
         self.ends.get(&index).copied().unwrap_or(i64::MAX)
     }
 
-    /// Asks each leader once.
+    /// Sends one Fetch to each leader, and appends the formatted records to `text`.
     fn read(&mut self, brokers: &mut Brokers, text: &mut Vec<u8>) -> Result<()> {
-        let topic = &self.asked.topic;
+        let topic = &self.arguments.topic;
         for (leader, indexes) in brokers.by_leader(topic, self.unfinished())? {
             let wanted = indexes.into_iter().map(|index| (index, self.next[&index]));
             for fetched in brokers.fetch(leader, topic, wanted, self.isolation)? {
@@ -126,7 +127,7 @@ impl<'a> Reader<'a> {
     }
 
     fn skip_what_is_gone(&mut self, brokers: &mut Brokers, index: i32) -> Result<()> {
-        let (topic, wanted) = (&self.asked.topic, self.next[&index]);
+        let (topic, wanted) = (&self.arguments.topic, self.next[&index]);
         let position = Position::Offset(wanted.unsigned_abs());
         let nearest = brokers.locate(topic, &[index], position, self.isolation)?[&index];
         eprintln!("{topic}-{index} has no offset {wanted}; going on from {nearest}");
@@ -154,7 +155,7 @@ impl<'a> Reader<'a> {
         let (records, wanted) = (batch.records()?, self.next[&index]..self.end(index));
         let records = records.iter().filter(|record| wanted.contains(&record.offset.to_wire()));
         for record in records.take(self.records_left as usize) {
-            self.asked.format.write(self.asked.target.json, index, &record, text);
+            self.arguments.format.write(self.arguments.target.json, index, &record, text);
             self.records_left -= 1;
             self.next.insert(index, record.offset.to_wire() + 1);
         }

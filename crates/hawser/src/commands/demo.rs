@@ -1,4 +1,5 @@
-//! `hawser demo`: a real cluster and a small fleet, through three kinds of trouble.
+//! `hawser demo`: runs a real cluster under load through a disk failure, a broker failure and a
+//! reassignment.
 //!
 //! # Invariant
 //!
@@ -8,8 +9,8 @@
 mod fleet;
 mod reader;
 mod scan;
+mod scenarios;
 mod stage;
-mod troubles;
 
 use std::time::Duration;
 
@@ -19,14 +20,14 @@ use indicatif::HumanCount;
 
 use self::fleet::{Fleet, SCANS_PER_SECOND};
 use self::reader::{Billing, Reader};
-use self::scan::{PARTITIONS, REPLICAS, TOPIC, TRUCKS};
+use self::scan::{PARTITIONS, REPLICATION_FACTOR, TOPIC, TRUCKS};
 use self::stage::{BROKERS, DISKS, Stage};
 use super::verify::{self, Report};
 use crate::remote::Target;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// How long to linger over each scene
+    /// How long to pause after each scenario
     #[arg(long, default_value = "8s", value_parser = humantime::parse_duration)]
     pause: Duration,
     /// The first of the 27 ports that it uses [default: the first that are free, from 9292 on]
@@ -39,19 +40,21 @@ pub fn run(&Arguments { pause, base_port }: &Arguments) -> Result<()> {
         "Starting {BROKERS} brokers with {DISKS} disks each, and 3 controllers, as 9 processes."
     );
     let mut stage = Stage::set_up(base_port, pause)?;
-    stage.persist("the topic", || create_topic(&stage.target).map(Some))?;
+    stage.retry("the topic", || create_topic(&stage.target).map(Some))?;
     let (fleet, billing) = (Fleet::start(&stage.target), Billing::start(&stage.target));
     stage.invite();
 
     stage.scene(&format!("{TRUCKS} trucks send {} scans a second", HumanCount(SCANS_PER_SECOND)));
-    stage.say("Each is acknowledged only when every replica that is in sync has it on disk.");
+    stage.say("Each is acknowledged only when every in-sync replica has fsynced it.");
     stage.say("The group `billing` reads them as they come.");
     stage.wait_for("every truck to write", |_| fleet.is_under_way())?;
     stage.linger()?;
     stage.report_on(&fleet);
 
-    for trouble in [troubles::lose_a_disk, troubles::lose_a_broker, troubles::move_a_busy_replica] {
-        trouble(&mut stage)?;
+    for scenario in
+        [scenarios::lose_a_disk, scenarios::lose_a_broker, scenarios::move_a_busy_replica]
+    {
+        scenario(&mut stage)?;
         stage.linger()?;
         stage.report_on(&fleet);
     }
@@ -59,10 +62,11 @@ pub fn run(&Arguments { pause, base_port }: &Arguments) -> Result<()> {
 }
 
 fn create_topic(target: &Target) -> Result<()> {
-    let layout = Layout::Counts { partitions: Some(PARTITIONS), replicas: Some(REPLICAS) };
+    let layout =
+        Layout::Counts { partitions: Some(PARTITIONS), replicas: Some(REPLICATION_FACTOR) };
     let topics = vec![NewTopic { name: TOPIC.to_owned(), layout, settings: [].into() }];
     let reply = target.ask(&Request::CreateTopics { topics, validate_only: false })?;
-    // An earlier try may have made it.
+    // The reply may be an error because an earlier attempt created the topic.
     target.topic(TOPIC).map(drop).with_context(|| format!("the controller said {reply:?}"))
 }
 
@@ -78,7 +82,7 @@ fn prove(stage: &Stage, fleet: Fleet, billing: Billing) -> Result<()> {
     ));
     Reader::read_all(&stage.target)?.check_against(&sent)?;
     stage.say(&format!("A new reader found the same {total}, from the start, byte for byte."));
-    let report = stage.persist("every replica to be read", || {
+    let report = stage.retry("every replica to be read", || {
         let report = verify::compare_topics(&stage.target, &[TOPIC.to_owned()])?;
         Ok(Some(report).filter(Report::is_conclusive))
     })?;

@@ -1,4 +1,4 @@
-//! `hawser disk`: opens a disk on a running broker, or reads a stopped one's.
+//! `hawser disk`: opens a disk on a running broker, or reads a disk of a stopped broker.
 
 mod dump;
 
@@ -14,7 +14,7 @@ use crate::remote::Target;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Add a disk to a running broker, or bring back one that failed and was mended or replaced
+    /// Add a disk to a running broker, or bring back one that failed and was repaired or replaced
     Open(Open),
     /// Show what a stopped broker's disk holds: its replicas, their batches, or their records
     Dump(dump::Arguments),
@@ -28,7 +28,7 @@ pub struct Open {
     /// The broker's id
     #[arg(long)]
     broker: Option<i32>,
-    /// Its HTTP address instead, for a broker that serves no clients
+    /// The broker's HTTP address, instead of its id, for a broker that serves no clients
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<String>,
     /// The disk's folder on the broker's machine
@@ -37,13 +37,13 @@ pub struct Open {
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Open(asked) => open(asked).map(|()| ExitCode::SUCCESS),
-        Command::Dump(asked) => dump::run(&asked),
+        Command::Open(arguments) => open(arguments).map(|()| ExitCode::SUCCESS),
+        Command::Dump(arguments) => dump::run(&arguments),
     }
 }
 
 fn open(Open { target, broker, http, path }: Open) -> Result<()> {
-    ensure!(path.is_absolute(), "give the folder's whole path, as the broker sees it");
+    ensure!(path.is_absolute(), "give the folder's absolute path, as the broker sees it");
     let address = match broker {
         Some(id) => target.http_address_of(BrokerId(id))?,
         None => http.expect("one of the two is required"),

@@ -1,4 +1,4 @@
-//! `hawser fault`: makes a running node's disks misbehave.
+//! `hawser fault`: injects faults into a running node's disks.
 
 use anyhow::Result;
 use hawser_node::api::{self, Injection};
@@ -21,27 +21,28 @@ pub struct Arguments {
     login: Login,
 }
 
-/// Each lasts until the next, except where it says otherwise.
+/// A fault lasts until the next one is injected, except where its description says otherwise.
 #[derive(clap::Subcommand)]
 enum Kind {
-    /// Behave again
+    /// End the current fault
     Heal,
     /// Fail every operation
     Eio,
-    /// Accept writes, but fail syncs
+    /// Accept writes, but fail fsyncs
     FailFsync,
     /// Stop the next write halfway, then fail everything
     TornWrite,
-    /// Drop what was never synced, and fail syncs
+    /// Drop what was never fsynced, and fail fsyncs
     LoseUnsynced,
-    /// Make every operation wait
+    /// Make every operation hang
     Hang,
-    /// Delay every read, write and sync
+    /// Delay every read, write and fsync
     Slow {
+        /// The delay of each operation, in milliseconds
         #[arg(long)]
         delay_ms: u64,
     },
-    /// Let no file grow
+    /// Let no file grow, as if the disk were full
     Full,
     /// Let no file be opened, as if the process were out of file descriptors
     Shortage,
@@ -50,12 +51,14 @@ enum Kind {
         /// Only in files whose names contain this
         #[arg(long, default_value = "")]
         pattern: String,
+        /// How many bits to flip
         #[arg(long, default_value_t = 1)]
         count: u32,
+        /// The seed from which the bits are chosen
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
-    /// Drop what was never synced on all of the node's disks, and kill the node
+    /// Drop what was never fsynced on all of the node's disks, and kill the node
     PowerCut,
 }
 

@@ -25,13 +25,13 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// List the groups, and how far behind each is
+    /// List the groups, each with its state and total lag
     List,
-    /// Show each partition's offset, lag and reader
+    /// Show each partition's committed offset, lag and consumer
     Describe { group: String },
-    /// Move the offsets of a group that has no members
+    /// Reset the committed offsets of a group that has no members
     Reset(Reset),
-    /// Forget a group that has no members, and its offsets
+    /// Delete a group that has no members, and its committed offsets
     Delete { group: String },
 }
 
@@ -40,10 +40,10 @@ struct Reset {
     group: String,
     #[arg(long, value_name = "POSITION", allow_negative_numbers = true, help = Position::HELP)]
     to: Position,
-    /// [default: all in which it has offsets]
+    /// Reset only these topics [default: all in which the group has offsets]
     #[arg(long = "topic", short, value_delimiter = ',', value_name = "TOPIC")]
     topics: Vec<String>,
-    /// [default: all]
+    /// Reset only these partitions [default: all]
     #[arg(long = "partition", short, value_delimiter = ',', value_name = "PARTITION")]
     #[arg(requires = "topics")]
     partitions: Vec<u32>,
@@ -81,8 +81,9 @@ pub fn run(Arguments { target, command }: &Arguments) -> Result<()> {
             let report = Report::of(brokers, &Group(group))?.with_context(|| unknown(group))?;
             target.print(&report, Report::describe);
         }
-        Command::Reset(asked) => {
-            target.print(&reset(brokers, asked)?, |moved| describe_reset(moved, asked.plan));
+        Command::Reset(arguments) => {
+            target
+                .print(&reset(brokers, arguments)?, |moved| describe_reset(moved, arguments.plan));
         }
         Command::Delete { group } => {
             Group(group).membership(brokers)?.with_context(|| unknown(group))?;
@@ -99,7 +100,7 @@ fn unknown(group: &str) -> String {
 }
 
 fn list(brokers: &mut Brokers) -> Result<Vec<Listed>> {
-    let names = brokers.persist(|brokers| {
+    let names = brokers.retry(|brokers| {
         let mut names = BTreeSet::new();
         for id in brokers.ids() {
             let answer = brokers.call(id, &ListGroupsRequest::default(), LIST_GROUPS_VERSION)?;
@@ -118,30 +119,30 @@ fn list(brokers: &mut Brokers) -> Result<Vec<Listed>> {
     reports.map(|report| report.map(listed)).collect()
 }
 
-fn reset(brokers: &mut Brokers, asked: &Reset) -> Result<Vec<Moved>> {
-    let group = Group(&asked.group);
-    if !asked.plan {
+fn reset(brokers: &mut Brokers, arguments: &Reset) -> Result<Vec<Moved>> {
+    let group = Group(&arguments.group);
+    if !arguments.plan {
         group.ensure_empty(brokers)?;
     }
     let before = group.offsets(brokers)?;
-    let topics = if asked.topics.is_empty() {
+    let topics = if arguments.topics.is_empty() {
         before.keys().collect()
     } else {
-        Vec::from_iter(&asked.topics)
+        Vec::from_iter(&arguments.topics)
     };
-    ensure!(!topics.is_empty(), "group '{}' has no offsets yet; name a --topic", asked.group);
+    ensure!(!topics.is_empty(), "group '{}' has no offsets yet; name a --topic", arguments.group);
 
     // Every topic is looked up before any is changed, so that a misspelt one changes nothing.
     let mut after = Vec::new();
     for topic in topics {
-        let partitions = brokers.choose(topic, &asked.partitions)?;
+        let partitions = brokers.choose(topic, &arguments.partitions)?;
         let locate =
-            |it: &mut Brokers| it.locate(topic, &partitions, asked.to, Isolation::Committed);
-        after.push((topic, brokers.persist(locate)?));
+            |it: &mut Brokers| it.locate(topic, &partitions, arguments.to, Isolation::Committed);
+        after.push((topic, brokers.retry(locate)?));
     }
     let mut moved = Vec::new();
     for (topic, offsets) in after {
-        if !asked.plan {
+        if !arguments.plan {
             group.commit(brokers, topic, &offsets)?;
         }
         moved.extend(offsets.into_iter().map(|(partition, to)| {

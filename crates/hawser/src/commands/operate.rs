@@ -12,21 +12,21 @@ use crate::show;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Move a partition's replicas to other brokers, or one replica to another disk
+    /// Reassign a partition's replicas to other brokers, or move one replica to another disk
     Move(Move),
     /// Move every replica off a broker or one of its disks, dead or alive
     Drain(Drain),
     /// Even out the replicas over brokers and disks
-    Rebalance(Manner),
-    /// Forget a broker that has been drained and stopped
+    Rebalance(OperationOptions),
+    /// Unregister a stopped broker. Replicas that are still on it are rebuilt elsewhere
     RemoveBroker {
         broker: u32,
         #[command(flatten)]
-        manner: Manner,
+        options: OperationOptions,
     },
     /// Accept the nodes' clocks after they all jumped or the cluster was stopped for long
-    TrustClocks(Manner),
-    /// Carry on with the replica that is left, and give up the acknowledged records that it lacks
+    TrustClocks(OperationOptions),
+    /// Hold an unclean leader election, giving up the acknowledged records that the leader lacks
     ElectUnclean {
         topic: String,
         partition: u32,
@@ -34,12 +34,12 @@ pub enum Command {
         #[arg(long)]
         accept_loss: bool,
         #[command(flatten)]
-        manner: Manner,
+        options: OperationOptions,
     },
 }
 
 #[derive(clap::Args)]
-pub struct Manner {
+pub struct OperationOptions {
     #[command(flatten)]
     target: Target,
     /// Show what would be done, and do nothing
@@ -55,10 +55,10 @@ pub struct Manner {
 pub struct Move {
     topic: String,
     partition: u32,
-    /// The brokers that are to hold it, preferred leader first
+    /// The brokers that are to hold the partition's replicas, preferred leader first
     #[arg(long, value_delimiter = ',', value_name = "BROKER")]
     to: Vec<u32>,
-    /// Let --to change the number of replicas
+    /// Let --to change the partition's replication factor
     #[arg(long, requires = "to")]
     change_replication_factor: bool,
     /// The broker whose replica is to change disks
@@ -67,11 +67,11 @@ pub struct Move {
     /// That broker's disk, by its path or the end of it
     #[arg(long, requires = "broker")]
     disk: Option<String>,
-    /// Call off the move that is under way
+    /// Cancel the partition's reassignment that is in progress
     #[arg(long)]
     cancel: bool,
     #[command(flatten)]
-    manner: Manner,
+    options: OperationOptions,
 }
 
 #[derive(clap::Args)]
@@ -80,74 +80,76 @@ pub struct Drain {
     /// Only this disk, by its path or the end of it
     #[arg(long)]
     disk: Option<String>,
-    /// Let replicas be placed there again
+    /// Cancel the drain, and let replicas be placed on the broker or disk again
     #[arg(long)]
     undo: bool,
     #[command(flatten)]
-    manner: Manner,
+    options: OperationOptions,
 }
 
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Move(arguments) => move_partition(&arguments),
         Command::Drain(arguments) => drain(&arguments),
-        Command::Rebalance(manner) => manner.carry_out(
+        Command::Rebalance(options) => options.carry_out(
             Operation::Rebalance,
             |_| true,
             |status| !status.rebalancing && status.totals.moving == 0,
         ),
-        Command::RemoveBroker { broker, manner } => {
-            manner.begin(Operation::RemoveBroker(NodeId::new(broker)))
+        Command::RemoveBroker { broker, options } => {
+            options.begin(Operation::RemoveBroker(NodeId::new(broker)))
         }
-        Command::TrustClocks(manner) => manner.begin(Operation::TrustClocks),
-        Command::ElectUnclean { topic, partition, accept_loss, manner } => {
-            let partition = manner.target.partition(&topic, partition)?;
-            let manner = Manner { plan: manner.plan || !accept_loss, ..manner };
-            manner.begin(Operation::ElectUnclean(partition))?;
+        Command::TrustClocks(options) => options.begin(Operation::TrustClocks),
+        Command::ElectUnclean { topic, partition, accept_loss, options } => {
+            let partition = options.target.partition(&topic, partition)?;
+            let options = OperationOptions { plan: options.plan || !accept_loss, ..options };
+            options.begin(Operation::ElectUnclean(partition))?;
             ensure!(accept_loss, "nothing was done; add --accept-loss to go ahead");
             Ok(())
         }
     }
 }
 
-fn move_partition(asked: &Move) -> Result<()> {
-    let target = &asked.manner.target;
-    let partition = target.partition(&asked.topic, asked.partition)?;
-    let operation =
-        if let Some((broker, path)) = asked.broker.map(NodeId::new).zip(asked.disk.as_ref()) {
-            Operation::MoveToDisk {
-                partition,
-                to: Place { broker, disk: find_disk(target, broker, path)? },
-            }
-        } else if asked.cancel {
-            Operation::Cancel(partition)
-        } else {
-            let brokers = asked.to.iter().copied().map(NodeId::new).collect();
-            Operation::Reassign {
-                partition,
-                brokers,
-                may_change_replication_factor: asked.change_replication_factor,
-            }
-        };
-    let is_ours =
-        |it: &MoveStatus| it.plan.topic == asked.topic && it.plan.partition == asked.partition;
-    asked.manner.carry_out(operation, is_ours, |status| {
-        // A long list is cut short, and ours may be in the part that is missing.
+fn move_partition(arguments: &Move) -> Result<()> {
+    let target = &arguments.options.target;
+    let partition = target.partition(&arguments.topic, arguments.partition)?;
+    let operation = if let Some((broker, path)) =
+        arguments.broker.map(NodeId::new).zip(arguments.disk.as_ref())
+    {
+        Operation::MoveToDisk {
+            partition,
+            to: Place { broker, disk: find_disk(target, broker, path)? },
+        }
+    } else if arguments.cancel {
+        Operation::Cancel(partition)
+    } else {
+        let brokers = arguments.to.iter().copied().map(NodeId::new).collect();
+        Operation::Reassign {
+            partition,
+            brokers,
+            may_change_replication_factor: arguments.change_replication_factor,
+        }
+    };
+    let is_ours = |it: &MoveStatus| {
+        it.plan.topic == arguments.topic && it.plan.partition == arguments.partition
+    };
+    arguments.options.carry_out(operation, is_ours, |status| {
+        // The controller truncates a long list of moves, and this one may be in the missing part.
         status.moves.len() == status.totals.moving as usize && !status.moves.iter().any(is_ours)
     })
 }
 
-fn drain(asked: &Drain) -> Result<()> {
-    let (broker, manner) = (NodeId::new(asked.broker), &asked.manner);
+fn drain(arguments: &Drain) -> Result<()> {
+    let (broker, options) = (NodeId::new(arguments.broker), &arguments.options);
     let disk =
-        asked.disk.as_ref().map(|path| find_disk(&manner.target, broker, path)).transpose()?;
-    if asked.undo {
-        return manner.begin(Operation::Undrain { broker, disk });
+        arguments.disk.as_ref().map(|path| find_disk(&options.target, broker, path)).transpose()?;
+    if arguments.undo {
+        return options.begin(Operation::Undrain { broker, disk });
     }
     let is_drained =
         |place: Place| place.broker == broker && disk.is_none_or(|it| it == place.disk);
     let is_ours = |moving: &MoveStatus| moving.plan.leaving.iter().copied().any(is_drained);
-    manner.carry_out(Operation::Drain { broker, disk }, is_ours, |status| {
+    options.carry_out(Operation::Drain { broker, disk }, is_ours, |status| {
         let disks = status.brokers.iter().flat_map(|it| it.disks.iter().map(|disk| (it.id, disk)));
         disks
             .filter(|&(broker, disk)| is_drained(Place { broker, disk: disk.id }))
@@ -171,7 +173,7 @@ fn find_disk(target: &Target, broker: NodeId, path: &str) -> Result<DiskId> {
     }
 }
 
-impl Manner {
+impl OperationOptions {
     fn begin(&self, operation: Operation) -> Result<()> {
         let request = Request::Operate { operations: vec![operation], dry_run: self.plan };
         let Reply::Plans(mut plans) = self.target.ask(&request)? else {

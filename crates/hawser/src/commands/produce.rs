@@ -16,8 +16,8 @@ use super::parse_pair;
 use crate::remote::{self, Brokers, Producer, Target};
 use crate::show;
 
-/// A round takes the lines that are waiting, as long as they fit in this.
-const ROUND_BYTES: usize = 256 << 10;
+/// The lines that are waiting are written together, as one chunk of at most this many bytes.
+const CHUNK_BYTES: usize = 256 << 10;
 const WAITING_LINES: usize = 4096;
 /// More than a record takes besides its key, value and headers.
 const RECORD_OVERHEAD_BYTES: usize = 32;
@@ -35,12 +35,13 @@ pub struct Arguments {
     #[arg(long, short = 's', value_name = "TEXT", conflicts_with = "key")]
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     key_separator: Option<String>,
-    /// [default: by key, or else each in turn]
+    /// Write only to this partition [default: by the key's hash, or else round robin]
     #[arg(long, short)]
     partition: Option<u32>,
     /// Give every record this header
     #[arg(long = "header", short = 'H', value_name = "NAME=VALUE", value_parser = parse_pair)]
     headers: Vec<(String, String)>,
+    /// The codec with which batches are compressed
     #[arg(long, short = 'z', value_enum, default_value = "none")]
     compression: Codec,
 }
@@ -55,44 +56,45 @@ enum Codec {
     Zstd,
 }
 
-/// Deals lines out to partitions.
-struct Dealer<'a> {
-    asked: &'a Arguments,
-    /// Those that it may write to.
+/// Chooses each line's partition, and builds one batch for each partition.
+struct Partitioner<'a> {
+    arguments: &'a Arguments,
+    /// The partitions that may be written to.
     partitions: Vec<i32>,
-    rounds: usize,
+    chunks: usize,
 }
 
-pub fn run(asked: &Arguments) -> Result<()> {
-    let mut brokers = Brokers::of(&asked.target)?;
-    let partitions = brokers.choose(&asked.topic, asked.partition.as_slice())?;
-    let (mut producer, is_typed) =
-        (Producer::new(brokers, &asked.topic)?, io::stdin().is_terminal());
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let mut brokers = Brokers::of(&arguments.target)?;
+    let partitions = brokers.choose(&arguments.topic, arguments.partition.as_slice())?;
+    let (mut producer, is_interactive) =
+        (Producer::new(brokers, &arguments.topic)?, io::stdin().is_terminal());
     // Producers that each write one line should not all choose the same partition.
-    let mut dealer = Dealer { asked, partitions, rounds: producer.identity.id.get() as usize };
-    if is_typed {
-        eprintln!("Each line becomes a record in {}. Ctrl-D ends.", asked.topic);
+    let mut partitioner =
+        Partitioner { arguments, partitions, chunks: producer.identity.id.get() as usize };
+    if is_interactive {
+        eprintln!("Each line becomes a record in {}. Ctrl-D ends.", arguments.topic);
     }
     let (mut lines, mut written) = (Lines::of_standard_input(), 0);
-    while let Some(round) = lines.next_round(asked.overhead_bytes())? {
-        let receipts = producer.write(dealer.batches(&round)?).with_context(|| {
+    while let Some(chunk) = lines.next_chunk(arguments.overhead_bytes())? {
+        let receipts = producer.write(partitioner.batches(&chunk)?).with_context(|| {
             format!("the first {written} lines were written, and some of the next may have been")
         })?;
-        written += round.len();
-        for receipt in receipts.iter().filter(|_| is_typed || asked.target.json) {
-            asked
+        written += chunk.len();
+        for receipt in receipts.iter().filter(|_| is_interactive || arguments.target.json) {
+            arguments
                 .target
                 .print(receipt, |it| format!("  partition {}, offset {}", it.partition, it.offset));
         }
     }
-    if !asked.target.json {
-        println!("Wrote {} to {}.", show::count(written, "record"), asked.topic);
+    if !arguments.target.json {
+        println!("Wrote {} to {}.", show::count(written, "record"), arguments.topic);
     }
     Ok(())
 }
 
 impl Arguments {
-    /// What a record takes besides its line.
+    /// The bytes that a record takes in addition to its line.
     fn overhead_bytes(&self) -> usize {
         let headers = self.headers.iter().map(|(name, value)| name.len() + value.len());
         RECORD_OVERHEAD_BYTES + self.key.as_ref().map_or(0, String::len) + headers.sum::<usize>()
@@ -109,18 +111,18 @@ impl Arguments {
     }
 }
 
-impl Dealer<'_> {
+impl Partitioner<'_> {
     fn batches(&mut self, lines: &[Vec<u8>]) -> Result<BTreeMap<i32, Builder>> {
         let now = remote::record_time()?;
-        let headers = self.asked.headers.iter();
+        let headers = self.arguments.headers.iter();
         let headers: Vec<_> = headers.map(|it| (it.0.as_bytes(), Some(it.1.as_bytes()))).collect();
         let mut builders = BTreeMap::<i32, Builder>::new();
         let fresh =
-            || Builder::new().compression(Compression::ALL[self.asked.compression as usize]);
-        self.rounds += 1;
+            || Builder::new().compression(Compression::ALL[self.arguments.compression as usize]);
+        self.chunks += 1;
         for line in lines {
-            let (key, value) = self.asked.key_and_value(line);
-            let choice = key.map_or(self.rounds, hash_as_java_does) % self.partitions.len();
+            let (key, value) = self.arguments.key_and_value(line);
+            let choice = key.map_or(self.chunks, hash_as_java_does) % self.partitions.len();
             let builder = builders.entry(self.partitions[choice]).or_insert_with(fresh);
             builder.push_with_headers(now, key, value, &headers);
         }
@@ -147,18 +149,18 @@ impl Lines {
         Self { waiting, left_over: None }
     }
 
-    fn next_round(&mut self, overhead_bytes: usize) -> Result<Option<Vec<Vec<u8>>>> {
+    fn next_chunk(&mut self, overhead_bytes: usize) -> Result<Option<Vec<Vec<u8>>>> {
         let first = self.left_over.take().map(Ok).or_else(|| self.waiting.recv().ok());
-        let (mut round, mut bytes) = (Vec::new(), 0);
+        let (mut chunk, mut bytes) = (Vec::new(), 0);
         for line in first.into_iter().chain(self.waiting.try_iter()) {
             let line = line.context("cannot read standard input")?;
             bytes += line.len() + overhead_bytes;
-            if bytes > ROUND_BYTES && !round.is_empty() {
+            if bytes > CHUNK_BYTES && !chunk.is_empty() {
                 self.left_over = Some(line);
                 break;
             }
-            round.push(line);
+            chunk.push(line);
         }
-        Ok((!round.is_empty()).then_some(round))
+        Ok((!chunk.is_empty()).then_some(chunk))
     }
 }

@@ -1,4 +1,4 @@
-//! `hawser quota`: lists, sets and lifts client quotas.
+//! `hawser quota`: lists, sets and removes client quotas.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ use crate::show;
 
 const VERSION: i16 = 1;
 /// Stands for Kafka's default entity.
-const EACH: &str = "*";
+const DEFAULT_ENTITY: &str = "*";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,20 +30,20 @@ pub struct Arguments {
 enum Command {
     /// List the quotas
     List,
-    /// Limit what some clients may ask of each broker in a second
+    /// Set quotas for a user, a client id or both. Each rate is per second and per broker
     #[command(after_help = "Example: hawser quota set --for-user '*' producer_byte_rate=10000000")]
     Set {
         #[command(flatten)]
-        whom: EntityName,
+        entity: EntityName,
         /// producer_byte_rate, consumer_byte_rate or request_rate
         #[arg(required = true, value_name = "KEY=RATE", value_parser = parse_pair)]
         rates: Vec<(String, String)>,
     },
-    /// Lift quotas
+    /// Remove quotas
     Unset {
         #[command(flatten)]
-        whom: EntityName,
-        /// [default: all]
+        entity: EntityName,
+        /// The quotas to remove [default: all]
         #[arg(value_name = "KEY")]
         keys: Vec<String>,
     },
@@ -72,29 +72,29 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
     let brokers = Brokers::of(&target)?;
     match command {
         Command::List => {}
-        Command::Set { whom, rates } => {
+        Command::Set { entity, rates } => {
             let operations = rates.into_iter().map(|(key, rate)| {
                 let rate = rate.parse().with_context(|| format!("{key} must be a number"))?;
                 Ok(OpData::default().with_key(key.into()).with_value(rate))
             });
-            alter(&brokers, whom, operations.collect::<Result<_>>()?)?;
+            alter(&brokers, entity, operations.collect::<Result<_>>()?)?;
         }
-        Command::Unset { whom, mut keys } => {
+        Command::Unset { entity, mut keys } => {
             if keys.is_empty() {
                 keys.extend(QuotaKind::ALL.map(|measure| measure.key().to_owned()));
             }
             let lift = |key: String| OpData::default().with_key(key.into()).with_remove(true);
-            alter(&brokers, whom, keys.into_iter().map(lift).collect())?;
+            alter(&brokers, entity, keys.into_iter().map(lift).collect())?;
         }
     }
     target.print(&list(&brokers)?, |quotas| describe(quotas));
     Ok(())
 }
 
-fn alter(brokers: &Brokers, whom: EntityName, operations: Vec<OpData>) -> Result<()> {
-    let parts = [(Entity::USER, whom.for_user), (Entity::CLIENT_ID, whom.for_client)];
+fn alter(brokers: &Brokers, entity: EntityName, operations: Vec<OpData>) -> Result<()> {
+    let parts = [(Entity::USER, entity.for_user), (Entity::CLIENT_ID, entity.for_client)];
     let parts = parts.into_iter().filter_map(|(kind, name)| {
-        let name = Some(name?).filter(|name| name != EACH).map(Into::into);
+        let name = Some(name?).filter(|name| name != DEFAULT_ENTITY).map(Into::into);
         Some(EntityData::default().with_entity_type(kind.into()).with_entity_name(name))
     });
     let entry = EntryData::default().with_entity(parts.collect()).with_ops(operations);
@@ -109,7 +109,7 @@ fn list(brokers: &Brokers) -> Result<Vec<Listed>> {
     let listed = answer.entries.into_iter().flatten().map(|entry| {
         let [user, client_id] = [Entity::USER, Entity::CLIENT_ID].map(|kind| {
             let part = entry.entity.iter().find(|part| part.entity_type.as_str() == kind)?;
-            Some(part.entity_name.as_deref().unwrap_or(EACH).to_owned())
+            Some(part.entity_name.as_deref().unwrap_or(DEFAULT_ENTITY).to_owned())
         });
         let rates = entry.values.iter().map(|it| (it.key.to_string(), it.value as u64));
         Listed { user, client_id, rates: rates.collect() }
@@ -125,5 +125,5 @@ fn describe(quotas: &[Listed]) -> String {
         let rates = it.rates.iter().map(|(key, rate)| format!("{key}={rate}"));
         [show::list(&it.user), show::list(&it.client_id), show::list(rates)]
     });
-    show::table(["USER", "CLIENT ID", "A SECOND, ON EACH BROKER"], rows)
+    show::table(["USER", "CLIENT ID", "QUOTAS (PER SECOND AND BROKER)"], rows)
 }

@@ -23,7 +23,7 @@ pub struct Arguments {
     /// List every disk, not only those that need attention
     #[arg(long)]
     disks: bool,
-    /// Show it again every second
+    /// Refresh the status every second
     #[arg(long, short)]
     watch: bool,
     /// Return only once the cluster is healthy, or after this long, such as 10m
@@ -55,12 +55,12 @@ pub fn run(Arguments { target, disks, watch, wait }: &Arguments) -> Result<ExitC
     }
 }
 
-/// The first status that is healthy, or the last when patience runs out.
-fn once_healthy(target: &Target, patience: Duration) -> Result<Status> {
+/// Polls until the cluster is healthy or `timeout` has passed, and returns the last status.
+fn once_healthy(target: &Target, timeout: Duration) -> Result<Status> {
     let (began, mut last_said) = (Instant::now(), String::new());
     loop {
         let reason = match target.status() {
-            outcome if began.elapsed() >= patience => return outcome,
+            outcome if began.elapsed() >= timeout => return outcome,
             Ok(status) if matches!(health(&status), Health::Healthy) => return Ok(status),
             Ok(status) => summary(&status).trim_end().replace('\n', ". "),
             Err(error) => format!("{error:#}"),
@@ -112,10 +112,10 @@ fn summary(status: &Status) -> String {
     let partitions = show::count(totals.partitions, "partition");
     let mut text = format!("{verdict}: {topics}, {partitions}");
     for (count, what) in [
-        (totals.offline, "without a leader"),
-        (totals.under_min_isr, "refusing writes"),
-        (totals.under_replicated, "short of replicas"),
-        (totals.unprotected, "unprotected (one replica)"),
+        (totals.offline, "offline"),
+        (totals.under_min_isr, "under min ISR (refusing writes)"),
+        (totals.under_replicated, "under-replicated"),
+        (totals.unprotected, "unprotected (replication factor 1)"),
         (totals.poorly_spread, "in too few racks"),
         (totals.poorly_spread_on_request, "in too few racks on request"),
         (totals.moving, "moving"),
@@ -157,7 +157,7 @@ fn brokers(status: &Status) -> String {
             show::bytes(broker.disks.iter().map(|disk| disk.log_bytes).sum()),
         ]
     });
-    table(["BROKER", "STATE", "ADDRESS", "RACK", "DISKS", "REPLICAS", "LEADERS", "LOG"], rows)
+    table(["BROKER", "STATE", "ADDRESS", "RACK", "DISKS", "REPLICAS", "LEADERS", "LOG SIZE"], rows)
 }
 
 fn disks(status: &Status, all: bool) -> String {
@@ -173,7 +173,7 @@ fn disks(status: &Status, all: bool) -> String {
             show::bytes(disk.free_bytes),
         ]
     });
-    table(["BROKER", "DISK", "STATE", "REPLICAS", "LOG", "FREE"], rows)
+    table(["BROKER", "DISK", "STATE", "REPLICAS", "LOG SIZE", "FREE"], rows)
 }
 
 fn under_replicated(status: &Status) -> String {
@@ -186,7 +186,7 @@ fn under_replicated(status: &Status) -> String {
             partition.waiting_for.join("; "),
         ]
     });
-    table(["UNDER_REPLICATED", "LEADER", "IN SYNC", "WRITABLE", "WAITING FOR"], rows)
+    table(["UNDER-REPLICATED", "LEADER", "ISR", "WRITABLE", "WAITING FOR"], rows)
 }
 
 fn moves(status: &Status) -> String {
@@ -200,5 +200,5 @@ fn moves(status: &Status) -> String {
             show::pace(moving),
         ]
     });
-    table(["MOVING", "WHY", "BROKERS", "COPIED", "PACE"], rows)
+    table(["MOVING", "REASON", "BROKERS", "COPIED", "RATE"], rows)
 }

@@ -25,26 +25,27 @@ enum Command {
     /// Create a topic
     Create {
         name: String,
-        /// [default: the cluster's]
+        /// The number of partitions [default: controller.default_partitions]
         #[arg(long, short)]
         partitions: Option<u32>,
-        /// Of each partition [default: the cluster's]
-        #[arg(long, short)]
-        replicas: Option<u16>,
-        /// A topic setting, under Kafka's name
+        /// The number of replicas of each partition
+        /// [default: controller.default_replication_factor]
+        #[arg(long, short, value_name = "REPLICAS")]
+        replication_factor: Option<u16>,
+        /// A topic config, under Kafka's name, such as retention.ms=86400000
         #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_pair)]
         settings: Vec<(String, String)>,
     },
     /// List the topics
     List,
-    /// Show each partition's offsets, and who holds and leads it
+    /// Show each partition's leader, replicas, ISR and offsets
     Describe { name: String },
     /// Show a topic's settings, or change them
     Settings(settings::Arguments),
     /// Add partitions. Most keys will then belong to another partition than before
     Grow {
         name: String,
-        /// How many it is to have in all
+        /// The new total number of partitions
         #[arg(long, short)]
         partitions: u32,
     },
@@ -57,23 +58,25 @@ struct Listed<'a> {
     name: &'a str,
     id: Option<TopicId>,
     partitions: usize,
-    replicas: usize,
+    replication_factor: usize,
 }
 
 #[derive(Serialize)]
 struct Described {
     partition: i32,
     leader: Option<i32>,
-    epoch: i32,
-    brokers: Vec<i32>,
-    in_sync: Vec<i32>,
+    leader_epoch: i32,
+    replicas: Vec<i32>,
+    isr: Vec<i32>,
+    /// The log start offset. Unknown while the partition has no leader.
     start: Option<i64>,
+    /// The high watermark. Unknown while the partition has no leader.
     end: Option<i64>,
 }
 
 pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
     match command {
-        Command::Create { name, partitions, replicas, settings } => {
+        Command::Create { name, partitions, replication_factor: replicas, settings } => {
             let settings = settings.into_iter().collect();
             create(
                 &target,
@@ -82,7 +85,7 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
         }
         Command::List => list(&target),
         Command::Describe { name } => describe(&target, &name),
-        Command::Settings(asked) => settings::run(&target, asked),
+        Command::Settings(arguments) => settings::run(&target, arguments),
         Command::Grow { name, partitions } => grow(&target, &name, partitions),
         Command::Delete { name } => delete(&target, &name),
     }
@@ -93,12 +96,11 @@ fn create(target: &Target, topic: NewTopic) -> Result<()> {
     let reply = target.ask(&Request::CreateTopics { topics: vec![topic], validate_only: false })?;
     let Reply::Created(results) = &reply else { bail!("unexpected answer: {reply:?}") };
     let created = results[0].as_ref().map_err(|it| anyhow!("{}", it.message))?;
-    let (partitions, replicas) = (created.partitions as usize, created.replicas.into());
-    target.print(&Listed { name, id: created.id, partitions, replicas }, |_| {
+    let (partitions, replication_factor) = (created.partitions as usize, created.replicas.into());
+    target.print(&Listed { name, id: created.id, partitions, replication_factor }, |_| {
         format!(
-            "Created {name}: {}, on {} each.",
-            show::count(partitions, "partition"),
-            show::count(replicas, "broker")
+            "Created {name}: {}, replication factor {replication_factor}.",
+            show::count(partitions, "partition")
         )
     });
     Ok(())
@@ -111,18 +113,23 @@ fn list(target: &Target) -> Result<()> {
         name: remote::name_of(topic),
         id: Some(remote::id_of(topic)),
         partitions: topic.partitions.len(),
-        replicas: topic.partitions.iter().map(|it| it.replica_nodes.len()).min().unwrap_or(0),
+        replication_factor: topic
+            .partitions
+            .iter()
+            .map(|it| it.replica_nodes.len())
+            .min()
+            .unwrap_or(0),
     });
     target.print(&topics.collect::<Vec<_>>(), |topics| {
         let row = |it: &Listed| {
             [
                 it.name.to_owned(),
                 it.partitions.to_string(),
-                it.replicas.to_string(),
+                it.replication_factor.to_string(),
                 show::list(it.id),
             ]
         };
-        show::table(["TOPIC", "PARTITIONS", "REPLICAS", "ID"], topics.iter().map(row))
+        show::table(["TOPIC", "PARTITIONS", "REPLICATION FACTOR", "ID"], topics.iter().map(row))
     });
     Ok(())
 }
@@ -130,25 +137,28 @@ fn list(target: &Target) -> Result<()> {
 fn describe(target: &Target, name: &str) -> Result<()> {
     let numbers = |ids: Vec<BrokerId>| ids.into_iter().map(|id| id.0).collect();
     let mut brokers = Brokers::of(target)?;
-    let starts = brokers.survey(name, Position::Start)?;
-    let ends = brokers.survey(name, Position::END)?;
+    let starts = brokers.locate_available(name, Position::Start)?;
+    let ends = brokers.locate_available(name, Position::END)?;
     let partitions = target.topic(name)?.partitions.into_iter().map(|it| Described {
         partition: it.partition_index,
         leader: Some(it.leader_id.0).filter(|&id| id >= 0),
-        epoch: it.leader_epoch,
-        brokers: numbers(it.replica_nodes),
-        in_sync: numbers(it.isr_nodes),
+        leader_epoch: it.leader_epoch,
+        replicas: numbers(it.replica_nodes),
+        isr: numbers(it.isr_nodes),
         start: starts.get(&it.partition_index).copied(),
         end: ends.get(&it.partition_index).copied(),
     });
     target.print(&partitions.collect::<Vec<_>>(), |partitions| {
         let rows = partitions.iter().map(|it| {
-            let (index, epoch) = (it.partition.to_string(), it.epoch.to_string());
-            let [brokers, in_sync] = [&it.brokers, &it.in_sync].map(show::list);
+            let (index, epoch) = (it.partition.to_string(), it.leader_epoch.to_string());
+            let [replicas, isr] = [&it.replicas, &it.isr].map(show::list);
             let [start, end] = [it.start, it.end].map(show::list);
-            [index, show::list(it.leader), epoch, brokers, in_sync, start, end]
+            [index, show::list(it.leader), epoch, replicas, isr, start, end]
         });
-        show::table(["PARTITION", "LEADER", "EPOCH", "BROKERS", "IN SYNC", "START", "END"], rows)
+        show::table(
+            ["PARTITION", "LEADER", "LEADER EPOCH", "REPLICAS", "ISR", "START", "END"],
+            rows,
+        )
     });
     Ok(())
 }
@@ -169,7 +179,7 @@ fn grow(target: &Target, name: &str, total: u32) -> Result<()> {
     Ok(())
 }
 
-/// Puts a request about one topic to the controller.
+/// Sends a request about one topic to the controller.
 fn change(target: &Target, request: &Request) -> Result<()> {
     match target.ask(request)? {
         Reply::Each(mut results) if results.len() == 1 => {

@@ -22,11 +22,11 @@ const TRIES: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
-#[command(after_help = "Exit code: 0 all agree, 2 some differ or could not be read.")]
+#[command(after_help = "Exit code: 0 all replicas agree, 2 some differ or could not be read.")]
 pub struct Arguments {
     #[command(flatten)]
     target: Target,
-    /// [default: all]
+    /// The topics to compare [default: all]
     topics: Vec<String>,
 }
 
@@ -46,7 +46,7 @@ pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
     Ok(ExitCode::from(if report.problems.is_empty() { 0 } else { 2 }))
 }
 
-/// All of them, if none is named.
+/// Compares the replicas of the named topics, or of all topics if none is named.
 pub fn compare_topics(target: &Target, topics: &[String]) -> Result<Report> {
     let all = target.metadata(topics)?;
     let bar = ProgressBar::new(all.topics.iter().map(|it| it.partitions.len() as u64).sum());

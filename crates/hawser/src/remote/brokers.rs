@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! After any failure all that was known is forgotten, so no try goes by a stale leader or reads a
-//! late answer from an old connection.
+//! After any failure the cached metadata and connections are dropped, so no retry uses a stale
+//! leader or reads a late response from an old connection.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -16,9 +16,9 @@ use hawser_protocol::kafka::messages::BrokerId;
 use super::{Connection, Target};
 
 /// Outlasts any failover, and a restart of the whole cluster.
-const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// Trouble that passes sooner than this is not worth a word.
+/// Retries are reported to the user only once they have gone on for this long.
 const QUIET_FOR: Duration = Duration::from_secs(2);
 
 pub struct Brokers<'a> {
@@ -34,12 +34,12 @@ impl<'a> Brokers<'a> {
         Ok(Self { target, addresses: target.addresses()?, leaders, open })
     }
 
-    /// Those that are up.
+    /// The brokers that are up.
     pub fn ids(&self) -> Vec<BrokerId> {
         self.addresses.keys().copied().collect()
     }
 
-    /// Of each partition, in order.
+    /// The leader of each of the topic's partitions, in order.
     pub fn leaders(&mut self, topic: &str) -> Result<&[BrokerId]> {
         if !self.leaders.contains_key(topic) {
             let mut partitions = self.target.topic(topic)?.partitions;
@@ -66,7 +66,7 @@ impl<'a> Brokers<'a> {
 
     pub fn connection(&mut self, id: BrokerId) -> Result<&mut Connection> {
         if !self.open.contains_key(&id) {
-            let advice = "a broker that it needs is down; see `hawser status`";
+            let advice = "a broker that this command needs is down; see `hawser status`";
             self.open.insert(id, self.target.connect(self.addresses.get(&id).context(advice)?)?);
         }
         Ok(self.open.get_mut(&id).expect("it was just opened"))
@@ -85,12 +85,12 @@ impl<'a> Brokers<'a> {
         self.target.with_any_broker(|broker| broker.call(request, version))
     }
 
-    /// Tries until it works, a broker refuses for good, or patience runs out.
-    pub fn persist<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
+    /// Retries until the attempt succeeds, fails with a fatal error, or `RETRY_TIMEOUT` has passed.
+    pub fn retry<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
         let (began, mut has_spoken) = (Instant::now(), false);
         loop {
             let error = match attempt(self) {
-                Err(error) if !is_final(&error) && began.elapsed() < PATIENCE => error,
+                Err(error) if !is_final(&error) && began.elapsed() < RETRY_TIMEOUT => error,
                 outcome => return outcome,
             };
             if began.elapsed() > QUIET_FOR && !std::mem::replace(&mut has_spoken, true) {

@@ -75,7 +75,7 @@ impl Connection {
         Ok(described.find_map(|it| it.value).map(|value| value.to_string()))
     }
 
-    /// All of them, unless one is named.
+    /// Describes all configs of a topic or broker, or only the named one.
     pub fn settings(
         &mut self,
         kind: Resource,

@@ -1,4 +1,4 @@
-//! One Fetch, which waits for nothing.
+//! One Fetch request, which returns at once even if there are no new records.
 
 use anyhow::Result;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};

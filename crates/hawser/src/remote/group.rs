@@ -36,7 +36,7 @@ pub struct Member {
     pub id: String,
     pub client_id: String,
     pub host: String,
-    /// By topic.
+    /// The member's assigned partitions, by topic.
     pub partitions: BTreeMap<String, Vec<i32>>,
 }
 
@@ -63,7 +63,7 @@ impl Group<'_> {
         Ok(())
     }
 
-    /// By topic.
+    /// The group's committed offsets, by topic.
     pub fn offsets(&self, brokers: &mut Brokers) -> Result<BTreeMap<String, Offsets>> {
         let request = OffsetFetchRequest::default().with_group_id(self.id()).with_topics(None);
         self.ask(brokers, &request, OFFSET_FETCH_VERSION, |answer| {
@@ -77,7 +77,7 @@ impl Group<'_> {
         })
     }
 
-    /// As an outsider, which the coordinator allows only while the group has no members.
+    /// Commits without joining the group, which the coordinator allows only while it is empty.
     pub fn commit(&self, brokers: &mut Brokers, topic: &str, offsets: &Offsets) -> Result<()> {
         let partitions = offsets.iter().map(|(&index, &offset)| {
             let partition = OffsetCommitRequestPartition::default().with_partition_index(index);
@@ -146,7 +146,7 @@ impl Group<'_> {
         read: impl Fn(C::Response) -> Result<T>,
     ) -> Result<T> {
         let find = FindCoordinatorRequest::default().with_key(self.id().0);
-        let outcome = brokers.persist(|brokers| {
+        let outcome = brokers.retry(|brokers| {
             let found = brokers.call_any(&find, FIND_COORDINATOR_VERSION)?;
             check(found.error_code)?;
             read(brokers.call(found.node_id, request, version)?)

@@ -37,10 +37,10 @@ struct Credentials {
     password: Secret,
 }
 
-/// What logs one request in.
+/// The credentials for one HTTP request.
 struct Signature {
     authorization: String,
-    /// What a node that knows the password too will answer.
+    /// The server signature by which the node proves that it knows the password too.
     expected_proof: Option<String>,
 }
 

@@ -18,13 +18,13 @@ const LIST_OFFSETS_VERSION: i16 = 7;
 const EARLIEST: i64 = -2;
 const LATEST: i64 = -1;
 
-/// One for each of some partitions of one topic.
+/// Offsets in one topic, by partition index.
 pub type Offsets = BTreeMap<i32, i64>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Isolation {
     Everything = 0,
-    /// Stops short of open transactions.
+    /// Kafka's `read_committed`: reads stop at the last stable offset.
     Committed = 1,
 }
 
@@ -77,11 +77,11 @@ impl FromStr for Position {
 
 impl Brokers<'_> {
     /// The partitions that were asked for, or all of them if none was.
-    pub fn choose(&mut self, topic: &str, asked: &[u32]) -> Result<Vec<i32>> {
+    pub fn choose(&mut self, topic: &str, arguments: &[u32]) -> Result<Vec<i32>> {
         let count = self.leaders(topic)?.len() as u32;
-        let exist = asked.iter().all(|index| *index < count);
+        let exist = arguments.iter().all(|index| *index < count);
         ensure!(exist, "'{topic}' has {count} partitions, numbered from 0");
-        let chosen = (0..count).filter(|index| asked.is_empty() || asked.contains(index));
+        let chosen = (0..count).filter(|index| arguments.is_empty() || arguments.contains(index));
         Ok(chosen.map(|index| index as i32).collect())
     }
 
@@ -106,7 +106,7 @@ impl Brokers<'_> {
 
     /// [`Self::locate`] for a report, which is wanted most when something is down: it asks once,
     /// and leaves out the partitions of any leader that fails.
-    pub fn survey(&mut self, topic: &str, position: Position) -> Result<Offsets> {
+    pub fn locate_available(&mut self, topic: &str, position: Position) -> Result<Offsets> {
         let all = self.choose(topic, &[])?;
         let located = self.by_leader(topic, all)?.into_values().filter_map(|partitions| {
             self.locate(topic, &partitions, position, Isolation::Everything).ok()
@@ -134,11 +134,12 @@ impl Brokers<'_> {
         for (leader, indexes) in self.by_leader(topic, partitions.iter().copied())? {
             let query = ListOffsetsPartition::default().with_timestamp(what);
             let queries = indexes.into_iter().map(|it| query.clone().with_partition_index(it));
-            let asked = ListOffsetsTopic::default().with_name(TopicName(topic.to_owned().into()));
+            let arguments =
+                ListOffsetsTopic::default().with_name(TopicName(topic.to_owned().into()));
             let request = ListOffsetsRequest::default()
                 .with_replica_id(BrokerId(-1))
                 .with_isolation_level(isolation as i8)
-                .with_topics(vec![asked.with_partitions(queries.collect())]);
+                .with_topics(vec![arguments.with_partitions(queries.collect())]);
             let answer = self.call(leader, &request, LIST_OFFSETS_VERSION)?;
             for row in answer.topics.iter().flat_map(|it| &it.partitions) {
                 check(row.error_code)

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! It finishes one round of batches before it begins the next, and repeats a batch unchanged. So
+//! Each write is acknowledged before the next is sent, and a batch is retried unchanged. So
 //! through any failover each record lands once and in order.
 
 use std::collections::BTreeMap;
@@ -27,11 +27,11 @@ pub struct Producer<'a> {
     sequences: BTreeMap<i32, Sequence>,
 }
 
-/// A batch that is safely written.
+/// The acknowledgement of one batch.
 #[derive(Serialize)]
 pub struct Receipt {
     pub partition: i32,
-    /// Of its first record.
+    /// The offset of the batch's first record.
     pub offset: i64,
     pub records: u32,
 }
@@ -39,7 +39,7 @@ pub struct Receipt {
 impl<'a> Producer<'a> {
     pub fn new(mut brokers: Brokers<'a>, topic: &'a str) -> Result<Self> {
         let request = InitProducerIdRequest::default().with_transactional_id(None);
-        let identity = brokers.persist(|brokers| {
+        let identity = brokers.retry(|brokers| {
             let granted = brokers.call_any(&request, INIT_PRODUCER_ID_VERSION)?;
             check(granted.error_code)?;
             ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch)
@@ -51,12 +51,12 @@ impl<'a> Producer<'a> {
     /// Writes one batch to each of some partitions.
     pub fn write(
         &mut self,
-        round: impl IntoIterator<Item = (i32, Builder)>,
+        chunk: impl IntoIterator<Item = (i32, Builder)>,
     ) -> Result<Vec<Receipt>> {
         let mut unsent: BTreeMap<_, _> =
-            round.into_iter().map(|(index, batch)| (index, self.stamp(index, batch))).collect();
+            chunk.into_iter().map(|(index, batch)| (index, self.stamp(index, batch))).collect();
         let (topic, mut receipts) = (self.topic, Vec::new());
-        self.brokers.persist(|brokers| {
+        self.brokers.retry(|brokers| {
             for (leader, indexes) in brokers.by_leader(topic, unsent.keys().copied())? {
                 let batches = indexes.iter().map(|index| (*index, &unsent[index]));
                 let request = client::produce_request(topic, batches);

@@ -58,7 +58,7 @@ impl Target {
         outcome
     }
 
-    /// Of the named topics, or of all if none is named.
+    /// Fetches the metadata of the named topics, or of all topics if none is named.
     pub fn metadata(&self, topics: &[String]) -> Result<MetadataResponse> {
         let named = topics.iter().map(|name| {
             MetadataRequestTopic::default().with_name(Some(StrBytes::from(name.clone()).into()))
@@ -94,7 +94,7 @@ impl Target {
         Ok(PartitionId { topic: id_of(&found), index })
     }
 
-    /// Puts a request to the active controller, once.
+    /// Sends a request to the active controller, without retrying.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
         self.http(&self.with_any_broker(http_address)?)?.post(api::ADMIN, request)
     }

@@ -155,10 +155,10 @@ fn a_dump_reads_a_crashed_disk_without_changing_it_and_steps_over_corrupt() -> R
     let before = contents(disk);
     let summary: Value = serde_json::from_slice(&dump(&["--check", "--json"])?.stdout)?;
     assert_eq!(
-        (&summary["closed_cleanly"], &summary["replicas"][0]["end"]),
+        (&summary["closed_cleanly"], &summary["replicas"][0]["log_end_offset"]),
         (&json!(false), &json!(3))
     );
-    let records = ["--replica", &summary["replicas"][0]["replica"].to_string(), "--records=%v"];
+    let records = ["--replica", &summary["replicas"][0]["replica_id"].to_string(), "--records=%v"];
     assert_eq!(dump(&records)?.stdout, b"first\ncorrupt\nlast\n");
     assert!(contents(disk) == before);
 

@@ -134,7 +134,14 @@ fn through_re_creations(
 pub fn writes_on_after_an_unclean_election(client: Client) -> Result<()> {
     let nodes = Cluster::builder().disks(1).set("topic.min.insync.replicas", 1).start()?;
     let bootstrap = format!("--bootstrap={}", nodes.bootstrap());
-    nodes.hawser(&["topic", "create", TOPIC, "--partitions=1", "--replicas=1", &bootstrap])?;
+    nodes.hawser(&[
+        "topic",
+        "create",
+        TOPIC,
+        "--partitions=1",
+        "--replication-factor=1",
+        &bootstrap,
+    ])?;
     let mut cluster = Subject::Hawser(Box::new(nodes));
     let admin = cluster.admin();
     let mut producer = client.producer(&cluster, TOPIC, &["none"])?;

@@ -12,7 +12,7 @@ use super::DEFAULT_DIR;
 use super::manifest::Manifest;
 use super::processes::{self, Process};
 
-/// A little longer than a node gives itself.
+/// A little longer than the default of `process.stop_timeout`, after which a node exits anyway.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const KILL_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -22,7 +22,7 @@ pub struct Arguments {
     /// The cluster's folder
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
-    /// Use SIGKILL at once, with no hand-over
+    /// Use SIGKILL at once, without a controlled shutdown
     #[arg(long)]
     kill: bool,
 }
@@ -36,17 +36,17 @@ pub fn run(Arguments { dir, kill }: &Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Returns how many were running.
+/// Returns how many nodes were running.
 pub fn stop_all(manifest: &Manifest) -> Result<usize> {
     let (brokers, controllers): (Vec<_>, Vec<_>) =
         processes::find(manifest)?.into_iter().partition(|process| process.node.is_broker());
-    // A paused node hears nothing but SIGKILL.
+    // A node that was paused with SIGSTOP would not act on SIGTERM.
     brokers.iter().chain(&controllers).for_each(|process| process.signal(Signal::CONT));
     let outcomes = [stop(&brokers), stop(&controllers)];
     outcomes.into_iter().collect::<Result<()>>().map(|()| brokers.len() + controllers.len())
 }
 
-/// Returns how many were running.
+/// Returns how many nodes were running.
 pub fn kill_all(manifest: &Manifest) -> Result<usize> {
     let processes = processes::find(manifest)?;
     kill(&processes).map(|()| processes.len())
@@ -69,7 +69,7 @@ fn kill(processes: &[Process]) -> Result<()> {
     Ok(())
 }
 
-/// Returns one that is still running, if any is.
+/// Returns a process that is still running after `timeout`, if there is any.
 fn signal_and_wait<'a>(
     processes: &'a [Process],
     signal: Signal,

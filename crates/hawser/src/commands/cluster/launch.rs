@@ -55,8 +55,8 @@ impl Launch {
         Ok(())
     }
 
-    /// Brokers can serve before the last controller has caught up. One that never does is no
-    /// reason to fail.
+    /// Brokers can serve before the last controller has caught up. A controller that never
+    /// catches up is no reason to fail.
     fn wait_for_standbys(&self) {
         let start = Instant::now();
         while !self.manifest.controllers().all(is_ready) && start.elapsed() < STANDBY_TIMEOUT {
@@ -97,7 +97,7 @@ impl Launch {
         Ok(())
     }
 
-    /// With SIGKILL.
+    /// Kills one node with SIGKILL, and waits for it to exit.
     pub fn kill(&mut self, id: u32) -> Result<()> {
         let index = self.index_of(id)?;
         self.children[index].kill()?;
@@ -117,12 +117,12 @@ impl Launch {
 
     pub fn abandon(&mut self) {
         for child in &mut self.children {
-            // Both fail only if it has gone already.
+            // Both calls fail only if the process has already exited.
             let _ = child.kill().and_then(|()| child.wait());
         }
     }
 
-    /// Reports nodes that end, until it is interrupted or none is left.
+    /// Reports nodes that end, until the user interrupts or no node is left.
     pub fn watch(mut self) -> Result<()> {
         let mut running: Vec<_> = self.manifest.nodes.iter().zip(&mut self.children).collect();
         while !self.interrupted.load(Ordering::Relaxed) {
@@ -145,7 +145,8 @@ impl Launch {
 fn spawn(node: &Node) -> std::io::Result<Child> {
     let log = File::options().create(true).append(true).open(&node.log)?;
     let mut command = Command::new(&node.command[0]);
-    // In a group of its own, a node hears Ctrl-C only from us, and so in the right order.
+    // Each node has its own process group, so Ctrl-C reaches only this process, which then stops
+    // the brokers before the controllers.
     command.args(&node.command[1..]).process_group(0);
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
 }

@@ -16,25 +16,25 @@ use super::manifest::{Manifest, Node};
 
 const FIRST_CONTROLLER_ID: u32 = 1001;
 const PORTS_PER_NODE: u32 = 3;
-const USUAL_REPLICAS: i64 = 3;
+const DEFAULT_REPLICATION_FACTOR: i64 = 3;
 
 /// Settings that differ between nodes, or follow from the shape.
 const OWN_KEYS: [&str; 7] =
     ["id", "roles", "disks", "controllers", "listen.kafka", "listen.peer", "listen.http"];
 
-/// What is left out is as it was, or else the default.
+/// An option that is left out keeps its value from the previous start, or else has its default.
 #[derive(Default, clap::Args)]
-pub struct Wishes {
-    /// [default: 3]
+pub struct ClusterOptions {
+    /// The number of brokers [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub brokers: Option<u32>,
     /// Disks on each broker [default: 2]
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=256))]
     pub disks: Option<u32>,
-    /// [default: 3]
+    /// The number of controllers [default: 3]
     #[arg(long, value_name = "C", value_parser = clap::value_parser!(u32).range(1..=9))]
     pub controllers: Option<u32>,
-    /// Deal the brokers out to this many racks [default: none]
+    /// Spread the brokers over this many racks [default: none]
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
     pub racks: Option<u32>,
     /// The first broker's Kafka port; each node takes up to three from here on [default: 9092]
@@ -56,22 +56,26 @@ struct Shape {
 const DEFAULT_SHAPE: Shape = Shape { brokers: 3, disks: 2, controllers: 3, base_port: 9092 };
 
 /// Writes each node's folder and configuration. The pids are not known yet.
-pub fn lay_out(dir: &Path, wishes: &Wishes, before: Option<&Manifest>) -> Result<Manifest> {
-    if let Some(own) = wishes.set.iter().find(|setting| OWN_KEYS.contains(&&*setting.key)) {
+pub fn lay_out(
+    dir: &Path,
+    options: &ClusterOptions,
+    before: Option<&Manifest>,
+) -> Result<Manifest> {
+    if let Some(own) = options.set.iter().find(|setting| OWN_KEYS.contains(&&*setting.key)) {
         anyhow::bail!("setting `{}` is chosen by `cluster up`; see its --help", own.key);
     }
-    let manifest = Shape::choose(wishes, before)?.manifest(dir, &std::env::current_exe()?);
+    let manifest = Shape::choose(options, before)?.manifest(dir, &std::env::current_exe()?);
     let shared = shared_settings(&manifest)?;
     let mut sources = Vec::new();
     for node in &manifest.nodes {
         let path = node.config_path();
         let mut source = if path.exists() { Source::read(path)? } else { shared.clone() };
         describe(&mut source, node, &manifest);
-        if let Some(racks) = wishes.racks.filter(|_| node.kafka.is_some()) {
+        if let Some(racks) = options.racks.filter(|_| node.kafka.is_some()) {
             source.set("rack", format!("rack-{}", node.id % racks));
         }
         fit_replication(&mut source, &manifest, before);
-        source.apply(&wishes.set);
+        source.apply(&options.set);
         source.understand(dir)?;
         sources.push(source);
     }
@@ -106,13 +110,17 @@ fn describe(source: &mut Source, node: &Node, manifest: &Manifest) {
     }
 }
 
-/// A cluster of one or two brokers keeps a replica on each, and more as it gains brokers. A number
-/// that the operator chose stays.
+/// Lowers the default replication factor to the number of brokers if there are fewer than three,
+/// and raises it again as brokers are added. A value that the operator chose is left alone.
 fn fit_replication(source: &mut Source, manifest: &Manifest, before: Option<&Manifest>) {
     const KEY: &str = "controller.default_replication_factor";
-    let fitting = |manifest: &Manifest| USUAL_REPLICAS.min(manifest.brokers().count() as i64);
-    let given = source.get(KEY).map_or(Some(USUAL_REPLICAS), |value| value.as_integer());
-    if given == Some(before.map_or(USUAL_REPLICAS, fitting)) && given != Some(fitting(manifest)) {
+    let fitting =
+        |manifest: &Manifest| DEFAULT_REPLICATION_FACTOR.min(manifest.brokers().count() as i64);
+    let given =
+        source.get(KEY).map_or(Some(DEFAULT_REPLICATION_FACTOR), |value| value.as_integer());
+    if given == Some(before.map_or(DEFAULT_REPLICATION_FACTOR, fitting))
+        && given != Some(fitting(manifest))
+    {
         source.set(KEY, fitting(manifest));
     }
 }
@@ -121,22 +129,22 @@ fn write(node: &Node, source: &Source) -> std::io::Result<()> {
     let path = node.config_path();
     fs::create_dir_all(path.parent().unwrap_or(path))?;
     for disk in &node.disks {
-        // If this fails the disk is bad, which is for its node to find and to live with.
+        // If this fails, the folder exists or the disk is bad. The node handles a bad disk itself.
         let _ = fs::create_dir(disk);
     }
     fs::write(path, source.to_string())
 }
 
 impl Shape {
-    fn choose(wishes: &Wishes, before: Option<&Manifest>) -> Result<Self> {
+    fn choose(options: &ClusterOptions, before: Option<&Manifest>) -> Result<Self> {
         let old = before.map(|manifest| Self::of(manifest).context("cluster.json is corrupt"));
         let old = old.transpose()?;
         let fallback = old.unwrap_or(DEFAULT_SHAPE);
         let shape = Self {
-            brokers: wishes.brokers.unwrap_or(fallback.brokers),
-            disks: wishes.disks.unwrap_or(fallback.disks),
-            controllers: wishes.controllers.unwrap_or(fallback.controllers),
-            base_port: wishes.base_port.unwrap_or(fallback.base_port),
+            brokers: options.brokers.unwrap_or(fallback.brokers),
+            disks: options.disks.unwrap_or(fallback.disks),
+            controllers: options.controllers.unwrap_or(fallback.controllers),
+            base_port: options.base_port.unwrap_or(fallback.base_port),
         };
         if let Some(Self { brokers, disks, controllers, .. }) = old {
             ensure!(

@@ -26,7 +26,7 @@ pub struct Node {
     pub http: String,
     pub disks: Vec<PathBuf>,
     pub log: PathBuf,
-    /// Its last word is the node's configuration file.
+    /// The command line that runs the node. The last argument is the node's configuration file.
     pub command: Vec<PathBuf>,
 }
 
@@ -43,9 +43,9 @@ impl Manifest {
 
     /// A reader sees the old file or the new, never a part.
     pub fn write(&self, dir: &Path) -> Result<()> {
-        let (draft, path) = (dir.join(".cluster.json.new"), dir.join(FILE));
-        let written = fs::write(&draft, serde_json::to_string_pretty(self)? + "\n");
-        let renamed = written.and_then(|()| fs::rename(&draft, &path));
+        let (temporary, path) = (dir.join(".cluster.json.new"), dir.join(FILE));
+        let written = fs::write(&temporary, serde_json::to_string_pretty(self)? + "\n");
+        let renamed = written.and_then(|()| fs::rename(&temporary, &path));
         renamed.with_context(|| format!("cannot write {}", path.display()))
     }
 

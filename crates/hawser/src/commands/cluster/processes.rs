@@ -61,7 +61,8 @@ fn config_of(pid: u32) -> Option<PathBuf> {
     Some(PathBuf::from(format!("/proc/{pid}/cwd")).join(OsStr::from_bytes(file)))
 }
 
-/// `None` once its last thread has gone, and with it its ports and its hold on its disks.
+/// The process's start time, in clock ticks since boot. `None` once its last thread has exited,
+/// which is when its ports and its locks on its disks are released.
 fn started_at(pid: u32) -> Option<u64> {
     let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();

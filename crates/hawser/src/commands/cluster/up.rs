@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 
 use super::launch::Launch;
-use super::layout::{self, Wishes};
+use super::layout::{self, ClusterOptions};
 use super::manifest::Manifest;
 use super::{DEFAULT_DIR, processes};
 
@@ -22,17 +22,20 @@ pub struct Arguments {
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
     #[command(flatten)]
-    wishes: Wishes,
+    options: ClusterOptions,
 }
 
-pub fn run(Arguments { detach, dir, wishes }: &Arguments) -> Result<()> {
+pub fn run(Arguments { detach, dir, options }: &Arguments) -> Result<()> {
     let dir = std::path::absolute(dir)?;
     let before = Manifest::read(&dir)?;
     if let Some(before) = &before {
         let advice = format!("hawser cluster down --dir {}", dir.display());
-        ensure!(processes::find(before)?.is_empty(), "it is running already; first run `{advice}`");
+        ensure!(
+            processes::find(before)?.is_empty(),
+            "the cluster is running already; first run `{advice}`"
+        );
     }
-    let manifest = layout::lay_out(&dir, wishes, before.as_ref())?;
+    let manifest = layout::lay_out(&dir, options, before.as_ref())?;
     let mut launch = Launch::new(manifest)?;
     if let Err(error) = launch.start(&dir) {
         launch.abandon();

@@ -1,4 +1,4 @@
-//! Tells which batches of one fetched partition a reader is to see.
+//! Filters aborted transactions and markers out of one fetched partition.
 
 use std::collections::BTreeSet;
 
@@ -6,29 +6,29 @@ use hawser_protocol::batch::{BatchHeader, Kind};
 use hawser_protocol::kafka::messages::fetch_response::AbortedTransaction;
 
 pub struct Aborted {
-    /// Those that begin after the batches seen so far.
+    /// The aborted transactions that begin after the batches seen so far.
     ahead: Vec<AbortedTransaction>,
     /// The producers whose current transaction is to be aborted.
-    doomed: BTreeSet<i64>,
+    aborted_producers: BTreeSet<i64>,
 }
 
 impl Aborted {
     pub fn new(mut ahead: Vec<AbortedTransaction>) -> Self {
         ahead.sort_by_key(|transaction| std::cmp::Reverse(transaction.first_offset));
-        Self { ahead, doomed: BTreeSet::new() }
+        Self { ahead, aborted_producers: BTreeSet::new() }
     }
 
-    /// To be asked of every batch, in order.
+    /// Whether the consumer should see this batch. Must be called for every batch, in order.
     pub fn shows(&mut self, batch: &BatchHeader) -> bool {
         while let Some(begun) = self.ahead.pop_if(|it| it.first_offset < batch.end().to_wire()) {
-            self.doomed.insert(*begun.producer_id);
+            self.aborted_producers.insert(*begun.producer_id);
         }
         let producer = batch.contents.producer.map_or(-1, |stamp| stamp.id.to_wire());
         match batch.contents.kind {
             Kind::Plain => true,
-            Kind::Transactional => !self.doomed.contains(&producer),
+            Kind::Transactional => !self.aborted_producers.contains(&producer),
             Kind::Marker { .. } => {
-                self.doomed.remove(&producer);
+                self.aborted_producers.remove(&producer);
                 false
             }
         }

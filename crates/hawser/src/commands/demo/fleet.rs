@@ -13,7 +13,7 @@ use super::scan::{PARTITIONS, Scan, TOPIC, TRUCKS};
 use crate::remote::{self, Brokers, Producer, Target};
 
 pub const SCANS_PER_SECOND: u64 = 4000;
-/// This many trucks write to it, and the others share the rest.
+/// The partition that `BUSY_TRUCKS` trucks write to. The other trucks spread over all partitions.
 pub const BUSY_PARTITION: u32 = 0;
 const BUSY_TRUCKS: usize = 16;
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -21,7 +21,7 @@ const MOST_SCANS_PER_BATCH: u64 = 1000;
 
 pub struct Fleet {
     shared: Arc<Shared>,
-    /// Each ends with how many of its scans were acknowledged.
+    /// Each thread returns how many of its scans were acknowledged.
     trucks: Vec<JoinHandle<Result<u64>>>,
 }
 
@@ -48,7 +48,7 @@ impl Fleet {
     }
 
     /// Since the last call: how many scans were acknowledged, and the longest wait of any batch.
-    pub fn take_figures(&self) -> (u64, Duration) {
+    pub fn take_stats(&self) -> (u64, Duration) {
         let longest_wait = Duration::from_micros(self.shared.longest_wait_micros.swap(0, Relaxed));
         (self.shared.acknowledged.swap(0, Relaxed), longest_wait)
     }

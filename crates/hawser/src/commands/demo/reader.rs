@@ -63,7 +63,7 @@ impl<'a> Reader<'a> {
         let all: Vec<_> = self.next.keys().copied().collect();
         let locate =
             |it: &mut Brokers| it.locate(TOPIC, &all, Position::END, Isolation::Everything);
-        let ends = self.brokers.persist(locate)?;
+        let ends = self.brokers.retry(locate)?;
         while ends.iter().any(|(index, end)| self.next[index] < *end) {
             self.poll()?;
         }
@@ -73,7 +73,7 @@ impl<'a> Reader<'a> {
     /// Fetching is tried again until it works. A count that goes wrong is not.
     fn poll(&mut self) -> Result<()> {
         let (next, mut batches) = (&mut self.next, Vec::new());
-        self.brokers.persist(|brokers| {
+        self.brokers.retry(|brokers| {
             for (leader, indexes) in brokers.by_leader(TOPIC, next.keys().copied())? {
                 let wanted = indexes.into_iter().map(|index| (index, next[&index]));
                 for fetched in brokers.fetch(leader, TOPIC, wanted, Isolation::Everything)? {

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 pub const TRUCKS: usize = 40;
 pub const TOPIC: &str = "scans";
 pub const PARTITIONS: u32 = 24;
-pub const REPLICAS: u16 = 3;
+pub const REPLICATION_FACTOR: u16 = 3;
 const SCAN_BYTES: usize = 500;
 
 /// Its bytes follow from its two numbers, so a reader can tell if any has changed.

@@ -18,7 +18,7 @@ use indicatif::HumanCount;
 use tempfile::TempDir;
 
 use super::fleet::Fleet;
-use crate::commands::cluster::{Launch, Wishes, lay_out};
+use crate::commands::cluster::{ClusterOptions, Launch, lay_out};
 use crate::remote::Target;
 
 pub const BROKERS: u32 = 6;
@@ -31,8 +31,8 @@ const SETTINGS: [&str; 3] =
 /// Waits on a pipe that only the demo holds open, and so cleans up even if the demo is killed.
 const SWEEP: &str = r#"read -r _; "$0" cluster down --kill --dir "$1"; rm -rf "$1""#;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Running out of this means stuck, and not slow.
-const PATIENCE: Duration = Duration::from_secs(120);
+/// Long enough that reaching it means that the cluster is stuck, not merely slow.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a person is given to open the console, unless they say that they are ready.
 const INVITATION: Duration = Duration::from_secs(30);
 
@@ -48,22 +48,22 @@ impl Stage {
         let folder =
             TempDir::with_prefix("hawser-demo-").context("cannot make a temporary folder")?;
         let (dir, sweeper) = (folder.path().to_owned(), start_sweeper(&folder.keep())?);
-        let wishes = Wishes {
+        let options = ClusterOptions {
             brokers: Some(BROKERS),
             disks: Some(DISKS),
             racks: Some(RACKS),
             base_port: Some(base_port.or_else(free_ports).context("no ports are free")?.into()),
             set: SETTINGS.iter().map(|it| it.parse().expect("it is well formed")).collect(),
-            ..Wishes::default()
+            ..ClusterOptions::default()
         };
-        let launch = Launch::new(lay_out(&dir, &wishes, None)?)?;
+        let launch = Launch::new(lay_out(&dir, &options, None)?)?;
         let target = Arc::new(Target::at(&launch.manifest.bootstrap));
         let mut stage = Self { launch, target, pause, sweeper };
         stage.launch.start(&dir)?;
         Ok(stage)
     }
 
-    /// The console is a controller's, which no scene harms.
+    /// Prints the address of a controller's console, since no scenario stops a controller.
     pub fn invite(&self) {
         let manifest = &self.launch.manifest;
         let host = manifest.controllers().next().expect("a cluster has controllers");
@@ -92,7 +92,7 @@ impl Stage {
     }
 
     pub fn report_on(&self, fleet: &Fleet) {
-        let (scans, wait) = fleet.take_figures();
+        let (scans, wait) = fleet.take_stats();
         let (scans, wait) = (HumanCount(scans), wait.as_millis());
         self.say(&format!("{scans} scans were acknowledged; the longest wait was {wait} ms."));
     }
@@ -106,19 +106,19 @@ impl Stage {
         Ok(())
     }
 
-    /// Returns the status in which it first held.
+    /// Waits until the cluster's status meets a condition, and returns that status.
     pub fn wait_for(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Result<Status> {
-        self.persist(what, || Ok(Some(self.target.status()?).filter(&holds)))
+        self.retry(what, || Ok(Some(self.target.status()?).filter(&holds)))
     }
 
     /// Tries until it yields something, since a busy machine can make any one try fail. `what`
     /// completes "gave up waiting for ...".
-    pub fn persist<T>(&self, what: &str, attempt: impl Fn() -> Result<Option<T>>) -> Result<T> {
+    pub fn retry<T>(&self, what: &str, attempt: impl Fn() -> Result<Option<T>>) -> Result<T> {
         let began = Instant::now();
         loop {
             self.launch.check_for_interruption()?;
             match attempt().and_then(|found| found.context("it has not happened")) {
-                Err(_) if began.elapsed() < PATIENCE => std::thread::sleep(POLL_INTERVAL),
+                Err(_) if began.elapsed() < RETRY_TIMEOUT => std::thread::sleep(POLL_INTERVAL),
                 outcome => return outcome.with_context(|| format!("gave up waiting for {what}")),
             }
         }
@@ -128,7 +128,7 @@ impl Stage {
 impl Drop for Stage {
     fn drop(&mut self) {
         self.launch.abandon();
-        // Waiting closes its pipe.
+        // `wait` closes the sweeper's standard input, which makes it clean up.
         let _ = self.sweeper.wait();
     }
 }

@@ -14,19 +14,22 @@ use serde::Serialize;
 use crate::show::{self, Format};
 
 #[derive(clap::Args)]
-#[command(after_help = "It changes nothing. Exit code: 0 all that was read is whole, 2 it is not.")]
+#[command(
+    after_help = "The disk is only read. Exit code: 0 intact, 2 some data is missing or corrupt."
+)]
 pub struct Arguments {
     /// The disk's folder
     path: PathBuf,
     /// Read every batch, in search of corruption
     #[arg(long, conflicts_with = "replica")]
     check: bool,
-    /// List this replica's batches
+    /// List the batches of the replica with this id
     #[arg(long)]
     replica: Option<u64>,
+    /// Start at this offset
     #[arg(long, value_name = "OFFSET", requires = "replica", default_value_t = 0)]
     from: u64,
-    /// Its records instead, as in `hawser consume --uncommitted`
+    /// Print the replica's records instead of its batches, in a format of `hawser consume`
     #[arg(long, value_name = "FORMAT", requires = "replica")]
     #[arg(num_args = 0..=1, default_missing_value = "%o%t%k%t%v")]
     records: Option<Format>,
@@ -41,59 +44,63 @@ struct Summary<'a> {
     broker: NodeId,
     disk: DiskId,
     closed_cleanly: bool,
-    /// Damage to the journal has cost writes, and it is not known whose.
+    /// Corruption in the journal has lost the latest writes, and it is not known of which replicas.
     lossy: bool,
-    replicas: Vec<Held>,
+    replicas: Vec<ReplicaSummary>,
 }
 
 #[derive(Serialize)]
-struct Held {
+struct ReplicaSummary {
     replica_id: ReplicaId,
     topic_id: TopicId,
     partition: u32,
-    start: Offset,
-    /// As far as this disk was told. More may have been.
-    committed: Offset,
-    end: Offset,
+    log_start_offset: Offset,
+    /// The high watermark as this disk last recorded it. The partition's may be higher.
+    high_watermark: Offset,
+    log_end_offset: Offset,
     bytes: u64,
     missing: Vec<Range<Offset>>,
     lost_tail: bool,
 }
 
-pub fn run(asked: &Arguments) -> Result<ExitCode> {
-    let disk = Inspection::of(&asked.path);
-    let disk = disk.with_context(|| format!("cannot read the disk {}", asked.path.display()))?;
-    let is_whole = match asked.replica.map(ReplicaId::new) {
-        None => summarise(&disk, asked)?,
+pub fn run(arguments: &Arguments) -> Result<ExitCode> {
+    let disk = Inspection::of(&arguments.path);
+    let disk =
+        disk.with_context(|| format!("cannot read the disk {}", arguments.path.display()))?;
+    let is_intact = match arguments.replica.map(ReplicaId::new) {
+        None => summarise(&disk, arguments)?,
         Some(id) => {
-            let replica_id = disk.recovered.replicas.iter().find(|held| held.replica_id == id);
+            let replica = disk.recovered.replicas.iter().find(|it| it.replica_id == id);
             list(
                 &disk,
-                replica_id.context("it has no such replica; leave out --replica to see them")?,
-                asked,
+                replica.context("the disk has no such replica; leave out --replica to see them")?,
+                arguments,
             )?
         }
     };
-    Ok(ExitCode::from(if is_whole { 0 } else { 2 }))
+    Ok(ExitCode::from(if is_intact { 0 } else { 2 }))
 }
 
-fn summarise(disk: &Inspection, asked: &Arguments) -> Result<bool> {
+fn summarise(disk: &Inspection, arguments: &Arguments) -> Result<bool> {
     let Inspection { owner, recovered, .. } = disk;
     let (bar, mut replicas) = (ProgressBar::new(recovered.replicas.len() as u64), Vec::new());
-    for held in bar.wrap_iter(recovered.replicas.iter()) {
+    for replica in bar.wrap_iter(recovered.replicas.iter()) {
         let &RecoveredReplica { replica_id, partition, start, committed, bytes, lost_tail, .. } =
-            held;
-        let missing =
-            if asked.check { disk.read(held, start, |_| {})? } else { held.missing.clone() };
-        let end = held.uncommitted.last().map_or(committed, |batch| batch.header.end());
+            replica;
+        let missing = if arguments.check {
+            disk.read(replica, start, |_| {})?
+        } else {
+            replica.missing.clone()
+        };
+        let end = replica.uncommitted.last().map_or(committed, |batch| batch.header.end());
         let (topic_id, partition) = (partition.topic, partition.index);
-        replicas.push(Held {
+        replicas.push(ReplicaSummary {
             replica_id,
             topic_id,
             partition,
-            start,
-            committed,
-            end,
+            log_start_offset: start,
+            high_watermark: committed,
+            log_end_offset: end,
             bytes,
             missing,
             lost_tail,
@@ -108,7 +115,7 @@ fn summarise(disk: &Inspection, asked: &Arguments) -> Result<bool> {
         lossy: recovered.lossy,
         replicas,
     };
-    let text = if asked.json { serde_json::to_string(&summary)? } else { describe(&summary) };
+    let text = if arguments.json { serde_json::to_string(&summary)? } else { describe(&summary) };
     println!("{}", text.trim_end());
     Ok(!summary.lossy && summary.replicas.iter().all(|it| it.missing.is_empty() && !it.lost_tail))
 }
@@ -122,9 +129,10 @@ fn describe(
         (false, false) => "It was not closed cleanly",
     };
     let rows = replicas.iter().map(|it| {
-        let tail = it.lost_tail.then(|| format!("{} on", it.end));
+        let tail = it.lost_tail.then(|| format!("{} on", it.log_end_offset));
         let missing = show::list(it.missing.iter().map(offsets).chain(tail));
-        let [start, committed, end] = [it.start, it.committed, it.end].map(|it| it.to_string());
+        let [start, committed, end] =
+            [it.log_start_offset, it.high_watermark, it.log_end_offset].map(|it| it.to_string());
         let (topic, partition) = (it.topic_id.to_string(), it.partition.to_string());
         [
             it.replica_id.to_string(),
@@ -137,17 +145,25 @@ fn describe(
             missing,
         ]
     });
-    let headings =
-        ["REPLICA", "TOPIC ID", "PARTITION", "START", "COMMITTED", "END", "SIZE", "MISSING"];
+    let headings = [
+        "REPLICA",
+        "TOPIC ID",
+        "PARTITION",
+        "LOG START",
+        "HIGH WATERMARK",
+        "LOG END",
+        "SIZE",
+        "MISSING",
+    ];
     let table = show::table(headings, rows);
     format!("Disk {disk} of broker {broker} in cluster {cluster}. {state}.\n\n{table}")
 }
 
-fn list(disk: &Inspection, replica_id: &RecoveredReplica, asked: &Arguments) -> Result<bool> {
+fn list(disk: &Inspection, replica: &RecoveredReplica, arguments: &Arguments) -> Result<bool> {
     let mut outcome = Ok(());
-    let missing = disk.read(replica_id, Offset::new(asked.from), |batch| {
+    let missing = disk.read(replica, Offset::new(arguments.from), |batch| {
         if outcome.is_ok() {
-            outcome = lines(batch, replica_id, asked)
+            outcome = lines(batch, replica, arguments)
                 .and_then(|text| Ok(crate::output::write_data(&text)?));
         }
     })?;
@@ -156,16 +172,20 @@ fn list(disk: &Inspection, replica_id: &RecoveredReplica, asked: &Arguments) -> 
     Ok(missing.is_empty())
 }
 
-fn lines(batch: &Batch, replica_id: &RecoveredReplica, asked: &Arguments) -> Result<Vec<u8>> {
-    let Some(format) = &asked.records else {
-        let line =
-            if asked.json { serde_json::to_string(&batch.header)? } else { describe_batch(batch) };
+fn lines(batch: &Batch, replica: &RecoveredReplica, arguments: &Arguments) -> Result<Vec<u8>> {
+    let Some(format) = &arguments.records else {
+        let line = if arguments.json {
+            serde_json::to_string(&batch.header)?
+        } else {
+            describe_batch(batch)
+        };
         return Ok((line + "\n").into_bytes());
     };
-    let (partition, mut text) = (replica_id.partition.index as i32, Vec::new());
+    let (partition, mut text) = (replica.partition.index as i32, Vec::new());
     if !matches!(batch.header.contents.kind, Kind::Marker { .. }) {
-        for record in batch.records()?.iter().filter(|record| record.offset.get() >= asked.from) {
-            format.write(asked.json, partition, &record, &mut text);
+        for record in batch.records()?.iter().filter(|record| record.offset.get() >= arguments.from)
+        {
+            format.write(arguments.json, partition, &record, &mut text);
         }
     }
     Ok(text)
@@ -186,7 +206,7 @@ fn describe_batch(batch: &Batch) -> String {
     }
 }
 
-/// The first and the last.
+/// Formats a range as its first and its last offset, both inclusive.
 fn offsets(range: &Range<Offset>) -> String {
     format!("{}-{}", range.start, range.end.get() - 1)
 }

@@ -12,7 +12,7 @@ use crate::show;
 pub struct Report {
     pub group: String,
     pub state: String,
-    /// Over the partitions where it is known.
+    /// The sum over the partitions whose lag is known.
     pub lag: i64,
     pub members: Vec<Member>,
     partitions: Vec<Row>,
@@ -23,7 +23,7 @@ struct Row {
     topic: String,
     partition: i32,
     committed: Option<i64>,
-    /// Unknown while the partition has no leader.
+    /// The high watermark. Unknown while the partition has no leader.
     end: Option<i64>,
     lag: Option<i64>,
     member: Option<String>,
@@ -35,14 +35,14 @@ impl Report {
         let Some(Membership { state, members }) = group.membership(brokers)? else {
             return Ok(None);
         };
-        // Read before the ends, so that no lag comes out negative.
+        // The committed offsets are read before the end offsets, so that no lag comes out negative.
         let mut committed = group.offsets(brokers)?;
         for topic in members.iter().flat_map(|member| member.partitions.keys()) {
             committed.entry(topic.clone()).or_default();
         }
         let mut partitions = Vec::new();
         for (topic, offsets) in &committed {
-            let ends = brokers.survey(topic, Position::END).unwrap_or_default();
+            let ends = brokers.locate_available(topic, Position::END).unwrap_or_default();
             partitions.extend(rows(topic, offsets, &ends, &members));
         }
         let lag = partitions.iter().filter_map(|row| row.lag).sum();
@@ -58,9 +58,10 @@ impl Report {
             let reader = show::list(row.member.as_ref().map(|id| &readers[id]));
             [row.topic.clone(), row.partition.to_string(), committed, end, lag, reader]
         });
-        let table = show::table(["TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "READ BY"], rows);
+        let table =
+            show::table(["TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "CONSUMER"], rows);
         format!(
-            "{group}: {state}, {}, {lag} behind\n\n{table}",
+            "{group}: {state}, {}, total lag {lag}\n\n{table}",
             show::count(members.len(), "member")
         )
     }

@@ -55,7 +55,10 @@ fn draw(bar: &ProgressBar, moves: &[&MoveStatus]) {
     bar.set_position(done);
     let slowest = moves.iter().max_by_key(|it| (it.stalled.is_some(), it.eta_seconds));
     bar.set_message(match slowest {
-        None => "waiting for a turn or a place to move to; see `hawser status`".to_owned(),
+        None => {
+            "waiting for other moves to end, or for a disk with free space; see `hawser status`"
+                .to_owned()
+        }
         Some(slowest) => format!(
             "{} of {} in {}; {}: {}",
             show::bytes(done),

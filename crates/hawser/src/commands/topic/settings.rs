@@ -8,19 +8,19 @@ use crate::commands::parse_pair;
 use crate::remote::{self, Resource, Target};
 use crate::show;
 
-/// The source of a value that was set on the topic itself.
+/// Kafka's config source `DYNAMIC_TOPIC_CONFIG`: the value was set on the topic itself.
 const SET_ON_TOPIC: i8 = 1;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     name: String,
-    /// Under Kafka's name, such as retention.ms=86400000
+    /// Set a topic config, under Kafka's name, such as retention.ms=86400000
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_pair)]
     set: Vec<(String, String)>,
-    /// Go back to the cluster's default
+    /// Reset a topic config to the cluster's default
     #[arg(long, value_name = "KEY")]
     unset: Vec<String>,
-    /// Also those that have no effect in Hawser, and why
+    /// Also list the configs that have no effect in Hawser, and why
     #[arg(long)]
     all: bool,
 }
@@ -30,7 +30,7 @@ struct Setting {
     key: String,
     value: String,
     is_default: bool,
-    /// Why it has no effect, if it has none.
+    /// Why the setting has no effect in Hawser, if it has none.
     remark: Option<String>,
 }
 

@@ -16,8 +16,8 @@ use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, TopicName};
 use crate::remote::{self, Brokers, Connection, Resource};
 use crate::show;
 
-/// Asks a broker for its own replica, whether it leads or not.
-const INSPECTOR: BrokerId = BrokerId(-2);
+/// As in Kafka, a Fetch with this replica id reads a broker's own replica, leader or not.
+const DEBUGGING_CONSUMER_ID: BrokerId = BrokerId(-2);
 const FETCH_VERSION: i16 = 12;
 const FETCH_BYTES: i32 = 4 << 20;
 const FETCH_WAIT_MS: i32 = 2000;
@@ -107,7 +107,7 @@ fn fetch(
         .with_partition_max_bytes(FETCH_BYTES);
     let topic = FetchTopic::default().with_topic(topic.clone()).with_partitions(vec![wanted]);
     let request = FetchRequest::default()
-        .with_replica_id(INSPECTOR)
+        .with_replica_id(DEBUGGING_CONSUMER_ID)
         .with_min_bytes(1)
         .with_max_wait_ms(FETCH_WAIT_MS)
         .with_topics(vec![topic]);

@@ -17,20 +17,20 @@ pub struct TlsFiles {
     /// Use TLS, and trust the authorities in this PEM file
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
-    /// Show the certificate in this PEM file
+    /// Authenticate with the client certificate in this PEM file
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_CERTIFICATE", value_name = "FILE")]
     tls_certificate: Option<PathBuf>,
-    /// Its key [default: in the certificate's file]
+    /// The client certificate's private key [default: in the certificate's file]
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_KEY", value_name = "FILE")]
     tls_key: Option<PathBuf>,
 }
 
 type Certificates = Vec<CertificateDer<'static>>;
 
-/// What the files hold.
+/// The contents of the TLS files.
 pub struct Tls {
     authorities: Certificates,
-    /// With its key, still as PEM.
+    /// The client certificate and its key, both still as PEM.
     identity: Option<(Certificates, Vec<u8>)>,
 }
 

@@ -1,4 +1,4 @@
-//! The three scenes in which something is done to the cluster.
+//! The demo's three scenarios: a disk fails, a broker dies, and a replica is moved.
 
 use std::num::NonZeroU64;
 use std::time::Instant;
@@ -11,14 +11,15 @@ use hawser_protocol::peer::admin::{BrokerStatus, Operation, Plan, Reply, Request
 use hawser_storage::fs::Fault;
 
 use super::fleet::BUSY_PARTITION;
-use super::scan::{REPLICAS, TOPIC};
+use super::scan::{REPLICATION_FACTOR, TOPIC};
 use super::stage::{BROKERS, Stage};
 use crate::remote::http;
 use crate::show;
 
 pub fn lose_a_disk(stage: &mut Stage) -> Result<()> {
     stage.scene("A disk dies");
-    let (id, status) = (busy_replicas(stage)?[0], stage.wait_for("calm", is_whole)?);
+    let (id, status) =
+        (busy_replicas(stage)?[0], stage.wait_for("full ISRs", is_fully_replicated)?);
     let disks = broker(&status, id).disks.iter().enumerate();
     let (index, disk) = disks.max_by_key(|(_, it)| it.log_bytes).context("it has no disks")?;
     let node = stage.launch.manifest.brokers().find(|it| it.id == id.get()).context("no node")?;
@@ -27,14 +28,14 @@ pub fn lose_a_disk(stage: &mut Stage) -> Result<()> {
     stage.say(&format!("disk-{index} of broker {id} now fails every read and write."));
 
     let has_failed = |it: &Status| broker(it, id).disks[index].state == DiskState::Failed;
-    stage.wait_for("the disk to be missed", has_failed)?;
+    stage.wait_for("the disk's failure to be noticed", has_failed)?;
     stage.say(&format!(
         "Noticed after {}. The broker serves on from its other disks.",
         since(began)
     ));
-    stage.wait_for("its replicas to be rebuilt", is_whole)?;
+    stage.wait_for("its replicas to be rebuilt", is_fully_replicated)?;
     stage.say(&format!(
-        "Its {} replicas were rebuilt unasked, after {}.",
+        "Its {} replicas were rebuilt automatically, after {}.",
         disk.replicas,
         since(began)
     ));
@@ -43,7 +44,8 @@ pub fn lose_a_disk(stage: &mut Stage) -> Result<()> {
 
 pub fn lose_a_broker(stage: &mut Stage) -> Result<()> {
     stage.scene("A broker dies");
-    let (id, status) = (busy_replicas(stage)?[0], stage.wait_for("calm", is_whole)?);
+    let (id, status) =
+        (busy_replicas(stage)?[0], stage.wait_for("full ISRs", is_fully_replicated)?);
     let began = Instant::now();
     stage.launch.kill(id.get())?;
     let led = broker(&status, id).leaders;
@@ -53,16 +55,16 @@ pub fn lose_a_broker(stage: &mut Stage) -> Result<()> {
     stage.wait_for("new leaders", |status| {
         broker(status, id).state == BrokerState::Fenced && status.totals.offline == 0
     })?;
-    stage.say(&format!("Others led them all after {}.", since(began)));
+    stage.say(&format!("All of them had new leaders after {}.", since(began)));
     stage.linger()?;
 
     let began = Instant::now();
     stage.launch.start_again(id.get())?;
     stage.wait_for("it to catch up", |it| {
-        broker(it, id).state == BrokerState::Live && is_whole(it)
+        broker(it, id).state == BrokerState::Live && is_fully_replicated(it)
     })?;
     stage.say(&format!(
-        "Started again, with a mended disk, it had caught up after {}.",
+        "Restarted, with the disk working again, it had caught up after {}.",
         since(began)
     ));
     Ok(())
@@ -70,7 +72,8 @@ pub fn lose_a_broker(stage: &mut Stage) -> Result<()> {
 
 pub fn move_a_busy_replica(stage: &mut Stage) -> Result<()> {
     stage.scene("The busiest partition moves");
-    let (mut brokers, status) = (busy_replicas(stage)?, stage.wait_for("calm", is_whole)?);
+    let (mut brokers, status) =
+        (busy_replicas(stage)?, stage.wait_for("full ISRs", is_fully_replicated)?);
     let from = brokers[0];
     let others = (1..=BROKERS).map(NodeId::new).filter(|id| !brokers.contains(id));
     let is_in_its_rack = |id: &NodeId| broker(&status, *id).rack == broker(&status, from).rack;
@@ -85,42 +88,42 @@ pub fn move_a_busy_replica(stage: &mut Stage) -> Result<()> {
     if let Some(cap) = bytes.checked_div(stage.pause.as_secs()).and_then(NonZeroU64::new) {
         let throttle = Throttle { broker: None, flow: Flow::In, bytes_per_second: Some(cap) };
         let request = Request::SetThrottles(vec![throttle]);
-        stage.persist("the throttle", || stage.target.ask(&request).map(Some))?;
+        stage.retry("the throttle", || stage.target.ask(&request).map(Some))?;
         stage.say(&format!(
-            "It is held to {}/s, only so that you can watch.",
+            "The move is throttled to {}/s, only so that you can watch.",
             show::bytes(cap.get())
         ));
     }
     let began = Instant::now();
     operate(stage, &operation, false)?;
-    stage.wait_for("the move to end", is_whole)?;
+    stage.wait_for("the move to end", is_fully_replicated)?;
     stage.say(&format!("Done after {}, with the trucks writing to it throughout.", since(began)));
     Ok(())
 }
 
 /// The brokers that hold the busy partition, its leader first.
 fn busy_replicas(stage: &Stage) -> Result<Vec<NodeId>> {
-    stage.persist("the busy partition to be at rest", || {
+    stage.retry("the busy partition to be at rest", || {
         let partitions = stage.target.topic(TOPIC)?.partitions;
         let busy = partitions.into_iter().find(|it| it.partition_index == BUSY_PARTITION as i32);
         let mut busy = busy.context("it has gone")?;
         busy.replica_nodes.sort_by_key(|id| *id != busy.leader_id);
         let brokers = busy.replica_nodes.iter().filter_map(|id| NodeId::from_wire(id.0));
-        let is_at_rest =
-            [busy.replica_nodes.len(), busy.isr_nodes.len()] == [usize::from(REPLICAS); 2];
+        let is_at_rest = [busy.replica_nodes.len(), busy.isr_nodes.len()]
+            == [usize::from(REPLICATION_FACTOR); 2];
         Ok(is_at_rest.then(|| brokers.collect()))
     })
 }
 
 fn operate(stage: &Stage, operation: &Operation, dry_run: bool) -> Result<Plan> {
     let request = Request::Operate { operations: vec![operation.clone()], dry_run };
-    stage.persist("the move to be accepted", || match stage.target.ask(&request)? {
+    stage.retry("the move to be accepted", || match stage.target.ask(&request)? {
         Reply::Plans(ref plans) if let [Ok(plan)] = &plans[..] => Ok(Some(plan.clone())),
         reply => bail!("the controller said {reply:?}"),
     })
 }
 
-fn is_whole(status: &Status) -> bool {
+fn is_fully_replicated(status: &Status) -> bool {
     status.totals.under_replicated == 0 && status.totals.moving == 0
 }
 
