@@ -8,14 +8,14 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} partitions can be neither read nor written"
+          summary: "{{ $value }} partitions are offline, and can be neither read nor written"
           action: "`hawser status` says which broker or disk each waits for."
       - alert: HawserPartitionsUnderMinIsr
         expr: max by (job) (hawser_cluster_partitions_under_min_isr) > 0
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} partitions refuse writes, having too few replicas in sync"
+          summary: "{{ $value }} partitions are under min ISR, and refuse writes"
           action: "`hawser status` says which broker or disk each waits for."
       - alert: HawserNoActiveController
         expr: sum by (job) (hawser_active_controller) == 0
@@ -23,7 +23,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No controller is active, so nothing can fail over and no broker can start
-          action: Bring back most of the controllers. Their logs say what they wait for.
+          action: Bring back a majority of the controllers. Their logs say what they wait for.
       - alert: HawserWrongClock
         expr: max by (job) (hawser_cluster_wrong_clocks) > 0
         for: 1m
@@ -44,7 +44,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} runs, and is not ready"
-          action: GET /health on it shows how far each role and each disk has come.
+          action: GET /health on it shows the state of each role and each disk.
 
   - name: hawser-redundancy
     rules:
@@ -53,8 +53,8 @@ groups:
         for: 30m
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} partitions are short of a replica, and some have been for half an hour"
-          action: Lost replicas are rebuilt unasked. `hawser status` says what holds that up.
+          summary: "{{ $value }} partitions are under-replicated, and some have been for half an hour"
+          action: Lost replicas are rebuilt automatically. `hawser status` says what holds that up.
       - alert: HawserPartitionsPoorlySpread
         expr: max by (job) (hawser_cluster_partitions_poorly_spread) > 0
         for: 30m
@@ -75,7 +75,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} controllers are missing"
-          action: Start them again. If most are lost, nothing can fail over.
+          action: Start them again. If a majority is lost, nothing can fail over.
       - alert: HawserDiskOffline
         expr: hawser_disk_online == 0
         for: 5m
@@ -89,7 +89,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $value }} moves are making no progress"
-          action: "`hawser status` says why."
+          action: "`hawser status` gives the reason for each."
 
   - name: hawser-capacity
     rules:
@@ -109,21 +109,21 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: One write in a hundred waits over {{ $value | humanizeDuration }}
+          summary: The p99 commit latency is {{ $value | humanizeDuration }}
           action: Look for a disk that stands out in hawser_disk_fsync_wait_seconds_bucket.
       - alert: HawserBrokerSaturated
         expr: rate(hawser_broker_step_microseconds_total[5m]) / 1e6 > 0.8
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: The broker's thread on {{ $labels.instance }} is nearly always busy
+          summary: The broker's state machine thread on {{ $labels.instance }} is nearly always busy
           action: Add brokers, or have producers send larger batches.
       - alert: HawserConnectionsRefused
         expr: rate(hawser_client_connections_refused_total[5m]) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is turning clients away"
+          summary: "{{ $labels.instance }} is refusing client connections"
           action: Its log names the limit to raise.
       - alert: HawserGroupFallingBehind
         # By group and not by instance, so that it carries on when the coordinator changes.
@@ -133,5 +133,5 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.group }} is {{ $value | humanize }} records behind in {{ $labels.topic }}, and losing ground"
+          summary: "{{ $labels.group }} has a lag of {{ $value | humanize }} in {{ $labels.topic }}, and it is growing"
           action: "`hawser group describe` shows which partitions, and who reads them."

@@ -1,5 +1,5 @@
-// Asks the node once a second, and draws the page that the address names. A tab that is hidden
-// asks nothing.
+// Polls the node once a second, and draws the page that the address names. A hidden tab does not
+// poll.
 
 import { h, render } from "./dom.js";
 import { digest } from "./cluster.js";
@@ -8,13 +8,13 @@ import { drawRoutes } from "./parts/routes.js";
 import * as broker from "./pages/broker.js";
 import * as groups from "./pages/groups.js";
 import * as overview from "./pages/overview.js";
-import * as timeline from "./pages/timeline.js";
+import * as events from "./pages/events.js";
 import * as topic from "./pages/topic.js";
 import * as topics from "./pages/topics.js";
 
-const PAGES = { overview, broker, topics, topic, groups, timeline };
+const PAGES = { overview, broker, topics, topic, groups, events };
 const INTERVAL_MS = 1000;
-const PATIENCE_MS = 8000;
+const TIMEOUT_MS = 8000;
 
 const state = {
   /** The latest answer for each path. */
@@ -47,18 +47,18 @@ function draw() {
 }
 
 function waiting() {
-  const words = state.cluster ? "No controller is active yet. Most of them must be running." : "";
+  const words = state.cluster ? "No controller is active yet. A majority of them must be running." : "";
   return h("p.empty", words);
 }
 
-/** A question that is still unanswered is not asked again. */
+/** Fetches one path of the API, unless an earlier request for it is still pending. */
 async function ask(path) {
   if (pending.has(path)) return;
   pending.add(path);
   try {
     // Not relative to the page, whose address may hold a password.
     const address = `${location.origin}${location.pathname}api/${path}`;
-    const response = await fetch(address, { signal: AbortSignal.timeout(PATIENCE_MS) });
+    const response = await fetch(address, { signal: AbortSignal.timeout(TIMEOUT_MS) });
     if (!response.ok) throw new Error(await response.text());
     state.answers[path] = await response.json();
     if (path === "cluster")

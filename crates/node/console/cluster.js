@@ -1,4 +1,4 @@
-// Joins what the controller and the brokers have said into one picture, and judges it.
+// Joins the controller's overview and the brokers' stats into one object, and rates its health.
 
 import { count, folder, naturally, sum } from "./format.js";
 
@@ -21,28 +21,28 @@ const NO_CONTROLLER = {
   title: "No active controller",
   words: "Only the charts are live",
 };
-/** A shorter silence of the controllers is no news. */
+/** The controllers are reported as down only after this long, since an election may take as long. */
 const ELECTION_MS = 2500;
 
 export const placeKey = ({ broker, disk }) => `${broker}/${disk}`;
 
-/** Without an overview it has no `brokers`. */
-export function digest({ overview, brokers: pulses, ...report }) {
+/** The result has no `brokers` if no controller has ever answered. */
+export function digest({ overview, brokers: brokerStats, ...report }) {
   if (!overview) return report;
-  const { status, topics, timeline } = overview;
-  const brokers = status.brokers.map((broker) => digestBroker(broker, pulses[broker.id]));
+  const { status, topics, timeline: events } = overview;
+  const brokers = status.brokers.map((broker) => digestBroker(broker, brokerStats[broker.id]));
   const disks = brokers.flatMap((broker) => broker.disks);
   const places = new Map(disks.map((disk) => [disk.key, disk]));
   const stale_since = report.now - report.stale_since > ELECTION_MS ? report.stale_since : null;
-  const cluster = { ...report, ...status, brokers, disks, places, topics, timeline, stale_since };
+  const cluster = { ...report, ...status, brokers, disks, places, topics, events, stale_since };
   return { ...cluster, verdict: stale_since ? NO_CONTROLLER : judge(cluster) };
 }
 
-function digestBroker(broker, pulse) {
-  const syncs = new Map(pulse?.disks.map((disk) => [disk.disk, disk.sync_micros]));
+function digestBroker(broker, stats) {
+  const syncs = new Map(stats?.disks.map((disk) => [disk.disk, disk.sync_micros]));
   const digestDisk = (disk) => ({
     ...disk,
-    ...(broker.state === "Fenced" ? { tone: "idle", words: "away" } : DISK_STATES[disk.state]),
+    ...(broker.state === "Fenced" ? { tone: "idle", words: "broker down" } : DISK_STATES[disk.state]),
     key: placeKey({ broker: broker.id, disk: disk.id }),
     name: folder(disk.path),
     used: disk.total_bytes ? 1 - disk.free_bytes / disk.total_bytes : 0,
@@ -50,15 +50,15 @@ function digestBroker(broker, pulse) {
   });
   const disks = broker.disks.filter((disk) => disk.state !== "Replaced" || disk.replicas > 0);
   disks.sort((a, b) => naturally(a.path, b.path));
-  return { ...broker, ...BROKER_STATES[broker.state], pulse, disks: disks.map(digestDisk) };
+  return { ...broker, ...BROKER_STATES[broker.state], stats, disks: disks.map(digestDisk) };
 }
 
-/** By the same rules as `hawser status`. */
+/** Rates the cluster's health by the same rules as `hawser status`. */
 function judge({ totals, brokers, disks, missing_controllers }) {
   const tally = (items, state) => sum(items, (item) => item.state === state);
   const troubles = [
-    [totals.offline, "partition", "without a leader"],
-    [totals.under_min_isr, "partition", "refusing writes"],
+    [totals.offline, "partition", "offline"],
+    [totals.under_min_isr, "partition", "under min ISR"],
     [tally(brokers, "Fenced"), "broker", "down"],
     [tally(brokers, "Stopping"), "broker", "stopping"],
     [missing_controllers.length, "controller", "missing"],
@@ -67,7 +67,7 @@ function judge({ totals, brokers, disks, missing_controllers }) {
       "disk",
       DISK_STATES[state].words,
     ]),
-    [totals.under_replicated, "partition", "short of a replica"],
+    [totals.under_replicated, "partition", "under-replicated"],
     [totals.poorly_spread, "partition", "in too few racks"],
   ];
   const found = troubles.filter(([number]) => number > 0);
@@ -77,7 +77,7 @@ function judge({ totals, brokers, disks, missing_controllers }) {
   }
   if (found.length > 0) return { tone: "warn", title: "Degraded, taking all writes", words };
   const alone = totals.unprotected
-    ? `; ${count(totals.unprotected, "partition")} with one replica`
+    ? `; ${count(totals.unprotected, "partition")} with replication factor 1`
     : "";
   return { tone: "good", title: "Healthy", words: `Every replica is in sync${alone}` };
 }

@@ -44,9 +44,9 @@ export function duration(seconds) {
   return `${Math.round(seconds / 86_400)} days`;
 }
 
-export const sum = (items, figure) => items.reduce((total, item) => total + figure(item), 0);
+export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
 
-export const most = (items, figure) => items.reduce((top, item) => Math.max(top, figure(item)), 0);
+export const most = (items, value) => items.reduce((top, item) => Math.max(top, value(item)), 0);
 
 /** A list of `[key, items]`, in the order in which the keys first appear. */
 export function groupBy(items, keyOf) {

@@ -50,10 +50,10 @@ fn the_console_shows_a_cluster_lose_a_broker_and_then_its_controller() -> Result
     browser.expect(".verdict", &["Degraded", "1 broker down"])?;
     browser.expect(".broker.bad", &["Broker 4 down"])?;
     browser.expect(
-        "[data-card=under_replicated]",
+        "[data-card=under-replicated]",
         &["scans-0", "2 of 3 in sync", "Broker 4 is down"],
     )?;
-    browser.expect("[data-card=timeline]", &["Broker 4 is down", "changed leader"])?;
+    browser.expect("[data-card=events]", &["Broker 4 is down", "changed leader"])?;
 
     cluster.pause(3)?;
     say(&cluster, "move scans 0 --to 3,1,2 --no-wait")?;

@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { bytes, capital, compact, latency, number, rate } from "../format.js";
 import { badge, bar, card, empty, stat, table } from "../parts/common.js";
-import { events } from "../parts/events.js";
+import { eventList } from "../parts/event-list.js";
 
 export function view({ cluster }, id) {
   const broker = cluster.brokers.find((it) => it.id === id);
@@ -12,21 +12,21 @@ export function view({ cluster }, id) {
   return [
     summary(broker),
     card({ title: "Disks" }, disks(broker)),
-    card({ title: "Timeline" }, events(cluster.timeline.filter(isAboutIt), cluster.now)),
+    card({ title: "Event log" }, eventList(cluster.events.filter(isAboutIt), cluster.now)),
   ];
 }
 
-function summary({ id, tone, words, draining, address, rack, replicas, leaders, pulse }) {
+function summary({ id, tone, words, draining, address, rack, replicas, leaders, stats }) {
   const facts = [capital(words), draining && "draining", address, rack].filter(Boolean);
-  const latest = (key, format) => (pulse?.latest ? format(pulse.latest[key]) : "–");
+  const latest = (key, format) => (stats?.latest ? format(stats.latest[key]) : "–");
   return h(
     "section.summary",
     h("div.verdict", { class: tone }, h("h1", `Broker ${id}`), h("p", facts.join(" · "))),
-    stat("Leads", number(leaders), `of ${number(replicas)}`),
+    stat("Leaders", number(leaders), `of ${number(replicas)} replicas`),
     stat("Records a second", latest("records_in", compact)),
     stat("In", latest("bytes_in", rate)),
     stat("Commit p99", latest("p99_micros", latency)),
-    stat("Connections", pulse ? number(pulse.connections) : "–"),
+    stat("Connections", stats ? number(stats.connections) : "–"),
   );
 }
 
@@ -39,6 +39,6 @@ function disks(broker) {
     ["Data", (disk) => bytes(disk.log_bytes), "number"],
     ["Space used", (disk) => bar(disk.used, disk.used > 0.85 ? "warn" : "good"), "wide"],
     ["Free", (disk) => bytes(disk.free_bytes), "number"],
-    ["Sync time", (disk) => latency(disk.sync_micros), "number"],
+    ["Fsync time", (disk) => latency(disk.sync_micros), "number"],
   );
 }

@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { most, number } from "../format.js";
 import { badge, bar, card, empty, filterBox, table } from "../parts/common.js";
 
-const MOST_ROWS = 500;
+const MAX_ROWS = 500;
 
 export const needs = () => ["groups"];
 
@@ -25,7 +25,7 @@ export function groupTable(groups, brief) {
   if (!groups?.length) return empty(groups ? "No groups." : "");
   const rowsOf = (it) => (it.topics.length ? it.topics : [{}]).map((lag) => ({ ...it, ...lag }));
   const all = groups.flatMap(rowsOf).sort((a, b) => (b.records ?? 0) - (a.records ?? 0));
-  const rows = all.slice(0, brief ?? MOST_ROWS);
+  const rows = all.slice(0, brief ?? MAX_ROWS);
   const top = most(rows, (row) => row.records ?? 0);
   const figure = (key) => (row) => (row[key] == null ? "–" : number(row[key]));
   const lag = (row) => [
@@ -37,7 +37,7 @@ export function groupTable(groups, brief) {
       ["State", stateBadge],
       ["Members", figure("members"), "number"],
       ["Partitions", figure("partitions"), "number"],
-      ["Worst partition", figure("worst_records"), "number"],
+      ["Max partition lag", figure("worst_records"), "number"],
     ],
     [["", (row) => bar(row.records / top, "move"), "wide"]],
   ].map((columns) => (brief ? [] : columns));
@@ -46,7 +46,7 @@ export function groupTable(groups, brief) {
     ["Topic", (row) => row.topic ?? "–"],
   ];
   return [
-    table(rows, ...names, ...before, ["Records behind", lag, "number"], ...after),
+    table(rows, ...names, ...before, ["Lag", lag, "number"], ...after),
     !brief &&
       all.length > rows.length &&
       h("p.more", `and ${number(all.length - rows.length)} more`),

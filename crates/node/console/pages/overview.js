@@ -1,12 +1,12 @@
-// The first page: is all well, how much is flowing, and what is being done about what is not well.
+// The first page: the cluster's health, its traffic, its brokers, and the repairs in progress.
 
 import { h } from "../dom.js";
 import { bytes, compact, latency, number, rate, sum } from "../format.js";
 import { chart, linear, logarithmic } from "../parts/chart.js";
 import { card, stat } from "../parts/common.js";
-import { under_replicated } from "../parts/under_replicated.js";
-import { events } from "../parts/events.js";
-import { isRoomy, map } from "../parts/map.js";
+import { underReplicated } from "../parts/under-replicated.js";
+import { eventList } from "../parts/event-list.js";
+import { isSmall, map } from "../parts/map.js";
 import { moves } from "../parts/moves.js";
 import { groupTable } from "./groups.js";
 import { topicTable } from "./topics.js";
@@ -30,7 +30,7 @@ const CHARTS = [
     ],
   },
   {
-    title: "Time to commit",
+    title: "Commit latency",
     format: latency,
     scale: logarithmic,
     series: [
@@ -40,18 +40,18 @@ const CHARTS = [
   },
 ];
 
-/** Lag takes a question to every leader, so a large cluster is asked only by the groups' own page. */
-export const needs = ({ cluster }) => (cluster?.brokers && isRoomy(cluster) ? ["groups"] : []);
+/** Computing lag queries every leader, so in a large cluster only the Groups page shows it. */
+export const needs = ({ cluster }) => (cluster?.brokers && isSmall(cluster) ? ["groups"] : []);
 
 export function view(state) {
   const { cluster } = state;
   const all = (page) => h("a", { href: `#/${page}` }, "See all");
-  const timeline = card(
-    { title: "Timeline", aside: all("timeline"), name: "timeline" },
-    events(cluster.timeline.slice(-EVENTS), cluster.now),
+  const events = card(
+    { title: "Event log", aside: all("events"), name: "events" },
+    eventList(cluster.events.slice(-EVENTS), cluster.now),
   );
   const topics = cluster.topics.filter((topic) => !topic.name.startsWith("__")).slice(0, ROWS);
-  const lists = isRoomy(cluster) && [
+  const lists = isSmall(cluster) && [
     card({ title: "Topics", aside: all("topics") }, topicTable(topics, true)),
     card({ title: "Groups", aside: all("groups") }, groupTable(state.answers.groups?.groups, ROWS)),
   ];
@@ -64,7 +64,7 @@ export function view(state) {
     h(
       "div.split",
       h("div.column", map(state), lists && h("div.pair", lists)),
-      h("div.side.column", moves(cluster), under_replicated(cluster), timeline),
+      h("div.side.column", moves(cluster), underReplicated(cluster), events),
     ),
   ];
 }
@@ -81,6 +81,6 @@ function summary({ verdict, brokers, disks, totals }) {
     working("Disks", disks),
     stat("Partitions", number(totals.partitions)),
     stat("Stored", bytes(sum(disks, (disk) => disk.log_bytes))),
-    stat("Connections", number(sum(brokers, (broker) => broker.pulse?.connections ?? 0))),
+    stat("Connections", number(sum(brokers, (broker) => broker.stats?.connections ?? 0))),
   );
 }

@@ -5,13 +5,13 @@ import { h } from "../dom.js";
 import { bytes, number, rate } from "../format.js";
 import { card, empty, stat, table } from "../parts/common.js";
 
-/** As many as the controller gives. */
+/** The partitions on one page, which is as many as the controller returns at once. */
 const PAGE = 100;
-const STANDINGS = {
+const REPLICA_STATES = {
   InSync: ["good", "in sync"],
-  Eligible: ["warn", "out of sync"],
-  Doubtful: ["warn", "to be compared"],
-  Behind: ["idle", "behind"],
+  Eligible: ["warn", "out of the ISR, eligible to lead"],
+  Doubtful: ["warn", "to be compared after an unclean restart"],
+  Behind: ["idle", "catching up"],
 };
 
 export const needs = (_, id, first = 0) => [`partitions/${id}/${first}`];
@@ -22,8 +22,8 @@ export function view(state, id, first = 0) {
   if (!topic) return empty("There is no such topic.");
   const turn = (to, words) =>
     to >= 0 && to < topic.partitions && h("a", { href: `#/topic/${id}/${to}` }, words);
-  const replicas = (leads) => (it) =>
-    it.replicas.filter((replica) => replica.leads === leads).map((replica) => chip(replica, places));
+  const replicas = (leads) => (partition) =>
+    partition.replicas.filter((it) => it.leads === leads).map((it) => chip(it, places));
   const partitions = table(
     state.answers[needs(state, id, first)[0]] ?? [],
     ["Partition", (it) => h("b", it.index)],
@@ -36,20 +36,22 @@ export function view(state, id, first = 0) {
 }
 
 function summary({ name, under_replicated, partitions, replicas, bytes: size, bytes_per_second }) {
-  const words = under_replicated ? `${number(under_replicated)} short of a replica` : "Every replica is in sync";
+  const words = under_replicated
+    ? `${number(under_replicated)} under-replicated`
+    : "Every replica is in sync";
   return h(
     "section.summary",
     h("div.verdict", { class: under_replicated ? "warn" : "good" }, h("h1", name), h("p", words)),
     stat("Partitions", number(partitions)),
-    stat("Replicas of each", replicas),
+    stat("Replication factor", replicas),
     stat("Size", bytes(size)),
     stat("Writes", rate(bytes_per_second)),
   );
 }
 
-function chip({ place, state: standing }, places) {
-  const [tone, words] = STANDINGS[standing];
+function chip({ place, state }, places) {
+  const [tone, words] = REPLICA_STATES[state];
   const where = `broker ${place.broker} · ${places.get(placeKey(place))?.name ?? "a lost disk"}`;
-  const label = standing === "InSync" ? where : `${where} · ${words}`;
+  const label = state === "InSync" ? where : `${where} · ${words}`;
   return h("a.chip", { href: `#/broker/${place.broker}`, class: tone }, label);
 }

@@ -20,11 +20,13 @@ export function topicTable(topics, isBrief) {
     return empty(isBrief ? "None yet. Try: hawser topic create scans" : "No topics.");
   const name = (topic) => h("a.name", { href: `#/topic/${topic.id}/0` }, topic.name);
   const health = ({ under_replicated }) =>
-    under_replicated ? badge("warn", `${number(under_replicated)} under-replicated`) : badge("good", "in sync");
+    under_replicated
+      ? badge("warn", `${number(under_replicated)} under-replicated`)
+      : badge("good", "in sync");
   const details = [
     ["State", health],
-    ["Cleanup", (topic) => (topic.compacted ? "compact" : "delete")],
-    ["Replicas", (topic) => topic.replicas, "number"],
+    ["Cleanup policy", (topic) => (topic.compacted ? "compact" : "delete")],
+    ["Replication factor", (topic) => topic.replicas, "number"],
   ];
   return table(
     topics,

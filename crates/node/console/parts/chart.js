@@ -1,4 +1,4 @@
-// A chart of the last few minutes, with the timeline's failures marked on it.
+// A chart of the last few minutes, with failures from the event log marked on it.
 
 import { h } from "../dom.js";
 import { capital, clock, duration, most } from "../format.js";
@@ -8,7 +8,7 @@ const MARKED_TONES = { Failure: "bad", Warning: "warn" };
 
 /** Each of `series` has a `label`, and the `key` of its figure in a point of the history. */
 export function chart(state, { title, series, format, scale }) {
-  const { history, timeline, now } = state.cluster;
+  const { history, events, now } = state.cluster;
   const end = history.at(-1)?.second ?? now / 1000;
   const span = SPANS_SECONDS.find((it) => it >= end - history[0]?.second) ?? SPANS_SECONDS.at(-1);
   const { height, levels } = scale(most(series, ({ key }) => most(history, (it) => it[key])));
@@ -32,7 +32,7 @@ export function chart(state, { title, series, format, scale }) {
     { onpointermove, onpointerleave },
     levels.map((level) => h("span.level", { style: `top:${y(level)}%` }, h("span", format(level)))),
     h("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, lines),
-    timeline.map((entry) => mark(entry, x(entry.at / 1000))),
+    events.map((entry) => mark(entry, x(entry.at / 1000))),
     hovered && h("span.cursor", { style: `left:${x(hovered.second)}%` }),
   );
   const time = h("span", hovered ? clock(hovered.second * 1000) : "now");
@@ -42,7 +42,7 @@ export function chart(state, { title, series, format, scale }) {
   return h("section.card.chart", head, plot, foot);
 }
 
-/** It breaks where nothing is known, and is dotted where not all is. */
+/** The line breaks where there is no data, and is dotted where a broker's share is missing. */
 function line(history, key, x, y, index) {
   const known = history.filter((point) => point[key] != null);
   const trace = (run) => run.map((it) => `${x(it.second).toFixed(2)},${y(it[key]).toFixed(2)}`);

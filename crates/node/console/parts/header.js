@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { capital, clock } from "../format.js";
 
-const TABS = { overview: ["broker"], topics: ["topic"], groups: [], timeline: [] };
+const TABS = { overview: ["broker"], topics: ["topic"], groups: [], events: [] };
 
 export function header({ cluster, silence }, page) {
   const tab = ([name, within]) => {

@@ -5,25 +5,25 @@ import { h } from "../dom.js";
 import { bytes, compact, count, groupBy, latency, most, naturally } from "../format.js";
 import { badge, bar, card } from "./common.js";
 
-const MOST_ROOMY_BROKERS = 12;
-const MOST_ROOMY_DISKS = 48;
-/** With no more than these, each disk gets a second line. */
-const MOST_SPACIOUS_DISKS = 12;
+const MAX_SMALL_BROKERS = 12;
+const MAX_SMALL_DISKS = 48;
+/** With no more disks than this, each disk gets a second line. */
+const MAX_SPACIOUS_DISKS = 12;
 const SHADINGS = {
-  data: { label: "Data", figure: (disk) => disk.log_bytes, format: bytes },
-  space: { label: "Space used", figure: (disk) => disk.used, format: percent, top: 1 },
-  sync: { label: "Sync time", figure: (disk) => disk.sync_micros, format: latency },
+  data: { label: "Data", value: (disk) => disk.log_bytes, format: bytes },
+  space: { label: "Space used", value: (disk) => disk.used, format: percent, top: 1 },
+  sync: { label: "Fsync time", value: (disk) => disk.sync_micros, format: latency },
 };
 
-export const isRoomy = ({ brokers, disks }) =>
-  brokers.length <= MOST_ROOMY_BROKERS && disks.length <= MOST_ROOMY_DISKS;
+export const isSmall = ({ brokers, disks }) =>
+  brokers.length <= MAX_SMALL_BROKERS && disks.length <= MAX_SMALL_DISKS;
 
 export function map(state) {
   const { cluster } = state;
   const shading = SHADINGS[state.shading];
-  const top = shading.top ?? most(cluster.disks, shading.figure);
-  const scale = { ...shading, top, share: (disk) => (top ? shading.figure(disk) / top : 0) };
-  const draw = isRoomy(cluster) ? brokerCard : brokerTile;
+  const top = shading.top ?? most(cluster.disks, shading.value);
+  const scale = { ...shading, top, share: (disk) => (top ? shading.value(disk) / top : 0) };
+  const draw = isSmall(cluster) ? brokerCard : brokerTile;
   const rack = ([name, brokers]) =>
     h(
       "div.rack",
@@ -41,12 +41,12 @@ export function map(state) {
     return h("button", { onclick, "aria-pressed": String(name === state.shading) }, label);
   };
   const aside = h("div.choices", Object.entries(SHADINGS).map(choice));
-  const room = cluster.disks.length <= MOST_SPACIOUS_DISKS ? "roomy spacious" : "roomy";
-  const layout = { class: isRoomy(cluster) ? room : "dense", style: sizes(cluster, racks) };
+  const room = cluster.disks.length <= MAX_SPACIOUS_DISKS ? "roomy spacious" : "roomy";
+  const layout = { class: isSmall(cluster) ? room : "dense", style: sizes(cluster, racks) };
   return card(
     { title: "Brokers and disks", aside, name: "map" },
     h("div.map", layout, racks.map(rack), h("svg.routes")),
-    !isRoomy(cluster) && legend(scale),
+    !isSmall(cluster) && legend(scale),
   );
 }
 
@@ -62,16 +62,16 @@ function sizes({ brokers, disks }, racks) {
 }
 
 function brokerCard(broker, scale) {
-  const { id, tone, words, draining, leaders, pulse } = broker;
-  const traffic = pulse?.latest ? `${compact(pulse.latest.records_in)} records/s` : "";
+  const { id, tone, words, draining, leaders, stats } = broker;
+  const traffic = stats?.latest ? `${compact(stats.latest.records_in)} records/s` : "";
   const row = (disk) =>
     h(
       "div.disk",
       { class: disk.tone, title: describe(disk) },
       h("span.name", disk.name),
       h("span.gauge", { "data-place": disk.key }, bar(scale.share(disk), disk.tone)),
-      h("span.figure", disk.tone === "good" ? scale.format(scale.figure(disk)) : disk.words),
-      h("span.facts", `${count(disk.replicas, "replica", "replicas")}${syncTime(disk)}`),
+      h("span.figure", disk.tone === "good" ? scale.format(scale.value(disk)) : disk.words),
+      h("span.facts", `${count(disk.replicas, "replica")}${fsyncTime(disk)}`),
     );
   const state = badge(tone, draining && tone === "good" ? "draining" : words);
   return h(
@@ -102,19 +102,19 @@ function legend({ top, format }) {
     h("span", "0", h("i.ramp"), format(top)),
     key("warn", "stalled or full"),
     key("bad", "failed"),
-    key("idle", "away"),
+    key("idle", "broker down"),
     h("span", h("i.dashes"), "moving"),
   );
 }
 
 function describe(disk) {
   const { name, words, draining, replicas, log_bytes, used } = disk;
-  const facts = [count(replicas, "replica", "replicas"), bytes(log_bytes), `${percent(used)} used`];
-  return `${name}: ${words}${draining ? ", draining" : ""}\n${facts.join(", ")}${syncTime(disk)}`;
+  const facts = [count(replicas, "replica"), bytes(log_bytes), `${percent(used)} used`];
+  return `${name}: ${words}${draining ? ", draining" : ""}\n${facts.join(", ")}${fsyncTime(disk)}`;
 }
 
-function syncTime({ sync_micros }) {
-  return sync_micros ? `, syncs in ${latency(sync_micros)}` : "";
+function fsyncTime({ sync_micros }) {
+  return sync_micros ? `, fsyncs in ${latency(sync_micros)}` : "";
 }
 
 function percent(share) {

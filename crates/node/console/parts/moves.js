@@ -5,7 +5,7 @@ import { h } from "../dom.js";
 import { bytes, duration, number, rate, sum } from "../format.js";
 import { bar, card } from "./common.js";
 
-const MOST_SHOWN = 3;
+const MAX_SHOWN = 3;
 const REASONS = {
   Requested: "requested",
   Repair: "rebuild",
@@ -19,13 +19,13 @@ export function moves({ moves, totals, places }) {
   const worst = [...moves].sort(
     (a, b) => Boolean(b.stalled) - Boolean(a.stalled) || b.remaining_bytes - a.remaining_bytes,
   );
-  const [shown, rest] = [worst.slice(0, MOST_SHOWN), worst.slice(MOST_SHOWN)];
+  const [shown, rest] = [worst.slice(0, MAX_SHOWN), worst.slice(MAX_SHOWN)];
   const left = bytes(sum(rest, (move) => move.remaining_bytes));
   const size = totals.moving === moves.length ? `, with ${left} to go` : "";
   return card(
     { title: "Moves", aside: number(totals.moving), name: "moves" },
     shown.map((move) => item(move, places)),
-    rest.length > 0 && h("p.more", `and ${number(totals.moving - MOST_SHOWN)} more${size}`),
+    rest.length > 0 && h("p.more", `and ${number(totals.moving - MAX_SHOWN)} more${size}`),
   );
 }
 

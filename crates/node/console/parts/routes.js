@@ -5,7 +5,7 @@ import { placeKey } from "../cluster.js";
 import { h, render } from "../dom.js";
 
 /** More would hide the map. */
-const MOST_ROUTES = 16;
+const MAX_ROUTES = 16;
 
 export function drawRoutes(moves) {
   const canvas = document.querySelector("svg.routes");
@@ -17,7 +17,7 @@ export function drawRoutes(moves) {
     return box && { x: box.x + box.width / 2 - origin.x, y: box.y + box.height / 2 - origin.y };
   };
   const routes = moves
-    .slice(0, MOST_ROUTES)
+    .slice(0, MAX_ROUTES)
     .flatMap(({ plan, stalled }) =>
       plan.joining.map((to, index) => route(centre(plan.leaving[index]), centre(to), stalled)),
     );

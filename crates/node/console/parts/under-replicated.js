@@ -1,20 +1,21 @@
-// The partitions that are short of replicas, the worst first. Those in the same plight share a line.
+// The under-replicated partitions, the worst first. Those in the same condition share a line.
 
 import { h } from "../dom.js";
 import { capital, groupBy, number, shortenPaths } from "../format.js";
 import { badge, card } from "./common.js";
 
-const MOST_SHOWN = 3;
+const MAX_SHOWN = 3;
 
-export function under_replicated({ under_replicated, totals }) {
+export function underReplicated({ under_replicated, totals }) {
   if (totals.under_replicated === 0) return null;
-  const plight = (it) => [it.in_sync, it.replicas, it.leader == null, it.waiting_for].join();
-  const shown = groupBy(under_replicated, plight)
-    .slice(0, MOST_SHOWN)
+  const condition = (it) => [it.in_sync, it.replicas, it.leader == null, it.waiting_for].join();
+  const shown = groupBy(under_replicated, condition)
+    .slice(0, MAX_SHOWN)
     .map(([, alike]) => alike);
   const rest = totals.under_replicated - shown.flat().length;
+  const aside = number(totals.under_replicated);
   return card(
-    { title: "Under-replicated partitions", aside: number(totals.under_replicated), name: "under_replicated" },
+    { title: "Under-replicated partitions", aside, name: "under-replicated" },
     shown.map((alike) => item(alike, under_replicated.length < totals.under_replicated)),
     rest > 0 && h("p.more", `and ${number(rest)} more, none worse off`),
   );
@@ -27,7 +28,7 @@ function item(alike, isListCut) {
     h("span.note", ` and ${isListCut ? "at least " : ""}${alike.length - 1} more`);
   const names = alike.map((it) => `${it.topic}-${it.partition}`).join(", ");
   const pips = Array.from({ length: replicas }, (_, index) => h(index < in_sync ? "i.on" : "i"));
-  const trouble = leader == null ? "no leader" : !writable && "no writes";
+  const trouble = leader == null ? "offline" : !writable && "under min ISR";
   return h(
     "div.item",
     h(

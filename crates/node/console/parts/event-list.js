@@ -1,11 +1,11 @@
-// Entries of the timeline, the latest first.
+// Entries of the event log, the latest first.
 
 import { h } from "../dom.js";
 import { capital, clock, duration, shortenPaths } from "../format.js";
 
 const TONES = { Failure: "bad", Warning: "warn", Recovery: "good", Routine: "idle" };
 
-export function events(entries, now) {
+export function eventList(entries, now) {
   const item = ({ at, tone, title, detail }) => {
     const ago = `${duration((now - at) / 1000)} ago`;
     const time = h("time", { title: new Date(at).toString() }, now - at < 36e5 ? clock(at) : ago);

@@ -1,12 +1,12 @@
-// All that the controllers remember of what has happened.
+// The controllers' event log, in full.
 
 import { card, filterBox } from "../parts/common.js";
-import { events } from "../parts/events.js";
+import { eventList } from "../parts/event-list.js";
 
 export function view(state) {
-  const { timeline, now } = state.cluster;
+  const { events, now } = state.cluster;
   const matches = ({ title, detail }) =>
     `${title} ${detail}`.toLowerCase().includes(state.filter.toLowerCase());
   const aside = filterBox(state, "Find an event");
-  return card({ title: "Timeline", aside, name: "history" }, events(timeline.filter(matches), now));
+  return card({ title: "Event log", aside, name: "history" }, eventList(events.filter(matches), now));
 }
