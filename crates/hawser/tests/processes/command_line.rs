@@ -141,12 +141,12 @@ fn a_quota_outlasts_a_restart_and_holds_from_the_first_request() -> Result<()> {
 }
 
 #[test]
-fn a_dump_reads_a_crashed_disk_without_changing_it_and_steps_over_corrupt() -> Result<()> {
+fn a_dump_reads_a_crashed_disk_without_changing_it_and_skips_a_corrupt_batch() -> Result<()> {
     let cluster = one_broker().disks(1).start()?;
     let disk = &cluster.node(1).disks[0];
     let dump = |options: &[&str]| hawser().args(["disk", "dump"]).arg(disk).args(options).output();
     say(&cluster, "topic create scans")?;
-    for line in ["first\n", "corrupt\n", "last\n"] {
+    for line in ["first\n", "second\n", "last\n"] {
         feed(&mut command(&cluster, "produce scans"), line)?;
     }
     assert!(String::from_utf8(dump(&[])?.stderr)?.contains("in use"));
@@ -159,11 +159,11 @@ fn a_dump_reads_a_crashed_disk_without_changing_it_and_steps_over_corrupt() -> R
         (&json!(false), &json!(3))
     );
     let records = ["--replica", &summary["replicas"][0]["replica_id"].to_string(), "--records=%v"];
-    assert_eq!(dump(&records)?.stdout, b"first\ncorrupt\nlast\n");
+    assert_eq!(dump(&records)?.stdout, b"first\nsecond\nlast\n");
     assert!(contents(disk) == before);
 
     for (path, bytes) in before {
-        let at = bytes.windows(6).position(|window| window == b"corrupt");
+        let at = bytes.windows(6).position(|window| window == b"second");
         at.map(|at| std::fs::write(path, [&bytes[..at], b"R", &bytes[at + 1..]].concat()))
             .transpose()?;
     }

@@ -40,10 +40,12 @@ impl Room {
 }
 
 #[test]
-fn it_goes_through_three_troubles_counts_every_scan_and_leaves_nothing() -> Result<()> {
+fn it_goes_through_three_scenarios_counts_every_scan_and_leaves_nothing() -> Result<()> {
     let room = Room::new()?;
     let story = run(&mut room.demo("0s"))?;
-    for words in ["rebuilt unasked", "kill -9", "Done after", "Every scan arrived exactly once."] {
+    for words in
+        ["rebuilt automatically", "kill -9", "Done after", "Every scan arrived exactly once."]
+    {
         assert!(story.contains(words), "{story}");
     }
     assert!(room.is_clean());

@@ -1,4 +1,4 @@
-//! Disks that are refused, broken, hung and mended.
+//! Disks that are refused, broken, hung and repaired.
 
 use std::fs;
 
@@ -39,7 +39,7 @@ fn a_disk_of_another_node_or_cluster_or_in_use_stops_the_node_with_nothing_touch
 }
 
 #[test]
-fn a_broker_starts_without_an_unreadable_disk_and_takes_it_on_once_mended() -> Result<()> {
+fn a_broker_starts_without_an_unreadable_disk_and_opens_it_once_repaired() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let broken = dir.path().join("node-1/disk-0");
     fs::create_dir_all(dir.path().join("node-1/disk-1/lost+found"))?;

@@ -38,7 +38,7 @@ fn run_duplicate(cluster: &Cluster, id: u32, disks: Disks, addresses: Addresses)
         let folder = |disk: &PathBuf| home.path().join(disk.file_name().unwrap());
         for disk in &node.disks {
             match disks {
-                // A file may vanish meanwhile, as with any replica of a disk that is in use.
+                // A file may vanish meanwhile, as with any copy of a disk that is in use.
                 Disks::Copied => drop(run(Command::new("cp").arg("-r").arg(disk).arg(home.path()))),
                 _ => fs::create_dir(folder(disk))?,
             }
