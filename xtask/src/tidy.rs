@@ -1,5 +1,7 @@
 //! The conventions that neither rustfmt nor clippy checks.
 
+mod documents;
+
 use std::fs;
 use std::path::Path;
 
@@ -15,6 +17,7 @@ pub fn check() -> Result<()> {
     for folder in ["crates", "testing", "xtask"] {
         visit(&hawser_stock::root().join(folder), &mut complaints)?;
     }
+    complaints.extend(documents::broken_references(hawser_stock::root())?);
     ensure!(complaints.is_empty(), "{}", complaints.join("\n"));
     Ok(())
 }

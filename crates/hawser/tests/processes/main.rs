@@ -6,6 +6,7 @@ mod command_line;
 mod connections;
 mod demo;
 mod disks;
+mod documents;
 mod duplicate_id;
 mod escapes;
 mod full_file_system;

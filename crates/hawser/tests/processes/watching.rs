@@ -91,10 +91,11 @@ fn lag_is_reported_by_the_groups_coordinator_whoever_leads_the_partition() -> Re
 }
 
 #[test]
-fn the_alerts_the_dashboard_and_the_guide_name_only_metrics_that_exist() -> Result<()> {
+fn the_alerts_the_dashboard_and_the_guides_name_only_metrics_that_exist() -> Result<()> {
     let cluster = cluster_with_a_lagging_group(one_broker(), &[1])?;
     let mut missing = BTreeSet::new();
-    for file in ["deploy/alerts.yml", "deploy/dashboard.json", "docs/monitoring.md"] {
+    let guides = ["docs/monitoring.md", "docs/kafka-equivalents.md"];
+    for file in ["deploy/alerts.yml", "deploy/dashboard.json"].into_iter().chain(guides) {
         let text = fs::read_to_string(hawser_stock::root().join(file))?;
         let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
         let is_metric = |word: &&str| word.starts_with("hawser_") || word.starts_with("process_");

@@ -122,6 +122,22 @@ fn the_document_gives_every_setting_and_its_true_default() {
 }
 
 #[test]
+fn every_setting_that_is_offered_in_place_of_one_of_kafkas_exists() {
+    let page = include_str!("../../../../docs/kafka-equivalents.md");
+    let section = page.split("\n## ").find(|it| it.starts_with("Settings")).unwrap();
+    let hawser_cells = section.lines().filter_map(|row| row.split('|').nth(2));
+    let names: Vec<_> = hawser_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)).collect();
+    assert!(names.len() > 40, "the table was not understood: {names:?}");
+    for name in names {
+        let exists = match name.strip_prefix(keys::TOPIC_PREFIX) {
+            Some(topic_setting) => hawser_model::TopicSetting::named(topic_setting).is_some(),
+            None => keys::KEYS.iter().any(|key| key.name == name),
+        };
+        assert!(exists, "docs/kafka-equivalents.md names `{name}`, which is not a setting");
+    }
+}
+
+#[test]
 fn the_documents_examples_are_good() {
     for document in [DOCUMENT, include_str!("../../../../docs/deploying.md")] {
         for rest in document.split("```toml").skip(1) {
