@@ -14,6 +14,10 @@ More ballast would only have put it off, and space that is released can be taken
 to the size that the log reaches between snapshots, and overwrites them in turn. To keep them small, `controller.snapshot_bytes` fell from
 4 MiB to 1 MiB. A copy-on-write file system needs free space even to overwrite, and there the controller still waits.
 
+That test then failed in 16 of 64 runs on a loaded machine, for a second reason. Small batches that had not been flushed when the disk filled were
+taken for a gap, so the large ones after them, which had gone straight to their segments, could not expire for another hour. Such batches are now
+dated by their own timestamps.
+
 ## The cluster time
 
 | what went wrong | the cure |
@@ -36,3 +40,5 @@ gathered for 50 ms. Each of them also emptied every broker's cache of Metadata a
 - Storage still gets the wall clock, but only the scrub reads it, to date its last pass.
 - A purge looks back 1,000 offsets for the last record. More than that can follow it only as markers and aborted records, and then no reader is
   given the record at the end offset minus one in Kafka either.
+- faust-streaming 0.15.3 with aiokafka 0.13.0 recovered a table whose compacted changelog ended in a tombstone that was past `delete.retention.ms`.
+  With aiokafka 0.12 it does not start, since it then sends CreateTopics version 1, which Hawser does not serve.

@@ -8,6 +8,7 @@
 //! of age, and every verdict is formed afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{Compaction, Offset, ReplicaId, Retention, Timestamp};
@@ -15,7 +16,7 @@ use hawser_model::{Compaction, Offset, ReplicaId, Retention, Timestamp};
 use crate::Completion;
 use crate::catalog::Log;
 use crate::policy::Policy;
-use crate::segment::Origin;
+use crate::segment::{Origin, Segment};
 use crate::shared::Shared;
 
 /// A replica with a verdict is judged again, because the broker keeps none that it cannot act on.
@@ -96,8 +97,10 @@ fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
     let surplus_end = retention.bytes.map_or(log.start, |limit| surplus_end(log, limit));
     let (mut before, mut kept_until) = (surplus_end, NEVER);
     let (mut held_end, mut follows_gap) = (before, false);
-    for (extent, segment) in log.history.extents(before..log.committed) {
-        follows_gap |= extent.start > held_end;
+    for (extent, &segment) in log.history.extents(before..log.committed) {
+        let dated = with_unflushed(log, held_end..extent.start, segment);
+        follows_gap |= dated.is_none();
+        let segment = dated.unwrap_or(segment);
         held_end = extent.end;
         // The records of a gap would go with this segment, and may bear later times than its own.
         let time =
@@ -119,6 +122,20 @@ fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
         before,
         retention: *retention,
     })
+}
+
+/// `segment`, dated as if it also held the batches of the range before it. Those may be waiting in
+/// memory for the very space that expiry would free. `None` if some of them are missing.
+fn with_unflushed(log: &Log, before: Range<Offset>, mut segment: Segment) -> Option<Segment> {
+    if before.is_empty() {
+        return Some(segment);
+    }
+    let batches = log.unwritten().iter().map(|it| &it.batch);
+    let batches = batches.take_while(|it| it.header.base < before.end);
+    for batch in batches.filter(|it| it.header.end() > before.start) {
+        segment.note(&batch.header, batch.size() as u64, segment.bytes);
+    }
+    log.missing(before).is_empty().then_some(segment)
 }
 
 /// The end of the segments that may go for size. As in Kafka, at least `limit` bytes must remain.

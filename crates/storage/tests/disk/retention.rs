@@ -121,6 +121,19 @@ fn a_record_without_a_time_does_not_expire_with_an_old_record_beside_it() {
 }
 
 #[test]
+fn a_batch_that_a_full_disk_cannot_flush_expires_by_its_own_time_with_the_segment_after_it() {
+    let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
+    append_at(&mut rig, 0, 5000, 0);
+    jump_to(&mut rig, 5);
+    rig.fill(1..5);
+    rig.memory.set_capacity(Some(0));
+
+    assert_eq!(expired_within(&mut rig, 15 * SECOND), None);
+    assert_eq!(rig.files(".segment").len(), 1);
+    assert_eq!(expired_within(&mut rig, SECOND), Some(5));
+}
+
+#[test]
 fn an_empty_segment_dates_neither_itself_nor_the_gap_before_it() {
     let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
     jump_to(&mut rig, 10);
