@@ -258,8 +258,8 @@ impl Broker {
                 self.take_add_partitions(from, id, add_partitions)
             }
             Message::PartitionsAdded(id, result) => self.take_partitions_added(id, result),
-            Message::Mark(delivery) => self.take_marker(from, delivery),
-            Message::Marked(delivery) => self.take_receipt(&delivery),
+            Message::WriteMarker(delivery) => self.take_marker(from, delivery),
+            Message::MarkerWritten(delivery) => self.take_receipt(&delivery),
         }
     }
 }

@@ -97,7 +97,7 @@ impl Broker {
 
     pub(crate) fn take_backlog_report(&mut self, from: NodeId, backlog_report: BacklogReport) {
         let now = self.clock.now();
-        self.jury.rounds.insert(from, (backlog_report.round, now));
+        self.jury.rounds.insert(from, (backlog_report.group_commit_time, now));
         // A backlog does not explain why it has not even received what it was sent.
         if self.feeds.unanswered_for(from, now) < self.config.settings.replica_lag_time / 4 {
             self.jury.excused_at.insert(from, now);

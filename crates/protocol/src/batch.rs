@@ -116,7 +116,7 @@ impl Submitted {
     pub fn with_log_append_time(self, time: Timestamp) -> Self {
         let (fields, records) = Fields::of_checked(&self.body);
         let attributes = fields.attributes | layout::LOG_APPEND_TIME;
-        let body = Fields { attributes, max_timestamp: time, ..fields }.seal(records);
+        let body = Fields { attributes, max_timestamp: time, ..fields }.encode_body(records);
         Self { contents: Contents { max_timestamp: time, ..self.contents }, body, ..self }
     }
 
@@ -167,7 +167,7 @@ impl Batch {
         }
         let compression = if count == 0 { Compression::None } else { fields.compression()? };
         let fields = Fields { count, ..fields }.with_compression(compression);
-        Ok(Self { header: self.header, body: fields.seal(&compression.compress(&kept)) })
+        Ok(Self { header: self.header, body: fields.encode_body(&compression.compress(&kept)) })
     }
 
     /// What comes before the body in Kafka's format.

@@ -7,11 +7,11 @@ mod api;
 pub mod client;
 pub mod consumer;
 pub mod fetch;
+mod field_limited;
 mod frame;
 mod limits;
 mod old_commit;
 pub mod produce;
-mod rationed;
 mod versions;
 mod wire;
 

@@ -34,7 +34,7 @@ impl Broker {
             let transactional_id = transactional_id.clone();
             self.send(
                 leader,
-                Message::Mark(Delivery { transactional_id, marker, partitions }).into(),
+                Message::WriteMarker(Delivery { transactional_id, marker, partitions }).into(),
             );
         }
     }
@@ -48,7 +48,7 @@ impl Broker {
         };
         self.gather(partitions, begin, move |broker, marked| {
             let partitions = marked.into_iter().flatten().collect();
-            let receipt = Message::Marked(Delivery { transactional_id, marker, partitions });
+            let receipt = Message::MarkerWritten(Delivery { transactional_id, marker, partitions });
             broker.send(from, receipt.into());
         });
     }

@@ -83,7 +83,7 @@ impl Disks {
         for disk in self.disks.values().filter(|it| it.is_judged() && !it.health.is_stalled()) {
             let backlog = disk.writes.backlog(now);
             worst.backlog = worst.backlog.max(backlog);
-            worst.round = worst.round.max(disk.health.round(backlog, now));
+            worst.group_commit_time = worst.group_commit_time.max(disk.health.round(backlog, now));
         }
         worst
     }

@@ -97,7 +97,7 @@ impl Submitted {
         let body = if max_timestamp == fields.max_timestamp {
             bytes.slice(PREFIX_BYTES..)
         } else {
-            corrected.seal(records)
+            corrected.encode_body(records)
         };
         Ok(Self { contents, all_keyed, fingerprints, body })
     }

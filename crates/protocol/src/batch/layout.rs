@@ -69,7 +69,7 @@ impl Fields {
     }
 
     /// Encodes these fields and records as a body, with its CRC.
-    pub fn seal(self, records: &[u8]) -> Bytes {
+    pub fn encode_body(self, records: &[u8]) -> Bytes {
         let mut body = Vec::with_capacity(RECORDS_AT + records.len());
         body.put_u8(MAGIC);
         body.put_u32(0);

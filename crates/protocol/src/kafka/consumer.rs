@@ -10,7 +10,7 @@ pub use kafka_protocol::messages::{
     ConsumerProtocolAssignment as Assignment, ConsumerProtocolSubscription as Subscription,
 };
 
-use super::rationed::Rationed;
+use super::field_limited::FieldLimited;
 
 /// Tells a group of consumers from one of, say, connectors.
 pub const PROTOCOL_TYPE: &str = "consumer";
@@ -20,7 +20,7 @@ pub const PROTOCOL_TYPE: &str = "consumer";
 pub fn decode<M: Message + Decodable>(bytes: &Bytes) -> Option<M> {
     let mut body = bytes.clone();
     let claimed = body.try_get_i16().ok()?.clamp(0, M::VERSIONS.max);
-    let read = |version| M::decode(&mut Rationed::new(body.clone()), version).ok();
+    let read = |version| M::decode(&mut FieldLimited::new(body.clone()), version).ok();
     read(claimed).or_else(|| read(0))
 }
 

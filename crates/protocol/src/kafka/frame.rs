@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::{Decodable, Encodable};
 
-use super::rationed::Rationed;
+use super::field_limited::FieldLimited;
 use super::wire::Reader;
 use super::{Header, Request, RequestBody, Response, limits, old_commit, versions};
 use crate::batch::Allowance;
@@ -210,9 +210,9 @@ pub(super) trait Encode {
 
 impl<T: Decodable> Decode for T {
     fn decode_body(bytes: Bytes, header: &Header, _: &mut Allowance) -> Result<Self, Malformed> {
-        let mut rationed = Rationed::new(bytes);
-        let body = T::decode(&mut rationed, header.version);
-        limits::check_longest_field(header.key, rationed.longest_field)?;
+        let mut field_limited = FieldLimited::new(bytes);
+        let body = T::decode(&mut field_limited, header.version);
+        limits::check_longest_field(header.key, field_limited.longest_field)?;
         body.map_err(|error| Malformed::Body(error.to_string()))
     }
 }

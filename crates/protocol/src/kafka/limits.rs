@@ -8,7 +8,7 @@
 
 use kafka_protocol::messages::ApiKey;
 
-use super::rationed::MAX_FIELDS;
+use super::field_limited::MAX_FIELDS;
 use super::{Malformed, RequestBody, StrBytes, TopicRef};
 
 /// Kafka's own limit, also in the flexible versions, whose lengths could say more.

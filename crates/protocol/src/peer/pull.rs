@@ -163,7 +163,7 @@ pub struct BacklogReport {
     /// How long the broker's oldest write has been waiting for an fsync.
     pub backlog: Duration,
     /// How long one group commit takes on the broker's slowest disk.
-    pub round: Duration,
+    pub group_commit_time: Duration,
 }
 
 /// The leader's compaction offsets. Both are zero on a topic that has never been compacted.

@@ -20,9 +20,9 @@ pub enum Message {
     /// not retriable.
     PartitionsAdded(AskId, Result<TransactionSerial, i16>),
     /// From the coordinator: asks a leader to write the transaction marker to these partitions.
-    Mark(Delivery),
+    WriteMarker(Delivery),
     /// The answer: it names those of the partitions that have committed the marker.
-    Marked(Delivery),
+    MarkerWritten(Delivery),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -144,7 +144,7 @@ impl Truck {
 }
 
 fn is_marker(packet: &Packet) -> bool {
-    matches!(packet.message, Some(Message::Transaction(transaction::Message::Mark(_))))
+    matches!(packet.message, Some(Message::Transaction(transaction::Message::WriteMarker(_))))
 }
 
 fn vouches(packet: &Packet) -> bool {

@@ -13,14 +13,14 @@ use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 /// Enough for a Fetch of 70,000 partitions from one broker.
 pub const MAX_FIELDS: usize = 1 << 19;
 
-pub struct Rationed {
+pub struct FieldLimited {
     bytes: Bytes,
     fields_left: usize,
     /// The length in bytes of the longest string or byte array read so far.
     pub longest_field: usize,
 }
 
-impl Rationed {
+impl FieldLimited {
     pub fn new(bytes: Bytes) -> Self {
         Self { bytes, fields_left: MAX_FIELDS, longest_field: 0 }
     }
@@ -30,7 +30,7 @@ impl Rationed {
     }
 }
 
-impl Buf for Rationed {
+impl Buf for FieldLimited {
     fn remaining(&self) -> usize {
         self.bytes.len().min(self.fields_left)
     }
@@ -45,7 +45,7 @@ impl Buf for Rationed {
     }
 }
 
-impl ByteBuf for Rationed {
+impl ByteBuf for FieldLimited {
     fn peek_bytes(&mut self, range: Range<usize>) -> Bytes {
         self.bytes.slice(range)
     }
