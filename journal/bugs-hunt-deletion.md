@@ -31,6 +31,10 @@ dated by their own timestamps.
 Each request became an entry of its own, and each entry is a message to every broker: 200 proposals in a second made 200 entries. They are now
 gathered for 50 ms. Each of them also emptied every broker's cache of Metadata answers, which do not contain the start.
 
+After that, six brokers on a busy machine were given 20,000 partitions with `retention.ms=1000` and `segment.ms=1000`, and four rounds of 60,000 keys
+by `hawser produce`, in a dev build. In those 28 s the active controller used 1.5 and 1.6 s of CPU (two runs). In the first run a killed broker's 3,334
+leaders were moved in 20 ms. In the second, all 19,007 partitions that had been written were empty 7 s later, and the log's file was 4.9 MB. 150 brokers were not tried.
+
 ## Found sound
 
 - A start is a record of its own, and leaves the partition epoch alone, so it voids no change to the ISR. A salvage may lose it, as the guarantees say.

@@ -20,7 +20,7 @@ Both came from the same design: any replica could move its own start, and the la
 
 ## Options
 
-These were compared by reasoning. Only the last was built, and its cost to the controller has not been measured.
+These were compared by reasoning. Only the last was built, and its cost to the controller was [measured later](bugs-hunt-deletion.md#the-cost-of-log-start-offsets).
 
 - **Commit it like the high watermark, and free records when it is proposed.** A restarted leader cannot tell whether the start on its
   disk was committed, and no longer has the records before it. While an electable replica is down it can then neither name an earliest

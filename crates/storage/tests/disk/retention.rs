@@ -163,7 +163,12 @@ fn history_that_a_repair_has_replaced_counts_only_once_toward_the_size_that_must
     let mut rig = retaining(Retention { segment_bytes: 3000, ..FOR_EVER });
     rig.append(0..100);
     rig.checkpoint();
-    (30..100).step_by(4).for_each(|offset| rig.fill(offset..offset + 2));
+    for offset in (30..100).step_by(10) {
+        rig.corrupt_record(".segment", offset);
+        assert!(rig.read(offset..offset + 1).is_err());
+        rig.run();
+        rig.fill(offset..offset + 1);
+    }
 
     let retention = Retention { bytes: Some(limit), segment_bytes: 3000, ..FOR_EVER };
     rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
