@@ -164,3 +164,14 @@ whose disks are lost or restored and still listed. With those two corrections al
 |---|---|
 | 71308948 | A broker that had not yet heard of a topic's deletion appended a batch, and compacted it. The checks had stopped keeping originals for that topic, and took the thinned batch for a different one |
 | 70904671 | A new topic was placed on one disk that was dead, one that had just been wiped and one that had just been put back. Its partition rightly waits, and the budget should not have allowed it |
+
+## After the checks of what may be gone
+
+**Compaction made garbage faster than it was removed** (1000871 on `14b090b`). The seed passed, but took three and a half minutes. Its topic had a
+`segment.bytes` of 700, and a disk with 1 MB of records came to hold over 8,000 files. One turn of compaction rewrote a megabyte, which was
+hundreds of segments with two fsyncs each, and one turn of removal unlinks eight files. So while passes followed one another the garbage grew without bound,
+and on a real disk such a turn would have taken seconds. A turn now closes at most three segments. Raising the number of files that removal
+takes in a turn would have left the long turn as it was.
+Test: `passes_over_tiny_segments_write_few_in_a_turn_and_leave_no_growing_pile_of_files`.
+
+A run now fails after 20 million steps, so that the next such bug is reported and does not just hold up a campaign.

@@ -96,8 +96,8 @@ Each was switched on in a build of the mended code, and seeds were run in order 
 
 ## What it costs
 
-About one seed in a thousand now takes minutes, and two were stopped unfinished after ten. Their time goes to the simulated file system,
-which walks all of a disk's files to create one or to measure free space. We did not find out why those runs have so many.
+About one seed in a thousand then took minutes, and two were stopped unfinished after ten. Their time went to the simulated file system,
+which walks all of a disk's files to create one or to measure free space. Those runs had so many files because of [a bug in compaction](bugs-simulator.md#after-the-checks-of-what-may-be-gone), since mended.
 
 ## Wrong guesses
 

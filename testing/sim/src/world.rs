@@ -35,6 +35,11 @@ use crate::dice::Dice;
 use crate::log;
 use crate::setup::Setup;
 
+/// A run that takes more steps than this fails, so that a loop or a leak cannot hang a campaign.
+/// Each action is a step, and so is each operation on a broker's files. The median seed takes
+/// 100,000, and one in a thousand takes a million.
+const MOST_STEPS: u64 = 20_000_000;
+
 type Action = Box<dyn FnOnce(&mut Sim)>;
 
 /// A cluster, its clients, and the checks that watch both.
@@ -50,6 +55,7 @@ pub struct Sim {
     connections: connection::Connections,
     answers: questions::Answers,
     trace: FxHasher,
+    steps: u64,
 }
 
 impl Sim {
@@ -68,6 +74,7 @@ impl Sim {
             connections: connection::Connections::default(),
             answers: questions::Answers::default(),
             trace: FxHasher::default(),
+            steps: 0,
         };
         for node in sim.setup.nodes() {
             sim.start(node);
@@ -115,8 +122,14 @@ impl Sim {
             let Some(action) = action else { return done(self) };
             action(self);
             log::set_scene(self.now(), None);
+            self.count_steps(1);
         }
         true
+    }
+
+    fn count_steps(&mut self, steps: u64) {
+        self.steps += steps;
+        assert!(self.steps <= MOST_STEPS, "the run has taken {MOST_STEPS} steps: look for a loop");
     }
 
     fn add_to_trace(&mut self, bytes: &[u8]) {

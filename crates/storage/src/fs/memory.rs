@@ -207,7 +207,10 @@ impl Renaming {
             names.remove(from);
         }
         if let Some((to, inode)) = &self.to {
-            names.retain(|_, other| !Arc::ptr_eq(other, inode));
+            // An earlier renaming may have been lost, and have left the file under another name.
+            if self.from.is_some() {
+                names.retain(|_, other| !Arc::ptr_eq(other, inode));
+            }
             names.insert(to.clone(), inode.clone());
         }
     }

@@ -1,7 +1,7 @@
 //! Compacts one replica at a time, a little on each turn.
 //!
 //! A pass first notes each key's latest offset in the part that is not yet clean, as far as memory
-//! allows. It then replicas the log up to there into new segments, leaving out what is dead.
+//! allows. It then copies the log up to there into new segments, leaving out what is dead.
 //!
 //! # Invariant
 //!
@@ -115,7 +115,9 @@ impl Pass {
         let Some(start) = log.map(|log| log.start) else { return Ok(Progress::GivenUp) };
         drop(catalog);
         self.next = self.next.max(start);
-        let Some(batches) = self.read(shared)? else { return Ok(Progress::GivenUp) };
+        let is_behind = self.output.as_ref().is_some_and(|output| !output.waiting.is_empty());
+        let batches = if is_behind { Some(Vec::new()) } else { self.read(shared)? };
+        let Some(batches) = batches else { return Ok(Progress::GivenUp) };
         self.sieve.decoded_bytes = 0;
 
         let Some(output) = &mut self.output else {
@@ -126,16 +128,15 @@ impl Pass {
             }
             return Ok(Progress::Underway);
         };
-        let mut kept = Vec::new();
         for batch in &batches {
-            kept.extend(self.sieve.sift(batch, batch.header.end() >= self.end));
+            output.waiting.extend(self.sieve.sift(batch, batch.header.end() >= self.end));
             if self.sieve.decoded_bytes >= DECODED_BYTES_PER_TURN {
                 self.next = batch.header.end();
                 break;
             }
         }
-        output.write(shared, kept)?;
-        if self.next < self.end {
+        output.write_some(shared)?;
+        if self.next < self.end || !output.waiting.is_empty() {
             return Ok(Progress::Underway);
         }
         output.close(shared, self.end)?;

@@ -11,7 +11,7 @@ use crate::name::Name;
 use crate::shared::Shared;
 
 const BYTES_PER_TURN: u64 = 16 << 20;
-const FILES_PER_TURN: usize = 8;
+pub const FILES_PER_TURN: usize = 8;
 
 pub fn work(shared: &Shared, unsynced: &mut Unsynced) -> io::Result<bool> {
     let (mut files, mut bytes) = (0, 0);

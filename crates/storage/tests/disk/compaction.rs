@@ -259,3 +259,28 @@ fn batches_that_decompress_to_far_more_than_their_size_are_compacted_one_at_a_ti
     assert!(outcome(&mut rig).is_some());
     assert_eq!(rig.read(0..BOMBS).unwrap().len(), 1);
 }
+
+#[test]
+fn passes_over_tiny_segments_write_few_in_a_turn_and_leave_no_growing_pile_of_files() {
+    let options = Options { segment_bytes: 1, ..Rig::new().options };
+    let log: Vec<_> = (0..100).map(|key| format!("{key}=1")).collect();
+    let (mut rig, end) = holding_in(Rig::with(options), &log);
+    rig.checkpoint();
+
+    // Each pass rewrites every segment, and the next begins at once, so the disk is never idle.
+    for _ in 0..10 {
+        rig.submit(Command::Compact { replica_id: REPLICA, order: order(end - 1..end, 0) });
+        while rig.take(|it| matches!(it, Completion::Compacted { .. }).then_some(())).is_empty() {
+            let before = rig.files(".segment").len();
+            rig.now.instant = rig.now.instant + Duration::from_millis(10);
+            rig.work(Lane::Maintenance);
+            rig.work(Lane::Journal);
+
+            let after = rig.files(".segment").len();
+            assert!(after < 250, "{after} files hold 100 segments");
+            assert!(after < before + 5, "one turn wrote {} segments", after - before);
+        }
+    }
+
+    assert_eq!(contents(&mut rig, end), log);
+}

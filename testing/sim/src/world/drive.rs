@@ -270,10 +270,12 @@ impl Sim {
     fn work(&mut self, bay: Bay, slot: DiskSlot, lane: Lane) {
         let (node, now) = (bay.node(), self.clocks(bay.node()));
         let Some(id) = self.broker(node).disks.get(&slot).map(|open| open.id) else { return };
-        let mut completions = Vec::new();
+        let (mut completions, operations) = (Vec::new(), self.drive(bay).files.operations());
         let (has_worked, wait) = self.amid_shortage(bay, |sim| {
             sim.broker(node).disks[&slot].disk.work(lane, now, &mut completions)
         });
+        let operations = self.drive(bay).files.operations() - operations;
+        self.count_steps(operations);
         if !has_worked && completions.is_empty() {
             let open = self.broker(node).disks.get_mut(&slot).expect("it has just been used");
             return open.busy.retain(|busy| *busy != lane);

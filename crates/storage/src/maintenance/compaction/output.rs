@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! Their ranges follow one another without a gap, and each is handed to the journal as soon as it
-//! is whole, so that a pass needs room for only about one of them.
+//! is whole, so that a pass needs room for only about one of them. A turn writes only a few,
+//! however small the topic's segments are.
 
 use std::io;
 use std::sync::Arc;
@@ -12,10 +13,15 @@ use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 
 use crate::fs::{Access, File};
+use crate::maintenance::removal;
 use crate::policy::SegmentLimits;
 use crate::record::{Edition, Entry, Record};
 use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::{Purpose, Shared};
+
+/// Each segment costs two fsyncs, and makes garbage of about one other, which is two files. Removal
+/// gets one turn for each of compaction's and must stay ahead, or the garbage would fill the disk.
+const SEGMENTS_PER_TURN: usize = removal::FILES_PER_TURN / 2 - 1;
 
 pub struct Output {
     edition: Edition,
@@ -23,28 +29,41 @@ pub struct Output {
     /// Where the segment that is being written begins.
     start: Offset,
     open: Option<(Segment, Arc<dyn File>)>,
+    /// Batches that are to be kept, and have not been written yet.
+    pub waiting: Vec<Batch>,
     encoder: Encoder,
 }
 
 impl Output {
     pub fn new(edition: Edition, start: Offset, limits: SegmentLimits) -> Self {
-        Self { edition, limits, start, open: None, encoder: Encoder::default() }
+        Self {
+            edition,
+            limits,
+            start,
+            open: None,
+            waiting: Vec::new(),
+            encoder: Encoder::default(),
+        }
     }
 
-    pub fn write(&mut self, shared: &Shared, batches: Vec<Batch>) -> io::Result<()> {
-        let mut rest = &batches[..];
-        while let Some(first) = rest.first() {
+    /// Writes as many of the waiting batches as one turn allows.
+    pub fn write_some(&mut self, shared: &Shared) -> io::Result<()> {
+        let mut closed = 0;
+        while let Some(first) = self.waiting.first().filter(|_| closed < SEGMENTS_PER_TURN) {
+            let base = first.header.base;
             let (segment, file) = self.open(shared)?;
-            let count = self.limits.count_admitted(Some(&segment), rest.iter());
+            let count = self.limits.count_admitted(Some(&segment), &self.waiting);
             if count == 0 {
-                self.close(shared, first.header.base)?;
+                self.close(shared, base)?;
+                closed += 1;
                 continue;
             }
-            let (replica_id, admitted) = (self.edition.life.replica_id, &rest[..count]);
+            let (replica_id, admitted) = (self.edition.life.replica_id, &self.waiting[..count]);
             let grown =
                 self.encoder.append(&shared.folder, replica_id, segment, &*file, admitted)?;
             file.release(segment.bytes..grown.bytes);
-            (self.open, rest) = (Some((grown, file)), &rest[count..]);
+            self.open = Some((grown, file));
+            self.waiting.drain(..count);
         }
         Ok(())
     }
