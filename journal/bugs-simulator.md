@@ -175,3 +175,8 @@ takes in a turn would have left the long turn as it was.
 Test: `passes_over_tiny_segments_write_few_in_a_turn_and_leave_no_growing_pile_of_files`.
 
 A run now fails after 20 million steps, so that the next such bug is reported and does not just hold up a campaign.
+
+**A former leader told a log start offset that the leader had not learned** (10000102 and 10301769 on `c4956c3`). A broker that has become a follower still
+acknowledges its last writes once they commit. It put its own start in that answer, and it had read the metadata sooner than its successor,
+who then gave an earlier one to ListOffsets. Such an acknowledgement now names no start (-1).
+Test: `a_former_leader_tells_no_log_start_that_its_successor_has_yet_to_learn`.

@@ -45,7 +45,8 @@ pub struct PartitionResult {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Written {
     pub base: Offset,
-    pub log_start: Offset,
+    /// Set only by a broker that still leads the partition.
+    pub log_start: Option<Offset>,
     /// Set only on a topic whose timestamp type is `LogAppendTime`.
     pub log_append_time: Option<Timestamp>,
 }
@@ -162,7 +163,7 @@ impl PartitionResult {
         writer.i64(written.map_or(-1, |written| written.base.to_wire()));
         writer.i64(written.and_then(|written| written.log_append_time).map_or(-1, Timestamp::get));
         if version >= since::LOG_START {
-            writer.i64(written.map_or(-1, |written| written.log_start.to_wire()));
+            writer.i64(written.and_then(|written| written.log_start).map_or(-1, Offset::to_wire));
         }
         if version >= since::ERROR_MESSAGE {
             writer.length(Some(0)); // Errors of single records.

@@ -109,7 +109,7 @@ fn a_produce_is_read_in_every_version_without_copying() {
 #[test]
 fn a_produce_is_answered_in_every_version() {
     for version in versions(ApiKey::Produce) {
-        let (base, log_start) = (Offset::new(9), Offset::new(3));
+        let (base, log_start) = (Offset::new(9), Some(Offset::new(3)));
         let written = produce::Written { base, log_start, log_append_time: None };
         let code = ErrorCode::NotLeaderOrFollower;
         let refusal = produce::Refusal { code, message: Some("ask 2"), leader: hint() };

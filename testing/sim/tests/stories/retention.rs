@@ -152,6 +152,31 @@ fn a_replica_that_joins_while_another_is_stopped_does_not_bring_deleted_records_
     assert_eq!(sim.start_offset(scans), 5);
 }
 
+/// The simulator found this as seed 10000102.
+#[test]
+fn a_former_leader_tells_no_log_start_that_its_successor_has_yet_to_learn() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    write_history(&mut sim, &mut truck, 10);
+    let unheard = sim.lose(|packet| packet.to == A && is_pull(packet));
+    let last_write = sim.send(A, &truck.pack("committed by the next leader"));
+    sim.run_until(|sim| [B, C].into_iter().all(|node| sim.on_disk(scans, node) == 11));
+    sim.pause(A);
+    let successor = sim.run_until_led_by_another_than(scans, A);
+    sim.run_until(|sim| sim.state(scans, A) == Some(Behind));
+    sim.run_for(millis(100));
+
+    // The controller commits the new start, and every broker but the leader hears of it.
+    sim.hold(move |it| it.to == successor && matches!(it.message, Some(Message::ToBroker(_))));
+    sim.begin(successor, &delete_records(&sim.target(scans), Offset::new(5)), 2);
+    sim.run_until(|sim| sim.partition(scans).start.offset == Offset::new(5));
+    sim.clear(unheard);
+    sim.resume(A);
+
+    assert_eq!(sim.receipt(&last_write), Ok(10));
+    // The checks fail this if the acknowledgement has named a later start.
+    assert_eq!(sim.start_offset(scans), 0);
+}
+
 fn reports_completion(packet: &Packet) -> bool {
     let Some(Message::Pull(pull)) = &packet.message else { return false };
     let mut updates = pull.updates.iter();

@@ -30,8 +30,8 @@ impl Reply {
         base: Offset,
         time: Option<Timestamp>,
     ) {
-        let log_start =
-            broker.replicas.get(replica_id).map_or(base, |hosted| hosted.replica.log.start());
+        // A former leader may have learned of a start that the present one has not yet.
+        let log_start = broker.as_leading(replica_id).map(|leading| leading.log.start());
         self.send(broker, Ok(Written { base, log_start, log_append_time: time }));
     }
 
