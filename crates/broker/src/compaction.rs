@@ -35,7 +35,7 @@ impl Compacting {
         let is_confirmed = std::mem::take(&mut self.are_settings_confirmed);
         let (settings, replica_id) = (self.settings?, replica.id);
         if let Some((leader, log)) = replica.as_leader() {
-            leader.aim_compaction(log);
+            leader.update_compaction_targets(log);
         }
         let retention = TombstoneRetention { age: settings.tombstone_age, is_confirmed };
         match replica.log.compact(retention, now) {

@@ -15,7 +15,7 @@ use anyhow::{Result, ensure};
 use hawser_broker::{DiskEvent, DiskSlot, Event, Found, Settings};
 use hawser_model::{DiskId, Nonce};
 use hawser_storage::fs::RetryingFileSystem;
-use hawser_storage::{Command, Completion, Disk, Lane, OpenError, Options, Owner};
+use hawser_storage::{Command, Completion, Disk, OpenError, Options, Owner, WorkQueue};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -139,19 +139,21 @@ impl Disks {
             Opening { path: path.into(), phase: DiskPhase::Open, disk: Arc::downgrade(&disk) };
         self.openings.lock()[slot.0 as usize] = opening;
         self.report(slot, DiskEvent::Opened(found));
-        for lane in Lane::ALL {
+        for work_queue in WorkQueue::ALL {
             let (disks, disk) = (Arc::clone(self), Arc::clone(&disk));
-            let name = format!("{lane:?}-{}", slot.0).to_lowercase();
-            threads::spawn_when_possible(&name, move || disks.run_lane(slot, &disk, lane));
+            let name = format!("{work_queue:?}-{}", slot.0).to_lowercase();
+            threads::spawn_when_possible(&name, move || {
+                disks.run_work_queue(slot, &disk, work_queue)
+            });
         }
         Ok(())
     }
 
-    fn run_lane(&self, slot: DiskSlot, disk: &Disk, lane: Lane) {
+    fn run_work_queue(&self, slot: DiskSlot, disk: &Disk, work_queue: WorkQueue) {
         let mut completions = Vec::new();
         loop {
             let now = clock::now();
-            let worked = disk.work(lane, now, &mut completions);
+            let worked = disk.work(work_queue, now, &mut completions);
             let has_synced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
             for completion in &completions {
                 if let Completion::Failed { reason } = completion {
@@ -163,7 +165,7 @@ impl Disks {
             if has_synced {
                 self.between_syncs.after_round(now.instant);
             }
-            if !worked && !disk.wait(lane, clock::now()) {
+            if !worked && !disk.wait(work_queue, clock::now()) {
                 return;
             }
         }

@@ -22,7 +22,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 #[derive(Debug, Default)]
 pub struct Compaction {
     pub marks: CompactionMarks,
-    pub aims: CompactionTargets,
+    pub targets: CompactionTargets,
     pass: Pass,
 }
 
@@ -34,7 +34,7 @@ enum Pass {
         purges: bool,
     },
     /// History has changed under it, so its outcome proves nothing.
-    Void,
+    Invalidated,
     GivenUp {
         at: Instant,
     },
@@ -74,7 +74,7 @@ impl Compaction {
     }
 
     pub fn is_underway(&self) -> bool {
-        matches!(self.pass, Pass::Underway { .. } | Pass::Void)
+        matches!(self.pass, Pass::Underway { .. } | Pass::Invalidated)
     }
 
     /// For a replica that is complete, and has decided every transaction before `stable`.
@@ -86,7 +86,7 @@ impl Compaction {
         now: ClusterNow,
     ) -> CompactionStep {
         match self.pass {
-            Pass::Underway { .. } | Pass::Void => return CompactionStep::Nothing,
+            Pass::Underway { .. } | Pass::Invalidated => return CompactionStep::Nothing,
             Pass::GivenUp { at } if now.instant - at < RETRY_AFTER => {
                 return CompactionStep::WaitFor(RETRY_AFTER - (now.instant - at));
             }
@@ -99,7 +99,7 @@ impl Compaction {
     }
 
     fn clean(&mut self, stable: Offset) -> Option<CompactionStep> {
-        let goal = self.marks.goal.max(self.aims.goal);
+        let goal = self.marks.goal.max(self.targets.goal);
         if self.marks.clean >= goal || stable < goal {
             return None;
         }
@@ -112,7 +112,7 @@ impl Compaction {
         let marks = &mut self.marks;
         // A marker is spent only if its records are gone from every replica, not just from this
         // one.
-        if !marks.has_tombstones || self.aims.horizon.min(marks.clean) < marks.goal {
+        if !marks.has_tombstones || self.targets.horizon.min(marks.clean) < marks.goal {
             return CompactionStep::Nothing;
         }
         let (purge_before, since) = *marks.agreed.get_or_insert((marks.clean, now.latest));
@@ -164,7 +164,7 @@ impl Compaction {
         marks.has_tombstones |= from < marks.clean;
         marks.agreed.take_if(|(offset, _)| *offset > marks.clean);
         if self.is_underway() {
-            self.pass = Pass::Void;
+            self.pass = Pass::Invalidated;
         }
     }
 }
@@ -202,7 +202,7 @@ mod tests {
     #[test]
     fn a_pass_proves_nothing_if_a_chunk_arrived_during_it() {
         let (mut own, now, goal) = (Compaction::default(), ClusterNow::default(), Offset::new(80));
-        own.aims.goal = goal;
+        own.targets.goal = goal;
         own.step(goal, TombstoneRetention::default(), now);
         own.merge(Offset::new(10), &marks(0, 0));
 

@@ -36,7 +36,7 @@ impl Durability {
         self.writing.push_back((ticket, extent));
     }
 
-    pub fn synced(&mut self, through: Ticket) {
+    pub fn fsynced(&mut self, through: Ticket) {
         while let Some((_, extent)) = self.writing.pop_front_if(|(ticket, _)| *ticket <= through) {
             self.on_disk = extent;
         }

@@ -21,7 +21,7 @@ pub struct Exchange {
     received: u64,
     acknowledged: u64,
     /// The last message of ours that needs acknowledging.
-    last_news: u64,
+    last_to_acknowledge: u64,
     /// When we began to wait for that, or last heard.
     waiting_since: Instant,
     probed_at: Instant,
@@ -37,7 +37,7 @@ impl Exchange {
             sent: 0,
             received: 0,
             acknowledged: 0,
-            last_news: 0,
+            last_to_acknowledge: 0,
             waiting_since: Instant::default(),
             probed_at: Instant::default(),
             owes_acknowledgement: false,
@@ -57,7 +57,11 @@ impl Exchange {
 
     /// How long the other end has had news to acknowledge, and acknowledged nothing.
     pub fn unanswered_for(&self, now: Instant) -> Duration {
-        if self.acknowledged < self.last_news { now - self.waiting_since } else { Duration::ZERO }
+        if self.acknowledged < self.last_to_acknowledge {
+            now - self.waiting_since
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Whether a message is due even if there is nothing to put in it.
@@ -75,17 +79,17 @@ impl Exchange {
         self.sent + 1
     }
 
-    pub fn seal(&mut self, has_news: bool, now: Instant) -> Envelope {
+    pub fn next_envelope(&mut self, has_content: bool, now: Instant) -> Envelope {
         let urgent = std::mem::take(&mut self.must_probe);
         if urgent {
             self.probed_at = now;
         }
-        if self.acknowledged >= self.last_news {
+        if self.acknowledged >= self.last_to_acknowledge {
             self.waiting_since = now;
         }
         self.sent += 1;
-        if has_news || urgent {
-            self.last_news = self.sent;
+        if has_content || urgent {
+            self.last_to_acknowledge = self.sent;
         }
         (self.owes_acknowledgement, self.must_send) = (false, false);
         Envelope { session: self.session, number: self.sent, received: self.received, urgent }
@@ -93,7 +97,7 @@ impl Exchange {
 
     /// False if an earlier message was lost, and with it the session.
     #[must_use]
-    pub fn open(&mut self, envelope: &Envelope, has_news: bool, now: Instant) -> bool {
+    pub fn receive(&mut self, envelope: &Envelope, has_content: bool, now: Instant) -> bool {
         if envelope.number != self.received + 1 {
             return false;
         }
@@ -101,7 +105,7 @@ impl Exchange {
         if envelope.received > self.acknowledged {
             (self.acknowledged, self.waiting_since) = (envelope.received, now);
         }
-        self.owes_acknowledgement |= has_news;
+        self.owes_acknowledgement |= has_content;
         self.must_send |= envelope.urgent;
         true
     }

@@ -91,7 +91,7 @@ impl Follower {
                 log.commit(committed);
                 log.trim(start);
             }
-            (Step::Compact(aims), State::Accepted { .. }) => log.compaction.aims = aims,
+            (Step::Compact(targets), State::Accepted { .. }) => log.compaction.targets = targets,
             (Step::RequestProgress, State::Accepted { .. }) => self.reported = None,
             _ => self.state = State::InConflict,
         }
@@ -103,7 +103,7 @@ impl Follower {
     }
 
     /// What the leader has not been told yet.
-    pub fn news(&mut self, log: &Log) -> Option<Progress> {
+    pub fn unreported_progress(&mut self, log: &Log) -> Option<Progress> {
         let State::Accepted { epoch_start } = self.state else { return None };
         let on_disk = log.on_disk();
         let progress = Progress {

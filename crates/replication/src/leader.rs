@@ -6,7 +6,7 @@
 //! that has been deposed without knowing it cannot commit, because its successor is among the
 //! replicas that it waits for.
 
-mod in_sync;
+mod isr;
 mod lag;
 mod subscription;
 
@@ -18,7 +18,7 @@ use hawser_protocol::peer::pull::{Follow, Progress, Step};
 
 use crate::{Log, commit};
 use lag::Lag;
-pub use subscription::News;
+pub use subscription::Pending;
 use subscription::Subscription;
 
 #[derive(Debug)]
@@ -104,7 +104,7 @@ impl Leader {
         };
         if partition.replicas.iter().any(is_newly_suspect) {
             let subscriptions = self.peers.iter_mut().filter_map(|it| it.subscription.as_mut());
-            subscriptions.for_each(Subscription::call_the_roll);
+            subscriptions.for_each(Subscription::request_progress);
         }
         for &replica in partition.replicas.iter().filter(|replica| replica.id != self.replica_id) {
             match self.peers.iter_mut().find(|peer| peer.replica.id == replica.id) {
@@ -205,13 +205,13 @@ impl Leader {
     }
 
     /// Tells the replicas how far all of them have been compacted, and how far any of them has.
-    pub fn aim_compaction(&self, log: &mut Log) {
+    pub fn update_compaction_targets(&self, log: &mut Log) {
         let marks = log.marks();
         let cleans =
             self.peers.iter().map(|peer| peer.progress().map_or(Offset::ZERO, |it| it.clean));
-        let aims = &mut log.compaction.aims;
-        aims.horizon = cleans.clone().fold(marks.clean, Offset::min);
-        aims.goal = cleans.fold(aims.goal.max(marks.goal), Offset::max);
+        let targets = &mut log.compaction.targets;
+        targets.horizon = cleans.clone().fold(marks.clean, Offset::min);
+        targets.goal = cleans.fold(targets.goal.max(marks.goal), Offset::max);
     }
 
     fn own_durable(&self, log: &Log) -> Option<Offset> {
@@ -264,14 +264,18 @@ impl Leader {
     }
 
     /// The followers that have something coming.
-    pub fn news<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = (&'a Peer, News)> {
+    pub fn pending<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = (&'a Peer, Pending)> {
         self.peers.iter().filter_map(|peer| {
-            Some((peer, peer.subscription.as_ref()?.news(log, peer.is_electable())?))
+            Some((peer, peer.subscription.as_ref()?.pending(log, peer.is_electable())?))
         })
     }
 
-    pub fn news_for<'a>(&'a self, log: &'a Log, replica_id: ReplicaId) -> Option<(&'a Peer, News)> {
-        self.news(log).find(|(peer, _)| peer.replica.id == replica_id)
+    pub fn pending_for<'a>(
+        &'a self,
+        log: &'a Log,
+        replica_id: ReplicaId,
+    ) -> Option<(&'a Peer, Pending)> {
+        self.pending(log).find(|(peer, _)| peer.replica.id == replica_id)
     }
 
     /// The next step for a follower, with about `max_bytes` of batches at most, and its size.

@@ -21,7 +21,7 @@ pub use backfill::Backfill;
 pub use compaction::{CompactionStep, TombstoneRetention};
 pub use exchange::Exchange;
 pub use follower::Follower;
-pub use leader::{Leader, News, Peer};
+pub use leader::{Leader, Peer, Pending};
 pub use log::{Limits, Log};
 pub use producer_state::{Producer, Verdict};
 pub use replica::{LocalReplica, Role};

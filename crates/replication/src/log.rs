@@ -89,7 +89,8 @@ impl Log {
         let RecoveredReplica { replica_id, start, committed, adopted, .. } = found;
         let restored = found.state.as_ref().and_then(|state| ProducerState::restore(&state.saved));
         let rebuild = restored.is_none().then(|| Rebuild::new(committed, found.marks).into());
-        let mut producer_state = restored.unwrap_or_else(|| ProducerState::amnesiac(committed));
+        let mut producer_state =
+            restored.unwrap_or_else(|| ProducerState::with_unknown_history(committed));
         let replay = found.state.map(|state| state.replay).unwrap_or_default();
         replay.iter().for_each(|batch| producer_state.apply(batch));
         producer_state.trim(start);

@@ -85,7 +85,7 @@ struct Saved<P> {
 impl ProducerState {
     /// For a log whose producer state is lost for good: any producer may have a past before
     /// `committed`.
-    pub fn amnesiac(committed: Offset) -> Self {
+    pub fn with_unknown_history(committed: Offset) -> Self {
         Self { expired: Expired::Unknown, remembers_from: committed, ..Self::default() }
     }
 

@@ -9,7 +9,7 @@ use hawser_model::{
     TransactionSerial,
 };
 use hawser_protocol::batch::{Builder, Outcome, Stamp, Submitted};
-use hawser_replication::{Limits, LocalReplica, Log, News, Verdict};
+use hawser_replication::{Limits, LocalReplica, Log, Pending, Verdict};
 use hawser_storage::{Change, RecoveredReplica, RecoveredState, SavedState, Ticket};
 use proptest::prelude::*;
 
@@ -139,10 +139,13 @@ impl Trio {
                 log.save();
             }
             log.take_changes(Ticket(1), &mut self.written[who]);
-            log.synced(Ticket(1));
-            let news = self.replicas[who].as_follower().and_then(|(it, log)| it.news(log));
+            log.fsynced(Ticket(1));
+            let pending =
+                self.replicas[who].as_follower().and_then(|(it, log)| it.unreported_progress(log));
             let (leader, log) = self.replicas[self.leader].as_leader().unwrap();
-            news.into_iter().for_each(|progress| leader.record_progress(replica_id(who), progress));
+            pending
+                .into_iter()
+                .for_each(|progress| leader.record_progress(replica_id(who), progress));
             leader.advance_commit(log);
         }
     }
@@ -175,7 +178,7 @@ impl Trio {
 
     fn send_c_a_piece(&mut self) -> usize {
         let (leader, log) = self.replicas[A].as_leader().unwrap();
-        assert_eq!(leader.news_for(log, replica_id(C)).unwrap().1, News::Jump);
+        assert_eq!(leader.pending_for(log, replica_id(C)).unwrap().1, Pending::Jump);
         let (step, size) = leader.feed(log, replica_id(C), 1 << 20).unwrap();
         let (follower, log) = self.replicas[C].as_follower().unwrap();
         follower.take(log, step);
@@ -212,7 +215,7 @@ impl Trio {
 }
 
 #[test]
-fn a_batch_commits_only_when_every_holder_has_synced_it() {
+fn a_batch_commits_only_when_every_holder_has_fsynced_it() {
     for last in [A, B, C] {
         let mut trio = Trio::led_by_a();
         trio.append(scan(0));
@@ -238,7 +241,7 @@ fn a_suspected_replica_holds_up_commit_until_it_is_released() {
 }
 
 #[test]
-fn nothing_commits_with_under_min_isr() {
+fn nothing_commits_under_min_isr() {
     let mut trio = Trio::led_by_a();
     trio.append(scan(0));
     trio.set_replica_state(B, ReplicaState::Behind);
@@ -480,7 +483,7 @@ fn the_aborted_transactions_looked_up_for_a_fetch_are_no_more_than_its_batches()
 }
 
 #[test]
-fn a_stranger_must_start_at_zero_unless_it_may_have_been_forgotten() {
+fn an_unknown_producer_must_start_at_zero_unless_it_may_have_been_forgotten() {
     let mut trio = Trio::led_by_a();
     assert_eq!(trio.judge(&scan(1)), Verdict::UnknownProducer);
     trio.commit(scan(0));

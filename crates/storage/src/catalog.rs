@@ -7,8 +7,8 @@
 //! files, is found corrupt, or is let go. A checkpoint is the catalog and its [`Tails`], written
 //! out.
 
-mod census;
 mod history;
+mod journal_usage;
 mod log;
 mod saved;
 mod shelf;
@@ -21,7 +21,7 @@ use hawser_model::metadata::Witness;
 use hawser_model::{BrokerEpoch, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-pub use self::census::{Census, Tenancy};
+pub use self::journal_usage::{GenerationUsage, JournalUsage};
 pub use self::log::{Location, Log, Unwritten};
 pub use self::saved::Saved;
 pub use self::shelf::Shelf;
@@ -29,8 +29,8 @@ pub use self::tails::Tails;
 pub use self::uncommitted::Body;
 use crate::journal::Place;
 use crate::name::Name;
-use crate::record::{Entry, Life, LogEntry, Record};
-use crate::segment::{Pointer, Spot};
+use crate::record::{Entry, LogEntry, Record, ReplicaInstance};
+use crate::segment::{JournalLocation, Pointer};
 
 #[derive(Serialize, Deserialize)]
 pub struct Catalog {
@@ -85,7 +85,7 @@ impl Catalog {
 
     /// Works out again what a checkpoint leaves out.
     pub fn restored(mut self) -> Self {
-        self.logs.values_mut().for_each(|log| log.history.doubt_every_segment());
+        self.logs.values_mut().for_each(|log| log.history.recheck_every_segment());
         self.backlog_bytes = self.logs.values().map(Log::backlog_bytes).sum();
         self.unflushed = self.logs.keys().copied().collect();
         self.changed = self.unflushed.clone();
@@ -131,8 +131,13 @@ impl Catalog {
     }
 
     /// `None` if that life is over.
-    pub fn update_life<T>(&mut self, life: Life, change: impl FnOnce(&mut Log) -> T) -> Option<T> {
-        self.update(life.replica_id, |log| (log.life == life).then(|| change(log))).flatten()
+    pub fn update_instance<T>(
+        &mut self,
+        instance: ReplicaInstance,
+        change: impl FnOnce(&mut Log) -> T,
+    ) -> Option<T> {
+        self.update(instance.replica_id, |log| (log.instance == instance).then(|| change(log)))
+            .flatten()
     }
 
     /// Turns to garbage what the replica no longer needs.
@@ -157,13 +162,13 @@ impl Catalog {
                 self.delete(replica_id);
                 self.logs.insert(
                     replica_id,
-                    Log::new(Life { replica_id, since: self.position }, partition),
+                    Log::new(ReplicaInstance { replica_id, since: self.position }, partition),
                 );
                 self.changed.insert(replica_id);
             }
             Entry::Delete(replica_id) => self.delete(replica_id),
             Entry::Log(replica_id, entry) => {
-                let spot = record.journaled.map(|it| Spot {
+                let spot = record.journaled.map(|it| JournalLocation {
                     volume: self.shelf.current(),
                     pointer: Pointer { journal: self.journal.file.id, position: it.position },
                     checksum: it.checksum,
@@ -182,15 +187,15 @@ impl Catalog {
                 self.update(replica_id, |log| log.cut_tail(end));
                 self.lost_tails.push(replica_id);
             }
-            Entry::Stored(life, segment, range) => {
-                if self.update_life(life, |log| log.store(segment, range)).is_none() {
-                    self.garbage.extend(segment.names(life.replica_id));
+            Entry::Stored(instance, segment, range) => {
+                if self.update_instance(instance, |log| log.store(segment, range)).is_none() {
+                    self.garbage.extend(segment.names(instance.replica_id));
                 }
             }
-            Entry::Rewritten(edition, segment, range) => {
-                let replica_id = edition.life.replica_id;
+            Entry::Rewritten(history_version, segment, range) => {
+                let replica_id = history_version.instance.replica_id;
                 let log = self.logs.get(&replica_id);
-                if log.is_some_and(|log| log.edition() == edition) {
+                if log.is_some_and(|log| log.history_version() == history_version) {
                     self.update(replica_id, |log| log.store(segment, range));
                 } else if log.is_none_or(|log| !log.history.segments().contains_key(&segment.id)) {
                     self.garbage.extend(segment.names(replica_id));
@@ -200,7 +205,7 @@ impl Catalog {
                 let position = self.position;
                 self.update(replica_id, |log| (log.marks, log.marked_at) = (marks, position));
             }
-            Entry::Seal | Entry::Continue(_) => {}
+            Entry::EndMarker | Entry::Continue(_) => {}
         }
         Ok(())
     }

@@ -14,9 +14,9 @@ use crate::catalog::{Catalog, Tails};
 use crate::checksum::checksum;
 use crate::folder::Label;
 use crate::fs::{Access, FileSystem, if_found, is_full};
-use crate::name::TWINS;
+use crate::name::CHECKPOINT_FILES;
 
-const DRAFT: &str = "checkpoint.draft";
+const TEMPORARY: &str = "checkpoint.draft";
 const MAGIC: &[u8; 8] = b"HAWSERCK";
 /// Of all that is on the disk. Every version keeps the envelope that says so.
 const FORMAT_VERSION: u32 = 1;
@@ -24,9 +24,9 @@ const FORMAT_VERSION: u32 = 1;
 const ENVELOPE_BYTES: usize = 24;
 const CHECKED_FROM: usize = 12;
 
-pub struct Twins {
+pub struct CheckpointFiles {
     /// One that is known to be whole.
-    sound: usize,
+    intact: usize,
     /// Counts the checkpoints.
     serial: u64,
 }
@@ -36,38 +36,40 @@ pub struct Loaded {
     pub label: Label,
     catalog: Catalog,
     tails: Tails,
-    twins: Twins,
+    checkpoint_files: CheckpointFiles,
     bytes: Vec<u8>,
 }
 
-impl Twins {
+impl CheckpointFiles {
     /// Labels an empty disk, wholly or not at all.
     pub fn create(fs: &dyn FileSystem, label: &Label, catalog: &Catalog) -> io::Result<()> {
-        let draft = fs.create(DRAFT, Access::Buffered)?;
-        draft
-            .write_at(0, &Self { sound: 0, serial: 0 }.encode(label, catalog, &Tails::default()))?;
-        draft.sync()?;
+        let temporary = fs.create(TEMPORARY, Access::Buffered)?;
+        temporary.write_at(
+            0,
+            &Self { intact: 0, serial: 0 }.encode(label, catalog, &Tails::default()),
+        )?;
+        temporary.sync()?;
         fs.sync_folder()?;
-        fs.rename(DRAFT, TWINS[0])
+        fs.rename(TEMPORARY, CHECKPOINT_FILES[0])
     }
 
     /// Writes nothing. `None` if neither twin exists.
     pub fn load(fs: &dyn FileSystem) -> Result<Option<Loaded>, OpenError> {
         let mut exists = false;
-        let mut sound = Vec::new();
-        for (index, name) in TWINS.into_iter().enumerate() {
+        let mut intact = Vec::new();
+        for (index, name) in CHECKPOINT_FILES.into_iter().enumerate() {
             let bytes = if_found(fs.read(name))?;
             exists |= bytes.is_some();
-            sound.extend(decode(index, &bytes.unwrap_or_default())?);
+            intact.extend(decode(index, &bytes.unwrap_or_default())?);
         }
-        match sound.into_iter().max_by_key(|loaded| loaded.twins.serial) {
+        match intact.into_iter().max_by_key(|loaded| loaded.checkpoint_files.serial) {
             None if exists => Err(OpenError::Failed("both of its checkpoints are corrupt".into())),
             newest => Ok(newest),
         }
     }
 
-    pub fn are_sound(fs: &dyn FileSystem) -> io::Result<bool> {
-        for name in TWINS {
+    pub fn are_intact(fs: &dyn FileSystem) -> io::Result<bool> {
+        for name in CHECKPOINT_FILES {
             if unwrap(&if_found(fs.read(name))?.unwrap_or_default()).is_none() {
                 return Ok(false);
             }
@@ -91,9 +93,9 @@ impl Twins {
     }
 
     pub fn write(&mut self, fs: &dyn FileSystem, bytes: &[u8]) -> io::Result<()> {
-        for _ in TWINS {
-            overwrite(fs, 1 - self.sound, bytes)?;
-            self.sound = 1 - self.sound;
+        for _ in CHECKPOINT_FILES {
+            overwrite(fs, 1 - self.intact, bytes)?;
+            self.intact = 1 - self.intact;
         }
         Ok(())
     }
@@ -102,24 +104,25 @@ impl Twins {
 impl Loaded {
     /// Makes both twins equal and durable. What was read may have been only in the page cache,
     /// and after a failed sync not even on its way to the device, so it is written again.
-    pub fn settle(self, fs: &dyn FileSystem) -> io::Result<(Twins, Catalog, Tails)> {
+    pub fn settle(self, fs: &dyn FileSystem) -> io::Result<(CheckpointFiles, Catalog, Tails)> {
         fs.sync_folder()?;
-        for twin in [self.twins.sound, 1 - self.twins.sound] {
-            match overwrite(fs, twin, &self.bytes) {
+        for file_index in [self.checkpoint_files.intact, 1 - self.checkpoint_files.intact] {
+            match overwrite(fs, file_index, &self.bytes) {
                 Err(error) if is_full(&error) => {}
                 written => written?,
             }
         }
-        Ok((self.twins, self.catalog.restored(), self.tails))
+        Ok((self.checkpoint_files, self.catalog.restored(), self.tails))
     }
 }
 
 /// In place, so that it usually needs no room.
-fn overwrite(fs: &dyn FileSystem, twin: usize, bytes: &[u8]) -> io::Result<()> {
+fn overwrite(fs: &dyn FileSystem, file_index: usize, bytes: &[u8]) -> io::Result<()> {
     const MOST_SLACK_BYTES: u64 = 1 << 20;
-    let existing = if_found(fs.open(TWINS[twin], Access::Buffered))?;
+    let existing = if_found(fs.open(CHECKPOINT_FILES[file_index], Access::Buffered))?;
     let is_new = existing.is_none();
-    let file = existing.map_or_else(|| fs.create(TWINS[twin], Access::Buffered), Ok)?;
+    let file =
+        existing.map_or_else(|| fs.create(CHECKPOINT_FILES[file_index], Access::Buffered), Ok)?;
     file.write_at(0, bytes)?;
     let most_bytes = bytes.len() as u64 + MOST_SLACK_BYTES;
     if file.size()? > 2 * most_bytes {
@@ -137,7 +140,7 @@ fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
     (checksum(&whole[CHECKED_FROM..]) == sum).then_some((version, whole))
 }
 
-fn decode(twin: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> {
+fn decode(file_index: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> {
     let Some((version, whole)) = unwrap(bytes) else { return Ok(None) };
     if version != FORMAT_VERSION {
         return Err(OpenError::Refused(format!(
@@ -150,7 +153,7 @@ fn decode(twin: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> {
         label,
         catalog,
         tails,
-        twins: Twins { sound: twin, serial },
+        checkpoint_files: CheckpointFiles { intact: file_index, serial },
         bytes: whole.to_vec(),
     }))
 }

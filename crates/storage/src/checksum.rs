@@ -63,19 +63,19 @@ impl Salt {
     }
 
     /// Fills the first four bytes with the checksum of the rest.
-    pub fn seal(self, position: u64, bytes: &mut [u8]) {
-        let (seal, rest) = bytes.split_at_mut(SEAL_BYTES);
-        seal.copy_from_slice(&self.checksum(position, rest).to_le_bytes());
+    pub fn put_checksum(self, position: u64, bytes: &mut [u8]) {
+        let (sum, rest) = bytes.split_at_mut(SALTED_CHECKSUM_BYTES);
+        sum.copy_from_slice(&self.checksum(position, rest).to_le_bytes());
     }
 
     /// What follows the seal, if that is unbroken.
-    pub fn unseal(self, position: u64, bytes: &[u8]) -> Option<&[u8]> {
-        let (seal, rest) = bytes.split_first_chunk()?;
-        (u32::from_le_bytes(*seal) == self.checksum(position, rest)).then_some(rest)
+    pub fn verify(self, position: u64, bytes: &[u8]) -> Option<&[u8]> {
+        let (sum, rest) = bytes.split_first_chunk()?;
+        (u32::from_le_bytes(*sum) == self.checksum(position, rest)).then_some(rest)
     }
 }
 
-pub const SEAL_BYTES: usize = 4;
+pub const SALTED_CHECKSUM_BYTES: usize = 4;
 
 fn scramble(value: u64) -> u64 {
     const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -89,16 +89,16 @@ mod tests {
 
     #[test]
     fn any_one_flipped_bit_is_corrected_and_two_are_not() {
-        let sound = *b"the entries of one group commit";
-        for bit in 0..sound.len() * 8 {
-            let mut bytes = sound;
+        let intact = *b"the entries of one group commit";
+        for bit in 0..intact.len() * 8 {
+            let mut bytes = intact;
             bytes[bit / 8] ^= 1 << (bit % 8);
             let mut twice = bytes;
-            twice[(bit / 8 + 1) % sound.len()] ^= 1;
+            twice[(bit / 8 + 1) % intact.len()] ^= 1;
 
-            assert!(correct_flipped_bit(&mut bytes, long_checksum(&sound)));
-            assert_eq!(bytes, sound);
-            assert!(!correct_flipped_bit(&mut twice, long_checksum(&sound)));
+            assert!(correct_flipped_bit(&mut bytes, long_checksum(&intact)));
+            assert_eq!(bytes, intact);
+            assert!(!correct_flipped_bit(&mut twice, long_checksum(&intact)));
         }
     }
 }

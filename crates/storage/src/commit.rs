@@ -7,7 +7,7 @@
 //! journal file, for room, or for maintenance to work off its backlog if the write would add to it.
 
 mod bypass;
-mod strain;
+mod slow_commits;
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,23 +16,23 @@ use std::mem::take;
 use hawser_model::Instant;
 
 use self::bypass::Bypass;
-use self::strain::Strain;
+use self::slow_commits::SlowCommitDetector;
 use crate::catalog::Catalog;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
-use crate::journal::{ROUND_HEADER_BYTES, RoundWriter};
+use crate::journal::{GROUP_COMMIT_HEADER_BYTES, GroupCommitWriter};
 use crate::record::Record;
 use crate::shared::{Purpose, Request, Shared};
-use crate::{Completion, Lane, Ticket};
+use crate::{Completion, Ticket, WorkQueue};
 
 /// Keeps the wait for a round short, and its buffer small. A single write may be larger.
-const USUAL_ROUND_BYTES: u64 = 4 << 20;
+const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
 /// Larger, because its files' syncs share one commit of the file system's own journal.
 const USUAL_BYPASS_BYTES: u64 = 16 << 20;
 
 pub struct Committer {
-    writer: RoundWriter,
+    writer: GroupCommitWriter,
     bypass: Bypass,
-    strain: Strain,
+    slow_commits: SlowCommitDetector,
     /// Writes that the bypass has not seen yet.
     arrived: VecDeque<(Ticket, Vec<Record>)>,
     /// Ready for a round. Notes come before writes.
@@ -40,11 +40,11 @@ pub struct Committer {
 }
 
 impl Committer {
-    pub fn new(writer: RoundWriter) -> Self {
+    pub fn new(writer: GroupCommitWriter) -> Self {
         Self {
             writer,
             bypass: Bypass::default(),
-            strain: Strain::default(),
+            slow_commits: SlowCommitDetector::default(),
             arrived: VecDeque::new(),
             waiting: VecDeque::new(),
         }
@@ -56,35 +56,35 @@ impl Committer {
         now: Instant,
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
-        if self.strain.is_felt(now, shared.options.slow_commit_margin) {
-            shared.inbox.lock().journal.was_strained = true;
+        if self.slow_commits.was_slow(now, shared.options.slow_commit_margin) {
+            shared.inbox.lock().journal.had_slow_commit = true;
         }
         let reported = self.collect(shared, out);
         let reported = self.divert(shared)? || reported;
         if self.waiting.is_empty() {
             return Ok(reported);
         }
-        let has_writes = self.notes_waiting() < self.waiting.len();
-        let (advanced, is_starved) = match self.advance(shared, out) {
+        let has_writes = self.internal_writes_waiting() < self.waiting.len();
+        let (advanced, is_out_of_space) = match self.advance(shared, out) {
             Err(error) if is_full(&error) => (false, true),
             advanced => (advanced?, false),
         };
         if advanced && has_writes {
-            self.strain.note_round(now);
+            self.slow_commits.note_group_commit(now);
         }
         let status = &mut shared.inbox.lock().journal;
-        status.is_starved |= is_starved;
+        status.is_out_of_space |= is_out_of_space;
         status.is_blocked = !advanced;
         Ok(advanced || reported)
     }
 
     fn collect(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> bool {
-        let (writes, notes, corruption) = {
+        let (writes, internal_writes, corruption) = {
             let mut inbox = shared.inbox.lock();
-            (take(&mut inbox.writes), take(&mut inbox.notes), take(&mut inbox.corruption))
+            (take(&mut inbox.writes), take(&mut inbox.internal_writes), take(&mut inbox.corruption))
         };
-        for note in notes {
-            self.waiting.insert(self.notes_waiting(), note);
+        for request in internal_writes {
+            self.waiting.insert(self.internal_writes_waiting(), request);
         }
         self.arrived.extend(
             writes
@@ -116,7 +116,7 @@ impl Committer {
         Ok(has_arrivals)
     }
 
-    fn notes_waiting(&self) -> usize {
+    fn internal_writes_waiting(&self) -> usize {
         self.waiting.iter().take_while(|it| !matches!(it.purpose, Purpose::Write(_))).count()
     }
 
@@ -131,27 +131,28 @@ impl Committer {
             return self.move_to_next_file(shared);
         }
         let records = self.waiting.range(..count).flat_map(|request| &request.records);
-        let round_bytes = self.writer.write(&shared.folder, records)?;
-        shared.pool.lock().written_bytes += round_bytes;
+        let group_commit_bytes = self.writer.write(&shared.folder, records)?;
+        shared.pool.lock().written_bytes += group_commit_bytes;
         self.finish(shared, count, out);
         Ok(true)
     }
 
     fn count_fitting(&self, eligible: usize) -> usize {
-        let room_bytes = self.writer.place().room_bytes();
-        let mut bytes = ROUND_HEADER_BYTES as u64;
+        let free_bytes = self.writer.place().free_bytes();
+        let mut bytes = GROUP_COMMIT_HEADER_BYTES as u64;
         let fits = |request: &&Request| {
-            let has_enough = bytes >= USUAL_ROUND_BYTES;
+            let has_enough = bytes >= USUAL_GROUP_COMMIT_BYTES;
             bytes += request.most_bytes;
-            !has_enough && bytes <= room_bytes
+            !has_enough && bytes <= free_bytes
         };
         self.waiting.range(..eligible).take_while(fits).count()
     }
 
     fn move_to_next_file(&mut self, shared: &Shared) -> io::Result<bool> {
-        let round_bytes = ROUND_HEADER_BYTES as u64 + self.waiting[0].most_bytes;
-        let next = shared.pool.lock().offer(round_bytes.next_multiple_of(BLOCK_BYTES as u64));
-        shared.wake(Lane::Maintenance);
+        let group_commit_bytes = GROUP_COMMIT_HEADER_BYTES as u64 + self.waiting[0].most_bytes;
+        let next =
+            shared.pool.lock().offer(group_commit_bytes.next_multiple_of(BLOCK_BYTES as u64));
+        shared.wake(WorkQueue::Maintenance);
         let Some(next) = next else { return Ok(false) };
         // What stays in the journal will be read from it, most likely soon.
         let is_cached = shared.pool.lock().is_deferring && !shared.options.skip_page_cache;
@@ -183,11 +184,11 @@ impl Committer {
         out.extend(outcome.ticket.map(|ticket| Completion::Durable { ticket, position }));
         let is_awaited = outcome.tell_maintenance(shared);
         if has_work_for_maintenance || is_awaited {
-            shared.wake(Lane::Maintenance);
+            shared.wake(WorkQueue::Maintenance);
         }
-        if !outcome.needs_seal {
-            self.writer.rest();
-            self.bypass.rest();
+        if !outcome.needs_end_marker {
+            self.writer.release_buffers();
+            self.bypass.release_buffers();
         }
     }
 }
@@ -196,15 +197,15 @@ impl Committer {
 #[derive(Default)]
 struct Outcome {
     ticket: Option<Ticket>,
-    notes: usize,
+    internal_writes: usize,
     has_stored: bool,
-    needs_seal: bool,
+    needs_end_marker: bool,
 }
 
 impl Outcome {
     fn note(&mut self, purpose: Purpose, catalog: &Catalog, out: &mut Vec<Completion>) {
-        self.needs_seal |= !matches!(purpose, Purpose::Seal);
-        self.notes += usize::from(!matches!(purpose, Purpose::Write(_)));
+        self.needs_end_marker |= !matches!(purpose, Purpose::EndMarker);
+        self.internal_writes += usize::from(!matches!(purpose, Purpose::Write(_)));
         match purpose {
             Purpose::Write(ticket) => self.ticket = Some(ticket),
             Purpose::Fill(replica_id, range) => {
@@ -223,15 +224,15 @@ impl Outcome {
             Purpose::Compaction(replica_id, done @ Some(_)) => {
                 out.push(Completion::Compacted { replica_id, done })
             }
-            Purpose::Compaction(_, None) | Purpose::Recovery | Purpose::Seal => {}
+            Purpose::Compaction(_, None) | Purpose::Recovery | Purpose::EndMarker => {}
         }
     }
 
     /// True if maintenance has work that may have been waiting for this round.
     fn tell_maintenance(&self, shared: &Shared) -> bool {
         let mut inbox = shared.inbox.lock();
-        inbox.journal.needs_seal = self.needs_seal;
-        inbox.unapplied_notes -= self.notes;
+        inbox.journal.needs_end_marker = self.needs_end_marker;
+        inbox.unapplied_internal_writes -= self.internal_writes;
         if self.has_stored {
             inbox.growing.clear();
         }

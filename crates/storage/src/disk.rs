@@ -17,7 +17,7 @@ use crate::maintenance::Maintenance;
 use crate::reads::Reader;
 use crate::recovery::{self, Opened};
 use crate::shared::Shared;
-use crate::{Command, Completion, Lane, OpenError, Options, Owner, Recovered};
+use crate::{Command, Completion, OpenError, Options, Owner, Recovered, WorkQueue};
 
 pub struct Disk {
     shared: Shared,
@@ -63,15 +63,15 @@ impl Disk {
     }
 
     /// Does one bounded piece of a lane's work. False if there was none.
-    pub fn work(&self, lane: Lane, now: Now, out: &mut Vec<Completion>) -> bool {
+    pub fn work(&self, work_queue: WorkQueue, now: Now, out: &mut Vec<Completion>) -> bool {
         if self.has_failed.load(Ordering::Acquire) {
             return false;
         }
         let earlier = out.len();
-        let worked = match lane {
-            Lane::Journal => self.committer.lock().work(&self.shared, now.instant, out),
-            Lane::Maintenance => self.maintenance.lock().work(&self.shared, now, out),
-            Lane::Reads => self.reader.lock().work(&self.shared, out),
+        let worked = match work_queue {
+            WorkQueue::Journal => self.committer.lock().work(&self.shared, now.instant, out),
+            WorkQueue::Maintenance => self.maintenance.lock().work(&self.shared, now, out),
+            WorkQueue::Reads => self.reader.lock().work(&self.shared, out),
         };
         if self.has_failed.fetch_or(worked.is_err(), Ordering::AcqRel) {
             out.truncate(earlier);
@@ -85,11 +85,11 @@ impl Disk {
     }
 
     /// Parks the thread until the lane may have work. False once the disk has failed or stopped.
-    pub fn wait(&self, lane: Lane, now: Now) -> bool {
+    pub fn wait(&self, work_queue: WorkQueue, now: Now) -> bool {
         if !self.is_stopped.load(Ordering::Acquire) {
-            let timeout = (lane == Lane::Maintenance)
+            let timeout = (work_queue == WorkQueue::Maintenance)
                 .then(|| self.maintenance.lock().next_tick - now.instant);
-            self.shared.wait(lane, timeout);
+            self.shared.wait(work_queue, timeout);
         }
         !self.is_stopped.load(Ordering::Acquire)
     }
@@ -97,6 +97,6 @@ impl Disk {
     /// Makes every `wait` return false.
     pub fn stop(&self) {
         self.is_stopped.store(true, Ordering::Release);
-        Lane::ALL.into_iter().for_each(|lane| self.shared.wake(lane));
+        WorkQueue::ALL.into_iter().for_each(|work_queue| self.shared.wake(work_queue));
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Owner;
 use crate::checksum::Salt;
 use crate::fs::{Access, File, FileSystem, Space, if_found};
-use crate::name::{FileId, Name, TWINS};
+use crate::name::{CHECKPOINT_FILES, FileId, Name};
 
 /// What never changes about a disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,8 +75,8 @@ impl Folder {
     /// The disk's room. Fails if someone has taken the folder away, or emptied it.
     pub fn inspect(&self) -> io::Result<Space> {
         let space = self.fs.space()?;
-        for twin in TWINS {
-            if if_found(self.fs.open(twin, Access::Buffered))?.is_some() {
+        for file_index in CHECKPOINT_FILES {
+            if if_found(self.fs.open(file_index, Access::Buffered))?.is_some() {
                 return Ok(space);
             }
         }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use hawser_model::{Now, Offset};
 use hawser_protocol::batch::Batch;
 
-use crate::checkpoint::Twins;
+use crate::checkpoint::CheckpointFiles;
 use crate::fs::{Claim, OverlayFileSystem};
 use crate::shared::Shared;
 use crate::walk::Walk;
@@ -31,7 +31,7 @@ impl Inspection {
         let claim = recovery::claim(&*fs)?;
         let unlabelled =
             || OpenError::Failed("it has no checkpoint, so is no broker's disk".into());
-        let label = Twins::load(&*fs)?.ok_or_else(unlabelled)?.label;
+        let label = CheckpointFiles::load(&*fs)?.ok_or_else(unlabelled)?.label;
         let opened =
             recovery::open(fs, &label.owner, label.disk, &Options::default(), Now::default())?;
         Ok(Self {

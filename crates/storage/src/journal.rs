@@ -7,20 +7,20 @@
 //! checkpoint has freed its file. What is left in a recycled file has lower numbers than any
 //! round that recovery looks for.
 
-mod audit;
+mod group_commit;
+mod journal_check;
 mod pool;
 mod replay;
-mod round;
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::audit::{Audit, Finding};
+pub use self::group_commit::{GROUP_COMMIT_HEADER_BYTES, GroupCommitWriter};
+pub use self::journal_check::{Finding, JournalCheck};
 pub use self::pool::Pool;
 pub use self::replay::{Ending, Replay};
-pub use self::round::{ROUND_HEADER_BYTES, RoundWriter};
-use crate::checksum::SEAL_BYTES;
+use crate::checksum::SALTED_CHECKSUM_BYTES;
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
 use crate::name::{FileId, Name};
@@ -29,7 +29,7 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A file's first block holds its header, and its last is kept for naming its successor.
 pub const FILE_OVERHEAD_BYTES: u64 = 2 * BLOCK;
 /// The seal and the file's size.
-const FILE_HEADER_BYTES: usize = SEAL_BYTES + size_of::<u64>();
+const FILE_HEADER_BYTES: usize = SALTED_CHECKSUM_BYTES + size_of::<u64>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JournalFile {
@@ -51,21 +51,25 @@ pub enum Blocks {
 pub struct Place {
     pub file: JournalFile,
     pub position: u64,
-    pub round: u64,
+    pub group_commit: u64,
 }
 
 impl Place {
-    pub fn at_start(file: JournalFile, round: u64) -> Self {
-        Self { file, position: BLOCK, round }
+    pub fn at_start(file: JournalFile, group_commit: u64) -> Self {
+        Self { file, position: BLOCK, group_commit }
     }
 
     /// The most that a round may take here.
-    pub fn room_bytes(&self) -> u64 {
+    pub fn free_bytes(&self) -> u64 {
         self.file.bytes - BLOCK - self.position
     }
 
-    fn after(self, round_bytes: u64) -> Self {
-        Self { position: self.position + round_bytes, round: self.round + 1, ..self }
+    fn after(self, group_commit_bytes: u64) -> Self {
+        Self {
+            position: self.position + group_commit_bytes,
+            group_commit: self.group_commit + 1,
+            ..self
+        }
     }
 }
 
@@ -94,14 +98,14 @@ impl JournalFile {
             file.write_at(position, buffer.get(STEP_BYTES.min(self.bytes - position) as usize))?;
         }
         let header = buffer.get(BLOCK_BYTES);
-        header[SEAL_BYTES..FILE_HEADER_BYTES].copy_from_slice(&self.bytes.to_le_bytes());
-        folder.salt(self.id).seal(0, &mut header[..FILE_HEADER_BYTES]);
+        header[SALTED_CHECKSUM_BYTES..FILE_HEADER_BYTES].copy_from_slice(&self.bytes.to_le_bytes());
+        folder.salt(self.id).put_checksum(0, &mut header[..FILE_HEADER_BYTES]);
         file.write_at(0, header)?;
         file.sync()
     }
 
     /// Whether it is still there, and fit to be filled again.
-    pub fn is_sound(self, folder: &Folder) -> io::Result<bool> {
+    pub fn is_intact(self, folder: &Folder) -> io::Result<bool> {
         let Some(file) = folder.open(self.name(), Access::Direct)? else { return Ok(false) };
         Ok(Self::identify(folder, self.id, &*file)? == Some(self))
     }
@@ -112,7 +116,7 @@ impl JournalFile {
         let block = buffer.get(BLOCK_BYTES);
         file.read_at(0, block)?;
         let bytes = file.size()?;
-        let claimed = folder.salt(id).unseal(0, &block[..FILE_HEADER_BYTES]);
+        let claimed = folder.salt(id).verify(0, &block[..FILE_HEADER_BYTES]);
         Ok((claimed == Some(&bytes.to_le_bytes())).then_some(Self { id, bytes }))
     }
 }

@@ -1,7 +1,7 @@
 //! One disk: a journal that makes writes durable, and segments that keep each replica's history.
 //!
 //! This is plain blocking code over [`fs::FileSystem`]. It keeps no thread and reads no clock:
-//! the node gives each [`Lane`] a thread, and the simulator runs the lanes in any order it likes.
+//! the node gives each [`WorkQueue`] a thread, and the simulator runs the lanes in any order it likes.
 //!
 //! From the top down: `disk` is the interface, and `recovery` opens it. The lanes are `commit`,
 //! `reads` and `maintenance`, and they meet in `shared`. The `catalog` says what the disk holds, and a
@@ -19,7 +19,6 @@ pub mod fs;
 mod headers;
 mod inspection;
 mod journal;
-mod lane;
 mod maintenance;
 mod name;
 mod opening;
@@ -38,6 +37,7 @@ mod state_file;
 mod turn;
 mod volume;
 mod walk;
+mod work_queue;
 
 pub use command::{
     Change, Command, Completion, Headers, Priority, ReadError, ReadId, SavedState, ScrubProgress,
@@ -45,8 +45,8 @@ pub use command::{
 pub use command::{Compacted, CompactionOrder, Ticket, TimeMatch, TimeQuery};
 pub use disk::Disk;
 pub use inspection::Inspection;
-pub use lane::Lane;
 pub use opening::{OpenError, Owner};
 pub use options::Options;
 pub use recovered::{Recovered, RecoveredReplica, RecoveredState};
 pub use recovery::check_owner;
+pub use work_queue::WorkQueue;

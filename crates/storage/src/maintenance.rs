@@ -13,9 +13,9 @@ mod deferral;
 mod early_release;
 mod fill;
 mod flush;
+mod free_space;
 mod removal;
 mod retention;
-mod room;
 mod scrub;
 mod shelving;
 mod sorter;
@@ -29,19 +29,19 @@ use hawser_model::{Instant, Now, ReplicaId, Timestamp};
 use self::checkpointer::Checkpointer;
 use self::compaction::Compactor;
 pub use self::flush::Flusher;
+use self::free_space::FreeSpace;
 use self::retention::Retainer;
-use self::room::Room;
 use self::scrub::Scrub;
 pub use self::scrub::check_whole_segment;
 use self::shelving::Shelving;
-use crate::checkpoint::Twins;
+use crate::checkpoint::CheckpointFiles;
 use crate::fs::is_full;
 use crate::journal::{Blocks, JournalFile};
 use crate::name::FileId;
 use crate::record::{Entry, Record};
 use crate::shared::{Purpose, Shared};
 use crate::volume::Volume;
-use crate::{Completion, Lane};
+use crate::{Completion, WorkQueue};
 
 #[derive(Clone, Copy)]
 enum Job {
@@ -68,7 +68,7 @@ pub struct Maintenance {
     compactor: Compactor,
     shelving: Shelving,
     retainer: Retainer,
-    room: Room,
+    free_space: FreeSpace,
     scrub: Scrub,
     /// Lower numbers are from before the disk was opened.
     first_file: FileId,
@@ -79,7 +79,7 @@ impl Maintenance {
     pub fn new(
         shared: &Shared,
         flusher: Flusher,
-        twins: Twins,
+        checkpoint_files: CheckpointFiles,
         oldest_needed: Volume,
         now: Now,
     ) -> Self {
@@ -89,11 +89,11 @@ impl Maintenance {
             next_job: 0,
             flusher,
             is_flush_due: false,
-            checkpointer: Checkpointer::new(twins, oldest_needed, now.instant),
+            checkpointer: Checkpointer::new(checkpoint_files, oldest_needed, now.instant),
             compactor: Compactor::default(),
             shelving: Shelving::new(first_file),
             retainer: Retainer::default(),
-            room: Room::default(),
+            free_space: FreeSpace::default(),
             scrub: Scrub::new(now.instant + shared.options.tick),
             first_file,
             journaled_bytes_at_last_tick: shared.pool.lock().written_bytes,
@@ -125,7 +125,7 @@ impl Maintenance {
                     out.push(Completion::CatchingUp)
                 }
                 Ok(true) => {}
-                Err(error) if is_full(&error) => self.room.note_starved(out),
+                Err(error) if is_full(&error) => self.free_space.note_out_of_space(out),
                 Err(error) => return Err(error),
             }
             return Ok(true);
@@ -149,9 +149,9 @@ impl Maintenance {
         match job {
             Job::Remove => removal::work(shared, &mut self.flusher.unsynced),
             Job::Fill => fill::store_next(shared, self, out),
-            Job::Compact => self.compactor.work(shared, self.room.is_full, out),
+            Job::Compact => self.compactor.work(shared, self.free_space.is_full, out),
             Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),
-            _ if self.room.must_wait(shared) => Ok(false),
+            _ if self.free_space.must_wait(shared) => Ok(false),
             Job::GrowJournal => self.grow_journal(shared),
             Job::Flush => self.flush(shared),
             Job::Sort => self.shelving.sort(shared, &mut self.flusher.encoder),
@@ -161,11 +161,11 @@ impl Maintenance {
 
     fn tick(&mut self, shared: &Shared, now: Now, out: &mut Vec<Completion>) -> io::Result<()> {
         let space = shared.folder.inspect()?;
-        self.room.review(shared, space, out)?;
+        self.free_space.review(shared, space, out)?;
         let sizes = self.prune(shared);
         let time = shared.inbox.lock().time.unwrap_or(Timestamp::MIN);
         self.retainer.review(shared, sizes.iter().map(|(replica_id, _)| *replica_id), time, out);
-        self.room.report_usage(sizes, space, self.shelving.kept_bytes(), out);
+        self.free_space.report_usage(sizes, space, self.shelving.kept_bytes(), out);
         self.is_flush_due = true;
         self.scrub.tick(shared, out)?;
         let written_bytes = shared.pool.lock().written_bytes;
@@ -175,7 +175,7 @@ impl Maintenance {
         self.shelving.clear(shared, self.checkpointer.oldest_needed);
         self.flusher.is_deferring = self.shelving.is_deferring();
         if journaled_bytes == 0 {
-            self.rest(shared);
+            self.on_idle(shared);
         }
         Ok(())
     }
@@ -186,7 +186,7 @@ impl Maintenance {
         let mut catalog = shared.catalog.lock();
         let changed = take(&mut catalog.changed);
         let size = |replica_id| {
-            catalog.prune(replica_id, |log| log.release(log.floor(), &growing));
+            catalog.prune(replica_id, |log| log.release(log.retained_from(), &growing));
             Some((replica_id, catalog.logs().get(&replica_id)?.bytes()))
         };
         changed.into_iter().filter_map(size).collect()
@@ -194,18 +194,19 @@ impl Maintenance {
 
     /// Corruption in the last round looks like a torn write, so an idle journal ends in an empty
     /// round.
-    fn rest(&mut self, shared: &Shared) {
-        self.flusher.rest();
-        if take(&mut shared.inbox.lock().journal.needs_seal) {
-            shared.note(vec![Record::bare(Entry::Seal)], Purpose::Seal);
+    fn on_idle(&mut self, shared: &Shared) {
+        self.flusher.release_buffers();
+        if take(&mut shared.inbox.lock().journal.needs_end_marker) {
+            shared.write_internal(vec![Record::bare(Entry::EndMarker)], Purpose::EndMarker);
         }
     }
 
     fn grow_journal(&mut self, shared: &Shared) -> io::Result<bool> {
         let mut pool = shared.pool.lock();
         let surplus = pool.shed(&shared.options);
-        let growth =
-            pool.growth(&shared.options).filter(|_| !self.room.is_full || pool.awaits_growth());
+        let growth = pool
+            .growth(&shared.options)
+            .filter(|_| !self.free_space.is_full || pool.awaits_growth());
         drop(pool);
         if let Some(file) = surplus {
             shared.folder.remove(file.name())?;
@@ -214,7 +215,7 @@ impl Maintenance {
             let blocks = if self.flusher.is_deferring { Blocks::Reserved } else { Blocks::Written };
             let file = JournalFile::create(&shared.folder, bytes, blocks)?;
             shared.pool.lock().add(file);
-            shared.wake(Lane::Journal);
+            shared.wake(WorkQueue::Journal);
         }
         Ok(surplus.is_some() || growth.is_some())
     }

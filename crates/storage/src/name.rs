@@ -11,7 +11,7 @@ use hawser_model::ReplicaId;
 use serde::{Deserialize, Serialize};
 
 /// The two replicas of the checkpoint.
-pub const TWINS: [&str; 2] = ["a.checkpoint", "b.checkpoint"];
+pub const CHECKPOINT_FILES: [&str; 2] = ["a.checkpoint", "b.checkpoint"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileId(pub u64);

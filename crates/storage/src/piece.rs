@@ -2,24 +2,24 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::checksum::{SEAL_BYTES, Salt};
+use crate::checksum::{SALTED_CHECKSUM_BYTES, Salt};
 
 const SIZE_BYTES: usize = size_of::<u64>();
 
 /// Adds a piece to `out`, which is to be written at `position`.
 pub fn encode(salt: Salt, position: u64, piece: &[u8], out: &mut Vec<u8>) {
     let at = out.len();
-    out.put_bytes(0, SEAL_BYTES);
+    out.put_bytes(0, SALTED_CHECKSUM_BYTES);
     out.put_u64_le(piece.len() as u64);
     out.put_slice(piece);
-    salt.seal(position + at as u64, &mut out[at..]);
+    salt.put_checksum(position + at as u64, &mut out[at..]);
 }
 
 /// The piece at this position of a file, and where it ends. `None` unless it is sound.
 pub fn decode(salt: Salt, file: &Bytes, at: usize) -> Option<(Bytes, usize)> {
-    let size = file.get(at + SEAL_BYTES..)?.try_get_u64_le().ok()?;
-    let start = at + SEAL_BYTES + SIZE_BYTES;
+    let size = file.get(at + SALTED_CHECKSUM_BYTES..)?.try_get_u64_le().ok()?;
+    let start = at + SALTED_CHECKSUM_BYTES + SIZE_BYTES;
     let end = start.checked_add(size.try_into().ok()?)?;
-    salt.unseal(at as u64, file.get(at..end)?)?;
+    salt.verify(at as u64, file.get(at..end)?)?;
     Some((file.slice(start..end), end))
 }

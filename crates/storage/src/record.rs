@@ -49,13 +49,13 @@ pub enum Entry {
     /// Recovery found the uncommitted batch at this offset corrupt, and ended the log there.
     LostTail(ReplicaId, Offset),
     /// A synced segment now holds this range, in place of whatever did.
-    Stored(Life, Segment, Range<Offset>),
+    Stored(ReplicaInstance, Segment, Range<Offset>),
     /// Says nothing, but proves that the round before it was not torn.
-    Seal,
+    EndMarker,
     /// The journal goes on in another file.
     Continue(JournalFile),
     /// A synced segment now holds this range, compacted or sorted, unless the edition has passed.
-    Rewritten(Edition, Segment, Range<Offset>),
+    Rewritten(HistoryVersion, Segment, Range<Offset>),
     Mark(ReplicaId, CompactionMarks),
 }
 
@@ -92,7 +92,7 @@ pub struct Placement {
 
 /// A replica from its creation to its deletion. Work begun for one life never touches the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Life {
+pub struct ReplicaInstance {
     pub replica_id: ReplicaId,
     /// The disk's position at the creation.
     pub since: u64,
@@ -100,8 +100,8 @@ pub struct Life {
 
 /// A replica between two changes of its marks, or forgettings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Edition {
-    pub life: Life,
+pub struct HistoryVersion {
+    pub instance: ReplicaInstance,
     /// The disk's position at the first of them.
     pub since: u64,
 }

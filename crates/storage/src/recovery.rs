@@ -16,11 +16,11 @@ use std::sync::Arc;
 use hawser_model::{DiskId, Now};
 
 use crate::catalog::{Catalog, Tails};
-use crate::checkpoint::{Loaded, Twins};
+use crate::checkpoint::{CheckpointFiles, Loaded};
 use crate::commit::Committer;
 use crate::folder::{Folder, Label};
 use crate::fs::{Access, Claim, FileSystem, if_found, is_full};
-use crate::journal::{Blocks, Ending, JournalFile, Place, Pool, Replay, RoundWriter};
+use crate::journal::{Blocks, Ending, GroupCommitWriter, JournalFile, Place, Pool, Replay};
 use crate::maintenance::{Flusher, Maintenance, check_whole_segment};
 use crate::name::{FileId, Name};
 use crate::segment::Segment;
@@ -28,7 +28,7 @@ use crate::shared::Shared;
 use crate::{OpenError, Options, Owner, Recovered};
 
 /// More rounds, and more writes, than any journal holds.
-const LEAP: u64 = 1 << 32;
+const NUMBERING_GAP: u64 = 1 << 32;
 
 pub struct Opened {
     pub shared: Shared,
@@ -68,19 +68,19 @@ pub fn open(
         None => label(&fs, owner, fresh_id, &options)?,
     };
     let folder = Folder::new(fs, loaded.label.clone());
-    let (mut twins, mut catalog, tails) = loaded.settle(&*folder.fs)?;
+    let (mut checkpoint_files, mut catalog, tails) = loaded.settle(&*folder.fs)?;
     let oldest_needed = tails.oldest_needed(&catalog);
     tails::restore(&folder, tails, &mut catalog)?;
     let shared = Shared::new(folder, options, catalog);
     let mut flusher = Flusher::default();
 
-    audit(&shared)?;
+    check_segments(&shared)?;
     if replay(&shared, &mut flusher)? == Ending::Lossy {
-        abandon_journal(&shared, &mut flusher, &mut twins)?;
+        abandon_journal(&shared, &mut flusher, &mut checkpoint_files)?;
     }
-    audit(&shared)?;
-    audit_shelf(&shared)?;
-    sweep_up(&shared)?;
+    check_segments(&shared)?;
+    check_shelf(&shared)?;
+    collect_garbage(&shared)?;
     tails::load_placed_tails(&shared)?;
     tails::cut_lost_tails(&shared);
     let recovered = report::report(&shared)?;
@@ -88,15 +88,15 @@ pub fn open(
     shared.inbox.lock().position = recovered.position;
 
     let place = shared.catalog.lock().journal();
-    let mut committer = Committer::new(RoundWriter::open(&shared.folder, place)?);
+    let mut committer = Committer::new(GroupCommitWriter::open(&shared.folder, place)?);
     // The seal is written now, since what is about to be reported must never pass for a torn tail.
     while committer.work(&shared, now.instant, &mut Vec::new())? {}
-    let maintenance = Maintenance::new(&shared, flusher, twins, oldest_needed, now);
+    let maintenance = Maintenance::new(&shared, flusher, checkpoint_files, oldest_needed, now);
     Ok(Opened { shared, committer, maintenance, recovered })
 }
 
 fn load(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<Loaded>, OpenError> {
-    let loaded = Twins::load(fs)?;
+    let loaded = CheckpointFiles::load(fs)?;
     match loaded.as_ref().map(|loaded| &loaded.label.owner) {
         Some(other) if other != owner => Err(OpenError::Refused(format!(
             "it belongs to node {} of cluster {:?}, and this is node {} of cluster {:?}; \
@@ -123,13 +123,14 @@ fn label(
     }
     let journal =
         JournalFile::create(&folder, options.least_journal_file_bytes(), Blocks::Written)?;
-    Twins::create(&**fs, &folder.label, &Catalog::new(Place::at_start(journal, 0)))?;
-    Twins::load(&**fs)?.ok_or_else(|| OpenError::Failed("its new label has vanished".into()))
+    CheckpointFiles::create(&**fs, &folder.label, &Catalog::new(Place::at_start(journal, 0)))?;
+    CheckpointFiles::load(&**fs)?
+        .ok_or_else(|| OpenError::Failed("its new label has vanished".into()))
 }
 
 /// Stops believing segments that are gone or too short. Only each replica's newest few are
 /// measured.
-fn audit(shared: &Shared) -> io::Result<()> {
+fn check_segments(shared: &Shared) -> io::Result<()> {
     const MEASURED_SEGMENTS: usize = 4;
     let listed = shared.folder.list()?;
     let mut to_measure = Vec::new();
@@ -159,7 +160,7 @@ fn audit(shared: &Shared) -> io::Result<()> {
 }
 
 /// Stops believing pointers into journal files that are gone or too short.
-fn audit_shelf(shared: &Shared) -> io::Result<()> {
+fn check_shelf(shared: &Shared) -> io::Result<()> {
     let shelved = shared.catalog.lock().shelf.files().clone();
     let mut broken = BTreeSet::new();
     for (volume, file) in shelved {
@@ -172,7 +173,7 @@ fn audit_shelf(shared: &Shared) -> io::Result<()> {
     for (&replica_id, log) in shared.catalog.lock().logs() {
         let segments = log.history.pointer_segments();
         let is_suspect = |(generation, segment): &(_, &Segment)| {
-            broken.contains(generation) && segment.end > log.floor()
+            broken.contains(generation) && segment.end > log.retained_from()
         };
         suspects.extend(segments.filter(is_suspect).map(|(_, &segment)| (replica_id, segment)));
     }
@@ -191,7 +192,7 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
     let shelved = shared.catalog.lock().shelf.files().values().map(|file| file.id).collect();
     let mut replay = Replay::open(&shared.folder, place, &shelved)?;
     let mut has_free_space = true;
-    while let Some(records) = replay.next_round()? {
+    while let Some(records) = replay.next_group_commit()? {
         let mut catalog = shared.catalog.lock();
         if let Err(illegal) = records.into_iter().try_for_each(|record| catalog.apply(record)) {
             tracing::error!(disk = %shared.folder.label.disk, "journal abandoned: {illegal}");
@@ -213,7 +214,11 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
 }
 
 /// Starts a new journal, numbered so that no round of the old one can pass for one of its own.
-fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) -> io::Result<()> {
+fn abandon_journal(
+    shared: &Shared,
+    flusher: &mut Flusher,
+    checkpoint_files: &mut CheckpointFiles,
+) -> io::Result<()> {
     let folder = &shared.folder;
     tracing::warn!(disk = %folder.label.disk, "the journal is corrupt, and durable writes are lost");
     let file =
@@ -221,22 +226,22 @@ fn abandon_journal(shared: &Shared, flusher: &mut Flusher, twins: &mut Twins) ->
     *shared.pool.lock() = Pool::new(vec![file], Vec::new(), 0);
     let mut names = flusher.unsynced.names();
     while !names.is_empty() {
-        flusher.unsynced.sync_some(shared, &mut names, usize::MAX)?;
+        flusher.unsynced.fsync_some(shared, &mut names, usize::MAX)?;
     }
     folder.fs.sync_folder()?;
     let mut catalog = shared.catalog.lock();
-    let round = catalog.journal().round + LEAP;
-    catalog.advance(Place::at_start(file, round));
-    catalog.position += LEAP;
+    let group_commit = catalog.journal().group_commit + NUMBERING_GAP;
+    catalog.advance(Place::at_start(file, group_commit));
+    catalog.position += NUMBERING_GAP;
     catalog.closed_by = None;
     catalog.lossy = true;
-    let encoded = twins.encode(&folder.label, &catalog, &Tails::of(&catalog, None));
+    let encoded = checkpoint_files.encode(&folder.label, &catalog, &Tails::of(&catalog, None));
     drop(catalog);
-    twins.write(&*folder.fs, &encoded)
+    checkpoint_files.write(&*folder.fs, &encoded)
 }
 
 /// Leaves it to maintenance to remove the files that nothing refers to.
-fn sweep_up(shared: &Shared) -> io::Result<()> {
+fn collect_garbage(shared: &Shared) -> io::Result<()> {
     let listed = shared.folder.list()?;
     let mut needed: BTreeSet<Name> = shared.pool.lock().files().map(|file| file.name()).collect();
     let mut catalog = shared.catalog.lock();

@@ -19,7 +19,7 @@ use hawser_protocol::batch::BatchHeader;
 use crate::catalog::Log;
 use crate::fs::{Access, File, if_found, is_full};
 use crate::name::FileId;
-use crate::record::Life;
+use crate::record::ReplicaInstance;
 use crate::shared::Shared;
 use crate::walk::Walk;
 use crate::{headers, piece};
@@ -29,11 +29,11 @@ const NAME: &str = "remnants";
 const FILE: FileId = FileId(u64::MAX);
 
 /// Some consecutive headers of one replica.
-type Piece = (Life, Vec<BatchHeader>);
+type Piece = (ReplicaInstance, Vec<BatchHeader>);
 
 #[derive(Default)]
 pub struct Remnants {
-    headers: BTreeMap<(Life, Offset), BatchHeader>,
+    headers: BTreeMap<(ReplicaInstance, Offset), BatchHeader>,
     /// The file, as far as the last piece that is needed.
     contents: Vec<u8>,
 }
@@ -50,7 +50,7 @@ impl Remnants {
             shared.folder.fs.sync_folder()?;
         }
         let mut remnants = Self::load(shared)?;
-        let is_ahead = |(&(life, base), _)| ask(shared, life, |log| base >= log.committed);
+        let is_ahead = |(&(instance, base), _)| ask(shared, instance, |log| base >= log.committed);
         if remnants.headers.iter().any(is_ahead) {
             remnants.headers.clear();
             remnants.contents.fill(0);
@@ -63,10 +63,10 @@ impl Remnants {
         let file = Bytes::from(if_found(shared.folder.fs.read(NAME))?.unwrap_or_default());
         let (mut headers, mut at, mut needed_bytes) = (BTreeMap::new(), 0, 0);
         while let Some((piece, end)) = piece::decode(shared.folder.salt(FILE), &file, at)
-            && let Ok((life, found)) = postcard::from_bytes::<Piece>(&piece)
+            && let Ok((instance, found)) = postcard::from_bytes::<Piece>(&piece)
         {
-            if ask(shared, life, |log| found.iter().any(|header| header.base >= log.saved.at)) {
-                headers.extend(found.into_iter().map(|header| ((life, header.base), header)));
+            if ask(shared, instance, |log| found.iter().any(|header| header.base >= log.saved.at)) {
+                headers.extend(found.into_iter().map(|header| ((instance, header.base), header)));
                 needed_bytes = end;
             }
             at = end;
@@ -79,17 +79,17 @@ impl Remnants {
     pub fn headers(
         &self,
         shared: &Shared,
-        life: Life,
+        instance: ReplicaInstance,
         range: Range<Offset>,
     ) -> io::Result<Option<Vec<BatchHeader>>> {
-        let kept = |base| self.headers.get(&(life, base)).copied().filter(|_| base < range.end);
+        let kept = |base| self.headers.get(&(instance, base)).copied().filter(|_| base < range.end);
         let mut headers: Vec<_> =
             std::iter::successors(kept(range.start), |last| kept(last.end())).collect();
         let next = headers.last().map_or(range.start, BatchHeader::end);
-        let mut walk = Walk::new(shared, life.replica_id, next..range.end);
+        let mut walk = Walk::new(shared, instance.replica_id, next..range.end);
         walk.includes_trimmed = true;
         headers.extend(
-            headers::collect(shared, life.replica_id, walk)?.map_or(vec![], |it| it.headers),
+            headers::collect(shared, instance.replica_id, walk)?.map_or(vec![], |it| it.headers),
         );
         let follow = |next, header: &BatchHeader| (header.base == next).then(|| header.end());
         let end = headers.iter().try_fold(range.start, follow);
@@ -97,11 +97,16 @@ impl Remnants {
     }
 
     /// Takes in the headers of a range. They are safe only once they are stored.
-    pub fn gather(&mut self, shared: &Shared, life: Life, range: Range<Offset>) -> io::Result<()> {
-        let mut new = self.headers(shared, life, range)?.unwrap_or_default();
-        new.retain(|header| self.headers.insert((life, header.base), *header).is_none());
+    pub fn gather(
+        &mut self,
+        shared: &Shared,
+        instance: ReplicaInstance,
+        range: Range<Offset>,
+    ) -> io::Result<()> {
+        let mut new = self.headers(shared, instance, range)?.unwrap_or_default();
+        new.retain(|header| self.headers.insert((instance, header.base), *header).is_none());
         if !new.is_empty() {
-            let piece = postcard::to_io(&(life, new), Vec::new()).expect("it is memory");
+            let piece = postcard::to_io(&(instance, new), Vec::new()).expect("it is memory");
             piece::encode(shared.folder.salt(FILE), 0, &piece, &mut self.contents);
         }
         Ok(())
@@ -121,9 +126,13 @@ impl Remnants {
 }
 
 /// False if that life is over.
-fn ask(shared: &Shared, life: Life, question: impl FnOnce(&Log) -> bool) -> bool {
+fn ask(shared: &Shared, instance: ReplicaInstance, question: impl FnOnce(&Log) -> bool) -> bool {
     let catalog = shared.catalog.lock();
-    catalog.logs().get(&life.replica_id).filter(|log| log.life == life).is_some_and(question)
+    catalog
+        .logs()
+        .get(&instance.replica_id)
+        .filter(|log| log.instance == instance)
+        .is_some_and(question)
 }
 
 fn open(shared: &Shared) -> io::Result<Arc<dyn File>> {

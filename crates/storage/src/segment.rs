@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::encoder::Encoder;
 pub use self::index::{Index, Slots};
-pub use self::pointer::{Pointer, PointerReader, Spot};
+pub use self::pointer::{JournalLocation, Pointer, PointerReader};
 pub use self::scanner::{Corruption, Cursor, Scanner, Step};
 use crate::name::{FileId, Name};
 use crate::volume::Generation;
@@ -100,11 +100,11 @@ impl Segment {
     /// What retention counts its age from: its records' time, or the broker's where they have none.
     /// `None` if it holds no batch, as when compaction has emptied its range.
     pub fn retention_time(&self) -> Option<Timestamp> {
-        Some(self.greatest_known_time.min(self.latest_believed_time()?))
+        Some(self.greatest_known_time.min(self.latest_plausible_time()?))
     }
 
     /// No record that was appended before this segment's last batch counts as later than this.
-    pub fn latest_believed_time(&self) -> Option<Timestamp> {
+    pub fn latest_plausible_time(&self) -> Option<Timestamp> {
         let latest = self.last_appended_at.get().saturating_add(MOST_CLOCK_LEAD_MS);
         (self.batch_bytes > 0).then_some(Timestamp::new(latest))
     }

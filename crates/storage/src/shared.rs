@@ -22,7 +22,9 @@ use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
 use crate::search::Search;
 use crate::segment::Corruption;
-use crate::{Change, Command, Compacted, CompactionOrder, Lane, Options, Priority, ReadId, Ticket};
+use crate::{
+    Change, Command, Compacted, CompactionOrder, Options, Priority, ReadId, Ticket, WorkQueue,
+};
 
 pub struct Shared {
     pub folder: Folder,
@@ -30,7 +32,7 @@ pub struct Shared {
     pub catalog: Mutex<Catalog>,
     pub pool: Mutex<Pool>,
     pub inbox: Mutex<Inbox>,
-    bells: [Bell; Lane::ALL.len()],
+    wakeups: [Wakeup; WorkQueue::ALL.len()],
 }
 
 /// What waits for each lane.
@@ -40,9 +42,9 @@ pub struct Inbox {
     /// What the disk's position will be once all writes so far are durable.
     pub position: u64,
     /// Storage's own records. They go ahead of the broker's.
-    pub notes: Vec<Request>,
+    pub internal_writes: Vec<Request>,
     /// Those, and the ones that the journal's lane has taken but not yet made durable.
-    pub unapplied_notes: usize,
+    pub unapplied_internal_writes: usize,
     /// Reported by the journal's lane, so as to keep its order with the fills that mend it.
     pub corruption: Vec<(ReplicaId, Range<Offset>)>,
 
@@ -69,11 +71,11 @@ pub struct JournalStatus {
     /// Writes are waiting for maintenance.
     pub is_blocked: bool,
     /// Even overwriting took room that there was not, as on a replica-on-write file system.
-    pub is_starved: bool,
+    pub is_out_of_space: bool,
     /// The last round holds something that corruption must not be able to pass off as a torn tail.
-    pub needs_seal: bool,
+    pub needs_end_marker: bool,
     /// A round has taken far too long since the last tick.
-    pub was_strained: bool,
+    pub had_slow_commit: bool,
 }
 
 /// Records that go into one round together.
@@ -91,7 +93,7 @@ pub enum Purpose {
     Compaction(ReplicaId, Option<Compacted>),
     Sorting,
     Recovery,
-    Seal,
+    EndMarker,
 }
 
 /// Work that waits until the writes given before it are durable.
@@ -116,9 +118,9 @@ pub enum Wanted {
 }
 
 #[derive(Default)]
-struct Bell {
-    has_rung: Mutex<bool>,
-    rung: Condvar,
+struct Wakeup {
+    is_signalled: Mutex<bool>,
+    signal: Condvar,
 }
 
 impl Request {
@@ -132,25 +134,25 @@ impl Request {
 
 impl Shared {
     pub fn new(folder: Folder, options: Options, catalog: Catalog) -> Self {
-        let (pool, inbox, bells) = Default::default();
-        Self { folder, options, catalog: Mutex::new(catalog), pool, inbox, bells }
+        let (pool, inbox, wakeups) = Default::default();
+        Self { folder, options, catalog: Mutex::new(catalog), pool, inbox, wakeups }
     }
 
     pub fn submit(&self, command: Command) {
-        let lane = self.inbox.lock().accept(command);
-        self.wake(lane);
+        let work_queue = self.inbox.lock().accept(command);
+        self.wake(work_queue);
     }
 
     pub fn policy(&self, replica_id: ReplicaId) -> Policy {
         self.inbox.lock().policies.get(&replica_id).copied().unwrap_or(Policy::KEEP_ALL)
     }
 
-    pub fn note(&self, records: Vec<Record>, purpose: Purpose) {
+    pub fn write_internal(&self, records: Vec<Record>, purpose: Purpose) {
         let mut inbox = self.inbox.lock();
-        inbox.notes.push(Request::new(records, purpose));
-        inbox.unapplied_notes += 1;
+        inbox.internal_writes.push(Request::new(records, purpose));
+        inbox.unapplied_internal_writes += 1;
         drop(inbox);
-        self.wake(Lane::Journal);
+        self.wake(WorkQueue::Journal);
     }
 
     /// Stops believing a segment within a range, and says so if that is news.
@@ -161,7 +163,7 @@ impl Shared {
         corruption: Corruption,
     ) {
         let cut = self.catalog.lock().update(replica_id, |log| {
-            let mut lost = log.history.cut(corruption.range, |holder| holder.id == segment);
+            let mut lost = log.history.cut(corruption.range, |owner| owner.id == segment);
             let was_believed = |it: &BatchHeader| lost.iter().any(|range| range.contains(&it.base));
             corruption.header.filter(was_believed).into_iter().for_each(|it| log.note_corrupt(it));
             lost.retain(|range| range.end > log.start);
@@ -171,45 +173,45 @@ impl Shared {
             let disk = self.folder.label.disk;
             tracing::warn!(%disk, %replica_id, from = %range.start, to = %range.end, "found damage");
             self.inbox.lock().corruption.push((replica_id, range));
-            self.wake(Lane::Journal);
+            self.wake(WorkQueue::Journal);
         }
     }
 
-    pub fn wake(&self, lane: Lane) {
-        let bell = &self.bells[lane as usize];
-        *bell.has_rung.lock() = true;
-        bell.rung.notify_one();
+    pub fn wake(&self, work_queue: WorkQueue) {
+        let wakeup = &self.wakeups[work_queue as usize];
+        *wakeup.is_signalled.lock() = true;
+        wakeup.signal.notify_one();
     }
 
-    pub fn wait(&self, lane: Lane, timeout: Option<Duration>) {
-        let bell = &self.bells[lane as usize];
-        let mut has_rung = bell.has_rung.lock();
+    pub fn wait(&self, work_queue: WorkQueue, timeout: Option<Duration>) {
+        let wakeup = &self.wakeups[work_queue as usize];
+        let mut is_signalled = wakeup.is_signalled.lock();
         match timeout {
-            _ if *has_rung => {}
-            Some(timeout) => _ = bell.rung.wait_for(&mut has_rung, timeout),
-            None => bell.rung.wait(&mut has_rung),
+            _ if *is_signalled => {}
+            Some(timeout) => _ = wakeup.signal.wait_for(&mut is_signalled, timeout),
+            None => wakeup.signal.wait(&mut is_signalled),
         }
-        *has_rung = false;
+        *is_signalled = false;
     }
 
     /// From half to all of it. Disks that were opened together must not do their chores together.
-    pub fn own_share_of(&self, interval: Duration) -> Duration {
+    pub fn staggered(&self, interval: Duration) -> Duration {
         interval - interval / 512 * u32::from(self.folder.label.disk.get() as u8)
     }
 }
 
 impl Inbox {
-    fn accept(&mut self, command: Command) -> Lane {
+    fn accept(&mut self, command: Command) -> WorkQueue {
         match command {
             Command::Write { ticket, witness, changes } => {
                 changes.iter().for_each(|change| self.preview(ticket, change));
                 self.position += 1;
                 self.writes.push((ticket, witness, changes));
-                Lane::Journal
+                WorkQueue::Journal
             }
             Command::SetTime(time) => {
                 self.time = Some(time);
-                Lane::Maintenance
+                WorkQueue::Maintenance
             }
             Command::Read { id, replica_id, range, max_bytes, priority } => {
                 let queue = match priority {
@@ -218,19 +220,19 @@ impl Inbox {
                 };
                 let wanted = Wanted::Batches { max_bytes, priority };
                 queue.push_back(Read { id, replica_id, range, wanted });
-                Lane::Reads
+                WorkQueue::Reads
             }
             Command::FindTime { id, replica_id, range, query } => {
                 self.searches.push(Search::new(id, replica_id, range, query));
-                Lane::Reads
+                WorkQueue::Reads
             }
             Command::ReadHeaders { id, replica_id, range } => {
                 self.bulk_reads.push_back(Read { id, replica_id, range, wanted: Wanted::Headers });
-                Lane::Reads
+                WorkQueue::Reads
             }
             Command::Fill { replica_id, chunk } => {
                 self.fills.push_back(Queued { replica_id, what: chunk, position: self.position });
-                Lane::Maintenance
+                WorkQueue::Maintenance
             }
             Command::Compact { replica_id, order } => {
                 self.compactions.push_back(Queued {
@@ -238,12 +240,12 @@ impl Inbox {
                     what: order,
                     position: self.position,
                 });
-                Lane::Maintenance
+                WorkQueue::Maintenance
             }
             Command::Retain { replica_id, retention, compaction } => {
                 self.policies.insert(replica_id, Policy { retention, compaction });
                 self.new_policies.push(replica_id);
-                Lane::Maintenance
+                WorkQueue::Maintenance
             }
         }
     }

@@ -17,7 +17,7 @@ use crate::fs::Access;
 use crate::segment::{BEFORE_ALL_TIME, Corruption, Index, Scanner, Segment, Step};
 use crate::shared::Shared;
 use crate::turn::Turn;
-use crate::{Lane, ReadError};
+use crate::{ReadError, WorkQueue};
 
 const MOST_READ_AHEAD_BYTES: u64 = 4 << 20;
 
@@ -173,7 +173,7 @@ impl<'a> Walk<'a> {
     /// The scrub rebuilds a corrupt index, and finds whatever else is corrupt in the segment.
     fn have_scrubbed(&self, segment: Segment) {
         self.shared.inbox.lock().suspect_segments.insert((self.replica_id, segment.id));
-        self.shared.wake(Lane::Maintenance);
+        self.shared.wake(WorkQueue::Maintenance);
     }
 
     /// Allows for framing, and for beginning an index interval too early. A search usually ends at
@@ -208,7 +208,7 @@ impl<'a> Walk<'a> {
         }
         Ok(match scanner.body(&frame)? {
             Some(body) => Stride::Taken(self.hand_over(Batch { header, body }, visit)),
-            None => Stride::Corruption(Corruption::to_body_of(header)),
+            None => Stride::Corruption(Corruption::of_body(header)),
         })
     }
 

@@ -113,7 +113,7 @@ impl Broker {
             bytes += write.record_bytes;
             for replica_id in write.replicas {
                 if let Some(hosted) = self.replicas.edit(replica_id) {
-                    hosted.replica.log.synced(ticket);
+                    hosted.replica.log.fsynced(ticket);
                 }
             }
         }

@@ -72,8 +72,8 @@ impl Broker {
         }
         // The review may have given up on a joiner that commit was waiting for.
         leader.advance_commit(log);
-        for (peer, news) in leader.news(log) {
-            self.feeds.offer(peer, news);
+        for (peer, pending) in leader.pending(log) {
+            self.feeds.offer(peer, pending);
         }
         leader.needs_watching(log)
     }
@@ -81,7 +81,7 @@ impl Broker {
     fn settle_other_role(&mut self, replica_id: ReplicaId) {
         let hosted = self.replicas.hosted.get_mut(&replica_id).expect("it is being settled");
         if let Some((follower, log)) = hosted.replica.as_follower()
-            && let Some(progress) = follower.news(log)
+            && let Some(progress) = follower.unreported_progress(log)
         {
             self.pulls.report(follower.leader, replica_id, progress);
         }

@@ -14,7 +14,7 @@ use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, Map, NodeId, ReplicaId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, Step, Update};
-use hawser_replication::{Exchange, News, Peer};
+use hawser_replication::{Exchange, Peer, Pending};
 
 use crate::Broker;
 use crate::ration::Ration;
@@ -67,9 +67,9 @@ struct Subscriber {
 }
 
 impl Feeds {
-    pub fn offer(&mut self, peer: &Peer, news: News) {
+    pub fn offer(&mut self, peer: &Peer, pending: Pending) {
         if let Some(stream) = self.streams.get_mut(&peer.replica.node) {
-            stream.offer(peer, news);
+            stream.offer(peer, pending);
         }
     }
 
@@ -123,22 +123,22 @@ impl Stream {
         }
     }
 
-    fn offer(&mut self, peer: &Peer, news: News) {
+    fn offer(&mut self, peer: &Peer, pending: Pending) {
         let replica_id = peer.replica.id;
         let Some(subscriber) = self.subscribers.get_mut(&replica_id) else { return };
-        match news {
-            News::Records if !std::mem::replace(&mut subscriber.is_due, true) => {
+        match pending {
+            Pending::Records if !std::mem::replace(&mut subscriber.is_due, true) => {
                 let electable = peer.is_electable();
                 let due = if electable { &mut self.electable_due } else { &mut self.learners_due };
                 due.push_back(replica_id);
             }
-            News::Jump if !std::mem::replace(&mut subscriber.is_due, true) => {
+            Pending::Jump if !std::mem::replace(&mut subscriber.is_due, true) => {
                 self.jumps_due.push_back(replica_id);
             }
-            News::Bounds if !std::mem::replace(&mut subscriber.is_waiting, true) => {
+            Pending::Bounds if !std::mem::replace(&mut subscriber.is_waiting, true) => {
                 self.can_wait.push(replica_id);
             }
-            News::Records | News::Jump | News::Bounds => {}
+            Pending::Records | Pending::Jump | Pending::Bounds => {}
         }
     }
 
@@ -173,9 +173,9 @@ impl Stream {
         let (leader, log) = replicas.get_mut(subscriber.leader)?.replica.as_leader()?;
         // It may have fallen out of memory while it waited in another queue.
         if !jumping.is_left()
-            && let Some((peer, news @ News::Jump)) = leader.news_for(log, replica_id)
+            && let Some((peer, pending @ Pending::Jump)) = leader.pending_for(log, replica_id)
         {
-            self.offer(peer, news);
+            self.offer(peer, pending);
             return None;
         }
         let (step, size) = leader.feed(log, replica_id, FEED_BYTES)?;
@@ -185,8 +185,8 @@ impl Stream {
             Step::Jump { .. } => jumping.spend(size + log.piece_search_cost()),
             _ => {}
         }
-        if let Some((peer, news)) = leader.news_for(log, replica_id) {
-            self.offer(peer, news);
+        if let Some((peer, pending)) = leader.pending_for(log, replica_id) {
+            self.offer(peer, pending);
         }
         // Producers that write between two pieces are sent again, so jumps must not take turns.
         if matches!(step, Step::Piece(_)) && self.jumps_due.back() == Some(&replica_id) {
@@ -214,7 +214,7 @@ impl Stream {
         if items.is_empty() && !self.exchange.must_send() {
             return None;
         }
-        let envelope = self.exchange.seal(!items.is_empty(), now);
+        let envelope = self.exchange.next_envelope(!items.is_empty(), now);
         if bytes > 0 {
             self.in_flight.push_back((envelope.number, bytes));
         }
@@ -233,7 +233,7 @@ impl Broker {
             self.end_session(from, Stream::new(envelope.session));
         }
         let stream = self.feeds.streams.get_mut(&from).expect("it was there, or was just made");
-        if !stream.exchange.open(&envelope, !updates.is_empty(), self.clock.now()) {
+        if !stream.exchange.receive(&envelope, !updates.is_empty(), self.clock.now()) {
             return self.send(from, Message::Feed(Feed::Reset(envelope.session)));
         }
         stream.renew_credit(credit);

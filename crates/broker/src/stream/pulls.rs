@@ -90,7 +90,7 @@ impl Broker {
             return;
         };
         let Feed::Items { envelope, items } = feed else { return self.start_over(leader) };
-        if !stream.exchange.open(&envelope, !items.is_empty(), self.clock.now()) {
+        if !stream.exchange.receive(&envelope, !items.is_empty(), self.clock.now()) {
             return self.start_over(leader);
         }
         stream.received_bytes += items.iter().map(size_of_item).sum::<usize>();
@@ -134,7 +134,7 @@ impl Broker {
                 continue;
             }
             let updates = std::mem::take(&mut stream.updates);
-            let envelope = stream.exchange.seal(!updates.is_empty(), self.clock.now());
+            let envelope = stream.exchange.next_envelope(!updates.is_empty(), self.clock.now());
             stream.received_bytes = 0;
             pulls.push((leader, Pull { envelope, credit: CREDIT_BYTES, updates }));
         }

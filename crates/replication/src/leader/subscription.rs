@@ -29,12 +29,12 @@ pub struct Subscription {
     pub progress: Option<Progress>,
     pub has_free_space: bool,
     stage: Stage,
-    roll_call: RequestProgress,
+    progress_request: ProgressRequest,
     epoch_start: Offset,
     next: Offset,
     /// The commit point and log start that the follower has been told.
-    told: (Offset, Offset),
-    told_aims: CompactionTargets,
+    last_sent: (Offset, Offset),
+    last_sent_targets: CompactionTargets,
     /// The ends and sizes of what a learner has been sent and has not synced.
     unsynced: VecDeque<(Offset, usize)>,
     unsynced_bytes: usize,
@@ -53,15 +53,15 @@ enum Stage {
 
 /// An idle follower says nothing, so one that has died silently looks the same until it is asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum RequestProgress {
+enum ProgressRequest {
     Due,
-    Called,
+    Sent,
     Answered,
 }
 
 /// What a follower has coming.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum News {
+pub enum Pending {
     /// To be sent at once.
     Records,
     /// It must jump, which with many producers takes a while. Commit is not waiting for it.
@@ -84,11 +84,11 @@ impl Subscription {
             progress: None,
             has_free_space: follow.has_free_space,
             stage,
-            roll_call: RequestProgress::Answered,
+            progress_request: ProgressRequest::Answered,
             epoch_start,
             next: keep.unwrap_or_default(),
-            told: (follow.committed, Offset::ZERO),
-            told_aims: CompactionTargets::default(),
+            last_sent: (follow.committed, Offset::ZERO),
+            last_sent_targets: CompactionTargets::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             transfer: None,
@@ -99,13 +99,13 @@ impl Subscription {
         !matches!(self.stage, Stage::Refusing | Stage::Refused)
     }
 
-    pub fn call_the_roll(&mut self) {
-        self.roll_call = RequestProgress::Due;
+    pub fn request_progress(&mut self) {
+        self.progress_request = ProgressRequest::Due;
     }
 
     /// Whether it has been heard from since the roll was last called.
-    pub fn is_present(&self) -> bool {
-        self.roll_call == RequestProgress::Answered
+    pub fn has_answered(&self) -> bool {
+        self.progress_request == ProgressRequest::Answered
     }
 
     pub fn is_streaming(&self) -> bool {
@@ -113,7 +113,7 @@ impl Subscription {
     }
 
     pub fn record(&mut self, progress: Progress) {
-        self.roll_call = RequestProgress::Answered;
+        self.progress_request = ProgressRequest::Answered;
         assert!(progress.durable <= self.next, "a follower has only what it was sent");
         self.progress = Some(progress);
         while let Some((_, size)) = self.unsynced.pop_front_if(|(end, _)| *end <= progress.durable)
@@ -122,21 +122,24 @@ impl Subscription {
         }
     }
 
-    pub fn news(&self, log: &Log, electable: bool) -> Option<News> {
-        let jump = if electable { News::Records } else { News::Jump };
+    pub fn pending(&self, log: &Log, electable: bool) -> Option<Pending> {
+        let jump = if electable { Pending::Records } else { Pending::Jump };
         match self.stage {
-            Stage::Accepting { .. } | Stage::Refusing => Some(News::Records),
+            Stage::Accepting { .. } | Stage::Refusing => Some(Pending::Records),
             Stage::NeedsSnapshot => (log.committed() >= self.next).then_some(jump),
             Stage::Refused => None,
-            Stage::Streaming if self.roll_call == RequestProgress::Due => Some(News::Records),
+            Stage::Streaming if self.progress_request == ProgressRequest::Due => {
+                Some(Pending::Records)
+            }
             Stage::Streaming if self.next < self.goal(log, electable) => {
-                let news = if log.is_in_memory(self.next) { News::Records } else { jump };
-                (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(news)
+                let pending = if log.is_in_memory(self.next) { Pending::Records } else { jump };
+                (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(pending)
             }
             Stage::Streaming => {
-                let has_moved =
-                    self.told.0 < log.committed().min(self.next) || self.told.1 < log.start();
-                (has_moved || self.told_aims != log.compaction.aims).then_some(News::Bounds)
+                let has_moved = self.last_sent.0 < log.committed().min(self.next)
+                    || self.last_sent.1 < log.start();
+                (has_moved || self.last_sent_targets != log.compaction.targets)
+                    .then_some(Pending::Bounds)
             }
         }
     }
@@ -156,7 +159,7 @@ impl Subscription {
         electable: bool,
         max_bytes: usize,
     ) -> Option<(Step, usize)> {
-        self.news(log, electable)?;
+        self.pending(log, electable)?;
         let unsent = self.next..self.goal(log, electable);
         let (step, size) = match (self.stage, log.is_in_memory(unsent.start)) {
             (Stage::Accepting { needs_snapshot }, _) => {
@@ -167,13 +170,13 @@ impl Subscription {
                 self.stage = Stage::Refused;
                 (Step::Conflict, 0)
             }
-            (Stage::Streaming, _) if self.roll_call == RequestProgress::Due => {
-                self.roll_call = RequestProgress::Called;
+            (Stage::Streaming, _) if self.progress_request == ProgressRequest::Due => {
+                self.progress_request = ProgressRequest::Sent;
                 (Step::RequestProgress, 0)
             }
-            (Stage::Streaming, _) if self.told_aims != log.compaction.aims => {
-                self.told_aims = log.compaction.aims;
-                (Step::Compact(self.told_aims), 0)
+            (Stage::Streaming, _) if self.last_sent_targets != log.compaction.targets => {
+                self.last_sent_targets = log.compaction.targets;
+                (Step::Compact(self.last_sent_targets), 0)
             }
             (Stage::Streaming, _) if unsent.is_empty() => self.append(log, Vec::new()),
             (Stage::Streaming, true) => {
@@ -192,15 +195,15 @@ impl Subscription {
 
     fn append(&mut self, log: &Log, batches: Vec<Batch>) -> (Step, usize) {
         self.next = batches.last().map_or(self.next, |last| last.header.end());
-        self.told = (log.committed().min(self.next), log.start());
+        self.last_sent = (log.committed().min(self.next), log.start());
         let size = batches.iter().map(Batch::size).sum();
-        (Step::Append { batches, committed: self.told.0, start: log.start() }, size)
+        (Step::Append { batches, committed: self.last_sent.0, start: log.start() }, size)
     }
 
     /// The next piece of the producer state. The last is the jump itself.
     fn jump(&mut self, log: &mut Log) -> (Step, usize) {
         let mut transfer = match self.transfer.take() {
-            Some(transfer) if transfer.is_futile() => {
+            Some(transfer) if transfer.must_restart() => {
                 self.transfer = Some(log.begin_transfer(None));
                 return (Step::DiscardPieces, 0);
             }
@@ -215,14 +218,14 @@ impl Subscription {
         }
         self.stage = Stage::Streaming;
         self.next = log.committed();
-        self.told = (log.committed(), log.start());
+        self.last_sent = (log.committed(), log.start());
         (Step::Jump { at: log.committed(), start: log.start(), producer_state }, size)
     }
 
     /// Changes will do if the follower has a producer state, and its log could be compared with
     /// ours.
     fn has_producer_state_until(&self, log: &Log) -> Option<Offset> {
-        let since = self.told.0;
+        let since = self.last_sent.0;
         (self.is_streaming() && since > log.start()).then_some(since)
     }
 }

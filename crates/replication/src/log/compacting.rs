@@ -25,14 +25,14 @@ impl Log {
         let last_aborted = self.producer_state.transactions.last_aborted();
         let final_abort = last_aborted.filter(|it| it.marker + 1 == self.committed);
         let limit = final_abort.map_or(Offset::MAX, |it| it.first).min(self.bounds().last_stable);
-        let (goal, last_goal) = (before.min(limit), self.compaction.aims.goal);
+        let (goal, last_goal) = (before.min(limit), self.compaction.targets.goal);
         (self.marks().clean == last_goal && goal > last_goal.max(self.start)).then_some(goal)
     }
 
     /// For a leader only.
     pub fn raise_compaction_goal(&mut self, before: Offset) {
         if let Some(goal) = self.next_compaction_goal(before) {
-            self.compaction.aims.goal = goal;
+            self.compaction.targets.goal = goal;
         }
     }
 

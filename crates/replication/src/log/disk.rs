@@ -31,8 +31,8 @@ impl Log {
         true
     }
 
-    pub fn synced(&mut self, through: Ticket) {
-        self.durability.synced(through);
+    pub fn fsynced(&mut self, through: Ticket) {
+        self.durability.fsynced(through);
     }
 
     pub fn corrupt(&mut self, range: Range<Offset>) {

@@ -13,7 +13,7 @@ use hawser_protocol::batch::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::bloom_filter::BloomFilter;
-use super::producer::Stop;
+use super::producer::FinalState;
 use super::{Producer, Verdict};
 
 /// Under a megabyte of memory. Short-lived producers would otherwise pile up for ever.
@@ -21,7 +21,7 @@ const MOST_LISTED: usize = 16_384;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Expired {
-    Listed(BTreeMap<ProducerId, Stop>),
+    Listed(BTreeMap<ProducerId, FinalState>),
     /// Too many to list.
     Filtered(BloomFilter),
     /// Any producer may have had state here.
@@ -37,10 +37,10 @@ impl Default for Expired {
 impl Expired {
     pub fn add(&mut self, producer: &Producer) {
         match self {
-            Self::Listed(stopped_at) => {
-                stopped_at.insert(producer.id, producer.stop());
-                if stopped_at.len() > MOST_LISTED {
-                    *self = Self::Filtered(BloomFilter::of(stopped_at.keys().copied()));
+            Self::Listed(final_states) => {
+                final_states.insert(producer.id, producer.final_state());
+                if final_states.len() > MOST_LISTED {
+                    *self = Self::Filtered(BloomFilter::of(final_states.keys().copied()));
                 }
             }
             Self::Filtered(filter) => filter.insert(producer.id),
@@ -50,8 +50,8 @@ impl Expired {
 
     /// The state that a producer had when it expired, but for its last five batches.
     pub fn recall(&self, id: ProducerId) -> Option<Producer> {
-        let Self::Listed(stopped_at) = self else { return None };
-        Some(Producer::resuming(id, *stopped_at.get(&id)?))
+        let Self::Listed(final_states) = self else { return None };
+        Some(Producer::resuming(id, *final_states.get(&id)?))
     }
 
     /// What a batch is applied to, if its producer has no state in this partition.

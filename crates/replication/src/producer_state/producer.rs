@@ -42,7 +42,7 @@ const _: () = assert!(size_of::<Producer>() <= 96, "a broker holds tens of milli
 
 /// Where an expired producer stopped: all that decides what it may write next.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Stop {
+pub struct FinalState {
     epoch: ProducerEpoch,
     next_sequence: Sequence,
     is_sequence_known: bool,
@@ -85,13 +85,13 @@ impl Producer {
         }
     }
 
-    pub fn stop(&self) -> Stop {
+    pub fn final_state(&self) -> FinalState {
         let Self { epoch, next_sequence, is_sequence_known, last_marker, .. } = *self;
-        Stop { epoch, next_sequence, is_sequence_known, last_marker }
+        FinalState { epoch, next_sequence, is_sequence_known, last_marker }
     }
 
-    pub fn resuming(id: ProducerId, stop: Stop) -> Self {
-        let Stop { epoch, next_sequence, is_sequence_known, last_marker } = stop;
+    pub fn resuming(id: ProducerId, final_state: FinalState) -> Self {
+        let FinalState { epoch, next_sequence, is_sequence_known, last_marker } = final_state;
         let blank = Self::new(Stamp { id, epoch, sequence: None });
         Self { next_sequence, is_sequence_known, last_marker, ..blank }
     }

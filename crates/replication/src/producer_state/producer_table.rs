@@ -133,14 +133,14 @@ impl ProducerTable {
     /// Returns whether it removed any. If so, the next save must be a full one.
     pub fn remove_where(
         &mut self,
-        condemned: impl Fn(&Producer) -> bool,
+        should_remove: impl Fn(&Producer) -> bool,
         mut on_removal: impl FnMut(&Producer),
     ) -> bool {
-        if !self.all().any(&condemned) {
+        if !self.all().any(&should_remove) {
             return false;
         }
         for producer in std::mem::take(self).all() {
-            if condemned(producer) {
+            if should_remove(producer) {
                 on_removal(producer);
             } else {
                 self.push(*producer);

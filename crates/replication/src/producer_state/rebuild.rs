@@ -31,7 +31,7 @@ impl Rebuild {
     pub fn new(committed: Offset, marks: CompactionMarks) -> Self {
         let (gaps, open_until) = Default::default();
         Self {
-            producer_state: ProducerState::amnesiac(committed),
+            producer_state: ProducerState::with_unknown_history(committed),
             marks,
             gaps,
             open_until,
@@ -179,7 +179,7 @@ mod tests {
     }
 
     #[test]
-    fn it_does_if_the_serial_or_the_sequence_leaves_no_room_for_a_marker() {
+    fn a_commit_covers_a_gap_if_the_serial_or_the_sequence_rules_out_a_marker() {
         let next_serial = [record(0, 0), record(2, 1), marker(3, Outcome::Commit, 1)];
         let skipped_sequence = [record(0, 0), record(2, 2), marker(3, Outcome::Commit, 5)];
         assert_eq!(rebuild(0, &next_serial), (vec![], None));

@@ -67,7 +67,7 @@ impl ProducerState {
 
 impl Transfer {
     /// Whether a transfer of the whole producer state must take its place.
-    pub fn is_futile(&self) -> bool {
+    pub fn must_restart(&self) -> bool {
         let is_long = self.entries_sent > MOST_PIECES_OF_CHANGES * self.piece_entries;
         self.changed.has_lapsed() || self.since.is_some() && is_long
     }

@@ -24,7 +24,7 @@ pub struct History {
     bytes: u64,
     /// Segments that have lost an extent, perhaps their last.
     #[serde(skip)]
-    doubted: Vec<FileId>,
+    maybe_unused: Vec<FileId>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ impl History {
     /// Notes a segment that holds nothing committed yet, unless it is known already.
     pub fn expect(&mut self, segment: Segment) {
         self.segments.entry(segment.id).or_insert_with(|| {
-            self.doubted.push(segment.id);
+            self.maybe_unused.push(segment.id);
             segment
         });
     }
@@ -102,7 +102,7 @@ impl History {
         let mut lost = Vec::new();
         for (extent, segment) in hit {
             self.extents.remove(&extent.start);
-            self.doubted.push(segment);
+            self.maybe_unused.push(segment);
             for kept in [extent.start..range.start, range.end..extent.end] {
                 if !kept.is_empty() {
                     self.extents.insert(kept.start, Extent { end: kept.end, segment });
@@ -113,19 +113,20 @@ impl History {
         lost
     }
 
-    /// Drops the extents that end by `floor`, and hands over the segments that have none left,
+    /// Drops the extents that end by `retained_from`, and hands over the segments that have none left,
     /// except for those that are about to be given another.
-    pub fn release(&mut self, floor: Offset, growing: &[FileId]) -> Vec<Segment> {
-        while let Some(first) = self.extents.first_entry().filter(|first| first.get().end <= floor)
+    pub fn release(&mut self, retained_from: Offset, growing: &[FileId]) -> Vec<Segment> {
+        while let Some(first) =
+            self.extents.first_entry().filter(|first| first.get().end <= retained_from)
         {
-            self.doubted.push(first.remove().segment);
+            self.maybe_unused.push(first.remove().segment);
         }
         let mut released = Vec::new();
-        for id in std::mem::take(&mut self.doubted) {
+        for id in std::mem::take(&mut self.maybe_unused) {
             let Some(&segment) = self.segments.get(&id) else { continue };
             if growing.contains(&id) {
-                self.doubted.push(id);
-            } else if self.extents(segment.range()).all(|(_, holder)| holder.id != id) {
+                self.maybe_unused.push(id);
+            } else if self.extents(segment.range()).all(|(_, owner)| owner.id != id) {
                 self.segments.remove(&id);
                 self.bytes -= segment.size();
                 released.push(segment);
@@ -134,7 +135,7 @@ impl History {
         released
     }
 
-    pub fn doubt_every_segment(&mut self) {
-        self.doubted = self.segments.keys().copied().collect();
+    pub fn recheck_every_segment(&mut self) {
+        self.maybe_unused = self.segments.keys().copied().collect();
     }
 }

@@ -19,15 +19,15 @@ use super::Saved;
 use super::history::History;
 use super::uncommitted::{Body, Uncommitted};
 use crate::name::{FileId, Name};
-use crate::record::{Edition, Life, LogEntry};
-use crate::segment::{Origin, Segment, Spot};
+use crate::record::{HistoryVersion, LogEntry, ReplicaInstance};
+use crate::segment::{JournalLocation, Origin, Segment};
 
 /// Keeps the checkpoint small when much of a disk is corrupt.
 const MOST_CORRUPT_HEADERS: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
 pub struct Log {
-    pub life: Life,
+    pub instance: ReplicaInstance,
     pub partition: PartitionId,
     pub start: Offset,
     pub committed: Offset,
@@ -55,7 +55,7 @@ pub struct Log {
 pub struct Unwritten {
     pub batch: Batch,
     /// `None` if it came from a checkpoint.
-    pub spot: Option<Spot>,
+    pub spot: Option<JournalLocation>,
 }
 
 /// Where to read from some offset on.
@@ -67,15 +67,15 @@ pub enum Location {
 }
 
 impl Log {
-    pub fn new(life: Life, partition: PartitionId) -> Self {
+    pub fn new(instance: ReplicaInstance, partition: PartitionId) -> Self {
         Self {
-            life,
+            instance,
             partition,
             start: Offset::ZERO,
             committed: Offset::ZERO,
             adopted: None,
             marks: CompactionMarks::default(),
-            marked_at: life.since,
+            marked_at: instance.since,
             saved: Saved::default(),
             history: History::default(),
             corrupt: BTreeMap::new(),
@@ -86,8 +86,8 @@ impl Log {
         }
     }
 
-    pub fn edition(&self) -> Edition {
-        Edition { life: self.life, since: self.marked_at }
+    pub fn history_version(&self) -> HistoryVersion {
+        HistoryVersion { instance: self.instance, since: self.marked_at }
     }
 
     pub fn end(&self) -> Offset {
@@ -126,7 +126,7 @@ impl Log {
         self.uncommitted.push_back(batch);
     }
 
-    pub fn push_unwritten(&mut self, batch: Batch, spot: Option<Spot>) {
+    pub fn push_unwritten(&mut self, batch: Batch, spot: Option<JournalLocation>) {
         self.unwritten_bytes += batch.size() as u64;
         self.unwritten.push_back(Unwritten { batch, spot });
     }
@@ -136,7 +136,7 @@ impl Log {
     }
 
     pub fn files(&self) -> impl Iterator<Item = Name> {
-        let replica_id = self.life.replica_id;
+        let replica_id = self.instance.replica_id;
         let segments = self.history.segments().values().flat_map(move |it| it.names(replica_id));
         segments.chain(self.saved.file.map(|file| Name::State(replica_id, file.id)))
     }
@@ -145,7 +145,7 @@ impl Log {
         &mut self,
         entry: LogEntry,
         payload: Option<Bytes>,
-        spot: Option<Spot>,
+        spot: Option<JournalLocation>,
     ) -> Result<(), String> {
         let (committed, end) = (self.committed, self.end());
         match entry {
@@ -247,18 +247,18 @@ impl Log {
     }
 
     /// Recovery replays from the saved state, so nothing is let go beyond that.
-    pub fn floor(&self) -> Offset {
+    pub fn retained_from(&self) -> Offset {
         self.start.min(self.saved.at)
     }
 
-    /// Forgets all before `floor`. Returns the files left empty, except for any that are growing.
-    pub fn release(&mut self, floor: Offset, growing: &[FileId]) -> Vec<Name> {
-        let replica_id = self.life.replica_id;
-        self.drop_unwritten_before(floor);
-        self.corrupt.retain(|_, header| header.end() > floor);
+    /// Forgets all before `retained_from`. Returns the files left empty, except for any that are growing.
+    pub fn release(&mut self, retained_from: Offset, growing: &[FileId]) -> Vec<Name> {
+        let replica_id = self.instance.replica_id;
+        self.drop_unwritten_before(retained_from);
+        self.corrupt.retain(|_, header| header.end() > retained_from);
         let placed = self.uncommitted.iter().filter_map(|it| Some(it.placement()?.segment));
         let growing: Vec<_> = placed.chain(self.placing).chain(growing.iter().copied()).collect();
-        let segments = self.history.release(floor, &growing).into_iter();
+        let segments = self.history.release(retained_from, &growing).into_iter();
         let states = self.saved.replaced.drain(..).map(|file| Name::State(replica_id, file));
         segments.flat_map(|segment| segment.names(replica_id)).chain(states).collect()
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::uncommitted::Uncommitted;
 use super::{Body, Catalog, Log};
 use crate::record::Placement;
-use crate::segment::Spot;
+use crate::segment::JournalLocation;
 use crate::volume::Volume;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ enum Whereabouts {
     /// `None` if it has rotted.
     Carried(Option<Bytes>),
     Journal {
-        spot: Spot,
+        spot: JournalLocation,
         bytes: u32,
     },
     Placed(Placement),
@@ -33,7 +33,7 @@ enum Whereabouts {
 impl Tails {
     /// Carries all but those that lie in this volume or a later one.
     pub fn of(catalog: &Catalog, left_from: Option<Volume>) -> Self {
-        let locate = |body: Option<&Bytes>, spot: Option<Spot>| {
+        let locate = |body: Option<&Bytes>, spot: Option<JournalLocation>| {
             let left = spot.filter(|it| left_from.is_some_and(|from| it.volume >= from));
             match left.zip(body) {
                 Some((spot, body)) => Whereabouts::Journal { spot, bytes: body.len() as u32 },
@@ -69,7 +69,7 @@ impl Tails {
     pub fn restore<E>(
         self,
         catalog: &mut Catalog,
-        mut read: impl FnMut(Spot, u32) -> Result<Option<Bytes>, E>,
+        mut read: impl FnMut(JournalLocation, u32) -> Result<Option<Bytes>, E>,
     ) -> Result<(), E> {
         for (replica_id, header, whereabouts) in self.0 {
             let body = match whereabouts {
@@ -77,13 +77,13 @@ impl Tails {
                 Whereabouts::Journal { spot, bytes } => Body::Journaled(read(spot, bytes)?, None),
                 Whereabouts::Placed(placement) => Body::Placed(placement, None),
             };
-            catalog.update(replica_id, |log| put_back(log, header, body));
+            catalog.update(replica_id, |log| restore_batch(log, header, body));
         }
         Ok(())
     }
 }
 
-fn put_back(log: &mut Log, header: BatchHeader, body: Body) {
+fn restore_batch(log: &mut Log, header: BatchHeader, body: Body) {
     match body {
         _ if header.base >= log.committed => log.push_uncommitted(Uncommitted { header, body }),
         Body::Journaled(Some(body), spot) => log.push_unwritten(Batch { header, body }, spot),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hawser_protocol::batch::{Batch, BatchHeader};
 
 use crate::record::Placement;
-use crate::segment::Spot;
+use crate::segment::JournalLocation;
 
 pub struct Uncommitted {
     pub header: BatchHeader,
@@ -13,7 +13,7 @@ pub struct Uncommitted {
 
 /// The bytes are `None` only during recovery: they have rotted, or have yet to be read.
 pub enum Body {
-    Journaled(Option<Bytes>, Option<Spot>),
+    Journaled(Option<Bytes>, Option<JournalLocation>),
     Placed(Placement, Option<Bytes>),
 }
 

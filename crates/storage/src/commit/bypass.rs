@@ -93,7 +93,7 @@ impl Bypass {
     }
 
     /// Gives back the memory that busier times needed.
-    pub fn rest(&mut self) {
+    pub fn release_buffers(&mut self) {
         self.encoder = Encoder::default();
     }
 

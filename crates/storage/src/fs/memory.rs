@@ -38,7 +38,7 @@ struct Folder {
     durable_names: BTreeMap<String, Inode>,
     unsynced: Vec<Renaming>,
     /// Counts crashes. Files and claims from before the last are void.
-    life: u64,
+    crash_count: u64,
     claimed: bool,
     operations: u64,
     time_per_operation: Duration,
@@ -60,7 +60,7 @@ impl MemoryFileSystem {
     /// The process dies: its open files and its claim are void, but the page cache survives.
     pub fn crash(&self) {
         let mut folder = self.folder.lock();
-        folder.life += 1;
+        folder.crash_count += 1;
         folder.claimed = false;
         folder.dies_after = None;
     }
@@ -172,7 +172,7 @@ impl MemoryFileSystem {
     }
 
     fn handle(&self, folder: &Folder, inode: Inode, access: Access) -> Arc<dyn File> {
-        Arc::new(MemoryFile { fs: self.clone(), life: folder.life, inode, access })
+        Arc::new(MemoryFile { fs: self.clone(), crash_count: folder.crash_count, inode, access })
     }
 }
 
@@ -196,7 +196,7 @@ impl Folder {
         self.names.values().map(|inode| inode.lock().cached.len() as u64).sum()
     }
 
-    fn room(&self) -> u64 {
+    fn free_bytes(&self) -> u64 {
         self.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.used_bytes()))
     }
 }
@@ -222,7 +222,7 @@ impl FileSystem for MemoryFileSystem {
         if std::mem::replace(&mut folder.claimed, true) {
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        Ok(Box::new(MemoryClaim { fs: self.clone(), life: folder.life }))
+        Ok(Box::new(MemoryClaim { fs: self.clone(), crash_count: folder.crash_count }))
     }
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
@@ -278,19 +278,19 @@ impl FileSystem for MemoryFileSystem {
 
 struct MemoryClaim {
     fs: MemoryFileSystem,
-    life: u64,
+    crash_count: u64,
 }
 
 impl Drop for MemoryClaim {
     fn drop(&mut self) {
         let mut folder = self.fs.folder.lock();
-        folder.claimed &= folder.life != self.life;
+        folder.claimed &= folder.crash_count != self.crash_count;
     }
 }
 
 struct MemoryFile {
     fs: MemoryFileSystem,
-    life: u64,
+    crash_count: u64,
     inode: Inode,
     access: Access,
 }
@@ -298,7 +298,7 @@ struct MemoryFile {
 impl MemoryFile {
     fn operate(&self) -> io::Result<MutexGuard<'_, Folder>> {
         let folder = self.fs.operate()?;
-        if folder.life != self.life {
+        if folder.crash_count != self.crash_count {
             return Err(io::Error::other("the file was opened before the crash"));
         }
         Ok(folder)
@@ -310,8 +310,8 @@ impl MemoryFile {
     }
 
     fn greatest_size(&self, folder: &Folder) -> u64 {
-        let room = folder.room();
-        room.saturating_add(self.inode.lock().cached.len() as u64)
+        let free_bytes = folder.free_bytes();
+        free_bytes.saturating_add(self.inode.lock().cached.len() as u64)
     }
 }
 

@@ -95,8 +95,8 @@ impl FileSystem for OverlayFileSystem {
 
 impl File for OverlayFile {
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let (edits, room) = (self.edits.lock(), buffer.len() as u64);
-        let up_to = |end: u64| end.saturating_sub(position).min(room) as usize;
+        let (edits, capacity) = (self.edits.lock(), buffer.len() as u64);
+        let up_to = |end: u64| end.saturating_sub(position).min(capacity) as usize;
         buffer.fill(0);
         if let Some(real) = &self.real {
             real.read_exact_at(&mut buffer[..up_to(edits.real_bytes)], position)?;

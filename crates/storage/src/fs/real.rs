@@ -105,12 +105,12 @@ impl FileSystem for RealFileSystem {
             }
         }
         let left = waiting.lock().len();
-        let sync_some = || std::iter::from_fn(next).try_for_each(|file| file.sync());
+        let fsync_some = || std::iter::from_fn(next).try_for_each(|file| file.sync());
         thread::scope(|scope| {
-            let spawn = |_| thread::Builder::new().spawn_scoped(scope, sync_some).ok();
+            let spawn = |_| thread::Builder::new().spawn_scoped(scope, fsync_some).ok();
             let helpers = Vec::from_iter((1..left.min(SYNCS_AT_ONCE)).map_while(spawn));
             let outcomes = helpers.into_iter().map(|it| it.join().expect("a sync does not panic"));
-            outcomes.fold(sync_some(), Result::and)
+            outcomes.fold(fsync_some(), Result::and)
         })
     }
 

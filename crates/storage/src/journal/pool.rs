@@ -35,10 +35,10 @@ impl Pool {
     }
 
     /// A file for a round of this size. If there is none, the wish is remembered.
-    pub fn offer(&mut self, round_bytes: u64) -> Option<JournalFile> {
+    pub fn offer(&mut self, group_commit_bytes: u64) -> Option<JournalFile> {
         let largest = self.spare.iter().copied().max_by_key(|file| file.bytes);
-        let file = largest.filter(|file| file.bytes >= round_bytes + FILE_OVERHEAD_BYTES);
-        self.wanted_bytes = file.is_none().then_some(round_bytes);
+        let file = largest.filter(|file| file.bytes >= group_commit_bytes + FILE_OVERHEAD_BYTES);
+        self.wanted_bytes = file.is_none().then_some(group_commit_bytes);
         self.spare.retain(|spare| Some(*spare) != file);
         self.chain.extend(file);
         file

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::round::Header;
+use super::group_commit::Header;
 use super::{BLOCK, JournalFile, Place};
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, is_full};
@@ -37,7 +37,7 @@ pub struct Replay<'a> {
 struct Found {
     file: Arc<dyn File>,
     identity: Option<JournalFile>,
-    first_round: Option<u64>,
+    first_group_commit: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +60,10 @@ impl<'a> Replay<'a> {
                 file.sync()?;
                 let identity = JournalFile::identify(folder, id, &*file)?;
                 let first = Header::decode(folder.salt(id), BLOCK, &read(&*file, BLOCK, BLOCK)?);
-                files.insert(id, Found { file, identity, first_round: first.map(|it| it.round) });
+                files.insert(
+                    id,
+                    Found { file, identity, first_group_commit: first.map(|it| it.group_commit) },
+                );
             }
         }
         let (chain, contents) = Default::default();
@@ -71,22 +74,22 @@ impl<'a> Replay<'a> {
     }
 
     /// `None` at the journal's end, or where it cannot be followed any further.
-    pub fn next_round(&mut self) -> io::Result<Option<Vec<Record>>> {
-        let is_sound = |records: &[Record]| records.iter().all(|it| it.payload.is_some());
-        let found = match self.round_here() {
-            Some(round) if is_sound(&round.1) => Some(round),
-            flawed => {
-                self.corrected_round_here().or_else(|| flawed.filter(|_| self.has_later_round()))
-            }
+    pub fn next_group_commit(&mut self) -> io::Result<Option<Vec<Record>>> {
+        let is_intact = |records: &[Record]| records.iter().all(|it| it.payload.is_some());
+        let found = match self.group_commit_here() {
+            Some(group_commit) if is_intact(&group_commit.1) => Some(group_commit),
+            flawed => self
+                .corrected_group_commit_here()
+                .or_else(|| flawed.filter(|_| self.has_later_group_commit())),
         };
         let Some((header, records)) = found else { return Ok(None) };
         let start = self.place.position as usize;
-        let end = self.contents.len().min(start + header.round_bytes() as usize);
+        let end = self.contents.len().min(start + header.group_commit_bytes() as usize);
         self.in_doubt = header.was_cached.then(|| (self.place, self.contents.slice(start..end)));
-        self.replayed_bytes += header.round_bytes();
-        self.place = self.place.after(header.round_bytes());
+        self.replayed_bytes += header.group_commit_bytes();
+        self.place = self.place.after(header.group_commit_bytes());
         if let [Record { entry: Entry::Continue(next), .. }] = records[..] {
-            self.enter(Place::at_start(next, self.place.round))?;
+            self.enter(Place::at_start(next, self.place.group_commit))?;
         }
         Ok(Some(records))
     }
@@ -94,10 +97,13 @@ impl<'a> Replay<'a> {
     /// If the last round's sync failed, the page cache may show it although the device lacks it,
     /// and no sync would mend that. So the same bytes are written again.
     pub fn settle(&self) -> io::Result<()> {
-        let whole = self.in_doubt.as_ref().filter(|(_, round)| round.len() % BLOCK_BYTES == 0);
-        let Some((place, round)) = whole else { return Ok(()) };
+        let whole = self
+            .in_doubt
+            .as_ref()
+            .filter(|(_, group_commit)| group_commit.len() % BLOCK_BYTES == 0);
+        let Some((place, group_commit)) = whole else { return Ok(()) };
         let file = &self.files[&place.file.id].file;
-        match file.write_at(place.position, round) {
+        match file.write_at(place.position, group_commit) {
             Err(error) if is_full(&error) => Ok(()),
             written => written.and_then(|()| file.sync()),
         }
@@ -105,30 +111,30 @@ impl<'a> Replay<'a> {
 
     pub fn ending(&self) -> Ending {
         let identity = self.files.get(&self.place.file.id).and_then(|found| found.identity);
-        let is_whole = identity == Some(self.place.file) && !self.has_later_round();
+        let is_whole = identity == Some(self.place.file) && !self.has_later_group_commit();
         if is_whole { Ending::Whole } else { Ending::Lossy }
     }
 
     /// The sound files outside the chain.
     pub fn spare(&self) -> Vec<JournalFile> {
-        let sound = self.files.values().filter_map(|found| found.identity);
-        sound.filter(|file| !self.chain.contains(file)).collect()
+        let intact = self.files.values().filter_map(|found| found.identity);
+        intact.filter(|file| !self.chain.contains(file)).collect()
     }
 
-    fn round_here(&self) -> Option<(Header, Vec<Record>)> {
-        let Place { position, round, .. } = self.place;
-        let header = self.header_at(position).filter(|it| it.round == round)?;
+    fn group_commit_here(&self) -> Option<(Header, Vec<Record>)> {
+        let Place { position, group_commit, .. } = self.place;
+        let header = self.header_at(position).filter(|it| it.group_commit == group_commit)?;
         Some((header, header.records(&self.contents, position)?))
     }
 
     /// A flipped bit in the framing would cost every later round, one in an uncommitted batch the
     /// rest of its log, and one in the last round would pass for a torn write. So it is corrected.
-    fn corrected_round_here(&self) -> Option<(Header, Vec<Record>)> {
-        let Place { file, position, round } = self.place;
+    fn corrected_group_commit_here(&self) -> Option<(Header, Vec<Record>)> {
+        let Place { file, position, group_commit } = self.place;
         let rest = self.contents.get(position as usize..)?;
         let header = Header::decode_despite_flipped_bit(self.folder.salt(file.id), position, rest);
-        let header = header.filter(|it| it.round == round)?;
-        let mut bytes = rest.get(..header.round_bytes() as usize)?.to_vec();
+        let header = header.filter(|it| it.group_commit == group_commit)?;
+        let mut bytes = rest.get(..header.group_commit_bytes() as usize)?.to_vec();
         let mut records = header.correct(&mut bytes).then(|| header.records(&bytes, 0))??;
         // The file stays as it is, so nothing may point into this round.
         records.iter_mut().for_each(|record| record.journaled = None);
@@ -148,11 +154,11 @@ impl<'a> Replay<'a> {
     }
 
     /// A later round would be further on in this file, or would have opened another.
-    fn has_later_round(&self) -> bool {
+    fn has_later_group_commit(&self) -> bool {
         let positions = (self.place.position..self.place.file.bytes).step_by(BLOCK_BYTES);
-        let here = positions.filter_map(|position| Some(self.header_at(position)?.round));
-        let elsewhere = self.files.values().filter_map(|found| found.first_round);
-        elsewhere.chain(here).any(|round| round > self.place.round)
+        let here = positions.filter_map(|position| Some(self.header_at(position)?.group_commit));
+        let elsewhere = self.files.values().filter_map(|found| found.first_group_commit);
+        elsewhere.chain(here).any(|group_commit| group_commit > self.place.group_commit)
     }
 
     fn header_at(&self, position: u64) -> Option<Header> {

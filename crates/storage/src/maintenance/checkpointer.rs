@@ -10,9 +10,9 @@ use std::io;
 use hawser_model::{Instant, Now};
 
 use super::Flusher;
-use crate::Lane;
-use crate::catalog::{Census, Tails};
-use crate::checkpoint::Twins;
+use crate::WorkQueue;
+use crate::catalog::{JournalUsage, Tails};
+use crate::checkpoint::CheckpointFiles;
 use crate::journal::JournalFile;
 use crate::name::Name;
 use crate::shared::Shared;
@@ -21,7 +21,7 @@ use crate::volume::Volume;
 const FILES_PER_TURN: usize = 16;
 
 pub struct Checkpointer {
-    twins: Twins,
+    checkpoint_files: CheckpointFiles,
     /// One is due, and begins once this many flushes have finished.
     awaited_flush: Option<u64>,
     underway: Option<Underway>,
@@ -40,13 +40,13 @@ struct Underway {
     oldest_needed: (Volume, JournalFile),
     /// What only earlier checkpoints need.
     released: Vec<JournalFile>,
-    to_sync: Vec<Name>,
+    to_fsync: Vec<Name>,
 }
 
 impl Checkpointer {
-    pub fn new(twins: Twins, oldest_needed: Volume, now: Instant) -> Self {
+    pub fn new(checkpoint_files: CheckpointFiles, oldest_needed: Volume, now: Instant) -> Self {
         Self {
-            twins,
+            checkpoint_files,
             awaited_flush: None,
             underway: None,
             is_wanted: false,
@@ -59,12 +59,12 @@ impl Checkpointer {
 
     pub fn work(&mut self, shared: &Shared, now: Now, flusher: &mut Flusher) -> io::Result<bool> {
         match &mut self.underway {
-            Some(underway) if underway.to_sync.is_empty() => {
+            Some(underway) if underway.to_fsync.is_empty() => {
                 shared.folder.fs.sync_folder()?;
-                self.twins.write(&*shared.folder.fs, &underway.encoded)?;
+                self.checkpoint_files.write(&*shared.folder.fs, &underway.encoded)?;
                 recycle(shared, &underway.released, underway.oldest_needed.1)?;
                 self.oldest_needed = underway.oldest_needed.0;
-                shared.wake(Lane::Journal);
+                shared.wake(WorkQueue::Journal);
                 self.underway = None;
                 self.last_ended_at = now.instant;
             }
@@ -72,7 +72,7 @@ impl Checkpointer {
                 // A fill gets one sync in its turn. Where syncs are slow, long turns here would
                 // leave a repair almost none of them.
                 let most = if shared.inbox.lock().fills.is_empty() { FILES_PER_TURN } else { 1 };
-                flusher.unsynced.sync_some(shared, &mut underway.to_sync, most)?;
+                flusher.unsynced.fsync_some(shared, &mut underway.to_fsync, most)?;
             }
             None => {
                 if self.awaited_flush.is_none() && !self.is_due(shared, now.instant) {
@@ -94,7 +94,7 @@ impl Checkpointer {
     fn is_due(&self, shared: &Shared, now: Instant) -> bool {
         let pool = shared.pool.lock();
         let journaled_bytes = pool.written_bytes - self.journaled_bytes_at_last;
-        let interval = shared.own_share_of(shared.options.checkpoint_interval);
+        let interval = shared.staggered(shared.options.checkpoint_interval);
         self.is_wanted
             || pool.awaits_checkpoint()
             || journaled_bytes >= shared.options.checkpoint_bytes.max(1)
@@ -107,12 +107,12 @@ impl Checkpointer {
         let mut catalog = shared.catalog.lock();
         let tails = Tails::of(&catalog, flusher.is_deferring.then_some(self.last_begun_in));
         self.last_begun_in = catalog.shelf.current();
-        let (census, volume) = (Census::of(&catalog), tails.oldest_needed(&catalog));
-        let released = catalog.shelf.release(volume, |it| census.needs(it));
-        let encoded = self.twins.encode(&shared.folder.label, &catalog, &tails);
+        let (journal_usage, volume) = (JournalUsage::of(&catalog), tails.oldest_needed(&catalog));
+        let released = catalog.shelf.release(volume, |it| journal_usage.needs(it));
+        let encoded = self.checkpoint_files.encode(&shared.folder.label, &catalog, &tails);
         let oldest_needed = (volume, catalog.journal().file);
-        let to_sync = flusher.unsynced.names();
-        self.underway = Some(Underway { encoded, oldest_needed, released, to_sync });
+        let to_fsync = flusher.unsynced.names();
+        self.underway = Some(Underway { encoded, oldest_needed, released, to_fsync });
     }
 }
 
@@ -122,15 +122,15 @@ fn recycle(
     released: &[JournalFile],
     oldest_needed: JournalFile,
 ) -> io::Result<()> {
-    let mut sound = Vec::new();
+    let mut intact = Vec::new();
     for &file in released {
-        match file.is_sound(&shared.folder)? {
-            true => sound.push(file),
+        match file.is_intact(&shared.folder)? {
+            true => intact.push(file),
             false => shared.catalog.lock().garbage.push(file.name()),
         }
     }
     let mut pool = shared.pool.lock();
     pool.shorten_chain(oldest_needed);
-    sound.into_iter().for_each(|file| pool.add(file));
+    intact.into_iter().for_each(|file| pool.add(file));
     Ok(())
 }

@@ -21,7 +21,7 @@ use hawser_protocol::batch::Batch;
 use self::output::Output;
 use self::sieve::Sieve;
 use crate::fs::Access;
-use crate::record::Edition;
+use crate::record::HistoryVersion;
 use crate::shared::{Purpose, Shared};
 use crate::walk::Walk;
 use crate::{Compacted, CompactionOrder, Completion};
@@ -39,7 +39,7 @@ pub struct Compactor {
 }
 
 struct Pass {
-    edition: Edition,
+    history_version: HistoryVersion,
     sieve: Sieve,
     next: Offset,
     end: Offset,
@@ -61,14 +61,14 @@ impl Compactor {
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
         let Some(mut pass) = self.pass.take() else { return Ok(self.begin(shared, out)) };
-        let replica_id = pass.edition.life.replica_id;
+        let replica_id = pass.history_version.instance.replica_id;
         let progress = if is_full { Ok(Progress::GivenUp) } else { pass.advance(shared) };
         match progress {
             Ok(Progress::Underway) => self.pass = Some(pass),
             Ok(Progress::Done) => {
                 let done =
                     Compacted { before: pass.end, has_tombstones: pass.sieve.has_tombstones };
-                shared.note(Vec::new(), Purpose::Compaction(replica_id, Some(done)));
+                shared.write_internal(Vec::new(), Purpose::Compaction(replica_id, Some(done)));
             }
             Ok(Progress::GivenUp) | Err(_) => {
                 if let Some(output) = pass.output {
@@ -101,17 +101,20 @@ impl Pass {
     ) -> Option<Self> {
         let catalog = shared.catalog.lock();
         let log = catalog.logs().get(&replica_id).filter(|log| log.marked_at <= position)?;
-        let (edition, end) = (log.edition(), order.dirty.end.min(log.saved.at));
+        let (history_version, end) = (log.history_version(), order.dirty.end.min(log.saved.at));
         let lookback =
             if order.purge_before > log.start { LAST_RECORD_LOOKBACK_OFFSETS } else { 0 };
         let next = order.dirty.start.min(Offset::new(end.get().saturating_sub(lookback)));
-        Some(Self { edition, next, end, sieve: Sieve::new(order), output: None })
+        Some(Self { history_version, next, end, sieve: Sieve::new(order), output: None })
     }
 
     fn advance(&mut self, shared: &Shared) -> io::Result<Progress> {
-        let replica_id = self.edition.life.replica_id;
+        let replica_id = self.history_version.instance.replica_id;
         let catalog = shared.catalog.lock();
-        let log = catalog.logs().get(&replica_id).filter(|log| log.edition() == self.edition);
+        let log = catalog
+            .logs()
+            .get(&replica_id)
+            .filter(|log| log.history_version() == self.history_version);
         let Some(start) = log.map(|log| log.start) else { return Ok(Progress::GivenUp) };
         drop(catalog);
         self.next = self.next.max(start);
@@ -124,7 +127,8 @@ impl Pass {
             self.note_keys(&batches, shared.options.compaction_keys);
             if self.next >= self.end {
                 let limits = shared.policy(replica_id).limits_when_compacting(&shared.options);
-                (self.next, self.output) = (start, Some(Output::new(self.edition, start, limits)));
+                (self.next, self.output) =
+                    (start, Some(Output::new(self.history_version, start, limits)));
             }
             return Ok(Progress::Underway);
         };
@@ -145,7 +149,8 @@ impl Pass {
 
     /// The next few batches. `None` if some are missing.
     fn read(&mut self, shared: &Shared) -> io::Result<Option<Vec<Batch>>> {
-        let mut walk = Walk::new(shared, self.edition.life.replica_id, self.next..self.end);
+        let mut walk =
+            Walk::new(shared, self.history_version.instance.replica_id, self.next..self.end);
         (walk.access, walk.max_bytes) = (Access::Direct, BYTES_PER_TURN);
         let (batches, walked) = walk.collect()?;
         self.next = walk.range.start;

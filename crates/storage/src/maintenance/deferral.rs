@@ -22,17 +22,17 @@ const BORNE_JOURNALS: u64 = 4;
 pub struct Load {
     pub journaled_bytes: u64,
     pub sorted_bytes: u64,
-    pub was_strained: bool,
+    pub had_slow_commit: bool,
     pub kept_bytes: u64,
     pub wasted_bytes: u64,
     pub free_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Stance {
+pub enum WriteMode {
     /// Writes twice, and sorts what is old enough when that strains nothing.
     #[default]
-    Prompt,
+    Normal,
     /// Writes pointers, and sorts in the same way.
     Deferring,
     /// Writes twice, and sorts to win back room whatever that costs.
@@ -41,7 +41,7 @@ pub enum Stance {
 
 #[derive(Default)]
 pub struct Deferral {
-    pub stance: Stance,
+    pub write_mode: WriteMode,
     quiet_ticks: u32,
     /// These count from the last strain.
     calm_ticks: u32,
@@ -54,7 +54,7 @@ impl Deferral {
         let busy_bytes = options.defer_bytes_per_second as f64 * options.tick.as_secs_f64();
         let is_busy = load.journaled_bytes as f64 >= busy_bytes;
         self.quiet_ticks = if is_busy { 0 } else { self.quiet_ticks.saturating_add(1) };
-        if load.was_strained {
+        if load.had_slow_commit {
             (self.calm_ticks, self.journaled_bytes, self.sorted_bytes) = (0, 0, 0);
         } else {
             self.calm_ticks = self.calm_ticks.saturating_add(1);
@@ -64,20 +64,20 @@ impl Deferral {
         let has_coped =
             self.calm_ticks >= PROOF_TICKS && 4 * self.sorted_bytes >= 3 * self.journaled_bytes;
         let goes_on =
-            self.stance == Stance::Deferring && self.quiet_ticks < QUIET_TICKS && !has_coped;
+            self.write_mode == WriteMode::Deferring && self.quiet_ticks < QUIET_TICKS && !has_coped;
 
         // It begins only well within the bounds, so as not to dither at one.
-        let margin = if self.stance == Stance::Deferring { 1 } else { 2 };
+        let margin = if self.write_mode == WriteMode::Deferring { 1 } else { 2 };
         let borne_bytes = (BORNE_JOURNALS * options.journal_bytes).max(load.kept_bytes / 2);
         let may_defer = margin * load.kept_bytes < options.defer_bytes
             && load.free_bytes / margin >= options.defer_min_free_bytes;
         let is_cramped = load.free_bytes < options.defer_min_free_bytes && load.kept_bytes > 0;
-        self.stance = if is_cramped || load.wasted_bytes > borne_bytes {
-            Stance::Reclaiming
-        } else if may_defer && (goes_on || is_busy && load.was_strained) {
-            Stance::Deferring
+        self.write_mode = if is_cramped || load.wasted_bytes > borne_bytes {
+            WriteMode::Reclaiming
+        } else if may_defer && (goes_on || is_busy && load.had_slow_commit) {
+            WriteMode::Deferring
         } else {
-            Stance::Prompt
+            WriteMode::Normal
         };
     }
 }
@@ -90,43 +90,43 @@ mod tests {
     const BUSY: Load = Load {
         journaled_bytes: 40 << 20,
         sorted_bytes: 0,
-        was_strained: false,
+        had_slow_commit: false,
         kept_bytes: GIB,
         wasted_bytes: 0,
         free_bytes: 100 * GIB,
     };
-    const STRAINED: Load = Load { was_strained: true, ..BUSY };
+    const SLOW: Load = Load { had_slow_commit: true, ..BUSY };
 
-    fn after(spells: &[(Load, u32)]) -> Stance {
+    fn after(intervals: &[(Load, u32)]) -> WriteMode {
         let mut deferral = Deferral::default();
-        for &(load, ticks) in spells {
+        for &(load, ticks) in intervals {
             (0..ticks).for_each(|_| deferral.review(load, &Options::default()));
         }
-        deferral.stance
+        deferral.write_mode
     }
 
     #[test]
-    fn only_a_disk_that_is_both_busy_and_strained_defers() {
-        assert_eq!(after(&[(BUSY, 100)]), Stance::Prompt);
-        assert_eq!(after(&[(Load { journaled_bytes: 1 << 20, ..STRAINED }, 100)]), Stance::Prompt);
-        assert_eq!(after(&[(STRAINED, 1)]), Stance::Deferring);
+    fn only_a_busy_disk_with_slow_commits_defers() {
+        assert_eq!(after(&[(BUSY, 100)]), WriteMode::Normal);
+        assert_eq!(after(&[(Load { journaled_bytes: 1 << 20, ..SLOW }, 100)]), WriteMode::Normal);
+        assert_eq!(after(&[(SLOW, 1)]), WriteMode::Deferring);
     }
 
     #[test]
     fn it_ends_when_the_load_does_or_when_sorting_has_kept_up() {
         let idle = Load { journaled_bytes: 0, ..BUSY };
         let coping = Load { sorted_bytes: BUSY.journaled_bytes, ..BUSY };
-        assert_eq!(after(&[(STRAINED, 1), (BUSY, 1000), (idle, 3)]), Stance::Deferring);
-        assert_eq!(after(&[(STRAINED, 1), (idle, QUIET_TICKS)]), Stance::Prompt);
-        assert_eq!(after(&[(STRAINED, 1), (coping, PROOF_TICKS)]), Stance::Prompt);
+        assert_eq!(after(&[(SLOW, 1), (BUSY, 1000), (idle, 3)]), WriteMode::Deferring);
+        assert_eq!(after(&[(SLOW, 1), (idle, QUIET_TICKS)]), WriteMode::Normal);
+        assert_eq!(after(&[(SLOW, 1), (coping, PROOF_TICKS)]), WriteMode::Normal);
     }
 
     #[test]
-    fn no_strain_lets_it_pass_a_bound() {
-        let at = |load| after(&[(STRAINED, 1), (load, 1)]);
-        assert_eq!(at(Load { kept_bytes: 64 * GIB, ..STRAINED }), Stance::Prompt);
-        assert_eq!(at(Load { free_bytes: GIB, ..STRAINED }), Stance::Reclaiming);
-        let wasteful = Load { kept_bytes: 5 * GIB, wasted_bytes: 3 * GIB, ..STRAINED };
-        assert_eq!(at(wasteful), Stance::Reclaiming);
+    fn no_slow_commit_lets_it_pass_a_bound() {
+        let at = |load| after(&[(SLOW, 1), (load, 1)]);
+        assert_eq!(at(Load { kept_bytes: 64 * GIB, ..SLOW }), WriteMode::Normal);
+        assert_eq!(at(Load { free_bytes: GIB, ..SLOW }), WriteMode::Reclaiming);
+        let wasteful = Load { kept_bytes: 5 * GIB, wasted_bytes: 3 * GIB, ..SLOW };
+        assert_eq!(at(wasteful), WriteMode::Reclaiming);
     }
 }

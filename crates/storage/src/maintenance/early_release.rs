@@ -17,7 +17,7 @@ use crate::turn::Turn;
 /// All of this replica before this offset.
 type Release = (ReplicaId, Offset);
 
-pub fn free_room(shared: &Shared) -> io::Result<()> {
+pub fn free_space(shared: &Shared) -> io::Result<()> {
     let releases: Vec<Release> = shared
         .inbox
         .lock()
@@ -42,14 +42,14 @@ fn keep_remnants(shared: &Shared, releases: Vec<Release>) -> io::Result<Vec<Rele
     for (replica_id, before) in releases {
         let catalog = shared.catalog.lock();
         let Some(log) = catalog.logs().get(&replica_id) else { continue };
-        let (life, unsaved) = (log.life, log.saved.at..before.min(log.committed));
+        let (instance, unsaved) = (log.instance, log.saved.at..before.min(log.committed));
         drop(catalog);
         if before == Offset::MAX {
             // Nobody will ask for the state of a replica that is being deleted.
             ready.push((replica_id, before));
         } else if !turn.is_over() {
             ready.push((replica_id, unsaved.end));
-            remnants.gather(shared, life, unsaved)?;
+            remnants.gather(shared, instance, unsaved)?;
         }
     }
     remnants.store(shared)?;

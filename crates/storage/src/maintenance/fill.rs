@@ -16,13 +16,13 @@ use hawser_protocol::peer::backfill::Chunk;
 use super::Maintenance;
 use crate::Completion;
 use crate::fs::{Access, is_full};
-use crate::record::{Entry, Life, Record};
+use crate::record::{Entry, Record, ReplicaInstance};
 use crate::segment::{Origin, Segment};
 use crate::shared::{Purpose, Queued, Shared};
 
 /// A missing range, and the segment that it continues unless it begins one.
 struct Part {
-    life: Life,
+    instance: ReplicaInstance,
     range: Range<Offset>,
     segment: Option<Segment>,
 }
@@ -36,7 +36,7 @@ pub fn store_next(
     let mut inbox = shared.inbox.lock();
     let is_free = inbox.growing.is_empty();
     let is_ready =
-        |it: &mut Queued<_>| maintenance.room.is_full || is_free && it.position <= position;
+        |it: &mut Queued<_>| maintenance.free_space.is_full || is_free && it.position <= position;
     let Some(mut fill) = inbox.fills.pop_front_if(is_ready) else { return Ok(false) };
     drop(inbox);
     if fill.what.batches.is_empty() {
@@ -44,7 +44,7 @@ pub fn store_next(
     }
     let Queued { replica_id, what: ref chunk, .. } = fill;
     let refusal = Completion::Filled { replica_id, range: chunk.range.clone(), stored: false };
-    if maintenance.room.is_full {
+    if maintenance.free_space.is_full {
         out.push(refusal);
         return Ok(true);
     }
@@ -56,8 +56,8 @@ pub fn store_next(
             shared.inbox.lock().growing = segments.iter().map(|segment| segment.id).collect();
             let stored = parts.into_iter().zip(segments);
             let entries =
-                stored.map(|(part, segment)| Entry::Stored(part.life, segment, part.range));
-            shared.note(
+                stored.map(|(part, segment)| Entry::Stored(part.instance, segment, part.range));
+            shared.write_internal(
                 entries.map(Record::bare).collect(),
                 Purpose::Fill(replica_id, fill.what.range),
             );
@@ -84,7 +84,8 @@ fn plan(shared: &Shared, maintenance: &Maintenance, fill: &Queued<Chunk>) -> Vec
     let Queued { replica_id, what: ref chunk, position } = *fill;
     let limits = shared.policy(replica_id).limits(&shared.options);
     let catalog = shared.catalog.lock();
-    let Some(log) = catalog.logs().get(&replica_id).filter(|log| log.life.since <= position) else {
+    let Some(log) = catalog.logs().get(&replica_id).filter(|log| log.instance.since <= position)
+    else {
         return Vec::new();
     };
     let part = |range: Range<Offset>| {
@@ -95,7 +96,7 @@ fn plan(shared: &Shared, maintenance: &Maintenance, fill: &Queued<Chunk>) -> Vec
                 && segment.id > maintenance.first_file
                 && first.is_none_or(|first| limits.count_admitted(Some(segment), [first]) > 0)
         });
-        Part { life: log.life, range, segment }
+        Part { instance: log.instance, range, segment }
     };
     log.missing(chunk.range.clone()).into_iter().map(part).collect()
 }
@@ -113,7 +114,7 @@ fn write(
     chunk: &Chunk,
     begun: &mut Vec<Segment>,
 ) -> io::Result<Segment> {
-    let (folder, replica_id) = (&shared.folder, part.life.replica_id);
+    let (folder, replica_id) = (&shared.folder, part.instance.replica_id);
     let existing =
         part.segment.map(|segment| folder.open(segment.name(replica_id), Access::Direct));
     let (segment, file) = match part.segment.zip(existing.transpose()?.flatten()) {

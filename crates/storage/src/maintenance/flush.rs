@@ -12,11 +12,11 @@ use std::io;
 use hawser_model::{Offset, ReplicaId};
 
 use super::unsynced::Unsynced;
-use crate::Lane;
+use crate::WorkQueue;
 use crate::catalog::{Log, Shelf, Unwritten};
 use crate::name::Name;
 use crate::policy::SegmentLimits;
-use crate::record::Life;
+use crate::record::ReplicaInstance;
 use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::Shared;
 use crate::state_file::StateFile;
@@ -38,7 +38,7 @@ pub struct Flusher {
 
 /// Consecutive batches, and the segment that they continue unless they begin one.
 struct Run {
-    life: Life,
+    instance: ReplicaInstance,
     origin: Origin,
     segment: Option<Segment>,
     /// Those that keep their spot get a pointer.
@@ -56,7 +56,7 @@ impl Flusher {
         if flushed.is_err() {
             shared.catalog.lock().unflushed.append(&mut self.remaining);
         }
-        shared.wake(Lane::Journal);
+        shared.wake(WorkQueue::Journal);
         flushed
     }
 
@@ -65,7 +65,7 @@ impl Flusher {
     }
 
     /// Gives back the memory that busier times needed.
-    pub fn rest(&mut self) {
+    pub fn release_buffers(&mut self) {
         self.encoder = Encoder::default();
     }
 
@@ -102,7 +102,7 @@ impl Flusher {
     }
 
     fn write_run(&mut self, shared: &Shared, run: Run) -> io::Result<()> {
-        let (replica_id, start) = (run.life.replica_id, run.batches[0].batch.header.base);
+        let (replica_id, start) = (run.instance.replica_id, run.batches[0].batch.header.base);
         let fresh = || Segment::empty(shared.folder.new_file_id(), run.origin, start);
         let segment = run.segment.unwrap_or_else(fresh);
         let Some(file) = self.unsynced.open(shared, segment.name(replica_id), segment.bytes)?
@@ -115,7 +115,7 @@ impl Flusher {
             self.encoder.append_or_point(&shared.folder, replica_id, segment, &*file, batches);
         let mut catalog = shared.catalog.lock();
         let stored = grown.as_ref().ok().and_then(|&grown| {
-            catalog.update_life(run.life, |log| log.store(grown, start..grown.end))
+            catalog.update_instance(run.instance, |log| log.store(grown, start..grown.end))
         });
         if stored.is_none() && run.segment.is_none() {
             catalog.garbage.extend(segment.names(replica_id));
@@ -130,7 +130,7 @@ impl Flusher {
         let Some(log) = catalog.logs().get(&replica_id).filter(|log| log.saved.is_large()) else {
             return Ok(());
         };
-        let (life, generation, existing) = (log.life, log.saved.generation, log.saved.file);
+        let (instance, generation, existing) = (log.instance, log.saved.generation, log.saved.file);
         let pieces = log.saved.unwritten.clone();
         drop(catalog);
 
@@ -142,8 +142,9 @@ impl Flusher {
         let grown = file.map(|file| state.append(&shared.folder, &*file, &pieces)).transpose();
         let mut catalog = shared.catalog.lock();
         let stored = grown.as_ref().ok().and_then(|grown| {
-            catalog
-                .update_life(life, |log| log.saved.note_written(generation, pieces.len(), *grown))
+            catalog.update_instance(instance, |log| {
+                log.saved.note_written(generation, pieces.len(), *grown)
+            })
         });
         if stored.is_none() && existing.is_none() {
             catalog.garbage.push(name);
@@ -178,6 +179,6 @@ impl Run {
         let count = limits.count_admitted(segment.as_ref(), consecutive.map(|it| &it.batch));
         let taken = log.unwritten().range(..count);
         let batches = taken.map(|it| Unwritten { batch: it.batch.clone(), spot: spot_of(it) });
-        Some(Self { life: log.life, origin, segment, batches: batches.collect() })
+        Some(Self { instance: log.instance, origin, segment, batches: batches.collect() })
     }
 }

@@ -89,7 +89,8 @@ fn judge(shared: &Shared, replica_id: ReplicaId, policy: &Policy, now: Timestamp
     let catalog = shared.catalog.lock();
     let Some(log) = catalog.logs().get(&replica_id) else { return Vec::new() };
     let mut verdicts = vec![judge_expiry(log, &policy.retention, now)];
-    verdicts.extend(policy.compaction.map(|it| judge_dirt(log, &it, policy.segment_age(), now)));
+    verdicts
+        .extend(policy.compaction.map(|it| judge_compaction(log, &it, policy.segment_age(), now)));
     verdicts
 }
 
@@ -104,7 +105,7 @@ fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
         held_end = extent.end;
         // The records of a gap would go with this segment, and may bear later times than its own.
         let time =
-            if follows_gap { segment.latest_believed_time() } else { segment.retention_time() };
+            if follows_gap { segment.latest_plausible_time() } else { segment.retention_time() };
         // An empty segment dates neither itself nor a gap. Both go with the next that has a batch.
         let Some(time) = time else { continue };
         let expires_at = retention.age.map_or(NEVER, |age| after(time, age));
@@ -118,7 +119,7 @@ fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
         return Verdict::NotBefore(kept_until);
     }
     Verdict::Now(Completion::Expired {
-        replica_id: log.life.replica_id,
+        replica_id: log.instance.replica_id,
         before,
         retention: *retention,
     })
@@ -155,7 +156,7 @@ fn surplus_end(log: &Log, limit: u64) -> Offset {
 
 /// The segment that is being written is left alone until it is old enough to end. So is a gap,
 /// since nothing says how old its records are.
-fn judge_dirt(
+fn judge_compaction(
     log: &Log,
     compaction: &Compaction,
     segment_age: Duration,
@@ -185,7 +186,7 @@ fn judge_dirt(
     }
     let needed = u64::from(compaction.dirty_thousandths) * (clean_bytes + dirty_bytes);
     if before > from && (1000 * dirty_bytes >= needed || overdue_at <= now) {
-        let (replica_id, compaction) = (log.life.replica_id, *compaction);
+        let (replica_id, compaction) = (log.instance.replica_id, *compaction);
         return Verdict::Now(Completion::Compactable { replica_id, before, compaction });
     }
     Verdict::NotBefore(ripe_at.unwrap_or(NEVER).min(overdue_at))

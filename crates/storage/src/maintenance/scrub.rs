@@ -20,10 +20,10 @@ use hawser_model::{Instant, Now, ReplicaId, Timestamp};
 
 use self::bookmark::Bookmark;
 use super::checkpointer::Checkpointer;
-use crate::catalog::{Census, Log};
-use crate::checkpoint::Twins;
+use crate::catalog::{JournalUsage, Log};
+use crate::checkpoint::CheckpointFiles;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
-use crate::journal::{Audit, Finding};
+use crate::journal::{Finding, JournalCheck};
 use crate::name::FileId;
 use crate::segment::{Corruption, Cursor, Scanner, Segment, Slots, Step};
 use crate::shared::Shared;
@@ -55,7 +55,7 @@ pub struct Scrub {
     replica_id: Option<ReplicaId>,
     segments: Vec<Check>,
     /// The journal files that were pointed into when the pass began, and are still to be checked.
-    shelved: Vec<(Generation, Audit)>,
+    shelved: Vec<(Generation, JournalCheck)>,
     is_underway: bool,
     /// A segment in which a reader found corruption, or in whose index. It does not wait for
     /// credit.
@@ -79,8 +79,8 @@ impl Scrub {
 
     /// Grants the next tick's reading, stores the bookmark and reports the progress.
     pub fn tick(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<()> {
-        let is_strained = shared.inbox.lock().journal.was_strained;
-        let rate = bytes_per_second(&shared.options, self.total_bytes, is_strained);
+        let has_slow_commits = shared.inbox.lock().journal.had_slow_commit;
+        let rate = bytes_per_second(&shared.options, self.total_bytes, has_slow_commits);
         self.credit_bytes = (rate * shared.options.tick.as_secs_f64()).ceil() as u64;
         if self.stored.is_some_and(|stored| stored != self.bookmark) {
             self.ticks_since_stored += 1;
@@ -127,13 +127,13 @@ impl Scrub {
                 self.bookmark.place = Some((check.replica_id, check.segment.id, check.cursor));
             }
             self.segments.pop_if(|check| check.is_done());
-        } else if let Some((generation, audit)) = self.shelved.pop() {
-            spent_bytes += self.check_shelved(shared, generation, audit)?;
+        } else if let Some((generation, journal_check)) = self.shelved.pop() {
+            spent_bytes += self.check_shelved(shared, generation, journal_check)?;
         } else if let Some(replica_id) = self.enter_next_replica(shared) {
             spent_bytes += check_state(shared, replica_id, out)?;
         } else {
-            checkpointer.is_wanted |= !Twins::are_sound(&*shared.folder.fs)?;
-            self.resting_until = now.instant + shared.own_share_of(shared.options.scrub_pause);
+            checkpointer.is_wanted |= !CheckpointFiles::are_intact(&*shared.folder.fs)?;
+            self.resting_until = now.instant + shared.staggered(shared.options.scrub_pause);
             (self.is_underway, self.completed_at) = (false, Some(now.wall));
             (self.bookmark, self.ticks_since_stored) = (Bookmark::default(), 0);
             self.hurried.clear();
@@ -168,16 +168,17 @@ impl Scrub {
         &mut self,
         shared: &Shared,
         generation: Generation,
-        mut audit: Audit,
+        mut journal_check: JournalCheck,
     ) -> io::Result<u64> {
-        let from = audit.position;
-        let finding = audit.advance(&shared.folder, self.credit_bytes.min(BYTES_PER_TURN))?;
-        let checked_bytes = audit.position - from;
+        let from = journal_check.position;
+        let finding =
+            journal_check.advance(&shared.folder, self.credit_bytes.min(BYTES_PER_TURN))?;
+        let checked_bytes = journal_check.position - from;
         self.bookmark.checked_bytes += checked_bytes;
         match finding {
-            Finding::SoundSoFar => self.shelved.push((generation, audit)),
-            Finding::Sound => {}
-            Finding::Flawed => {
+            Finding::IntactSoFar => self.shelved.push((generation, journal_check)),
+            Finding::Intact => {}
+            Finding::Corrupt => {
                 self.shelved.retain(|(its_generation, _)| *its_generation != generation);
                 self.segments = segments_pointing_into(shared, generation);
             }
@@ -210,20 +211,21 @@ impl Scrub {
 
 /// A pass ends within `scrub_period` even if live writes are slow throughout. While they are not,
 /// it goes twice as fast, which also leaves time for what the logs gain meanwhile.
-fn bytes_per_second(options: &Options, total_bytes: u64, is_strained: bool) -> f64 {
+fn bytes_per_second(options: &Options, total_bytes: u64, has_slow_commits: bool) -> f64 {
     if options.scrub_bytes_per_second == 0 {
         return 0.0;
     }
     let needed = total_bytes as f64 / options.scrub_period.max(options.tick).as_secs_f64();
-    (if is_strained { needed } else { 2.0 * needed }).max(options.scrub_bytes_per_second as f64)
+    (if has_slow_commits { needed } else { 2.0 * needed })
+        .max(options.scrub_bytes_per_second as f64)
 }
 
-fn files_pointed_into(shared: &Shared) -> Vec<(Generation, Audit)> {
+fn files_pointed_into(shared: &Shared) -> Vec<(Generation, JournalCheck)> {
     let catalog = shared.catalog.lock();
-    let census = Census::of(&catalog);
+    let journal_usage = JournalUsage::of(&catalog);
     let files = catalog.shelf.files().iter().map(|(volume, &file)| (volume.generation(), file));
-    let needed = files.filter(|&(generation, _)| census.needs(generation));
-    needed.map(|(generation, file)| (generation, Audit::of(file))).collect()
+    let needed = files.filter(|&(generation, _)| journal_usage.needs(generation));
+    needed.map(|(generation, file)| (generation, JournalCheck::of(file))).collect()
 }
 
 fn segments_pointing_into(shared: &Shared, generation: Generation) -> Vec<Check> {
@@ -341,7 +343,7 @@ impl Check {
                 );
                 let is_read = frame.pointer.is_none() || self.follows_pointers;
                 (is_read && scanner.body(&frame)?.is_none())
-                    .then(|| Corruption::to_body_of(frame.header))
+                    .then(|| Corruption::of_body(frame.header))
             }
             Step::Corruption(corruption) => Some(corruption),
             Step::End => None,

@@ -11,9 +11,9 @@ use std::mem::take;
 
 use hawser_model::Instant;
 
-use super::deferral::{Deferral, Load, Stance};
+use super::deferral::{Deferral, Load, WriteMode};
 use super::sorter::Sorter;
-use crate::catalog::Census;
+use crate::catalog::JournalUsage;
 use crate::fs::Space;
 use crate::journal::JournalFile;
 use crate::name::FileId;
@@ -25,52 +25,56 @@ pub struct Shelving {
     deferral: Deferral,
     sorter: Sorter,
     /// As of the last tick. `None` before the first.
-    census: Option<Census>,
+    journal_usage: Option<JournalUsage>,
     /// Since when each generation in use has taken no more pointers.
     ended_at: BTreeMap<Generation, Instant>,
 }
 
 impl Shelving {
     pub fn new(first_file: FileId) -> Self {
-        let (deferral, census, ended_at) = Default::default();
-        Self { deferral, sorter: Sorter::new(first_file), census, ended_at }
+        let (deferral, journal_usage, ended_at) = Default::default();
+        Self { deferral, sorter: Sorter::new(first_file), journal_usage, ended_at }
     }
 
     pub fn is_deferring(&self) -> bool {
-        self.deferral.stance == Stance::Deferring
+        self.deferral.write_mode == WriteMode::Deferring
     }
 
     pub fn kept_bytes(&self) -> u64 {
-        self.census.as_ref().map_or(0, Census::kept_bytes)
+        self.journal_usage.as_ref().map_or(0, JournalUsage::kept_bytes)
     }
 
     /// Once a tick.
     pub fn review(&mut self, shared: &Shared, journaled_bytes: u64, space: Space, now: Instant) {
-        let census = self.take_census(shared, now);
+        let journal_usage = self.take_journal_usage(shared, now);
         let load = Load {
             journaled_bytes,
             sorted_bytes: take(&mut self.sorter.sorted_bytes),
-            was_strained: take(&mut shared.inbox.lock().journal.was_strained),
-            kept_bytes: census.kept_bytes(),
-            wasted_bytes: census.wasted_bytes(),
+            had_slow_commit: take(&mut shared.inbox.lock().journal.had_slow_commit),
+            kept_bytes: journal_usage.kept_bytes(),
+            wasted_bytes: journal_usage.wasted_bytes(),
             free_bytes: space.free_bytes,
         };
         self.deferral.review(load, &shared.options);
         shared.pool.lock().is_deferring = self.is_deferring();
         let is_ripe = |generation| now - self.ended_at[generation] >= shared.options.sort_delay;
-        self.sorter.aim_at(match self.deferral.stance {
-            Stance::Reclaiming => census.most_wasteful(),
-            _ => census.generations().first_key_value().filter(|it| is_ripe(it.0)).map(|it| it.1),
+        self.sorter.aim_at(match self.deferral.write_mode {
+            WriteMode::Reclaiming => journal_usage.most_wasteful(),
+            _ => journal_usage
+                .generations()
+                .first_key_value()
+                .filter(|it| is_ripe(it.0))
+                .map(|it| it.1),
         });
-        self.census = Some(census);
+        self.journal_usage = Some(journal_usage);
     }
 
     /// Right after a review, removes the files that nothing needs. To recycle them would take a
     /// checkpoint, for which only a deferring disk is sure to have room and cause.
     pub fn clear(&self, shared: &Shared, oldest_needed: Volume) {
-        if let Some(census) = self.census.as_ref().filter(|_| !self.is_deferring()) {
+        if let Some(journal_usage) = self.journal_usage.as_ref().filter(|_| !self.is_deferring()) {
             let mut catalog = shared.catalog.lock();
-            let released = catalog.shelf.release(oldest_needed, |it| census.needs(it));
+            let released = catalog.shelf.release(oldest_needed, |it| journal_usage.needs(it));
             catalog.garbage.extend(released.into_iter().map(JournalFile::name));
         }
     }
@@ -78,27 +82,28 @@ impl Shelving {
     /// Unless room is at stake, this yields to repairs, and to strain until the next tick.
     pub fn sort(&mut self, shared: &Shared, encoder: &mut Encoder) -> io::Result<bool> {
         let inbox = shared.inbox.lock();
-        let has_time = !inbox.journal.was_strained && inbox.fills.is_empty();
+        let has_time = !inbox.journal.had_slow_commit && inbox.fills.is_empty();
         drop(inbox);
-        if !has_time && self.deferral.stance != Stance::Reclaiming {
+        if !has_time && self.deferral.write_mode != WriteMode::Reclaiming {
             return Ok(false);
         }
         self.sorter.work(shared, encoder)
     }
 
     /// Walks the catalog only if there may be pointers in it.
-    fn take_census(&mut self, shared: &Shared, now: Instant) -> Census {
-        if !self.is_deferring() && self.census.as_ref().is_some_and(Census::is_empty) {
-            return Census::default();
+    fn take_journal_usage(&mut self, shared: &Shared, now: Instant) -> JournalUsage {
+        if !self.is_deferring() && self.journal_usage.as_ref().is_some_and(JournalUsage::is_empty) {
+            return JournalUsage::default();
         }
         let catalog = shared.catalog.lock();
-        let (census, current) = (Census::of(&catalog), catalog.shelf.current().generation());
+        let (journal_usage, current) =
+            (JournalUsage::of(&catalog), catalog.shelf.current().generation());
         drop(catalog);
         let ended_at = |generation: &Generation| {
             let is_open = self.is_deferring() && *generation == current;
             (*generation, *self.ended_at.get(generation).filter(|_| !is_open).unwrap_or(&now))
         };
-        self.ended_at = census.generations().keys().map(ended_at).collect();
-        census
+        self.ended_at = journal_usage.generations().keys().map(ended_at).collect();
+        journal_usage
     }
 }

@@ -12,11 +12,11 @@ use std::sync::Arc;
 
 use hawser_model::{Offset, ReplicaId};
 
-use crate::catalog::{Log, Tenancy};
+use crate::catalog::{GenerationUsage, Log};
 use crate::fs::{Access, File};
 use crate::name::FileId;
 use crate::policy::SegmentLimits;
-use crate::record::{Edition, Entry, Record};
+use crate::record::{Entry, HistoryVersion, Record};
 use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::{Purpose, Shared};
 use crate::walk::Walk;
@@ -36,7 +36,7 @@ pub struct Sorter {
 
 /// The sorting of one extent.
 struct Job {
-    edition: Edition,
+    history_version: HistoryVersion,
     source: FileId,
     range: Range<Offset>,
     /// As it was before this job.
@@ -52,12 +52,13 @@ impl Sorter {
     }
 
     /// Says what to sort once the present job is done.
-    pub fn aim_at(&mut self, tenancy: Option<&Tenancy>) {
-        self.queue = tenancy.iter().flat_map(|it| it.segments.iter().rev().copied()).collect();
+    pub fn aim_at(&mut self, generation_usage: Option<&GenerationUsage>) {
+        self.queue =
+            generation_usage.iter().flat_map(|it| it.segments.iter().rev().copied()).collect();
     }
 
     pub fn work(&mut self, shared: &Shared, encoder: &mut Encoder) -> io::Result<bool> {
-        if shared.inbox.lock().unapplied_notes > 0 {
+        if shared.inbox.lock().unapplied_internal_writes > 0 {
             return Ok(false);
         }
         let Some(mut job) = self.job.take().or_else(|| self.plan(shared)) else { return Ok(false) };
@@ -96,8 +97,8 @@ impl Sorter {
         let target = continued.unwrap_or_else(|| {
             Segment::empty(shared.folder.new_journaled_file_id(), Origin::Sorted, range.start)
         });
-        let (edition, source, next) = (log.edition(), source.id, range.start);
-        Some(Job { edition, source, range, target, grown: target, file: None, next })
+        let (history_version, source, next) = (log.history_version(), source.id, range.start);
+        Some(Job { history_version, source, range, target, grown: target, file: None, next })
     }
 }
 
@@ -105,7 +106,7 @@ impl Sorter {
 fn next_extent(log: &Log, id: FileId) -> Option<(Range<Offset>, Segment)> {
     let history = &log.history;
     let whole = history.segments().get(&id)?.range();
-    let own = history.extents(whole).find(|(_, holder)| holder.id == id)?;
+    let own = history.extents(whole).find(|(_, owner)| owner.id == id)?;
     let is_absorbed = |(extent, segment): &(Range<Offset>, &Segment)| {
         segment.origin == Origin::Journal
             && segment.bytes < ABSORBED_BYTES
@@ -119,7 +120,7 @@ fn next_extent(log: &Log, id: FileId) -> Option<(Range<Offset>, Segment)> {
 
 impl Job {
     fn replica_id(&self) -> ReplicaId {
-        self.edition.life.replica_id
+        self.history_version.instance.replica_id
     }
 
     fn is_copied(&self) -> bool {
@@ -155,9 +156,9 @@ impl Job {
     fn is_current(&self, shared: &Shared) -> bool {
         let catalog = shared.catalog.lock();
         catalog.logs().get(&self.replica_id()).is_some_and(|log| {
-            let holder = log.history.extents(self.range.clone()).next();
-            log.edition() == self.edition
-                && holder.is_some_and(|(extent, it)| it.id == self.source && extent == self.range)
+            let owner = log.history.extents(self.range.clone()).next();
+            log.history_version() == self.history_version
+                && owner.is_some_and(|(extent, it)| it.id == self.source && extent == self.range)
                 && (self.is_fresh()
                     || log.history.ending_at(self.range.start) == Some(&self.target))
         })
@@ -180,8 +181,8 @@ impl Job {
     fn hand_over(self, shared: &Shared) {
         let segment = Segment { end: self.range.end, ..self.grown };
         shared.inbox.lock().growing = vec![segment.id];
-        let entry = Entry::Rewritten(self.edition, segment, self.range);
-        shared.note(vec![Record::bare(entry)], Purpose::Sorting);
+        let entry = Entry::Rewritten(self.history_version, segment, self.range);
+        shared.write_internal(vec![Record::bare(entry)], Purpose::Sorting);
     }
 
     fn discard(self, shared: &Shared) {

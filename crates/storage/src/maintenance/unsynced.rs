@@ -75,7 +75,7 @@ impl Unsynced {
 
     /// Syncs a few of these, and takes them off the list. All of their data is sent first, so
     /// that one commit of the file system's own journal serves for them all.
-    pub fn sync_some(
+    pub fn fsync_some(
         &mut self,
         shared: &Shared,
         names: &mut Vec<Name>,

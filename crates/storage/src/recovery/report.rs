@@ -50,11 +50,11 @@ fn read_state(
         return Ok(None);
     }
     let (file, in_memory) = (log.saved.file, log.saved.unwritten.clone());
-    let (life, since_save) = (log.life, log.saved.at..log.committed);
+    let (instance, since_save) = (log.instance, log.saved.at..log.committed);
     drop(catalog);
 
     let stored = file.map_or(Ok(Some(Vec::new())), |file| file.read(&shared.folder, replica_id))?;
-    let replay = remnants.headers(shared, life, since_save)?;
+    let replay = remnants.headers(shared, instance, since_save)?;
     Ok(stored.zip(replay).map(|(mut saved, replay)| {
         saved.extend(in_memory);
         RecoveredState { saved, replay }

@@ -65,7 +65,7 @@ fn read_placed(
 /// write, by a round that also proves that the last one replayed was whole.
 pub fn cut_lost_tails(shared: &Shared) {
     let mut catalog = shared.catalog.lock();
-    let mut records = vec![Record::bare(Entry::Seal)];
+    let mut records = vec![Record::bare(Entry::EndMarker)];
     for (&replica_id, log) in catalog.logs() {
         let end = log.uncommitted().last().map_or(log.committed, |batch| batch.header.end());
         records.extend((end < log.end()).then(|| Record::bare(Entry::LostTail(replica_id, end))));
@@ -74,6 +74,6 @@ pub fn cut_lost_tails(shared: &Shared) {
         catalog.apply(record.clone()).expect("any tail may be cut");
     }
     drop(catalog);
-    let purpose = if records.len() > 1 { Purpose::Recovery } else { Purpose::Seal };
-    shared.note(records, purpose);
+    let purpose = if records.len() > 1 { Purpose::Recovery } else { Purpose::EndMarker };
+    shared.write_internal(records, purpose);
 }

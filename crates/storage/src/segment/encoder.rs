@@ -7,7 +7,7 @@ use hawser_model::ReplicaId;
 use hawser_protocol::batch::Batch;
 
 use super::frame::{self, MOST_HEADER_BYTES};
-use super::{Cursor, Origin, Segment, Slots, Spot};
+use super::{Cursor, JournalLocation, Origin, Segment, Slots};
 use crate::folder::Folder;
 use crate::fs::{BLOCK_BYTES, File};
 
@@ -38,7 +38,7 @@ impl Encoder {
         replica_id: ReplicaId,
         mut segment: Segment,
         file: &dyn File,
-        batches: impl ExactSizeIterator<Item = (&'a Batch, Option<Spot>)> + Clone,
+        batches: impl ExactSizeIterator<Item = (&'a Batch, Option<JournalLocation>)> + Clone,
     ) -> io::Result<Segment> {
         let (salt, position) = (folder.salt(segment.id), segment.bytes);
         let mut slots = Slots::new(folder, segment.id, position);

@@ -11,8 +11,8 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use hawser_protocol::batch::{Batch, BatchHeader};
 
-use super::{Pointer, Spot};
-use crate::checksum::{SEAL_BYTES, Salt, checksum};
+use super::{JournalLocation, Pointer};
+use crate::checksum::{SALTED_CHECKSUM_BYTES, Salt, checksum};
 use crate::fs::BLOCK_BYTES;
 
 /// Follows the seal. Makes the search for a frame quick, and names the layout.
@@ -47,7 +47,7 @@ pub fn encode(
     salt: Salt,
     position: u64,
     batch: &Batch,
-    spot: Option<Spot>,
+    spot: Option<JournalLocation>,
     ends_block: bool,
     out: &mut Vec<u8>,
 ) {
@@ -58,13 +58,13 @@ pub fn encode(
     let size = FIXED_BYTES + variable.expect("a batch's header is small").len();
     let end = position + (size + body.len()) as u64;
     let padding = if ends_block { end.wrapping_neg() % BLOCK_BYTES as u64 } else { 0 };
-    let mut fields = &mut header[SEAL_BYTES..];
+    let mut fields = &mut header[SALTED_CHECKSUM_BYTES..];
     fields.put_slice(&MARKER);
     fields.put_u8(size as u8);
     fields.put_u32_le(batch.body.len().try_into().expect("a batch is under 4 GiB"));
     fields.put_u32_le(spot.map_or_else(|| checksum(body), |it| it.checksum));
     fields.put_u16_le(padding as u16);
-    salt.seal(position, &mut header[..size]);
+    salt.put_checksum(position, &mut header[..size]);
     out.extend_from_slice(&header[..size]);
     out.extend_from_slice(body);
     out.put_bytes(0, padding as usize);
@@ -72,9 +72,9 @@ pub fn encode(
 
 /// The frame that begins these bytes, if its header is sound.
 pub fn decode(salt: Salt, position: u64, bytes: &[u8]) -> Option<Frame> {
-    let mut fields = bytes.get(SEAL_BYTES..FIXED_BYTES)?.strip_prefix(&MARKER)?;
+    let mut fields = bytes.get(SALTED_CHECKSUM_BYTES..FIXED_BYTES)?.strip_prefix(&MARKER)?;
     let header = bytes.get(..usize::from(fields.get_u8()))?;
-    salt.unseal(position, header)?;
+    salt.verify(position, header)?;
     let (batch_header, pointer) = postcard::from_bytes(header.get(FIXED_BYTES..)?).ok()?;
     Some(Frame {
         header: batch_header,

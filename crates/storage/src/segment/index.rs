@@ -13,7 +13,7 @@ use bytes::{Buf, BufMut};
 use hawser_model::{Offset, ReplicaId, Timestamp};
 
 use super::{Cursor, Segment};
-use crate::checksum::{SEAL_BYTES, Salt};
+use crate::checksum::{SALTED_CHECKSUM_BYTES, Salt};
 use crate::folder::Folder;
 use crate::fs::{Access, File};
 use crate::name::{FileId, Name};
@@ -46,11 +46,11 @@ impl Slots {
     pub fn add(&mut self, frame: Cursor, end_position: u64) {
         while self.next * self.interval_bytes < end_position {
             let mut slot = [0; SLOT_BYTES];
-            let mut fields = &mut slot[SEAL_BYTES..];
+            let mut fields = &mut slot[SALTED_CHECKSUM_BYTES..];
             fields.put_u64_le(frame.position);
             fields.put_u64_le(frame.offset.get());
             fields.put_i64_le(frame.greatest_time.get());
-            self.salt.seal(self.next, &mut slot);
+            self.salt.put_checksum(self.next, &mut slot);
             self.bytes.extend_from_slice(&slot);
             self.next += 1;
         }
@@ -114,7 +114,7 @@ impl Index {
         if let Some(file) = &self.file {
             file.read_at(slot_position(slot), &mut bytes)?;
         }
-        let cursor = self.salt.unseal(slot, &bytes).map(|mut fields| Cursor {
+        let cursor = self.salt.verify(slot, &bytes).map(|mut fields| Cursor {
             position: fields.get_u64_le(),
             offset: Offset::new(fields.get_u64_le()),
             greatest_time: Timestamp::new(fields.get_i64_le()),

@@ -25,7 +25,7 @@ pub struct Pointer {
 
 /// Where the journal put a body.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Spot {
+pub struct JournalLocation {
     pub volume: Volume,
     pub pointer: Pointer,
     pub checksum: u32,

@@ -61,7 +61,7 @@ pub struct Corruption {
 }
 
 impl Corruption {
-    pub fn to_body_of(header: BatchHeader) -> Self {
+    pub fn of_body(header: BatchHeader) -> Self {
         Self { range: header.base..header.end(), header: Some(header) }
     }
 }
@@ -206,8 +206,9 @@ impl<'a> Scanner<'a> {
         let block = BLOCK_BYTES as u64;
         let positions = start / block * block..end.next_multiple_of(block);
         let mut buffer = AlignedBuffer::default();
-        let room = buffer.get((positions.end - positions.start) as usize);
-        let read = self.file.as_ref().map_or(Ok(0), |file| file.read_at(positions.start, room))?;
+        let destination = buffer.get((positions.end - positions.start) as usize);
+        let read =
+            self.file.as_ref().map_or(Ok(0), |file| file.read_at(positions.start, destination))?;
         self.window = buffer.freeze(read);
         self.window_positions = positions;
         Ok(())

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ProducerEpoch, ProducerId, Timestamp};
 use hawser_protocol::batch::{Batch, Builder, Compression, Kind, Outcome, Stamp, Submitted};
 use hawser_storage::{
-    Change, Command, Compacted, CompactionOrder, Completion, Lane, Options, ReadError,
+    Change, Command, Compacted, CompactionOrder, Completion, Options, ReadError, WorkQueue,
 };
 
 use crate::rig::{REPLICA, Rig, deferring, offsets};
@@ -204,7 +204,7 @@ fn a_power_loss_at_any_step_loses_no_keys_last_record() {
 fn a_pass_is_given_up_if_history_is_missing_or_the_marks_change() {
     let (mut rig, end) = holding(&long_log());
     rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
-    (0..2).for_each(|_| _ = rig.work(Lane::Maintenance));
+    (0..2).for_each(|_| _ = rig.work(WorkQueue::Maintenance));
     rig.queue(vec![Change::Mark { replica_id: REPLICA, marks: CompactionMarks::default() }]);
     assert_eq!(outcome(&mut rig), None);
     assert_eq!(contents(&mut rig, end), long_log());
@@ -218,7 +218,7 @@ fn a_pass_is_given_up_if_history_is_missing_or_the_marks_change() {
 #[test]
 fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
     let log: Vec<_> = (0..60).map(|scan| format!("parcel={scan}")).collect();
-    for maintenance_turns_per_round in 1..12 {
+    for maintenance_turns_per_group_commit in 1..12 {
         let mut rig = Rig::with(Options { sort_delay: Duration::from_secs(1), ..deferring() });
         rig.pass(rig.options.tick);
         let (mut rig, end) = holding_in(rig, &log);
@@ -231,8 +231,9 @@ fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
         rig.now.instant = rig.now.instant + Duration::from_secs(1);
         rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
         for _ in 0..40 {
-            (0..maintenance_turns_per_round).for_each(|_| _ = rig.work(Lane::Maintenance));
-            rig.work(Lane::Journal);
+            (0..maintenance_turns_per_group_commit)
+                .for_each(|_| _ = rig.work(WorkQueue::Maintenance));
+            rig.work(WorkQueue::Journal);
         }
         assert!(outcome(&mut rig).is_some());
         assert_eq!(contents(&mut rig, end), ["parcel=59"]);
@@ -252,7 +253,7 @@ fn batches_that_decompress_to_far_more_than_their_size_are_compacted_one_at_a_ti
     rig.checkpoint();
 
     rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..BOMBS, 0) });
-    let turns = (0..).take_while(|_| rig.work(Lane::Maintenance)).count() as u64;
+    let turns = (0..).take_while(|_| rig.work(WorkQueue::Maintenance)).count() as u64;
 
     // Each is decompressed once to note its keys, and once to be copied.
     assert!(turns >= 2 * BOMBS, "flushes had only {turns} chances to run");
@@ -273,8 +274,8 @@ fn passes_over_tiny_segments_write_few_in_a_turn_and_leave_no_growing_pile_of_fi
         while rig.take(|it| matches!(it, Completion::Compacted { .. }).then_some(())).is_empty() {
             let before = rig.files(".segment").len();
             rig.now.instant = rig.now.instant + Duration::from_millis(10);
-            rig.work(Lane::Maintenance);
-            rig.work(Lane::Journal);
+            rig.work(WorkQueue::Maintenance);
+            rig.work(WorkQueue::Journal);
 
             let after = rig.files(".segment").len();
             assert!(after < 250, "{after} files hold 100 segments");

@@ -20,7 +20,7 @@ fn settled(mut rig: Rig) -> Rig {
 }
 
 #[test]
-fn a_reader_is_refused_a_corrupted_batch_until_it_is_mended() {
+fn a_reader_is_refused_a_corrupted_batch_until_it_is_repaired() {
     let mut rig = settled(Rig::new());
     rig.corrupt_record(".segment", 20);
 
@@ -81,16 +81,16 @@ fn a_corrupt_index_gives_no_wrong_answer_and_is_rebuilt() {
     let indexes = rig.files(".index");
     let contents =
         |rig: &Rig| indexes.iter().map(|it| rig.memory.read(it).unwrap()).collect::<Vec<_>>();
-    let sound = contents(&rig);
+    let intact = contents(&rig);
     rig.remove(&indexes[0]);
-    rig.overwrite(&indexes[1], 0, &vec![0xff; sound[1].len()]);
+    rig.overwrite(&indexes[1], 0, &vec![0xff; intact[1].len()]);
 
     for offset in 0..60 {
         assert_eq!(rig.read(offset..offset + 1), Ok(batches(offset..offset + 1)));
     }
 
     assert_eq!(rig.take_corruption(), []);
-    assert_eq!(contents(&rig), sound);
+    assert_eq!(contents(&rig), intact);
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn the_scrub_asks_for_corrupted_state_to_be_saved_again() {
 }
 
 #[test]
-fn either_checkpoint_may_corrupt_and_the_scrub_mends_it() {
+fn either_checkpoint_may_be_corrupt_and_the_scrub_repairs_it() {
     let mut rig = settled(Rig::with(Options::tiny()));
     rig.pass(3 * A_PASS_OF_THE_SCRUB);
     rig.memory.flip_bit("a.checkpoint", 300);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::{Offset, ReplicaId};
-use hawser_storage::{Change, Command, Lane, Options, Priority, ReadError, ReadId};
+use hawser_storage::{Change, Command, Options, Priority, ReadError, ReadId, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batches, deferring, offsets, partition};
 
@@ -11,7 +11,7 @@ const NEIGHBOUR: ReplicaId = ReplicaId::new(18);
 const A_WHILE: Duration = Duration::from_secs(10);
 
 /// It defers from the first record on, and sorts only after this delay.
-fn strained(sort_delay: Duration) -> Rig {
+fn with_slow_commits(sort_delay: Duration) -> Rig {
     let mut rig = Rig::with(Options { sort_delay, skip_journal_bytes: u64::MAX, ..deferring() });
     rig.pass(rig.options.tick);
     rig
@@ -27,7 +27,7 @@ fn append_slowly(rig: &mut Rig, replica_id: ReplicaId, end: u64, at_a_time: u64)
 
 #[test]
 fn what_was_written_once_outlasts_checkpoints_and_a_power_loss() {
-    let mut rig = strained(Duration::MAX);
+    let mut rig = with_slow_commits(Duration::MAX);
     append_slowly(&mut rig, REPLICA, 2000, 20);
     rig.checkpoint();
     assert_eq!(rig.try_find(".segment", 1000), None);
@@ -38,7 +38,7 @@ fn what_was_written_once_outlasts_checkpoints_and_a_power_loss() {
 
 #[test]
 fn once_there_is_time_it_is_sorted_and_the_journal_shrinks_back() {
-    let mut rig = strained(Duration::from_secs(1));
+    let mut rig = with_slow_commits(Duration::from_secs(1));
     append_slowly(&mut rig, REPLICA, 4000, 20);
     assert!(rig.bytes_in(".journal") > 3 * rig.options.journal_bytes);
 
@@ -52,8 +52,8 @@ fn once_there_is_time_it_is_sorted_and_the_journal_shrinks_back() {
 }
 
 #[test]
-fn corrupt_in_a_batch_left_in_the_journal_costs_only_that_batch() {
-    let mut rig = strained(Duration::MAX);
+fn corruption_in_a_batch_left_in_the_journal_costs_only_that_batch() {
+    let mut rig = with_slow_commits(Duration::MAX);
     append_slowly(&mut rig, REPLICA, 400, 20);
     rig.checkpoint();
     rig.corrupt_record(".journal", 130);
@@ -65,8 +65,8 @@ fn corrupt_in_a_batch_left_in_the_journal_costs_only_that_batch() {
 }
 
 #[test]
-fn the_scrub_finds_corrupt_in_the_journal_and_in_pointers_with_no_reader_to_help() {
-    let mut rig = strained(Duration::MAX);
+fn the_scrub_finds_corruption_in_the_journal_and_in_pointers_with_no_reader_to_help() {
+    let mut rig = with_slow_commits(Duration::MAX);
     append_slowly(&mut rig, REPLICA, 1000, 20);
     rig.checkpoint();
     rig.corrupt_record(".journal", 130);
@@ -81,7 +81,7 @@ fn the_scrub_finds_corrupt_in_the_journal_and_in_pointers_with_no_reader_to_help
 
 #[test]
 fn where_each_pointer_costs_a_seek_no_piece_of_work_follows_many() {
-    let mut rig = strained(Duration::MAX);
+    let mut rig = with_slow_commits(Duration::MAX);
     append_slowly(&mut rig, REPLICA, 1000, 20);
     (rig.options.defer_bytes, rig.options.sort_delay) = (0, Duration::from_secs(1));
     rig.checkpoint();
@@ -91,7 +91,7 @@ fn where_each_pointer_costs_a_seek_no_piece_of_work_follows_many() {
     let (id, range, priority) = (ReadId(0), offsets(0..1000), Priority::Bulk);
     rig.submit(Command::Read { id, replica_id: REPLICA, range, max_bytes: 8 << 20, priority });
     let before = rig.memory.operations();
-    rig.work(Lane::Reads);
+    rig.work(WorkQueue::Reads);
     assert!(rig.memory.operations() - before < 50);
 
     rig.pass(A_WHILE);
@@ -100,8 +100,8 @@ fn where_each_pointer_costs_a_seek_no_piece_of_work_follows_many() {
 }
 
 #[test]
-fn a_quiet_replica_cannot_pin_the_room_of_a_deleted_one() {
-    let mut rig = strained(Duration::MAX);
+fn a_quiet_replica_cannot_pin_the_free_space_of_a_deleted_one() {
+    let mut rig = with_slow_commits(Duration::MAX);
     rig.write(Change::Create { replica_id: NEIGHBOUR, partition: partition(NEIGHBOUR) });
     for turn in 0..200 {
         rig.append(turn..turn + 1);

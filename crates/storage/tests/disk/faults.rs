@@ -28,7 +28,7 @@ fn jammed(end: u64) -> Rig {
 }
 
 #[test]
-fn a_failed_write_or_sync_retires_the_disk_and_is_never_retried() {
+fn a_failed_write_or_fsync_retires_the_disk_and_is_never_retried() {
     for fault in [Fault::Eio, Fault::FailFsync, Fault::TornWrite, Fault::LoseUnsynced] {
         let mut rig = Rig::new();
         rig.append(0..20);

@@ -4,19 +4,19 @@ use std::time::Duration;
 
 use hawser_model::{BrokerEpoch, Offset, ReplicaId};
 use hawser_storage::fs::BLOCK_BYTES;
-use hawser_storage::{Change, Lane, Options};
+use hawser_storage::{Change, Options, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition};
 
 /// Flips a bit in the header of the round that holds this record.
-fn corrupt_round(rig: &Rig, offset: u64) {
+fn corrupt_group_commit(rig: &Rig, offset: u64) {
     // One flipped bit would be corrected.
     let (name, at) = rig.find(".journal", offset);
     (0..2).for_each(|bit| rig.memory.flip_bit(&name, (at - at % BLOCK_BYTES as u64) * 8 + bit));
 }
 
 #[test]
-fn all_that_has_arrived_takes_one_write_and_one_sync() {
+fn all_that_has_arrived_takes_one_write_and_one_fsync() {
     let mut rig = Rig::with(Options::default());
     for replica_id in (100..500).map(ReplicaId::new) {
         rig.queue(vec![Change::Create { replica_id, partition: partition(replica_id) }]);
@@ -25,7 +25,7 @@ fn all_that_has_arrived_takes_one_write_and_one_sync() {
     (0..10).for_each(|n| rig.queue(vec![Change::Delete { replica_id: ReplicaId::new(100 + n) }]));
     let before = rig.memory.operations();
 
-    rig.work(Lane::Journal);
+    rig.work(WorkQueue::Journal);
 
     assert!(rig.is_all_durable());
     assert_eq!(rig.memory.operations() - before, 3, "a write, its size, and a sync");
@@ -65,7 +65,7 @@ fn a_write_larger_than_the_whole_journal_is_stored() {
 }
 
 #[test]
-fn a_flawed_last_round_is_a_torn_tail() {
+fn a_corrupt_last_group_commit_is_a_torn_tail() {
     let mut rig = Rig::new();
     rig.append(0..1);
     rig.append(1..2);
@@ -81,7 +81,7 @@ fn a_flawed_last_round_is_a_torn_tail() {
 }
 
 #[test]
-fn once_the_disk_has_idled_corrupt_in_its_last_write_is_not_a_torn_tail() {
+fn once_the_disk_has_idled_corruption_in_its_last_write_is_not_a_torn_tail() {
     let mut rig = Rig::new();
     rig.append(0..2);
     rig.pass(Duration::from_secs(1));
@@ -94,7 +94,7 @@ fn once_the_disk_has_idled_corrupt_in_its_last_write_is_not_a_torn_tail() {
 }
 
 #[test]
-fn nor_is_corrupt_in_what_a_recovery_has_reported() {
+fn corruption_in_what_a_recovery_has_reported_is_not_a_torn_tail() {
     for last in 0..12 {
         let mut rig = Rig::new();
         (0..=last).for_each(|n| rig.append(n..n + 1));
@@ -148,7 +148,7 @@ fn a_corrupted_uncommitted_batch_is_a_lost_tail_until_the_next_write() {
 }
 
 #[test]
-fn one_flipped_bit_anywhere_in_a_round_costs_at_most_the_batch_that_it_is_in() {
+fn one_flipped_bit_anywhere_in_a_group_commit_costs_at_most_the_batch_that_it_is_in() {
     let mut rig = Rig::new();
     (0..6).for_each(|n| rig.append(n..n + 1));
     let (image, (name, at)) = (rig.memory.image(), rig.find(".journal", 2));
@@ -166,7 +166,7 @@ fn one_flipped_bit_anywhere_in_a_round_costs_at_most_the_batch_that_it_is_in() {
 }
 
 #[test]
-fn one_flipped_bit_costs_nothing_in_the_last_round_or_in_an_uncommitted_batch() {
+fn one_flipped_bit_costs_nothing_in_the_last_group_commit_or_in_an_uncommitted_batch() {
     let mut rig = Rig::new();
     for range in [0..2, 2..4] {
         rig.write(Change::Append {
@@ -198,7 +198,7 @@ fn corrupted_framing_makes_the_disk_lossy_until_the_next_write() {
     for corrupted in 0..11 {
         let mut rig = Rig::new();
         (0..12).for_each(|n| rig.append(n..n + 1));
-        corrupt_round(&rig, corrupted);
+        corrupt_group_commit(&rig, corrupted);
 
         for _ in 0..2 {
             let found = rig.restart();

@@ -81,7 +81,7 @@ fn trimming_all_that_is_committed_spares_the_uncommitted_batches_beside_it() {
 }
 
 #[test]
-fn corrupt_in_an_uncommitted_batch_that_skipped_the_journal_is_a_lost_tail() {
+fn corruption_in_an_uncommitted_batch_that_skipped_the_journal_is_a_lost_tail() {
     let mut rig = skipping();
     append_uncommitted(&mut rig, WARM..WARM + LARGE);
     rig.corrupt_record(".segment", WARM + 2);
@@ -93,7 +93,7 @@ fn corrupt_in_an_uncommitted_batch_that_skipped_the_journal_is_a_lost_tail() {
 }
 
 #[test]
-fn without_room_in_its_segment_an_append_goes_to_the_journal_after_all() {
+fn without_free_space_in_its_segment_an_append_goes_to_the_journal_after_all() {
     let mut rig = skipping();
     rig.faulty.inject(Fault::Full).unwrap();
 
@@ -112,9 +112,9 @@ fn a_large_file_is_removed_a_little_at_a_time() {
     rig.queue(vec![Change::Delete { replica_id: REPLICA }]);
 
     let mut sizes = vec![rig.bytes_in(".segment")];
-    until_idle(|lane| {
+    until_idle(|work_queue| {
         sizes.push(rig.bytes_in(".segment"));
-        rig.work(lane)
+        rig.work(work_queue)
     });
 
     sizes.dedup();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, Lane, SavedState};
+use hawser_storage::{Change, Command, Completion, SavedState, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batches, offsets, partition};
 
@@ -23,7 +23,7 @@ fn no_other_work_comes_before_the_file_that_the_journal_is_waiting_for() {
     for changes in [vec![large]].into_iter().chain(vec![Vec::new(); 200]) {
         rig.queue(changes);
         while !rig.is_all_durable() {
-            assert!(rig.work(Lane::Journal) || rig.work(Lane::Maintenance));
+            assert!(rig.work(WorkQueue::Journal) || rig.work(WorkQueue::Maintenance));
         }
     }
 
@@ -53,14 +53,14 @@ fn a_slow_disk_shows_progress_while_it_flushes_many_replicas() {
     rig.queue(replicas.clone().map(|replica_id| append(replica_id, 1)).collect());
     rig.queue(vec![append(REPLICA, 1)]);
     while !rig.is_all_durable() {
-        assert!(rig.work(Lane::Journal) || rig.work(Lane::Maintenance));
+        assert!(rig.work(WorkQueue::Journal) || rig.work(WorkQueue::Maintenance));
     }
 
     // The backlog is now too long for another batch to be taken.
     rig.queue(vec![append(REPLICA, 2)]);
-    while rig.work(Lane::Journal) || !rig.is_all_durable() {
+    while rig.work(WorkQueue::Journal) || !rig.is_all_durable() {
         let before = rig.memory.operations();
-        rig.work(Lane::Maintenance);
+        rig.work(WorkQueue::Maintenance);
         let took = OPERATION * (rig.memory.operations() - before) as u32;
         assert!(took < Duration::from_secs(1), "a turn took {took:?}");
     }

@@ -11,7 +11,7 @@ use hawser_model::{DiskId, Instant, Now, Offset};
 use hawser_storage::fs::{
     Access, AlignedBuffer, Fault, FaultyFileSystem, FileSystem, RealFileSystem,
 };
-use hawser_storage::{Change, Command, Completion, Disk, Lane, OpenError, Options, Priority};
+use hawser_storage::{Change, Command, Completion, Disk, OpenError, Options, Priority, WorkQueue};
 use hawser_storage::{ReadId, Ticket, check_owner};
 
 use crate::rig::{REPLICA, batches, offsets, owner, partition, witness};
@@ -29,10 +29,10 @@ fn run(fs: impl FileSystem + 'static, story: impl FnOnce(&Running)) {
         Disk::open(Arc::new(fs), &owner(), DiskId::new(1), Options::tiny(), now()).unwrap();
     let (tell, heard) = channel();
     std::thread::scope(|scope| {
-        for lane in Lane::ALL {
+        for work_queue in WorkQueue::ALL {
             let (disk, tell, mut out) = (&disk, tell.clone(), Vec::new());
             scope.spawn(move || {
-                while disk.work(lane, now(), &mut out) || disk.wait(lane, now()) {
+                while disk.work(work_queue, now(), &mut out) || disk.wait(work_queue, now()) {
                     out.drain(..).for_each(|completion| _ = tell.send(completion));
                 }
             });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hawser_model::{Compaction, Offset, Retention, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{
-    Change, Command, Completion, Lane, Options, Priority, ReadError, ReadId, SavedState,
+    Change, Command, Completion, Options, Priority, ReadError, ReadId, SavedState, WorkQueue,
 };
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets};
@@ -256,7 +256,7 @@ fn a_read_over_many_small_segments_of_a_slow_disk_ends_early() {
     let (id, range, priority) = (ReadId(0), offsets(0..100), Priority::Client);
     rig.submit(Command::Read { id, replica_id: REPLICA, range, max_bytes: 1 << 20, priority });
     let before = rig.memory.operations();
-    rig.work(Lane::Reads);
+    rig.work(WorkQueue::Reads);
 
     assert!(rig.memory.operations() - before < 30);
     assert_eq!(rig.read(0..100).unwrap().len(), 100);

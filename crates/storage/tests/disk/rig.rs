@@ -13,7 +13,7 @@ use hawser_model::{
 use hawser_protocol::batch::{Batch, Builder};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::fs::{Access, FaultyFileSystem, FileSystem, MemoryFileSystem};
-use hawser_storage::{Change, Command, Completion, Disk, Lane, OpenError, Options, Owner};
+use hawser_storage::{Change, Command, Completion, Disk, OpenError, Options, Owner, WorkQueue};
 use hawser_storage::{Priority, ReadError, ReadId, Recovered, SavedState, Ticket};
 
 pub const REPLICA: ReplicaId = ReplicaId::new(17);
@@ -52,8 +52,8 @@ pub fn value(offset: u64) -> String {
     format!("<parcel {offset}>{:200}", "")
 }
 
-pub fn until_idle(mut work: impl FnMut(Lane) -> bool) {
-    let mut turns = (0..10_000).map(|_| Lane::ALL.into_iter().any(&mut work));
+pub fn until_idle(mut work: impl FnMut(WorkQueue) -> bool) {
+    let mut turns = (0..10_000).map(|_| WorkQueue::ALL.into_iter().any(&mut work));
     assert!(turns.any(|worked| !worked), "the disk never comes to rest");
 }
 
@@ -119,14 +119,14 @@ impl Rig {
         self.submit(Command::Write { ticket: self.ticket, witness: witness(), changes });
     }
 
-    pub fn work(&mut self, lane: Lane) -> bool {
+    pub fn work(&mut self, work_queue: WorkQueue) -> bool {
         self.disk.as_ref().unwrap().submit(Command::SetTime(self.now.wall));
-        self.disk.as_ref().unwrap().work(lane, self.now, &mut self.heard)
+        self.disk.as_ref().unwrap().work(work_queue, self.now, &mut self.heard)
     }
 
     /// Does all the work that there is, without time passing.
     pub fn run(&mut self) {
-        until_idle(|lane| self.work(lane));
+        until_idle(|work_queue| self.work(work_queue));
     }
 
     pub fn pass(&mut self, duration: Duration) {
@@ -184,7 +184,7 @@ impl Rig {
                 max_bytes: 2000,
                 priority,
             });
-            self.work(Lane::Reads);
+            self.work(WorkQueue::Reads);
             let Some(Completion::Read { result, .. }) = self.heard.pop() else {
                 panic!("no answer")
             };

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use hawser_model::{Offset, Timestamp};
 use hawser_storage::fs::FileSystem;
-use hawser_storage::{Change, Command, Completion, Lane, Options, Priority, ReadId, TimeQuery};
+use hawser_storage::{
+    Change, Command, Completion, Options, Priority, ReadId, TimeQuery, WorkQueue,
+};
 
 use crate::rig::{REPLICA, Rig, batch, journaling, offsets};
 
@@ -55,7 +57,7 @@ fn a_long_search_on_a_slow_disk_reports_progress_every_few_operations() {
         rig.memory.set_time_per_operation(OPERATION);
         search(&rig, 1..2000, query);
         let mut since = rig.memory.stopwatch();
-        while rig.work(Lane::Reads) {
+        while rig.work(WorkQueue::Reads) {
             let took = rig.memory.stopwatch() - since;
             assert!(took <= 30 * OPERATION, "{query:?} was silent for {took:?}");
             since += took;
@@ -71,8 +73,8 @@ fn a_read_waits_for_one_piece_of_a_search_however_many_searches_came_before_it()
     let (range, priority) = (offsets(5..6), Priority::Client);
     rig.submit(Command::Read { id: ReadId(2), replica_id: REPLICA, range, max_bytes: 1, priority });
 
-    rig.work(Lane::Reads);
-    rig.work(Lane::Reads);
+    rig.work(WorkQueue::Reads);
+    rig.work(WorkQueue::Reads);
     assert!(matches!(rig.heard.last(), Some(Completion::Read { .. })));
 }
 

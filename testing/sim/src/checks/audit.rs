@@ -8,7 +8,7 @@ use hawser_model::metadata::{BrokerState, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::MemoryFileSystem;
-use hawser_storage::{Command, Completion, Disk, Lane, Priority, ReadId, RecoveredReplica};
+use hawser_storage::{Command, Completion, Disk, Priority, ReadId, RecoveredReplica, WorkQueue};
 
 use super::metadata::describe;
 use super::{Entry, History};
@@ -136,7 +136,7 @@ fn read_committed(
             priority,
         });
         let mut completions = Vec::new();
-        while disk.work(Lane::Reads, sim.clocks(node), &mut completions) {}
+        while disk.work(WorkQueue::Reads, sim.clocks(node), &mut completions) {}
         let chunk = completions.into_iter().find_map(|completion| match completion {
             Completion::Read { result, .. } => result.ok(),
             _ => None,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_storage::Lane;
+use hawser_storage::WorkQueue;
 use tracing::info;
 
 use crate::agenda::{millis, seconds};
@@ -10,8 +10,8 @@ use crate::world::{Bay, Pace, Sim};
 
 pub fn hang(sim: &mut Sim, bay: Bay, lasts: Duration) {
     sim.coverage().count("fault: disk hang");
-    let lane = sim.dice.one_of(Lane::ALL);
-    let pace = sim.dice.one_of([Pace::Hung, Pace::LaneHung(lane)]);
+    let work_queue = sim.dice.one_of(WorkQueue::ALL);
+    let pace = sim.dice.one_of([Pace::Hung, Pace::WorkQueueHung(work_queue)]);
     set_pace(sim, bay, pace, lasts);
 }
 

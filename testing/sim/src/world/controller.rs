@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use hawser_controller::{Controller, Effect, Event, Store, Write};
 use hawser_model::{Instant, NodeId, Now};
-use hawser_storage::Lane;
+use hawser_storage::WorkQueue;
 use tracing::info;
 
 use super::node::owner;
@@ -27,7 +27,7 @@ impl Sim {
     }
 
     pub(super) fn start_controller(&mut self, node: NodeId) {
-        self.use_drive(Bay::Store(node), Lane::Journal, move |sim| sim.open_store(node));
+        self.use_drive(Bay::Store(node), WorkQueue::Journal, move |sim| sim.open_store(node));
     }
 
     fn open_store(&mut self, node: NodeId) {
@@ -90,7 +90,9 @@ impl Sim {
             && let Some(write) = role.unwritten.pop_front()
         {
             role.writing = true;
-            self.use_drive(Bay::Store(node), Lane::Journal, move |sim| sim.persist(node, write));
+            self.use_drive(Bay::Store(node), WorkQueue::Journal, move |sim| {
+                sim.persist(node, write)
+            });
         }
     }
 

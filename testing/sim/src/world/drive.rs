@@ -13,7 +13,7 @@ use hawser_model::{DiskId, NodeId, Nonce};
 use hawser_storage::fs::{
     Fault, FaultyFileSystem, FileSystem, MemoryFileSystem, RetryingFileSystem,
 };
-use hawser_storage::{Command, Completion, Disk, Lane};
+use hawser_storage::{Command, Completion, Disk, WorkQueue};
 use tracing::{debug, info};
 
 use super::Sim;
@@ -56,7 +56,7 @@ pub enum Pace {
     Slow(Duration),
     Hung,
     /// One thread is stuck, and the others carry on.
-    LaneHung(Lane),
+    WorkQueueHung(WorkQueue),
 }
 
 /// A disk that a broker has opened.
@@ -64,7 +64,7 @@ pub struct OpenDisk {
     id: DiskId,
     disk: Disk,
     bay: Bay,
-    busy: Vec<Lane>,
+    busy: Vec<WorkQueue>,
 }
 
 impl Bay {
@@ -176,7 +176,9 @@ impl Sim {
         self.report(node, slot, DiskEvent::Opening { path: bay.path(), disk_session });
         let queueing = self.dice.time(millis(1)..millis(100));
         self.in_process(node, queueing, move |sim| {
-            sim.use_drive(bay, Lane::Maintenance, move |sim| sim.recover(bay, slot, disk_session));
+            sim.use_drive(bay, WorkQueue::Maintenance, move |sim| {
+                sim.recover(bay, slot, disk_session)
+            });
         });
     }
 
@@ -184,7 +186,7 @@ impl Sim {
     pub(super) fn use_drive<F: FnOnce(&mut Self) + 'static>(
         &mut self,
         bay: Bay,
-        lane: Lane,
+        work_queue: WorkQueue,
         work: F,
     ) {
         let mut delay = self.dice.time(self.setup.disk_time.clone());
@@ -192,9 +194,9 @@ impl Sim {
             delay += self.dice.time(most / 4..most);
         }
         self.in_process(bay.node(), delay, move |sim| {
-            if [Pace::Hung, Pace::LaneHung(lane)].contains(&sim.drive(bay).pace) {
+            if [Pace::Hung, Pace::WorkQueueHung(work_queue)].contains(&sim.drive(bay).pace) {
                 sim.in_process(bay.node(), POLL_INTERVAL, move |sim| {
-                    sim.use_drive(bay, lane, work)
+                    sim.use_drive(bay, work_queue, work)
                 });
             } else {
                 work(sim);
@@ -242,43 +244,43 @@ impl Sim {
         let Some(id) = self.broker(node).disks.get(&slot).map(|open| open.id) else { return };
         debug!("to disk {id}: {command:?}");
         self.checks.disk_given(id, &command);
-        let lane = match command {
-            Command::Write { .. } => Lane::Journal,
-            Command::Read { .. } | Command::FindTime { .. } => Lane::Reads,
-            _ => Lane::Maintenance,
+        let work_queue = match command {
+            Command::Write { .. } => WorkQueue::Journal,
+            Command::Read { .. } | Command::FindTime { .. } => WorkQueue::Reads,
+            _ => WorkQueue::Maintenance,
         };
         self.broker(node).disks[&slot].disk.submit(command);
-        self.rouse(node, slot, lane);
-        self.rouse(node, slot, Lane::Maintenance);
+        self.rouse(node, slot, work_queue);
+        self.rouse(node, slot, WorkQueue::Maintenance);
     }
 
     fn poll(&mut self, node: NodeId, slot: DiskSlot) {
         if self.broker(node).disks.contains_key(&slot) {
-            Lane::ALL.into_iter().for_each(|lane| self.rouse(node, slot, lane));
+            WorkQueue::ALL.into_iter().for_each(|work_queue| self.rouse(node, slot, work_queue));
             self.in_process(node, POLL_INTERVAL, move |sim| sim.poll(node, slot));
         }
     }
 
-    fn rouse(&mut self, node: NodeId, slot: DiskSlot, lane: Lane) {
+    fn rouse(&mut self, node: NodeId, slot: DiskSlot, work_queue: WorkQueue) {
         let open = self.broker(node).disks.get_mut(&slot);
-        let Some(open) = open.filter(|open| !open.busy.contains(&lane)) else { return };
-        open.busy.push(lane);
+        let Some(open) = open.filter(|open| !open.busy.contains(&work_queue)) else { return };
+        open.busy.push(work_queue);
         let bay = open.bay;
-        self.use_drive(bay, lane, move |sim| sim.work(bay, slot, lane));
+        self.use_drive(bay, work_queue, move |sim| sim.work(bay, slot, work_queue));
     }
 
-    fn work(&mut self, bay: Bay, slot: DiskSlot, lane: Lane) {
+    fn work(&mut self, bay: Bay, slot: DiskSlot, work_queue: WorkQueue) {
         let (node, now) = (bay.node(), self.clocks(bay.node()));
         let Some(id) = self.broker(node).disks.get(&slot).map(|open| open.id) else { return };
         let (mut completions, operations) = (Vec::new(), self.drive(bay).files.operations());
         let (has_worked, wait) = self.amid_shortage(bay, |sim| {
-            sim.broker(node).disks[&slot].disk.work(lane, now, &mut completions)
+            sim.broker(node).disks[&slot].disk.work(work_queue, now, &mut completions)
         });
         let operations = self.drive(bay).files.operations() - operations;
         self.count_steps(operations);
         if !has_worked && completions.is_empty() {
             let open = self.broker(node).disks.get_mut(&slot).expect("it has just been used");
-            return open.busy.retain(|busy| *busy != lane);
+            return open.busy.retain(|busy| *busy != work_queue);
         }
         if self.met_its_doom(bay) {
             return;
@@ -291,14 +293,22 @@ impl Sim {
             self.report(node, slot, DiskEvent::Shortage);
         }
         let delay = wait + self.dice.time(micros(8)..millis(1));
-        self.in_process(node, delay, move |sim| sim.finish_work(bay, slot, lane, completions));
+        self.in_process(node, delay, move |sim| {
+            sim.finish_work(bay, slot, work_queue, completions)
+        });
     }
 
-    fn finish_work(&mut self, bay: Bay, slot: DiskSlot, lane: Lane, completions: Vec<Completion>) {
+    fn finish_work(
+        &mut self,
+        bay: Bay,
+        slot: DiskSlot,
+        work_queue: WorkQueue,
+        completions: Vec<Completion>,
+    ) {
         let node = bay.node();
         let role = self.broker(node);
         let Some(open) = role.disks.get_mut(&slot) else { return };
-        open.busy.retain(|busy| *busy != lane);
+        open.busy.retain(|busy| *busy != work_queue);
         if completions.iter().any(|completion| matches!(completion, Completion::Failed { .. })) {
             role.disks.remove(&slot);
             role.claimed.retain(|claimed| *claimed != bay);
@@ -306,7 +316,7 @@ impl Sim {
         for completion in completions {
             self.report(node, slot, DiskEvent::Completed(completion));
         }
-        Lane::ALL.into_iter().for_each(|lane| self.rouse(node, slot, lane));
+        WorkQueue::ALL.into_iter().for_each(|work_queue| self.rouse(node, slot, work_queue));
     }
 
     fn report(&mut self, node: NodeId, slot: DiskSlot, event: DiskEvent) {

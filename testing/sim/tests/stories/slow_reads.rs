@@ -3,7 +3,7 @@
 use hawser_model::Offset;
 use hawser_protocol::kafka::messages::FetchRequest;
 use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
-use hawser_storage::{Lane, Options};
+use hawser_storage::{Options, WorkQueue};
 
 use crate::stage::*;
 
@@ -23,7 +23,7 @@ fn with_a_search_that_does_not_end() -> (Sim, PartitionId, Sender) {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     write_history(&mut sim, &mut truck, 10);
     let disk = sim.disk_holding(scans, A);
-    sim.drive(disk).pace = Pace::LaneHung(Lane::Reads);
+    sim.drive(disk).pace = Pace::WorkQueueHung(WorkQueue::Reads);
     sim.begin(A, &requests::list_offset(&sim.target(scans), GREATEST_TIMESTAMP), 7);
     (sim, scans, truck)
 }

@@ -10,7 +10,7 @@ use hawser_model::{DiskId, NodeId, Now, Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::RealFileSystem;
 use hawser_storage::{
-    Command, Completion, Disk, Lane, Options, Owner, Priority, ReadId, RecoveredReplica,
+    Command, Completion, Disk, Options, Owner, Priority, ReadId, RecoveredReplica, WorkQueue,
 };
 
 use crate::history::{Event, Log};
@@ -84,7 +84,7 @@ fn read_chunk(
         priority: Priority::Client,
     });
     let mut completions = Vec::new();
-    while disk.work(Lane::Reads, now(), &mut completions) {}
+    while disk.work(WorkQueue::Reads, now(), &mut completions) {}
     for completion in completions {
         if let Completion::Read { result, .. } = completion {
             let chunk = result.map_err(|error| anyhow!("reading from {from} gives {error:?}"))?;

@@ -15,7 +15,7 @@ use hawser_protocol::batch::Batch;
 use crate::fs::{Access, File};
 use crate::maintenance::removal;
 use crate::policy::SegmentLimits;
-use crate::record::{Edition, Entry, Record};
+use crate::record::{Entry, HistoryVersion, Record};
 use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::{Purpose, Shared};
 
@@ -24,7 +24,7 @@ use crate::shared::{Purpose, Shared};
 const SEGMENTS_PER_TURN: usize = removal::FILES_PER_TURN / 2 - 1;
 
 pub struct Output {
-    edition: Edition,
+    history_version: HistoryVersion,
     limits: SegmentLimits,
     /// Where the segment that is being written begins.
     start: Offset,
@@ -35,9 +35,9 @@ pub struct Output {
 }
 
 impl Output {
-    pub fn new(edition: Edition, start: Offset, limits: SegmentLimits) -> Self {
+    pub fn new(history_version: HistoryVersion, start: Offset, limits: SegmentLimits) -> Self {
         Self {
-            edition,
+            history_version,
             limits,
             start,
             open: None,
@@ -58,7 +58,8 @@ impl Output {
                 closed += 1;
                 continue;
             }
-            let (replica_id, admitted) = (self.edition.life.replica_id, &self.waiting[..count]);
+            let (replica_id, admitted) =
+                (self.history_version.instance.replica_id, &self.waiting[..count]);
             let grown =
                 self.encoder.append(&shared.folder, replica_id, segment, &*file, admitted)?;
             file.release(segment.bytes..grown.bytes);
@@ -76,17 +77,19 @@ impl Output {
         let (segment, file) = self.open(shared)?;
         file.sync()?;
         shared.folder.fs.sync_folder()?;
-        let entry = Entry::Rewritten(self.edition, Segment { end, ..segment }, self.start..end);
-        shared.note(
+        let entry =
+            Entry::Rewritten(self.history_version, Segment { end, ..segment }, self.start..end);
+        shared.write_internal(
             vec![Record::bare(entry)],
-            Purpose::Compaction(self.edition.life.replica_id, None),
+            Purpose::Compaction(self.history_version.instance.replica_id, None),
         );
         (self.start, self.open) = (end, None);
         Ok(())
     }
 
     pub fn discard(self, shared: &Shared) {
-        let names = self.open.map(|(segment, _)| segment.names(self.edition.life.replica_id));
+        let names =
+            self.open.map(|(segment, _)| segment.names(self.history_version.instance.replica_id));
         shared.catalog.lock().garbage.extend(names.into_iter().flatten());
     }
 
@@ -96,8 +99,9 @@ impl Output {
         }
         let id = shared.folder.new_journaled_file_id();
         let segment = Segment::empty(id, Origin::Compaction, self.start);
-        let file =
-            shared.folder.create(segment.name(self.edition.life.replica_id), Access::Buffered)?;
+        let file = shared
+            .folder
+            .create(segment.name(self.history_version.instance.replica_id), Access::Buffered)?;
         Ok(self.open.insert((segment, file)).clone())
     }
 }

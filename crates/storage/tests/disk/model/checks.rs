@@ -7,8 +7,8 @@ use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, Priority, ReadError, ReadId, Recovered};
 use hawser_storage::{RecoveredReplica, SavedState, TimeMatch, TimeQuery};
 
-use super::lanes::Lanes;
 use super::reference::{Log, Reference};
+use super::work_queues::WorkQueues;
 use super::{Trouble, World};
 
 /// By how much a disk that has lost rounds moves its position on.
@@ -18,8 +18,8 @@ fn each(range: &Range<Offset>) -> impl Iterator<Item = Offset> + use<> {
     (range.start.get()..range.end.get()).map(Offset::new)
 }
 
-fn covers(ranges: &[(u64, Range<Offset>)], life: u64, offset: Offset) -> bool {
-    ranges.iter().any(|(of, range)| *of == life && range.contains(&offset))
+fn covers(ranges: &[(u64, Range<Offset>)], instance: u64, offset: Offset) -> bool {
+    ranges.iter().any(|(of, range)| *of == instance && range.contains(&offset))
 }
 
 impl World {
@@ -63,9 +63,13 @@ impl World {
         }
         let Some(state) = replica_id.state else {
             let is_excused = self.trouble == Trouble::Corrupt
-                || self.trouble == Trouble::Full && !self.is_alive(replica_id.replica_id, log.life);
-            assert!(is_excused || covers(&self.admitted, log.life, log.saved_at), "state is lost");
-            self.admitted.push((log.life, log.saved_at..log.committed));
+                || self.trouble == Trouble::Full
+                    && !self.is_alive(replica_id.replica_id, log.instance);
+            assert!(
+                is_excused || covers(&self.admitted, log.instance, log.saved_at),
+                "state is lost"
+            );
+            self.admitted.push((log.instance, log.saved_at..log.committed));
             return;
         };
         assert_eq!(state.saved, log.saved);
@@ -77,18 +81,18 @@ impl World {
         let is_excused =
             |offset| self.trouble == Trouble::Corrupt || self.may_lack(replica_id, log, offset);
         assert!(each(&range).all(is_excused), "{range:?} of {replica_id:?} is missing");
-        self.admitted.push((log.life, range));
+        self.admitted.push((log.instance, range));
     }
 
     fn was_let_go(&self, replica_id: ReplicaId, log: &Log, offset: Offset) -> bool {
-        !self.is_alive(replica_id, log.life) || offset < self.latest().logs[&replica_id].start
+        !self.is_alive(replica_id, log.instance) || offset < self.latest().logs[&replica_id].start
     }
 
     fn may_lack(&self, replica_id: ReplicaId, log: &Log, offset: Offset) -> bool {
         let was_jumped_over = log.jumped_over.iter().any(|range| range.contains(&offset));
-        was_jumped_over && !covers(&self.filled, log.life, offset)
+        was_jumped_over && !covers(&self.filled, log.instance, offset)
             || self.trouble == Trouble::Full && self.was_let_go(replica_id, log, offset)
-            || self.trouble != Trouble::CrashesOnly && covers(&self.admitted, log.life, offset)
+            || self.trouble != Trouble::CrashesOnly && covers(&self.admitted, log.instance, offset)
     }
 
     pub(super) fn check(&mut self, completion: Completion) {
@@ -101,9 +105,9 @@ impl World {
             Completion::Read { id, result } => self.check_answer(id, result, check_chunk),
             Completion::FoundTime { id, result } => self.check_answer(id, result, check_time),
             Completion::Filled { replica_id, range, stored } => {
-                let life = self.fills.remove(&replica_id).expect("no such fill");
+                let instance = self.fills.remove(&replica_id).expect("no such fill");
                 assert!(stored || self.trouble == Trouble::Full);
-                self.filled.extend(stored.then_some((life, range)));
+                self.filled.extend(stored.then_some((instance, range)));
             }
             Completion::Corrupt { replica_id, range } => {
                 let log = self.references[self.durable].logs.get(&replica_id).cloned();
@@ -134,7 +138,7 @@ impl World {
         let was_let_go = self.was_let_go(replica_id, &log, range.start);
         let is_search = matches!(command, Command::FindTime { .. });
         match result {
-            _ if !self.is_alive(replica_id, log.life) || is_search && was_let_go => {}
+            _ if !self.is_alive(replica_id, log.instance) || is_search && was_let_go => {}
             Ok(answer) => check(&command, &log, answer),
             Err(ReadError::Gone) => assert!(was_let_go),
             Err(ReadError::Missing) => {
@@ -149,22 +153,22 @@ impl World {
     }
 
     /// Fills only what the disk has admitted to lacking, so it must have admitted all of it.
-    pub(super) fn check_that_all_can_be_mended_and_read(&mut self, lanes: &Lanes) {
-        self.settle(lanes);
+    pub(super) fn check_that_all_can_be_repaired_and_read(&mut self, work_queues: &WorkQueues) {
+        self.settle(work_queues);
         for (replica_id, log) in self.latest().logs.clone() {
             let mut next = log.start;
             let mut failed_at = None;
             while next < log.committed {
                 let (range, priority) = (next..log.committed, Priority::Client);
-                lanes.disk.submit(Command::Read {
+                work_queues.disk.submit(Command::Read {
                     id: ReadId(0),
                     replica_id,
                     range,
                     max_bytes: 9000,
                     priority,
                 });
-                lanes.work(hawser_storage::Lane::Reads, self.now);
-                let mut heard = lanes.take_heard();
+                work_queues.work(hawser_storage::WorkQueue::Reads, self.now);
+                let mut heard = work_queues.take_heard();
                 let Some(Completion::Read { result, .. }) = heard.pop() else {
                     panic!("no answer")
                 };
@@ -174,18 +178,18 @@ impl World {
                     next = chunk.range.end;
                     continue;
                 }
-                self.settle(lanes);
+                self.settle(work_queues);
                 assert!(failed_at.replace(next) != Some(next), "a fill did not mend {next:?}");
                 let admitted = self.admitted.iter().rev();
-                let mut around = admitted.filter(|it| it.0 == log.life && it.1.contains(&next));
+                let mut around = admitted.filter(|it| it.0 == log.instance && it.1.contains(&next));
                 let range = around.next().expect("damage was never reported").1.clone();
-                self.fill_range(lanes, replica_id, &log, range);
-                self.settle(lanes);
+                self.fill_range(work_queues, replica_id, &log, range);
+                self.settle(work_queues);
             }
         }
     }
 
-    pub(super) fn check_that_deleting_leaves_nothing(&mut self, lanes: &Lanes) {
+    pub(super) fn check_that_deleting_leaves_nothing(&mut self, work_queues: &WorkQueues) {
         let mut changes = Vec::new();
         for (&replica_id, log) in &self.latest().logs {
             let state = SavedState::Full("small".into());
@@ -195,8 +199,8 @@ impl World {
                 _ => Change::Trim { replica_id, start: log.end() },
             });
         }
-        self.write(lanes, changes, Reference::default());
-        self.settle(lanes);
+        self.write(work_queues, changes, Reference::default());
+        self.settle(work_queues);
         let mut files = self.fs.files();
         let fixtures = [".journal", ".checkpoint", "remnants", "scrub"];
         files.retain(|(name, _)| !fixtures.iter().any(|kind| name.ends_with(kind)));

@@ -5,8 +5,8 @@
 mod changes;
 mod checks;
 mod interleaved;
-mod lanes;
 mod reference;
+mod work_queues;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,15 +16,17 @@ use std::time::Duration;
 use hawser_model::{BrokerEpoch, DiskId, Now, Offset, ReplicaId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::fs::MemoryFileSystem;
-use hawser_storage::{Change, Command, Disk, Lane, Options, Priority, ReadId, Ticket, TimeQuery};
+use hawser_storage::{
+    Change, Command, Disk, Options, Priority, ReadId, Ticket, TimeQuery, WorkQueue,
+};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use self::changes::between;
 use self::interleaved::{Interleaved, Interlude};
-use self::lanes::Lanes;
 use self::reference::{Log, Reference};
+use self::work_queues::WorkQueues;
 use crate::rig::{deferring, owner, until_idle, witness};
 
 const OPENINGS: usize = 6;
@@ -48,7 +50,7 @@ fn a_disk_that_fills_up_drops_no_write() {
 }
 
 #[test]
-fn corrupt_is_never_served_and_never_hidden() {
+fn corruption_is_never_served_and_never_hidden() {
     run_seeds(Trouble::Corrupt);
 }
 
@@ -128,17 +130,17 @@ impl World {
 
     fn run(mut self) {
         for _ in 0..OPENINGS {
-            let lanes = self.open();
+            let work_queues = self.open();
             self.fs.die_after(self.random.random_range(0..1500));
             for _ in 0..self.random.random_range(0..1000) {
-                self.step(&lanes);
+                self.step(&work_queues);
             }
             self.crash();
         }
-        let lanes = self.open();
+        let work_queues = self.open();
         self.fs.set_capacity(None);
-        self.check_that_all_can_be_mended_and_read(&lanes);
-        self.check_that_deleting_leaves_nothing(&lanes);
+        self.check_that_all_can_be_repaired_and_read(&work_queues);
+        self.check_that_deleting_leaves_nothing(&work_queues);
     }
 
     fn crash(&mut self) {
@@ -148,7 +150,7 @@ impl World {
         }
     }
 
-    fn open(&mut self) -> Arc<Lanes> {
+    fn open(&mut self) -> Arc<WorkQueues> {
         loop {
             if self.random.random_bool(0.4) {
                 self.fs.die_after(self.random.random_range(0..80));
@@ -165,7 +167,7 @@ impl World {
                 Ok((disk, recovered)) => {
                     self.fs.die_after(u64::MAX / 2);
                     self.check_recovered(recovered);
-                    return Lanes::start(disk, &interlude, self.random.random());
+                    return WorkQueues::start(disk, &interlude, self.random.random());
                 }
                 Err(error) => assert!(self.fs.has_died(), "{error}"),
             }
@@ -173,18 +175,18 @@ impl World {
         }
     }
 
-    fn step(&mut self, lanes: &Lanes) {
+    fn step(&mut self, work_queues: &WorkQueues) {
         match self.random.random_range(0..100) {
             _ if self.fs.has_died() => {}
-            0..22 => self.write_at_random(lanes),
-            22..30 => self.ask(lanes),
-            30..35 => self.fill(lanes),
+            0..22 => self.write_at_random(work_queues),
+            22..30 => self.ask(work_queues),
+            30..35 => self.fill(work_queues),
             35..38 => self.pass_time(),
             38 => self.make_trouble(),
-            39 => until_idle(|lane| lanes.work(lane, self.now)),
-            _ => _ = lanes.work(*Lane::ALL.choose(&mut self.random).unwrap(), self.now),
+            39 => until_idle(|work_queue| work_queues.work(work_queue, self.now)),
+            _ => _ = work_queues.work(*WorkQueue::ALL.choose(&mut self.random).unwrap(), self.now),
         }
-        lanes.take_heard().into_iter().for_each(|completion| self.check(completion));
+        work_queues.take_heard().into_iter().for_each(|completion| self.check(completion));
     }
 
     fn pass_time(&mut self) {
@@ -215,7 +217,7 @@ impl World {
         self.references.last().unwrap()
     }
 
-    fn write_at_random(&mut self, lanes: &Lanes) {
+    fn write_at_random(&mut self, work_queues: &WorkQueues) {
         let mut next = Reference { closed_by: None, ..self.latest().clone() };
         let count = self.random.random_range(0..4);
         let mut changes: Vec<_> =
@@ -224,13 +226,13 @@ impl World {
             changes.push(Change::Close { broker_epoch: BrokerEpoch::new(self.random.random()) });
             next.apply(changes.last().unwrap().clone(), 0);
         }
-        self.write(lanes, changes, next);
+        self.write(work_queues, changes, next);
     }
 
-    fn write(&mut self, lanes: &Lanes, changes: Vec<Change>, next: Reference) {
+    fn write(&mut self, work_queues: &WorkQueues, changes: Vec<Change>, next: Reference) {
         let ticket = Ticket((self.references.len() - self.writes_at_opening) as u64);
         self.references.push(next);
-        lanes.disk.submit(Command::Write { ticket, witness: witness(), changes });
+        work_queues.disk.submit(Command::Write { ticket, witness: witness(), changes });
     }
 
     /// A replica that is not about to be deleted, as far as it is durable, and some committed
@@ -240,15 +242,15 @@ impl World {
             self.references[self.durable].logs.iter().choose(&mut self.random)?;
         let start = between(&mut self.random, log.start, log.committed);
         let range = start..between(&mut self.random, start, log.committed);
-        (!range.is_empty() && self.is_alive(replica_id, log.life))
+        (!range.is_empty() && self.is_alive(replica_id, log.instance))
             .then(|| (replica_id, log.clone(), range))
     }
 
-    fn is_alive(&self, replica_id: ReplicaId, life: u64) -> bool {
-        self.latest().logs.get(&replica_id).is_some_and(|log| log.life == life)
+    fn is_alive(&self, replica_id: ReplicaId, instance: u64) -> bool {
+        self.latest().logs.get(&replica_id).is_some_and(|log| log.instance == instance)
     }
 
-    fn ask(&mut self, lanes: &Lanes) {
+    fn ask(&mut self, work_queues: &WorkQueues) {
         let Some((replica_id, log, range)) = self.pick() else { return };
         let id = ReadId(self.random.random());
         let time = Timestamp::new(range.start.get() as i64 + self.random.random_range(0..120));
@@ -260,18 +262,18 @@ impl World {
             _ => Command::Read { id, replica_id, range, max_bytes, priority: Priority::Client },
         };
         self.questions.insert(id, (command.clone(), log));
-        lanes.disk.submit(command);
+        work_queues.disk.submit(command);
     }
 
-    fn fill(&mut self, lanes: &Lanes) {
+    fn fill(&mut self, work_queues: &WorkQueues) {
         if let Some((replica_id, log, range)) = self.pick() {
-            self.fill_range(lanes, replica_id, &log, range);
+            self.fill_range(work_queues, replica_id, &log, range);
         }
     }
 
     fn fill_range(
         &mut self,
-        lanes: &Lanes,
+        work_queues: &WorkQueues,
         replica_id: ReplicaId,
         log: &Log,
         range: Range<Offset>,
@@ -279,18 +281,18 @@ impl World {
         if self.fills.contains_key(&replica_id) {
             return;
         }
-        self.fills.insert(replica_id, log.life);
+        self.fills.insert(replica_id, log.instance);
         let batches = log.within(range);
         let range = batches[0].header.base..batches.last().unwrap().header.end();
-        lanes.disk.submit(Command::Fill { replica_id, chunk: Chunk { range, batches } });
+        work_queues.disk.submit(Command::Fill { replica_id, chunk: Chunk { range, batches } });
     }
 
     /// Runs until all has been answered, and for a few ticks more.
-    fn settle(&mut self, lanes: &Lanes) {
+    fn settle(&mut self, work_queues: &WorkQueues) {
         for _ in 0..8 {
             self.now.instant = self.now.instant + Options::tiny().tick;
-            until_idle(|lane| lanes.work(lane, self.now));
-            lanes.take_heard().into_iter().for_each(|completion| self.check(completion));
+            until_idle(|work_queue| work_queues.work(work_queue, self.now));
+            work_queues.take_heard().into_iter().for_each(|completion| self.check(completion));
         }
         assert_eq!(self.durable + 1, self.references.len(), "a write is stuck");
         assert!(self.questions.is_empty() && self.fills.is_empty());

@@ -17,7 +17,7 @@ pub struct Reference {
 #[derive(Clone, Default)]
 pub struct Log {
     /// Tells a replica from an earlier one with the same id.
-    pub life: u64,
+    pub instance: u64,
     /// From offset 0, with those that were trimmed or jumped over.
     pub batches: Vec<Batch>,
     pub start: Offset,
@@ -42,10 +42,10 @@ impl Log {
 }
 
 impl Reference {
-    pub fn apply(&mut self, change: Change, life: u64) {
+    pub fn apply(&mut self, change: Change, instance: u64) {
         match change {
             Change::Create { replica_id, .. } => {
-                _ = self.logs.insert(replica_id, Log { life, ..Log::default() })
+                _ = self.logs.insert(replica_id, Log { instance, ..Log::default() })
             }
             Change::Delete { replica_id } => _ = self.logs.remove(&replica_id),
             Change::Mark { replica_id, marks } => self.log(replica_id).marks = marks,
@@ -71,7 +71,7 @@ impl Reference {
             Change::Jump { replica_id, at, start, state } => {
                 let log = self.log(replica_id);
                 log.start = log.start.max(start);
-                self.apply(Change::Save { replica_id, at, state }, life);
+                self.apply(Change::Save { replica_id, at, state }, instance);
             }
         }
     }

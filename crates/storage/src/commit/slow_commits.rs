@@ -8,20 +8,20 @@ use hawser_model::Instant;
 const TIMES_THE_QUICKEST: u32 = 4;
 
 #[derive(Default)]
-pub struct Strain {
-    round_began_at: Option<Instant>,
+pub struct SlowCommitDetector {
+    group_commit_began_at: Option<Instant>,
     quickest: Option<Duration>,
 }
 
-impl Strain {
+impl SlowCommitDetector {
     /// The lane is run again as soon as a round is done, so the next call tells how long it took.
-    pub fn note_round(&mut self, began_at: Instant) {
-        self.round_began_at = Some(began_at);
+    pub fn note_group_commit(&mut self, began_at: Instant) {
+        self.group_commit_began_at = Some(began_at);
     }
 
     /// Whether a round has just ended that took this much longer than it should.
-    pub fn is_felt(&mut self, now: Instant, excess: Duration) -> bool {
-        let Some(took) = self.round_began_at.take().map(|at| now - at) else { return false };
+    pub fn was_slow(&mut self, now: Instant, excess: Duration) -> bool {
+        let Some(took) = self.group_commit_began_at.take().map(|at| now - at) else { return false };
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
         took >= quickest * TIMES_THE_QUICKEST + excess
     }

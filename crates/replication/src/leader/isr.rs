@@ -48,13 +48,13 @@ impl Leader {
             let near = timeout / NEAR_SHARE;
             peer.joining = peer.may_join(cluster)
                 && peer.lag.current(now) < near
-                && (peer.is_level(log) || peer.lag.last().is_some_and(|last| last < near));
+                && (peer.is_caught_up(log) || peer.lag.last().is_some_and(|last| last < near));
         }
-        let (keep, join) = if self.is_the_one_at_fault(timeout, now) {
+        let (keep, join) = if self.leader_is_likely_at_fault(timeout, now) {
             let followers = self.peers.iter().filter(|peer| peer.is_in_sync());
             (followers.map(|peer| peer.replica.id).collect(), Vec::new())
         } else if self.wants_a_change(log, timeout, now) {
-            self.bar_the_late(timeout, now);
+            self.bar_late_followers(timeout, now);
             let staying = self.peers.iter().filter(|peer| peer.stays(timeout, now));
             let keep = staying.map(|peer| peer.replica.id).chain([self.replica_id]).collect();
             (keep, self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect())
@@ -83,7 +83,7 @@ impl Leader {
 
     /// Several followers have all gone quiet at once. A leader that put them out would be left
     /// alone, and is more likely to be the one at fault.
-    fn is_the_one_at_fault(&self, timeout: Duration, now: Instant) -> bool {
+    fn leader_is_likely_at_fault(&self, timeout: Duration, now: Instant) -> bool {
         let followers = || self.peers.iter().filter(|peer| peer.is_in_sync());
         followers().any(|peer| peer.lag.is_late(timeout, now))
             && followers().all(|peer| peer.lag.current(now) > timeout / 2)
@@ -100,13 +100,14 @@ impl Leader {
     /// A holder that the controller suspects is let go once the rest have been heard since. Until
     /// then they may be just as dead, and it may be the only one that comes back.
     fn may_release(&self) -> bool {
-        let is_present = |peer: &Peer| peer.subscription.as_ref().is_some_and(|it| it.is_present());
+        let has_answered =
+            |peer: &Peer| peer.subscription.as_ref().is_some_and(|it| it.has_answered());
         self.peers.iter().any(|peer| peer.replica.state.is_suspect() && !peer.joining)
             && self.meets_min_isr()
-            && self.peers.iter().filter(|peer| peer.is_in_sync()).all(is_present)
+            && self.peers.iter().filter(|peer| peer.is_in_sync()).all(has_answered)
     }
 
-    fn bar_the_late(&mut self, timeout: Duration, now: Instant) {
+    fn bar_late_followers(&mut self, timeout: Duration, now: Instant) {
         for peer in &mut self.peers {
             if peer.is_in_sync() && !peer.stays(timeout, now) {
                 peer.barred_until = Some(now + timeout * BARRED_TIMEOUTS);
@@ -139,12 +140,12 @@ impl Peer {
             })
     }
 
-    fn is_level(&self, log: &Log) -> bool {
+    fn is_caught_up(&self, log: &Log) -> bool {
         self.durable() >= Some(log.committed())
     }
 
     fn as_joiner(&self, log: &Log) -> Option<Joiner> {
         let subscription = self.subscription.as_ref()?;
-        (self.joining && self.is_level(log)).then_some(subscription.identity)
+        (self.joining && self.is_caught_up(log)).then_some(subscription.identity)
     }
 }

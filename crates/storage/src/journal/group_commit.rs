@@ -12,18 +12,19 @@ use bytes::{Buf, BufMut, Bytes};
 
 use super::{BLOCK, JournalFile, Place};
 use crate::checksum::{
-    SEAL_BYTES, Salt, checksum, correct_flipped_bit, decode_despite_flipped_bit, long_checksum,
+    SALTED_CHECKSUM_BYTES, Salt, checksum, correct_flipped_bit, decode_despite_flipped_bit,
+    long_checksum,
 };
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, File};
 use crate::record::{Entry, Journaled, Record};
 
 const MAGIC: &[u8; 3] = b"HWJ";
-pub const ROUND_HEADER_BYTES: usize = 48;
+pub const GROUP_COMMIT_HEADER_BYTES: usize = 48;
 
 #[derive(Clone, Copy)]
 pub struct Header {
-    pub round: u64,
+    pub group_commit: u64,
     /// It was written through the page cache.
     pub was_cached: bool,
     entry_bytes: u64,
@@ -38,8 +39,8 @@ type Framed<E> = (E, u64, u32);
 
 impl Header {
     /// With its padding.
-    pub fn round_bytes(&self) -> u64 {
-        ((ROUND_HEADER_BYTES + self.body_bytes()) as u64).next_multiple_of(BLOCK)
+    pub fn group_commit_bytes(&self) -> u64 {
+        ((GROUP_COMMIT_HEADER_BYTES + self.body_bytes()) as u64).next_multiple_of(BLOCK)
     }
 
     fn body_bytes(&self) -> usize {
@@ -47,11 +48,11 @@ impl Header {
     }
 
     pub fn decode(salt: Salt, position: u64, bytes: &[u8]) -> Option<Self> {
-        let sealed = salt.unseal(position, bytes.get(..ROUND_HEADER_BYTES)?)?;
-        let mut fields = sealed.strip_prefix(MAGIC)?;
+        let verified = salt.verify(position, bytes.get(..GROUP_COMMIT_HEADER_BYTES)?)?;
+        let mut fields = verified.strip_prefix(MAGIC)?;
         Some(Self {
             was_cached: fields.get_u8() != 0,
-            round: fields.get_u64_le(),
+            group_commit: fields.get_u64_le(),
             entry_bytes: fields.get_u64_le(),
             payload_bytes: fields.get_u64_le(),
             entry_checksum: fields.get_u32_le(),
@@ -62,14 +63,15 @@ impl Header {
     /// The header that begins `bytes`, even if one of its bits is flipped.
     pub fn decode_despite_flipped_bit(salt: Salt, position: u64, bytes: &[u8]) -> Option<Self> {
         let decode = |header: &[u8]| Self::decode(salt, position, header);
-        let mut header = *bytes.first_chunk::<ROUND_HEADER_BYTES>()?;
+        let mut header = *bytes.first_chunk::<GROUP_COMMIT_HEADER_BYTES>()?;
         decode(&header).or_else(|| decode_despite_flipped_bit(&mut header, decode))
     }
 
     /// Corrects a flipped bit in the rest of this header's round, which begins `bytes`. False if
     /// more is wrong.
     pub fn correct(&self, bytes: &mut [u8]) -> bool {
-        let body = bytes.get_mut(ROUND_HEADER_BYTES..ROUND_HEADER_BYTES + self.body_bytes());
+        let body =
+            bytes.get_mut(GROUP_COMMIT_HEADER_BYTES..GROUP_COMMIT_HEADER_BYTES + self.body_bytes());
         body.is_some_and(|body| {
             long_checksum(body) == self.body_checksum
                 || correct_flipped_bit(body, self.body_checksum)
@@ -77,20 +79,20 @@ impl Header {
     }
 
     fn encode(&self, salt: Salt, position: u64, out: &mut [u8]) {
-        let mut fields = &mut out[SEAL_BYTES..];
+        let mut fields = &mut out[SALTED_CHECKSUM_BYTES..];
         fields.put_slice(MAGIC);
         fields.put_u8(self.was_cached.into());
-        fields.put_u64_le(self.round);
+        fields.put_u64_le(self.group_commit);
         fields.put_u64_le(self.entry_bytes);
         fields.put_u64_le(self.payload_bytes);
         fields.put_u32_le(self.entry_checksum);
         fields.put_u64_le(self.body_checksum);
-        salt.seal(position, &mut out[..ROUND_HEADER_BYTES]);
+        salt.put_checksum(position, &mut out[..GROUP_COMMIT_HEADER_BYTES]);
     }
 
     /// The records of the round at this position of a file. `None` if its entries are corrupt.
     pub fn records(&self, file: &[u8], position: u64) -> Option<Vec<Record>> {
-        let rest = file.get(position as usize + ROUND_HEADER_BYTES..)?;
+        let rest = file.get(position as usize + GROUP_COMMIT_HEADER_BYTES..)?;
         let (mut entries, mut payloads) = rest.split_at_checked(self.entry_bytes as usize)?;
         if checksum(entries) != self.entry_checksum {
             return None;
@@ -101,8 +103,8 @@ impl Header {
                 postcard::take_from_bytes::<Framed<_>>(entries).ok()?;
             let position = (file.len() - payloads.len()) as u64;
             let payload = payloads.split_off(..size as usize)?;
-            let is_sound = payload.is_empty() || checksum(payload) == sum;
-            let payload = is_sound.then(|| Bytes::copy_from_slice(payload));
+            let is_intact = payload.is_empty() || checksum(payload) == sum;
+            let payload = is_intact.then(|| Bytes::copy_from_slice(payload));
             let journaled = Some(Journaled { position, checksum: sum });
             records.push(Record { entry, payload, journaled });
             entries = rest;
@@ -111,7 +113,7 @@ impl Header {
     }
 }
 
-pub struct RoundWriter {
+pub struct GroupCommitWriter {
     file: Arc<dyn File>,
     access: Access,
     place: Place,
@@ -121,7 +123,7 @@ pub struct RoundWriter {
     buffer: AlignedBuffer,
 }
 
-impl RoundWriter {
+impl GroupCommitWriter {
     pub fn open(folder: &Folder, place: Place) -> io::Result<Self> {
         let file = open(folder, place.file, Access::Direct)?;
         let (entries, payloads, buffer) = Default::default();
@@ -144,18 +146,19 @@ impl RoundWriter {
         records: impl Iterator<Item = &'a Record> + Clone,
     ) -> io::Result<u64> {
         let mut header = self.encode_entries(records.clone());
-        let round = self.buffer.get(header.round_bytes() as usize);
-        let mut rest = &mut round[ROUND_HEADER_BYTES..];
+        let group_commit = self.buffer.get(header.group_commit_bytes() as usize);
+        let mut rest = &mut group_commit[GROUP_COMMIT_HEADER_BYTES..];
         rest.put_slice(&self.entries);
         records.for_each(|record| rest.put_slice(record.payload()));
         rest.fill(0);
-        header.body_checksum = long_checksum(&round[ROUND_HEADER_BYTES..][..header.body_bytes()]);
-        header.encode(folder.salt(self.place.file.id), self.place.position, round);
-        assert!(self.place.position + header.round_bytes() <= self.place.file.bytes);
-        self.file.write_at(self.place.position, round)?;
+        header.body_checksum =
+            long_checksum(&group_commit[GROUP_COMMIT_HEADER_BYTES..][..header.body_bytes()]);
+        header.encode(folder.salt(self.place.file.id), self.place.position, group_commit);
+        assert!(self.place.position + header.group_commit_bytes() <= self.place.file.bytes);
+        self.file.write_at(self.place.position, group_commit)?;
         self.file.sync()?;
-        self.place = self.place.after(header.round_bytes());
-        Ok(header.round_bytes())
+        self.place = self.place.after(header.group_commit_bytes());
+        Ok(header.group_commit_bytes())
     }
 
     pub fn continue_in(
@@ -167,12 +170,12 @@ impl RoundWriter {
         let file = open(folder, next, access)?;
         self.write(folder, [Record::bare(Entry::Continue(next))].iter())?;
         (self.file, self.access) = (file, access);
-        self.place = Place::at_start(next, self.place.round);
+        self.place = Place::at_start(next, self.place.group_commit);
         Ok(())
     }
 
     /// Gives back the memory that busier times needed.
-    pub fn rest(&mut self) {
+    pub fn release_buffers(&mut self) {
         (self.entries, self.payloads, self.buffer) = Default::default();
     }
 
@@ -188,10 +191,10 @@ impl RoundWriter {
             self.payloads.push(Journaled { position: payload_bytes, checksum: sum });
             payload_bytes += payload.len() as u64;
         }
-        let first = self.place.position + (ROUND_HEADER_BYTES + self.entries.len()) as u64;
+        let first = self.place.position + (GROUP_COMMIT_HEADER_BYTES + self.entries.len()) as u64;
         self.payloads.iter_mut().for_each(|payload| payload.position += first);
         Header {
-            round: self.place.round,
+            group_commit: self.place.group_commit,
             was_cached: self.access == Access::Buffered,
             entry_bytes: self.entries.len() as u64,
             payload_bytes,

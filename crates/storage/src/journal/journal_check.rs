@@ -7,14 +7,14 @@
 
 use std::io;
 
+use super::group_commit::Header;
 use super::replay::read;
-use super::round::Header;
 use super::{BLOCK, JournalFile};
 use crate::folder::Folder;
 use crate::fs::Access;
 use crate::record::{Entry, Record};
 
-pub struct Audit {
+pub struct JournalCheck {
     file: JournalFile,
     /// Of the next round.
     pub position: u64,
@@ -22,12 +22,12 @@ pub struct Audit {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Finding {
-    SoundSoFar,
-    Sound,
-    Flawed,
+    IntactSoFar,
+    Intact,
+    Corrupt,
 }
 
-impl Audit {
+impl JournalCheck {
     pub fn of(file: JournalFile) -> Self {
         Self { file, position: BLOCK }
     }
@@ -35,7 +35,7 @@ impl Audit {
     /// Checks about this much more, and at least one round.
     pub fn advance(&mut self, folder: &Folder, bytes: u64) -> io::Result<Finding> {
         let Some(file) = folder.open(self.file.name(), Access::Direct)? else {
-            return Ok(Finding::Flawed);
+            return Ok(Finding::Corrupt);
         };
         let (start, salt) = (self.position, folder.salt(self.file.id));
         let mut window = read(&*file, start, bytes.max(1).next_multiple_of(BLOCK))?;
@@ -44,18 +44,18 @@ impl Audit {
             let rest = window.get(within as usize..).unwrap_or_default();
             let Some(header) = Header::decode(salt, self.position, rest) else {
                 let is_used_up = rest.is_empty() && within > 0;
-                return Ok(if is_used_up { Finding::SoundSoFar } else { Finding::Flawed });
+                return Ok(if is_used_up { Finding::IntactSoFar } else { Finding::Corrupt });
             };
-            match (header.round_bytes() > rest.len() as u64, within) {
-                (true, 0) => window = read(&*file, start, header.round_bytes())?,
-                (true, _) => return Ok(Finding::SoundSoFar),
+            match (header.group_commit_bytes() > rest.len() as u64, within) {
+                (true, 0) => window = read(&*file, start, header.group_commit_bytes())?,
+                (true, _) => return Ok(Finding::IntactSoFar),
                 (false, _) => {}
             }
-            self.position += header.round_bytes();
+            self.position += header.group_commit_bytes();
             match header.records(&window, within).as_deref() {
-                Some([Record { entry: Entry::Continue(_), .. }]) => return Ok(Finding::Sound),
+                Some([Record { entry: Entry::Continue(_), .. }]) => return Ok(Finding::Intact),
                 Some(records) if records.iter().all(|record| record.payload.is_some()) => {}
-                _ => return Ok(Finding::Flawed),
+                _ => return Ok(Finding::Corrupt),
             }
         }
     }

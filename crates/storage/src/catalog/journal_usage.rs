@@ -9,26 +9,26 @@ use crate::name::FileId;
 use crate::volume::Generation;
 
 #[derive(Default)]
-pub struct Census {
-    generations: BTreeMap<Generation, Tenancy>,
+pub struct JournalUsage {
+    generations: BTreeMap<Generation, GenerationUsage>,
 }
 
 /// The use that is made of one generation.
 #[derive(Default)]
-pub struct Tenancy {
+pub struct GenerationUsage {
     pub segments: Vec<(ReplicaId, FileId)>,
     pointed_bytes: u64,
     kept_bytes: u64,
 }
 
-impl Census {
+impl JournalUsage {
     pub fn of(catalog: &Catalog) -> Self {
-        let mut generations = BTreeMap::<_, Tenancy>::new();
+        let mut generations = BTreeMap::<_, GenerationUsage>::new();
         for (&replica_id, log) in catalog.logs() {
             for (generation, segment) in log.history.pointer_segments() {
-                let tenancy = generations.entry(generation).or_default();
-                tenancy.segments.push((replica_id, segment.id));
-                tenancy.pointed_bytes += segment.pointed_bytes;
+                let generation_usage = generations.entry(generation).or_default();
+                generation_usage.segments.push((replica_id, segment.id));
+                generation_usage.pointed_bytes += segment.pointed_bytes;
             }
         }
         for (volume, file) in catalog.shelf.files() {
@@ -50,20 +50,20 @@ impl Census {
     }
 
     pub fn wasted_bytes(&self) -> u64 {
-        self.generations.values().map(Tenancy::wasted_bytes).sum()
+        self.generations.values().map(GenerationUsage::wasted_bytes).sum()
     }
 
     /// Oldest first.
-    pub fn generations(&self) -> &BTreeMap<Generation, Tenancy> {
+    pub fn generations(&self) -> &BTreeMap<Generation, GenerationUsage> {
         &self.generations
     }
 
-    pub fn most_wasteful(&self) -> Option<&Tenancy> {
+    pub fn most_wasteful(&self) -> Option<&GenerationUsage> {
         self.generations.values().rev().max_by_key(|it| it.wasted_bytes())
     }
 }
 
-impl Tenancy {
+impl GenerationUsage {
     fn wasted_bytes(&self) -> u64 {
         self.kept_bytes.saturating_sub(self.pointed_bytes)
     }

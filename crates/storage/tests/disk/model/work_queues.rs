@@ -3,13 +3,13 @@
 use std::sync::{Arc, Mutex};
 
 use hawser_model::Now;
-use hawser_storage::{Completion, Disk, Lane};
+use hawser_storage::{Completion, Disk, WorkQueue};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::interleaved::Interlude;
 
-pub struct Lanes {
+pub struct WorkQueues {
     pub disk: Disk,
     state: Mutex<State>,
 }
@@ -17,27 +17,27 @@ pub struct Lanes {
 struct State {
     random: SmallRng,
     now: Now,
-    busy: Vec<Lane>,
+    busy: Vec<WorkQueue>,
     heard: Vec<Completion>,
 }
 
-impl Lanes {
+impl WorkQueues {
     pub fn start(disk: Disk, interlude: &Interlude, seed: u64) -> Arc<Self> {
         let random = SmallRng::seed_from_u64(seed);
         let state = State { random, now: Now::default(), busy: Vec::new(), heard: Vec::new() };
-        let lanes = Arc::new(Self { disk, state: Mutex::new(state) });
-        let weak = Arc::downgrade(&lanes);
+        let work_queues = Arc::new(Self { disk, state: Mutex::new(state) });
+        let weak = Arc::downgrade(&work_queues);
         interlude.set(Some(Arc::new(move || weak.upgrade().iter().for_each(|it| it.interrupt()))));
-        lanes
+        work_queues
     }
 
-    pub fn work(&self, lane: Lane, now: Now) -> bool {
+    pub fn work(&self, work_queue: WorkQueue, now: Now) -> bool {
         let mut state = self.state.lock().unwrap();
         state.now = now;
-        state.busy.push(lane);
+        state.busy.push(work_queue);
         drop(state);
         let mut out = Vec::new();
-        let worked = self.disk.work(lane, now, &mut out);
+        let worked = self.disk.work(work_queue, now, &mut out);
         let mut state = self.state.lock().unwrap();
         state.busy.pop();
         state.heard.extend(out);
@@ -50,9 +50,10 @@ impl Lanes {
 
     fn interrupt(&self) {
         let mut state = self.state.lock().unwrap();
-        let lane = Lane::ALL.get(state.random.random_range(0..12)).copied();
-        let (lane, now) = (lane.filter(|lane| !state.busy.contains(lane)), state.now);
+        let work_queue = WorkQueue::ALL.get(state.random.random_range(0..12)).copied();
+        let (work_queue, now) =
+            (work_queue.filter(|work_queue| !state.busy.contains(work_queue)), state.now);
         drop(state);
-        lane.into_iter().for_each(|lane| _ = self.work(lane, now));
+        work_queue.into_iter().for_each(|work_queue| _ = self.work(work_queue, now));
     }
 }

@@ -14,26 +14,26 @@ use hawser_model::ReplicaId;
 use super::early_release;
 use crate::fs::Space;
 use crate::shared::Shared;
-use crate::{Completion, Lane};
+use crate::{Completion, WorkQueue};
 
 #[derive(Default)]
-pub struct Room {
+pub struct FreeSpace {
     pub is_full: bool,
     /// Nothing that takes room is tried again until the next tick.
-    is_starved: bool,
+    is_out_of_space: bool,
     was_refused: bool,
     reported: Option<Space>,
     reported_deferred_bytes: u64,
 }
 
-impl Room {
+impl FreeSpace {
     /// Whether work that takes room should wait: for the next tick, or for garbage to go first.
     pub fn must_wait(&self, shared: &Shared) -> bool {
-        self.is_starved || self.is_full && !shared.catalog.lock().garbage.is_empty()
+        self.is_out_of_space || self.is_full && !shared.catalog.lock().garbage.is_empty()
     }
 
-    pub fn note_starved(&mut self, out: &mut Vec<Completion>) {
-        (self.is_starved, self.was_refused) = (true, true);
+    pub fn note_out_of_space(&mut self, out: &mut Vec<Completion>) {
+        (self.is_out_of_space, self.was_refused) = (true, true);
         self.set_full(true, out);
     }
 
@@ -44,22 +44,22 @@ impl Room {
         out: &mut Vec<Completion>,
     ) -> io::Result<()> {
         let mut inbox = shared.inbox.lock();
-        let is_journal_starved = take(&mut inbox.journal.is_starved);
+        let is_journal_out_of_space = take(&mut inbox.journal.is_out_of_space);
         let is_journal_blocked = inbox.journal.is_blocked;
         // Until a release is noted, a crash leaves its replica with a gap, so it should not be made
         // leader.
         let is_recovering = self.is_full && !inbox.releases.is_empty();
         drop(inbox);
-        let was_refused = take(&mut self.was_refused) || is_journal_starved;
+        let was_refused = take(&mut self.was_refused) || is_journal_out_of_space;
         let needed_bytes = shared.options.reserve_bytes * if self.is_full { 2 } else { 1 };
         self.set_full(was_refused || is_recovering || space.free_bytes < needed_bytes, out);
-        self.is_starved = false;
+        self.is_out_of_space = false;
         shared.inbox.lock().is_full = self.is_full;
         if is_journal_blocked {
             if was_refused {
-                early_release::free_room(shared)?;
+                early_release::free_space(shared)?;
             }
-            shared.wake(Lane::Journal);
+            shared.wake(WorkQueue::Journal);
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 /// A kind of work. Each lane is run by one thread at a time, and none waits for another's I/O.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum WorkQueue {
     /// Makes writes durable.
     Journal,
     /// Writes segments, takes checkpoints, applies retention and scrubs.
@@ -11,6 +11,6 @@ pub enum Lane {
     Reads,
 }
 
-impl Lane {
+impl WorkQueue {
     pub const ALL: [Self; 3] = [Self::Journal, Self::Maintenance, Self::Reads];
 }
