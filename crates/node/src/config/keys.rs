@@ -131,7 +131,7 @@ pub fn assign(config: &mut Config, name: &str, value: &toml::Value) -> Result<()
     let key = KEYS.iter().find(|key| key.name == name).ok_or_else(|| unknown(name))?;
     (key.field)(config)
         .assign(value)
-        .map_err(|wanted| BadSetting::new(name, format!("{value} will not do; give {wanted}")))
+        .map_err(|wanted| BadSetting::new(name, format!("{value} is not valid; give {wanted}")))
 }
 
 fn unknown(name: &str) -> BadSetting {
