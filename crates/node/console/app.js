@@ -47,8 +47,8 @@ function draw() {
 }
 
 function waiting() {
-  const words = state.cluster ? "No controller is active yet. A majority of them must be running." : "";
-  return h("p.empty", words);
+  const words = "No controller is active yet. A majority of them must be running.";
+  return h("p.empty", state.cluster ? words : "");
 }
 
 /** Fetches one path of the API, unless an earlier request for it is still pending. */

@@ -11,6 +11,7 @@ const DISK_STATES = {
   Failed: { tone: "bad", words: "failed" },
   Replaced: { tone: "idle", words: "replaced" },
 };
+const DISK_OF_FENCED_BROKER = { tone: "idle", words: "offline" };
 const BROKER_STATES = {
   Live: { tone: "good", words: "live" },
   Stopping: { tone: "warn", words: "stopping" },
@@ -21,7 +22,7 @@ const NO_CONTROLLER = {
   title: "No active controller",
   words: "Only the charts are live",
 };
-/** The controllers are reported as down only after this long, since an election may take as long. */
+/** The controllers are reported as down only after this long, to allow for an election. */
 const ELECTION_MS = 2500;
 
 export const placeKey = ({ broker, disk }) => `${broker}/${disk}`;
@@ -42,7 +43,7 @@ function digestBroker(broker, stats) {
   const syncs = new Map(stats?.disks.map((disk) => [disk.disk, disk.sync_micros]));
   const digestDisk = (disk) => ({
     ...disk,
-    ...(broker.state === "Fenced" ? { tone: "idle", words: "broker down" } : DISK_STATES[disk.state]),
+    ...(broker.state === "Fenced" ? DISK_OF_FENCED_BROKER : DISK_STATES[disk.state]),
     key: placeKey({ broker: broker.id, disk: disk.id }),
     name: folder(disk.path),
     used: disk.total_bytes ? 1 - disk.free_bytes / disk.total_bytes : 0,

@@ -8,5 +8,6 @@ export function view(state) {
   const matches = ({ title, detail }) =>
     `${title} ${detail}`.toLowerCase().includes(state.filter.toLowerCase());
   const aside = filterBox(state, "Find an event");
-  return card({ title: "Event log", aside, name: "history" }, eventList(events.filter(matches), now));
+  const list = eventList(events.filter(matches), now);
+  return card({ title: "Event log", aside, name: "history" }, list);
 }
