@@ -50,7 +50,7 @@ pub fn kafka_class_path() -> Result<PathBuf> {
         require("mvn", "maven")?;
         let mut maven = Command::new("mvn");
         maven
-            .args(["--batch-mode", "--quiet", "dependency:replica-dependencies", "--file"])
+            .args(["--batch-mode", "--quiet", "dependency:copy-dependencies", "--file"])
             .arg(&pom);
         run(maven.arg(format!("-DoutputDirectory={}", folder.display())))
     })?;
