@@ -11,12 +11,11 @@
 //! part of one old chain.
 
 use std::collections::BTreeSet;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use hawser_model::{Offset, ProducerId};
 use hawser_protocol::batch::{BatchHeader, Fingerprint};
-use rustc_hash::FxBuildHasher;
 
 use super::Producer;
 use super::expired::Expired;
@@ -32,6 +31,9 @@ pub struct ProducerTable {
     links: Paged<Link>,
     /// The place of each chain's first entry. There are as many buckets as entries.
     buckets: Paged<u32>,
+    /// Keyed at random, since a writer may make up its ids. The order of the entries does not
+    /// depend on it, so a simulated run still replays exactly.
+    hasher: RandomState,
     changed: Vec<u32>,
     watches: Vec<Weak<Places>>,
 }
@@ -203,7 +205,7 @@ impl ProducerTable {
     /// The low bits of the hash; one fewer if they name a bucket that is still to come.
     fn bucket_of(&self, id: ProducerId) -> usize {
         let width = self.buckets.len().next_power_of_two();
-        let bucket = FxBuildHasher.hash_one(id) as usize & (width - 1);
+        let bucket = self.hasher.hash_one(id) as usize & (width - 1);
         if bucket < self.buckets.len() { bucket } else { bucket - width / 2 }
     }
 }
@@ -253,5 +255,16 @@ mod tests {
             let longest = lengths.into_iter().max().unwrap();
             assert!(longest < 16, "{longest} in one chain, with {used} of each {block} ids used");
         }
+    }
+
+    #[test]
+    fn ids_that_were_chosen_to_share_a_chain_in_one_table_do_not_in_another() {
+        let (mut studied, mut attacked) = (ProducerTable::default(), ProducerTable::default());
+        (0..1024).for_each(|id| studied.restore(producer(id)));
+        let colliding = (0..).map(producer).filter(|it| studied.bucket_of(it.id) == 0);
+        colliding.take(1024).for_each(|producer| attacked.restore(producer));
+
+        let in_one_chain = attacked.all().filter(|it| attacked.bucket_of(it.id) == 0).count();
+        assert!(in_one_chain < 16, "{in_one_chain} in one chain");
     }
 }
