@@ -57,7 +57,10 @@ impl Decider {
             }
             None => {
                 let loss = "ALL of its records are lost".to_owned();
-                (self.home_for_empty_replica(id)?, WriteOff::default(), loss)
+                let truncation =
+                    Truncation { at: Offset::ZERO, epoch: self.draft.partition(id).epoch };
+                let written_off = WriteOff { gaps: Vec::new(), truncation: Some(truncation) };
+                (self.home_for_empty_replica(id)?, written_off, loss)
             }
         };
         let first_fresh = self.draft.cluster().next_replica();

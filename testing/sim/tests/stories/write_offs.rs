@@ -280,3 +280,25 @@ fn an_unclean_election_in_the_middle_of_a_move_keeps_the_replication_factor() {
 
     assert_eq!((brokers_of(&sim, scans), sim.consume(scans)), (vec![C, D, E], history));
 }
+
+#[test]
+fn a_transaction_does_not_commit_if_an_unclean_election_has_emptied_one_of_its_partitions() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let mut sim = stage();
+        let scans = sim.create_partition([C]);
+        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
+        truck.begin(&mut sim);
+        truck.write(&mut sim, "lost").unwrap();
+        let disk = sim.disk_holding(scans, C);
+        sim.kill(C, PowerLoss);
+        sim.wipe(disk);
+        sim.start(C);
+        sim.run_for(seconds(3));
+
+        sim.checks.expect_loss_from(scans, Offset::ZERO);
+        assert!(elect_unclean(&mut sim, scans).contains("ALL of its records are lost"));
+        sim.run_for(seconds(3));
+
+        assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
+    }
+}
