@@ -19,10 +19,14 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Besides the delicate moments.
 const RARE_EVENTS: &[&str] = &[
+    "client: kept its sequence in a new topic",
+    "client: restarted its sequence",
+    "client: retried a batch from before its last five",
     "client: reused a sequence for other records",
     "client: sent old records",
     "client: sent records dated in the future",
     "client: sent records without timestamps",
+    "client: wrote under another's producer id",
     "compaction: purged",
     "disk: found corruption",
     "disk: reopened with damage",

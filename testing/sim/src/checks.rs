@@ -60,6 +60,8 @@ pub struct Checks {
     /// The epoch in which each replica last asked to follow.
     followed: Map<ReplicaId, LeaderEpoch>,
     producer_ids: Set<ProducerId>,
+    /// The producers that have gone on in a re-created topic.
+    resumed: Set<ProducerId>,
 }
 
 impl Checks {

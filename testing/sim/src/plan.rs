@@ -43,6 +43,7 @@ pub struct Plan {
 pub struct Workload {
     pub topics: Vec<TopicPlan>,
     pub churns_topics: bool,
+    pub recreates_a_topic: bool,
     /// Whether what the topics keep changes during the run.
     pub reconfigures_topics: bool,
     /// How many different keys records have.
@@ -188,6 +189,7 @@ fn workload(dice: &mut Dice, setup: &Setup, forecast: &Forecast) -> Workload {
         operator_pause: dice.chance(0.6).then(|| dice.time(millis(300)..seconds(3))),
         resizes: !forecast.wipes_overlap,
         sends_oversized_input: dice.chance(0.2),
+        recreates_a_topic: dice.chance(0.3),
     }
 }
 

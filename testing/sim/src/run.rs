@@ -57,6 +57,10 @@ pub fn run(seed: u64) -> Outcome {
 fn add_clients(sim: &mut Sim, workload: Workload) {
     let Workload { churns_topics, reconfigures_topics, .. } = workload;
     sim.clients.keys = Keys { count: workload.keys, in_every_topic: reconfigures_topics };
+    if workload.recreates_a_topic {
+        let resequencer = clients::resequencer(&workload.topics[0], &mut sim.dice);
+        sim.add_client(resequencer);
+    }
     sim.add_client(Admin::new(workload.topics, churns_topics, reconfigures_topics));
     for number in 0..workload.idempotent_producers + workload.plain_producers {
         let idempotent = number < workload.idempotent_producers;

@@ -82,7 +82,7 @@ pub struct Fate {
     pub timestamp: Timestamp,
     /// Each place at which a leader has appended it.
     pub places: Vec<(PartitionId, Offset)>,
-    committed_at: Option<Offset>,
+    committed_at: Option<(PartitionId, Offset)>,
 }
 
 impl Appended {
@@ -226,7 +226,10 @@ impl Checks {
         self.check_durable(partition, &entry);
         while let Some(next) = self.histories.entry(partition).or_default().close_gap() {
             let fate = self.fates.get_mut(&next.fingerprint);
-            let earlier = fate.and_then(|fate| fate.committed_at.replace(next.base));
+            let earlier = fate.and_then(|fate| fate.committed_at.replace((partition, next.base)));
+            // A retry may follow its original into the next life of a re-created topic.
+            let earlier = earlier.filter(|(id, _)| *id == partition || !self.has_resumed(&next));
+            let earlier = earlier.map(|(_, base)| base);
             self.follow_producer(partition, &next, earlier);
         }
         self.coverage.count("log: batch committed");

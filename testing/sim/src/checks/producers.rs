@@ -32,6 +32,19 @@ impl Checks {
         })
     }
 
+    /// A producer is about to go on from this stamp in a re-created topic.
+    pub(crate) fn expect_to_resume(&mut self, partition: PartitionId, stamp: Stamp) {
+        let (epoch, due) = (stamp.epoch, stamp.sequence.unwrap_or_default());
+        let writers = &mut self.histories.entry(partition).or_default().writers;
+        writers.entry(stamp.id).or_insert(Writer { epoch, due, ..Writer::default() });
+        self.resumed.insert(stamp.id);
+        self.coverage.count_if(due != Sequence::ZERO, "client: kept its sequence in a new topic");
+    }
+
+    pub(super) fn has_resumed(&self, entry: &Entry) -> bool {
+        entry.contents.producer.is_some_and(|stamp| self.resumed.contains(&stamp.id))
+    }
+
     fn writer(&self, partition: PartitionId, id: ProducerId) -> Option<&Writer> {
         self.history(partition)?.writers.get(&id)
     }

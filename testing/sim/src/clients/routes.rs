@@ -6,7 +6,7 @@ use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::kafka::messages::{MetadataRequest, MetadataResponse, TopicName};
 use uuid::Uuid;
 
-use super::Port;
+use super::{Port, RECREATED_TOPIC};
 use crate::agenda::{Time, millis, seconds};
 use crate::world::{CallId, Reply, Sim};
 
@@ -87,7 +87,11 @@ impl Routes {
     }
 
     fn learn_all(&mut self, response: MetadataResponse) {
-        for topic in response.topics.into_iter().filter(|topic| !topic.is_internal) {
+        let is_reserved = |name: &TopicName| name.as_str() == RECREATED_TOPIC;
+        for topic in response.topics {
+            if topic.is_internal || topic.name.as_ref().is_some_and(is_reserved) {
+                continue;
+            }
             for partition in topic.partitions {
                 let target = Target {
                     topic: topic.name.clone().expect("a listed topic has a name"),
