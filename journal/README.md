@@ -83,6 +83,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [Bugs found by reading the code](bugs-review.md)
 - [A second look at everything that deletes or forgets](bugs-hunt-deletion.md)
 - [A second look at unclean elections, replica counts and node ids](bugs-hunt-unclean.md)
+- [A second look at idempotent and transactional producers](bugs-hunt-producers.md)
 - [Bugs that the simulator found](bugs-simulator.md)
 - [What stock clients and real Kafka showed](bugs-stock-clients.md)
 - [Bugs found by storage's own tests](bugs-storage-tests.md)
