@@ -16,6 +16,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [Telling a torn write from rot, and recovering in bounded time](disk-recovery.md)
 - [The Kafka codec: a library, except where records pass](codec-library.md)
 - [The Raft library, and voters that forget](raft-library.md)
+- [The Raft library is `noraft`](noraft.md)
 - [When the controllers have lost decisions](salvage.md)
 - [The log start offset is committed by the controller](log-start-offset.md)
 

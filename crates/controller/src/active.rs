@@ -243,7 +243,7 @@ impl Active {
             self.feed.heard(now, broker, None, ledger, out);
         }
         let is_due = |held: &mut Held| {
-            held.index <= ledger.applied.index && held.confirmation <= quorum.confirmed()
+            held.index <= ledger.applied.index && quorum.is_confirmed(held.confirmation)
         };
         while let Some(held) = self.held.pop_front_if(is_due) {
             let position = ledger.cluster.position;

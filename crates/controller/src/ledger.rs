@@ -58,6 +58,10 @@ impl Decisions {
         self.records.is_empty() && self.notes.is_empty() && self.timeline.is_empty()
     }
 
+    pub fn decode(data: &[u8]) -> Option<Self> {
+        postcard::from_bytes(data).ok()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("decisions encode")
     }
@@ -65,12 +69,16 @@ impl Decisions {
 
 impl Ledger {
     pub fn restore(snapshot: &Item) -> Self {
-        if snapshot.position.index == 0 {
-            return Self::default();
+        match snapshot.position.index {
+            0 => Self::default(),
+            _ => Self::decode(snapshot).expect("a snapshot decodes"),
         }
-        let mut ledger: Self = postcard::from_bytes(&snapshot.data).expect("a snapshot decodes");
+    }
+
+    pub fn decode(snapshot: &Item) -> Option<Self> {
+        let mut ledger: Self = postcard::from_bytes(&snapshot.data).ok()?;
         ledger.recent.after = ledger.cluster.position.index;
-        ledger
+        (ledger.applied == snapshot.position).then_some(ledger)
     }
 
     pub fn snapshot(&self) -> Item {
@@ -82,7 +90,7 @@ impl Ledger {
     pub fn apply(&mut self, position: Position, data: &[u8]) {
         let Decisions { records, notes, timeline } = match data {
             [] => Decisions::default(),
-            _ => postcard::from_bytes(data).expect("a committed entry decodes"),
+            _ => Decisions::decode(data).expect("a committed entry decodes"),
         };
         let opens_term = position.term > self.applied.term;
         if opens_term {

@@ -1,53 +1,57 @@
-//! Agreement among the controllers: the `raft` library, wrapped so that it is deterministic and
-//! survives voters whose disks were emptied or put back.
+//! Agreement among the controllers: Raft, for voters whose disks may have been emptied or restored.
 //!
 //! # Invariant
 //!
 //! No vote or acknowledgement leaves before what it promises is durable, and nothing reaches the
-//! library before the [`Guard`] allows it.
+//! Raft library before the [`Guard`] allows it.
 
+mod election;
+mod follower;
 mod guard;
-mod handover;
 mod inbound;
 mod inquest;
+mod leader;
+mod leadership;
 mod link;
-mod log;
-mod ready;
+mod message;
+mod progress;
+mod raft;
 mod recovery;
 mod timer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, Position, Witness};
 use hawser_model::{Instant, NodeId, Nonce};
 use hawser_protocol::peer::Message;
-use raft::{RawNode, StateRole};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::election::PreVotes;
+use self::follower::Following;
 use self::guard::{Guard, Report};
 use self::inquest::Inquest;
-use self::link::{Body, Link};
-use self::log::Log;
-use self::ready::Unfinished;
+use self::leadership::Leadership;
+use self::link::Link;
+use self::message::Body;
+use self::raft::Raft;
 use self::timer::ElectionTimer;
-use crate::ledger::{Decisions, Ledger};
+use crate::ledger::Ledger;
 use crate::store::Stored;
 use crate::{Effect, Settings};
 
 const TICKS_PER_ELECTION_TIMEOUT: u32 = 4;
-/// A leader that has heard from no majority for this many ticks steps down.
-const CHECK_QUORUM_TICKS: usize = 8;
-const MAX_APPEND_BYTES: u64 = 1 << 20;
 const RECONSIDER_AFTER: Duration = Duration::from_secs(3);
 /// How long a peer may be silent before it is called missing.
 const MISSING_AFTER: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Quorum {
-    id: NodeId,
-    node: RawNode<Log>,
+    raft: Raft,
+    leadership: Option<Leadership>,
+    following: Option<Following>,
+    pre_votes: Option<PreVotes>,
     ledger: Ledger,
     guard: Guard,
     inquest: Option<Inquest>,
@@ -57,14 +61,9 @@ pub struct Quorum {
     tick: Duration,
     next_tick: Instant,
     next_warning: Instant,
-    /// One for each write that the store has not finished, oldest first.
-    unfinished: VecDeque<Unfinished>,
     snapshot_bytes: u64,
-    bytes_since_snapshot: u64,
-    confirmations_asked: u64,
-    confirmed: u64,
-    /// Since when a follower has had more on disk than this leader.
-    outrun_since: Option<Instant>,
+    /// Of the latest message that we sent as a leader, in any term.
+    serial: u64,
     next_slow_handover: Instant,
     /// Until when we do not ask to take over, having been no good to the brokers ourselves.
     humbled_until: Instant,
@@ -86,9 +85,11 @@ impl Quorum {
         let links = fresh_links(voters.iter().copied().filter(|&voter| voter != id), &mut rng);
         let turn = voters.iter().filter(|&&voter| voter < id).count() as u32;
         Self {
-            id,
             ledger: Ledger::restore(&stored.snapshot),
-            node: start_raft(id, &links, stored),
+            raft: Raft::new(id, voters, stored),
+            leadership: None,
+            following: None,
+            pre_votes: None,
             guard: Guard::new(links.len() + 1),
             inquest: None,
             accept_loss: settings.accept_loss,
@@ -97,12 +98,8 @@ impl Quorum {
             tick: settings.election_timeout / TICKS_PER_ELECTION_TIMEOUT,
             next_tick: now,
             next_warning: now + WARNING_INTERVAL,
-            unfinished: VecDeque::new(),
             snapshot_bytes: settings.snapshot_bytes,
-            bytes_since_snapshot: 0,
-            confirmations_asked: 0,
-            confirmed: 0,
-            outrun_since: None,
+            serial: 0,
             next_slow_handover: now,
             humbled_until: now,
             stopping: false,
@@ -115,22 +112,16 @@ impl Quorum {
     }
 
     pub fn leader(&self) -> Option<NodeId> {
-        self.node.raft.leader_id.checked_sub(1).map(|id| NodeId::new(id as u32))
+        let following = self.following.as_ref().filter(|it| it.reply.term == self.raft.term());
+        self.is_leader().then(|| self.raft.id()).or(following.map(|it| it.leader))
     }
 
     pub fn is_leader(&self) -> bool {
-        self.node.raft.state == StateRole::Leader
-    }
-
-    /// The term in which we may propose, if we lead and are not handing over.
-    pub fn leading_term(&self) -> Option<u64> {
-        let raft = &self.node.raft;
-        (self.is_leader() && raft.lead_transferee.is_none()).then_some(raft.term)
+        self.raft.is_leader()
     }
 
     pub fn last(&self) -> Position {
-        let log = &self.node.raft.raft_log;
-        Position { term: log.last_term(), index: log.last_index() }
+        self.raft.last()
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -142,20 +133,8 @@ impl Quorum {
         self.links.iter().filter(|(_, link)| is_missing(link)).map(|(&id, _)| id).collect()
     }
 
-    pub fn propose(&mut self, decisions: &Decisions) {
-        self.node.propose(Vec::new(), decisions.encode()).expect("a leader may propose");
-    }
-
-    /// Asks a majority whether we still lead. They have said so once [`Self::confirmed`] reaches
-    /// the number returned.
-    pub fn confirm(&mut self) -> u64 {
-        self.confirmations_asked += 1;
-        self.node.read_index(self.confirmations_asked.to_le_bytes().to_vec());
-        self.confirmations_asked
-    }
-
-    pub fn confirmed(&self) -> u64 {
-        self.confirmed
+    pub fn persisted(&mut self, out: &mut Vec<Effect>) {
+        self.raft.persisted(out);
     }
 
     pub fn testify(&mut self, now: Instant, broker: NodeId, seen: Option<Witness>) {
@@ -165,6 +144,9 @@ impl Quorum {
     pub fn peer_down(&mut self, now: Instant, peer: NodeId) {
         if let Some(link) = self.links.get_mut(&peer) {
             link.sever(&mut self.rng);
+        }
+        if let Some(progress) = self.progress(peer) {
+            progress.answered_at = None;
         }
         if self.leader() == Some(peer) {
             self.timer.hurry(now, &mut self.rng);
@@ -193,48 +175,44 @@ impl Quorum {
             }
         }
         if !self.is_leader() && now >= self.timer.deadline {
-            self.campaign(now);
+            self.ask_for_pre_votes(now, out);
         }
         self.flush(now, out);
         if self.is_leader() { self.next_tick } else { self.next_tick.min(self.timer.deadline) }
     }
 
+    /// Sends, applies and writes whatever the events so far have led to.
+    fn flush(&mut self, now: Instant, out: &mut Vec<Effect>) {
+        self.follow_role(now);
+        self.replicate(out);
+        self.acknowledge(out);
+        let committed = self.raft.committed();
+        let unapplied = self.raft.entries_after(self.ledger.applied.index).iter();
+        for entry in unapplied.take_while(|entry| entry.position.index <= committed) {
+            self.ledger.apply(entry.position, &entry.data);
+        }
+        let applied = self.ledger.applied.index;
+        self.raft.compact_if_due(self.snapshot_bytes, applied, || self.ledger.snapshot());
+        self.raft.flush(now, out);
+    }
+
     fn survey(&mut self, now: Instant) {
         let Some(term) = self.guard.conclude(now, &self.report(), &mut self.rng) else { return };
-        let raft = &mut self.node.raft;
-        raft.become_follower(term, raft::INVALID_ID);
-        if raft.vote == raft::INVALID_ID {
-            raft.vote = raft.id;
-        }
+        self.raft.step_down(term);
         self.timer.hurry(now, &mut self.rng);
+    }
+
+    /// Puts `stored` in place of all that we have, and behaves as if restarted with it.
+    fn start_from(&mut self, stored: Stored) {
+        self.links = fresh_links(self.links.keys().copied(), &mut self.rng);
+        (self.guard, self.inquest) = (Guard::new(self.links.len() + 1), None);
+        (self.leadership, self.following, self.pre_votes) = (None, None, None);
+        self.ledger = Ledger::restore(&stored.snapshot);
+        self.raft.replace(stored);
     }
 
     fn may_lead(&self) -> bool {
         self.guard.may_lead(self.ledger.cluster.metadata_log_id(), self.last())
-    }
-
-    fn may_campaign(&self) -> bool {
-        let log = &self.node.raft.raft_log;
-        let is_installing_snapshot = log.applied + 1 < log.first_index();
-        self.may_lead() && !self.stopping && !is_installing_snapshot
-    }
-
-    fn campaign(&mut self, now: Instant) {
-        let is_disk_stuck = self.oldest_write_age(now) > self.tick;
-        if self.may_campaign() && !is_disk_stuck {
-            self.node.campaign().expect("a voter may campaign");
-        }
-        self.timer.await_election(now, self.node.raft.term, &mut self.rng);
-    }
-
-    fn tick_as_leader(&mut self, now: Instant) {
-        self.timer.heard_leader(now, self.node.raft.term, &mut self.rng);
-        self.inquest = None;
-        if !self.hears_a_majority(now) {
-            return self.step_down();
-        }
-        self.node.tick();
-        self.hand_over_if_unfit(now);
     }
 
     fn tick_as_standby(&mut self, now: Instant, out: &mut Vec<Effect>) {
@@ -279,7 +257,7 @@ impl Quorum {
         let own = self.ledger.cluster.witness();
         let proofs = own.into_iter().chain(self.guard.proof(self.ledger.cluster.metadata_log_id()));
         Report {
-            term: self.node.raft.term,
+            term: self.raft.term(),
             last: self.last(),
             committed: proofs.max_by_key(|proof| proof.position),
             witnesses: self.running_brokers(),
@@ -303,28 +281,10 @@ impl Quorum {
     }
 }
 
-/// The library keeps 0 for "nobody".
-fn raft_id(node: NodeId) -> u64 {
-    u64::from(node.get()) + 1
-}
-
 fn fresh_links(peers: impl Iterator<Item = NodeId>, rng: &mut StdRng) -> BTreeMap<NodeId, Link> {
     let boot = Nonce::new(rng.random());
     peers.map(|peer| (peer, Link::new(boot))).collect()
 }
 
-fn start_raft(id: NodeId, links: &BTreeMap<NodeId, Link>, stored: Stored) -> RawNode<Log> {
-    let config = raft::Config {
-        id: raft_id(id),
-        applied: stored.snapshot.position.index,
-        heartbeat_tick: 1,
-        election_tick: CHECK_QUORUM_TICKS,
-        max_size_per_msg: MAX_APPEND_BYTES,
-        check_quorum: true,
-        pre_vote: true,
-        ..raft::Config::default()
-    };
-    let voters = links.keys().copied().chain([id]).map(raft_id).collect();
-    let silent = slog::Logger::root(slog::Discard, slog::o!());
-    RawNode::new(&config, Log::new(voters, stored), &silent).expect("the configuration is valid")
-}
+#[cfg(test)]
+mod tests;

@@ -46,7 +46,7 @@ pub struct Store {
 pub struct Write {
     /// Replaces everything before it.
     pub(crate) snapshot: Option<Item>,
-    pub(crate) ballot: Ballot,
+    pub(crate) hard_state: HardState,
     /// Replace whatever was at their indexes and beyond.
     pub(crate) entries: Vec<Item>,
 }
@@ -55,7 +55,7 @@ pub struct Write {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stored {
     pub(crate) snapshot: Item,
-    pub(crate) ballot: Ballot,
+    pub(crate) hard_state: HardState,
     pub(crate) entries: Vec<Item>,
 }
 
@@ -67,9 +67,9 @@ pub(crate) struct Item {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ballot {
+pub(crate) struct HardState {
     pub term: u64,
-    pub vote: u64,
+    pub vote: Option<NodeId>,
     /// A lower bound: it is written only when something else is.
     pub commit: u64,
 }
@@ -134,7 +134,7 @@ impl Write {
             self.entries.retain(|entry| entry.position.index < first.position.index);
         }
         self.entries.extend(later.entries);
-        Self { ballot: later.ballot, ..self }
+        Self { hard_state: later.hard_state, ..self }
     }
 
     /// About how much this adds to the file.
@@ -145,7 +145,7 @@ impl Write {
 }
 
 impl Stored {
-    fn apply(&mut self, write: Write) {
+    pub(crate) fn apply(&mut self, write: Write) {
         if let Some(snapshot) = write.snapshot {
             *self = Self { snapshot, ..Self::default() };
         }
@@ -154,13 +154,13 @@ impl Stored {
             self.entries.truncate(kept as usize);
         }
         self.entries.extend(write.entries);
-        self.ballot = write.ballot;
+        self.hard_state = write.hard_state;
     }
 }
 
 impl From<Stored> for Write {
-    fn from(Stored { snapshot, ballot, entries }: Stored) -> Self {
-        Self { snapshot: Some(snapshot), ballot, entries }
+    fn from(Stored { snapshot, hard_state, entries }: Stored) -> Self {
+        Self { snapshot: Some(snapshot), hard_state, entries }
     }
 }
 
@@ -283,7 +283,11 @@ mod tests {
 
     fn append(term: u64, index: u64) -> Write {
         let entry = Item { position: Position { term, index }, data: vec![7; 5000].into() };
-        Write { snapshot: None, ballot: Ballot { term, vote: 1, commit: 0 }, entries: vec![entry] }
+        Write {
+            snapshot: None,
+            hard_state: HardState { term, vote: None, commit: 0 },
+            entries: vec![entry],
+        }
     }
 
     fn snapshot(index: u64) -> Write {

@@ -12,7 +12,7 @@ use hawser_model::{Instant, MetadataLogId, Nonce};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::guard::Report;
+use super::message::Body;
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
@@ -21,19 +21,6 @@ pub struct Envelope {
     echo: Option<Nonce>,
     pub metadata_log_id: Option<MetadataLogId>,
     pub body: Body,
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Body {
-    /// Asks for a report.
-    Query,
-    Report(Report),
-    /// Asks for a report that is sure to be made after this question.
-    Inquiry(Nonce),
-    Finding(Nonce, Report),
-    Raft(Bytes),
-    /// From a standby, whom most brokers are calling because the active one does not answer them.
-    Complaint,
 }
 
 /// Our end of the link with one other controller.

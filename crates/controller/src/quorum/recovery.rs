@@ -15,11 +15,11 @@ use rand::Rng;
 
 use super::guard::TERMS_SKIPPED;
 use super::inquest::{Loss, Memory};
-use super::link::Body;
-use super::{Quorum, RECONSIDER_AFTER, WARNING_INTERVAL, raft_id};
+use super::message::Body;
+use super::{Quorum, RECONSIDER_AFTER, WARNING_INTERVAL};
 use crate::Effect;
 use crate::ledger::Ledger;
-use crate::store::{Ballot, Stored};
+use crate::store::{HardState, Stored};
 
 const RUNBOOK: &str = "see docs/runbooks/controller.md";
 
@@ -48,7 +48,7 @@ impl Quorum {
         let own = self.report();
         let Some(seen) = own.committed else { return };
         let inquest = self.inquest.get_or_insert_default();
-        let loss = inquest.close_round(now, self.links.len() + 1, (self.id, own));
+        let loss = inquest.close_round(now, self.links.len() + 1, (self.raft.id(), own));
         let nonce = inquest.inquire(now, seen.position, &mut self.rng);
         out.extend(self.links.keys().map(|&peer| self.seal(peer, Body::Inquiry(nonce))));
         if let Some(loss) = loss {
@@ -85,24 +85,25 @@ impl Quorum {
         );
         let term = loss.term.max(seen.position.term) + self.rng.random_range(TERMS_SKIPPED);
         let snapshot = base.salvaged(seen, term).snapshot();
-        let ballot = Ballot { term, vote: raft_id(self.id), commit: snapshot.position.index };
-        self.start_from(now, Stored { snapshot, ballot, entries: Vec::new() }, out);
+        let hard_state =
+            HardState { term, vote: Some(self.raft.id()), commit: snapshot.position.index };
+        self.start_from(Stored { snapshot, hard_state, entries: Vec::new() });
     }
 
     /// Our own log, less any tail that a later leader may have replaced. If even the whole of it
     /// falls short, an operator will have to decide, and is best served by all that there is.
     fn replay_for(&self, seen: Witness) -> Ledger {
-        let log = &self.node.raft.raft_log;
         let through =
             if self.last().term >= seen.position.term || self.last() < seen.last_structural {
                 self.last().index
-            } else if log.match_term(seen.last_structural.index, seen.last_structural.term) {
+            } else if self.raft.contains(seen.last_structural) {
                 seen.last_structural.index
             } else {
                 0
             };
         let mut ledger = Ledger::restore(&self.ledger.snapshot());
-        for entry in self.node.store().items(self.ledger.applied.index + 1..=through) {
+        let unapplied = self.raft.entries_after(ledger.applied.index).iter();
+        for entry in unapplied.take_while(|entry| entry.position.index <= through) {
             ledger.apply(entry.position, &entry.data);
         }
         if ledger.cluster.metadata_log_id() == Some(seen.metadata_log_id) {

@@ -1,7 +1,4 @@
 //! When a standby stands for election.
-//!
-//! The library would draw its timeouts from the thread's generator, and needs ticking to notice
-//! them. We never tick a follower: this timer is seeded, and tells it when to campaign.
 
 use std::time::Duration;
 

@@ -1,0 +1,102 @@
+//! Elections, with a pre-vote and leadership transfer around the library's plain ones.
+//!
+//! # Invariant
+//!
+//! A term begins only when a majority has lost its leader, or when the leader hands over. So a
+//! controller that is cut off deposes nobody on its return. No vote, our own included, goes to a
+//! log that the guard finds too short.
+
+use std::collections::BTreeSet;
+
+use hawser_model::metadata::Position;
+use hawser_model::{Instant, NodeId};
+
+use super::Quorum;
+use super::message::Body;
+use crate::Effect;
+
+/// The voters that would vote for us in `term`.
+pub struct PreVotes {
+    term: u64,
+    granted: BTreeSet<NodeId>,
+}
+
+impl Quorum {
+    pub(super) fn may_campaign(&self) -> bool {
+        let is_installing_snapshot = self.raft.durable() < self.raft.snapshot().position;
+        self.may_lead() && !self.stopping && !is_installing_snapshot
+    }
+
+    /// The election timeout has passed.
+    pub(super) fn ask_for_pre_votes(&mut self, now: Instant, out: &mut Vec<Effect>) {
+        self.timer.await_election(now, self.raft.term(), &mut self.rng);
+        if self.may_campaign() && self.raft.oldest_write_age(now) <= self.tick {
+            let (term, last) = (self.raft.term() + 1, self.last());
+            self.following = None;
+            self.pre_votes = Some(PreVotes { term, granted: BTreeSet::new() });
+            out.extend(
+                self.links.keys().map(|&peer| self.seal(peer, Body::PreVote { term, last })),
+            );
+            self.count_pre_vote(now, self.raft.id(), term, out);
+        }
+    }
+
+    pub(super) fn answer_pre_vote(&self, now: Instant, term: u64, last: Position) -> Body {
+        match term > self.raft.term() && last >= self.last() && self.may_vote(now, last, false) {
+            true => Body::PreVoteGranted { term },
+            false => Body::Vote { term: self.raft.term(), is_granted: false },
+        }
+    }
+
+    pub(super) fn count_pre_vote(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        term: u64,
+        out: &mut Vec<Effect>,
+    ) {
+        let is_next = term == self.raft.term() + 1;
+        let Some(votes) = self.pre_votes.as_mut().filter(|it| is_next && it.term == term) else {
+            return;
+        };
+        votes.granted.insert(from);
+        if self.raft.is_majority(|voter| votes.granted.contains(&voter)) {
+            self.campaign(now, false, out);
+        }
+    }
+
+    pub(super) fn campaign(&mut self, now: Instant, is_transfer: bool, out: &mut Vec<Effect>) {
+        if self.raft.is_leader() || !self.may_campaign() {
+            return;
+        }
+        let last = self.last();
+        self.raft.campaign();
+        let term = self.raft.term();
+        self.timer.await_election(now, term, &mut self.rng);
+        for &peer in self.links.keys() {
+            let request = self.seal(peer, Body::RequestVote { term, last, is_transfer });
+            self.raft.send_when_durable(request, out);
+        }
+    }
+
+    pub(super) fn may_vote(&self, now: Instant, last: Position, is_transfer: bool) -> bool {
+        let has_leader = self.is_leader() || (self.leader().is_some() && self.timer.is_loyal(now));
+        (is_transfer || !has_leader)
+            && self.guard.may_lead(self.ledger.cluster.metadata_log_id(), last)
+    }
+
+    pub(super) fn vote(
+        &mut self,
+        now: Instant,
+        (candidate, term): (NodeId, u64),
+        last: Position,
+        out: &mut Vec<Effect>,
+    ) {
+        let is_granted = self.raft.vote(candidate, term, last);
+        if is_granted {
+            self.timer.await_election(now, term, &mut self.rng);
+        }
+        let vote = self.seal(candidate, Body::Vote { term: self.raft.term(), is_granted });
+        self.raft.send_when_durable(vote, out);
+    }
+}

@@ -1,0 +1,73 @@
+//! What a leader keeps for its term: its followers' progress, and whether it should give up its
+//! place.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::{Instant, NodeId};
+
+use super::progress::Progress;
+use super::raft::Raft;
+
+/// A leader applies nothing that it has not synced itself, so it hands over if a write takes this
+/// long that a follower made promptly.
+const SLOW_DISK: Duration = Duration::from_secs(1);
+const PROMPTLY: Duration = Duration::from_millis(300);
+/// If the follower was slow too, its election would be as well. Only a longer lead is worth that.
+const HUNG_DISK: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Leadership {
+    pub followers: BTreeMap<NodeId, Progress>,
+    pub is_heartbeat_due: bool,
+    pub transfer: Option<Transfer>,
+    /// Since when a follower has had more on disk than this leader.
+    outrun_since: Option<Instant>,
+}
+
+/// A leadership transfer. Nothing is proposed while it lasts.
+pub struct Transfer {
+    pub heir: NodeId,
+    pub since: Instant,
+    pub is_heir_told: bool,
+}
+
+impl Leadership {
+    /// Whether a majority of the voters consists of the leader and followers that pass `test`.
+    pub fn has_majority(&self, raft: &Raft, test: impl Fn(&Progress) -> bool) -> bool {
+        raft.is_majority(|id| id == raft.id() || self.followers.get(&id).is_some_and(&test))
+    }
+
+    pub fn hand_over(&mut self, now: Instant, heir: NodeId) {
+        self.transfer.get_or_insert(Transfer { heir, since: now, is_heir_told: false });
+    }
+
+    /// The heir, once, as soon as it has the whole log and can win an election.
+    pub fn ready_heir(&mut self, raft: &Raft) -> Option<NodeId> {
+        let transfer = self.transfer.as_mut().filter(|transfer| !transfer.is_heir_told)?;
+        transfer.is_heir_told = self.followers.get(&transfer.heir)?.matched == raft.last().index;
+        transfer.is_heir_told.then_some(transfer.heir)
+    }
+
+    /// Of the `candidates`, the one that has most on disk.
+    pub fn best_heir(&self, candidates: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let followers = self.followers.iter().filter(|&(&id, _)| candidates(id));
+        followers.max_by_key(|(_, progress)| progress.matched).map(|(&id, _)| id)
+    }
+
+    /// Called at each tick. A disk that is merely slow counts only if `minds_slowness`.
+    pub fn has_the_worse_disk(
+        &mut self,
+        now: Instant,
+        raft: &Raft,
+        heir: Option<NodeId>,
+        minds_slowness: bool,
+    ) -> bool {
+        let is_outrun = heir.is_some_and(|it| self.followers[&it].matched > raft.durable().index);
+        self.outrun_since = is_outrun.then(|| self.outrun_since.unwrap_or(now));
+        let waited = raft.oldest_write_age(now);
+        let lead = self.outrun_since.map_or(Duration::ZERO, |since| waited.min(now - since));
+        let is_outclassed = waited > SLOW_DISK && waited - lead < PROMPTLY;
+        (is_outclassed && minds_slowness) || lead > HUNG_DISK
+    }
+}

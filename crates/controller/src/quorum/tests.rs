@@ -1,0 +1,109 @@
+use rand::seq::IndexedRandom;
+
+use super::link::Envelope;
+use super::message::{Append, Appended};
+use super::*;
+use crate::ledger::Decisions;
+use crate::store::Item;
+
+const VOTERS: [NodeId; 3] = [NodeId::new(1), NodeId::new(2), NodeId::new(3)];
+
+/// Says things that are near enough to the truth to be acted on, and keeps to no rule.
+struct Liar {
+    rng: StdRng,
+    term: u64,
+    last: Position,
+}
+
+impl Liar {
+    fn near(&mut self, truth: u64) -> u64 {
+        match self.rng.random_range(0..100) {
+            0 => u64::MAX - self.rng.random_range(0..2),
+            1..50 => truth,
+            _ => (truth + 2).saturating_sub(self.rng.random_range(0..6)),
+        }
+    }
+
+    fn position(&mut self) -> Position {
+        Position { term: self.near(self.last.term), index: self.near(self.last.index) }
+    }
+
+    fn append(&mut self, term: u64) -> Append {
+        let previous = self.position();
+        let mut ledger = Ledger::default();
+        ledger.apply(previous, &[]);
+        let snapshot = self.rng.random_bool(0.2).then(|| ledger.snapshot());
+        let mut position = previous;
+        let entry = |_| {
+            let (opens_term, is_garbage) = (self.rng.random_bool(0.4), self.rng.random_bool(0.05));
+            position.term = position.term.wrapping_add(opens_term.into());
+            position.index = position.index.wrapping_add(1);
+            let data = match opens_term {
+                _ if is_garbage => vec![0xff; 3],
+                true => Vec::new(),
+                false => Decisions::default().encode(),
+            };
+            Item { position, data: data.into() }
+        };
+        let entries = (0..term % 4).map(entry).collect();
+        Append { term, serial: 1, commit: self.near(self.last.index), previous, snapshot, entries }
+    }
+
+    fn say(&mut self) -> Body {
+        let (term, last, flag) = (self.near(self.term), self.position(), self.rng.random());
+        match self.rng.random_range(0..12) {
+            0 => Body::Report(Report { term, last, ..Report::default() }),
+            1 => Body::PreVote { term, last },
+            2 => Body::PreVoteGranted { term },
+            3 => Body::RequestVote { term, last, is_transfer: flag },
+            4 | 5 => Body::Vote { term, is_granted: flag },
+            6 => Body::TimeoutNow { term },
+            7..10 => {
+                let (durable, commit) = (self.position(), self.near(self.last.index));
+                let serial = self.rng.random_range(0..20);
+                Body::Appended(Appended { term, serial, is_rejected: flag, last, durable, commit })
+            }
+            _ => Body::Append(self.append(term)),
+        }
+    }
+}
+
+#[test]
+fn no_sequence_of_messages_makes_a_controller_panic() {
+    let (mut steps_as_leader, mut most_applied) = (0, 0);
+    for seed in 0..1000 {
+        let (mut now, mut rng) = (Instant::default(), StdRng::seed_from_u64(seed));
+        let settings = Settings { snapshot_bytes: 10_000, ..Settings::default() };
+        let mut quorum = Quorum::new(VOTERS[0], &VOTERS, &settings, Stored::default(), seed, now);
+        let mut links = fresh_links(VOTERS.into_iter(), &mut rng);
+        let (mut out, mut writes) = (Vec::new(), 0);
+        for _ in 0..500 {
+            let (term, last) = (quorum.raft.term(), quorum.last());
+            let body = Liar { rng: StdRng::from_rng(&mut rng), term, last }.say();
+            let from = *VOTERS[1..].choose(&mut rng).unwrap();
+            quorum.receive(now, from, &links[&from].seal(None, body), &mut out);
+            if quorum.leading_term().is_some() && rng.random() {
+                quorum.propose(&Decisions::default());
+            }
+            while writes > 0 && rng.random() {
+                writes -= 1;
+                quorum.persisted(&mut out);
+            }
+            now = now + Duration::from_millis(rng.random_range(0..50));
+            quorum.advance(now, &mut out);
+            for effect in out.drain(..) {
+                match effect {
+                    Effect::Send { to, message: Message::Quorum(bytes) } => {
+                        let envelope: Envelope = postcard::from_bytes(&bytes).unwrap();
+                        links.get_mut(&to).unwrap().admit(now, &envelope, &mut rng);
+                    }
+                    Effect::Persist(_) => writes += 1,
+                    _ => {}
+                }
+            }
+            steps_as_leader += u32::from(quorum.is_leader());
+            most_applied = most_applied.max(quorum.ledger.applied.index);
+        }
+    }
+    assert!(steps_as_leader > 1000 && most_applied > 10, "{steps_as_leader}, {most_applied}");
+}
