@@ -17,6 +17,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [The Kafka codec: a library, except where records pass](codec-library.md)
 - [The Raft library, and voters that forget](raft-library.md)
 - [The Raft library is `noraft`](noraft.md)
+- [Changing the voters while the cluster runs](changing-voters.md)
 - [When the controllers have lost decisions](salvage.md)
 - [The log start offset is committed by the controller](log-start-offset.md)
 

@@ -1,6 +1,7 @@
 # The Raft library, and voters that forget
 
-Date: 2027-01-04. Status: the library is superseded by [noraft.md](noraft.md). The guard, and the handling of slow disks, are current.
+Date: 2027-01-04. Status: the library is superseded by [noraft.md](noraft.md), and the fixed set of voters by
+[changing-voters.md](changing-voters.md). The guard, and the handling of slow disks, are current.
 First written with the code of commit 600f618.
 
 **Problem.** Three controllers must agree on the metadata. The simulator must run them from a seed, and

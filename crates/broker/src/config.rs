@@ -22,6 +22,7 @@ pub struct Config {
     pub peer: Address,
     /// Where the command line finds the HTTP interface.
     pub http_port: u16,
+    /// Whom to ask until the metadata lists the controllers.
     pub controllers: Vec<NodeId>,
     pub security: Security,
     pub settings: Settings,

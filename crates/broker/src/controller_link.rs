@@ -8,6 +8,7 @@
 mod asks;
 mod figures;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,9 +18,9 @@ use hawser_protocol::peer::control::{
     Candidate, FromBroker, FromController, Heartbeat, Proposal, Registration, WitnessReport,
 };
 
-use crate::Broker;
 use crate::clock::{Every, TICK};
 use crate::lifecycle::Phase;
+use crate::{Broker, Effect};
 use asks::Asks;
 use figures::{Figures, reported_gaps};
 
@@ -32,6 +33,8 @@ const OUT_OF_TOUCH: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 pub struct ControllerLink {
     active: Option<NodeId>,
+    /// The controllers that standbys have named since the metadata's list last changed.
+    referrals: BTreeSet<NodeId>,
     last_heard: Instant,
     /// As the log last said.
     was_out_of_touch: bool,
@@ -80,6 +83,10 @@ impl ControllerLink {
         }
     }
 
+    pub fn forget_referrals(&mut self) {
+        self.referrals.clear();
+    }
+
     pub fn lose(&mut self, node: NodeId) {
         self.active.take_if(|active| *active == node);
     }
@@ -98,6 +105,14 @@ impl Broker {
             // Changes travel ahead of the answers to heartbeats, so this is a deposed controller.
             FromController::Alive { .. } => {}
             FromController::Standby => self.controller.lose(from),
+            FromController::Referral(controllers) => {
+                for controller in controllers {
+                    if self.controller.referrals.insert(controller.id) {
+                        let (node, address) = (controller.id, controller.peer);
+                        self.effects.push(Effect::Locate { node, address });
+                    }
+                }
+            }
             FromController::Challenge { boot, latest } if boot == self.config.boot => {
                 if self.controller.replaces.replace(latest) != Some(latest) {
                     self.controller.note_news();
@@ -175,7 +190,12 @@ impl Broker {
         if let Some(active) = self.controller.active.filter(|_| is_answering) {
             return self.send(active, Message::ToController(message));
         }
-        for controller in self.config.controllers.clone() {
+        let mut controllers = self.controller.referrals.clone();
+        match self.cluster.controllers() {
+            [] => controllers.extend(&self.config.controllers),
+            listed => controllers.extend(listed.iter().map(|controller| controller.id)),
+        }
+        for controller in controllers {
             self.send(controller, Message::ToController(message.clone()));
         }
     }

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use hawser_access::{Rights, User};
-use hawser_model::metadata::{Address, Quotas};
+use hawser_model::metadata::{Address, Controller, Quotas};
 use hawser_model::{NodeId, Nonce};
 use hawser_protocol::kafka::{Request, Response};
 use hawser_protocol::peer::{Message, admin};
@@ -99,6 +99,8 @@ pub enum Effect {
         node: NodeId,
         address: Address,
     },
+    /// The controllers that the metadata now lists.
+    Controllers(Vec<Controller>),
     Disk {
         slot: DiskSlot,
         command: Command,

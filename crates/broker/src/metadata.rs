@@ -17,6 +17,7 @@ use crate::{Broker, Effect};
 struct Affected {
     replicas: Vec<(PartitionId, ReplicaId)>,
     brokers: Vec<NodeId>,
+    controllers: bool,
     quotas: bool,
     /// Log start offsets change often, and are no part of the answer to a Metadata request.
     metadata_answers: bool,
@@ -52,6 +53,7 @@ impl Broker {
         let mut affected = Affected { metadata_answers: true, ..Affected::default() };
         affected.add(self.config.id, self.cluster.partitions().chain(snapshot.partitions()));
         affected.brokers.extend(snapshot.brokers().map(|broker| broker.id));
+        affected.controllers = snapshot.controllers() != self.cluster.controllers();
         affected.quotas = snapshot.quotas() != self.cluster.quotas();
         self.cluster = Arc::unwrap_or_clone(snapshot);
         self.act_on(affected);
@@ -77,6 +79,7 @@ impl Broker {
         affected.metadata_answers |= !matches!(record, Record::LogStart(..));
         match record {
             Record::Genesis(_) | Record::Access(_) | Record::Throttle(_) => {}
+            Record::Controllers(_) => affected.controllers = true,
             Record::Quota(_) => affected.quotas = true,
             Record::Broker(broker) => affected.brokers.push(broker.id),
             Record::RemoveBroker(id) => affected.brokers.push(*id),
@@ -97,6 +100,10 @@ impl Broker {
     fn act_on(&mut self, mut affected: Affected) {
         if affected.metadata_answers {
             self.metadata_cache.clear();
+        }
+        if affected.controllers {
+            self.controller.forget_referrals();
+            self.effects.push(Effect::Controllers(self.cluster.controllers().to_vec()));
         }
         if affected.quotas {
             self.effects.push(Effect::Limit(self.cluster.quotas().clone()));

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use hawser_model::metadata::Controller;
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
@@ -88,6 +89,13 @@ impl Active {
         }
     }
 
+    /// Lists the controllers that have founded the cluster, if none are listed yet.
+    pub fn record_founders(&mut self, founders: &[Controller]) {
+        if self.decider.controllers().is_empty() {
+            self.decider.record_controllers(founders.to_vec());
+        }
+    }
+
     /// Begins a step. `awake` leaves out the time for which the controller was paused.
     pub fn read_clocks(&mut self, now: Now, awake: Instant) {
         self.decider.read_clocks(now, awake);
@@ -125,6 +133,7 @@ impl Active {
     }
 
     fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
+        self.decider.missing_controllers = quorum.missing(now);
         let mut reply = self.decider.ask(now, id, request);
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
@@ -221,6 +230,10 @@ impl Active {
         self.let_in(now.instant, quorum);
         for ask in self.log_starts.take_if_due(now.instant) {
             self.answer(now.instant, ask, quorum);
+        }
+        let is_list_committed = self.decider.controllers() == quorum.ledger().cluster.controllers();
+        if is_list_committed && quorum.change_voters(now.instant) {
+            self.decider.finish_controller_change();
         }
         let decisions = self.decider.finish_step(now);
         if !decisions.is_empty() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::metadata::Cluster;
+use hawser_model::metadata::{self, Cluster};
 use hawser_model::{Instant, MetadataLogId, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController, WitnessReport};
@@ -22,6 +22,10 @@ const ENDS_REMEMBERED: Duration = Duration::from_secs(2);
 
 pub struct Controller {
     id: NodeId,
+    /// The controllers that the configuration lists. They found the cluster if there is none.
+    contacts: Vec<metadata::Controller>,
+    /// The controllers that the metadata lists, as the shell was last told.
+    announced: Vec<metadata::Controller>,
     settings: Settings,
     clock: AwakeClock,
     quorum: Quorum,
@@ -40,16 +44,19 @@ impl Controller {
     /// The settings must have passed [`Settings::check`].
     pub fn new(
         id: NodeId,
-        voters: &[NodeId],
+        contacts: Vec<metadata::Controller>,
         settings: Settings,
         stored: Stored,
         seed: u64,
         now: Now,
     ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let quorum = Quorum::new(id, voters, &settings, stored, rng.random(), now.instant);
+        let founders: Vec<_> = contacts.iter().map(|contact| contact.id).collect();
+        let quorum = Quorum::new(id, &founders, &settings, stored, rng.random(), now.instant);
         Self {
             id,
+            contacts,
+            announced: Vec::new(),
             settings,
             clock: AwakeClock::new(now.instant),
             quorum,
@@ -100,17 +107,28 @@ impl Controller {
         for event in events {
             self.handle(now, event, out);
         }
-        self.quorum.advance(now, out);
+        self.advance_quorum(now, out);
         self.follow_quorum(now, out);
         if let Some(active) = &mut self.active {
             active.propose(Now { instant: now, wall }, &mut self.quorum);
         }
-        let wake = self.quorum.advance(now, out);
+        let wake = self.advance_quorum(now, out);
         self.follow_quorum(now, out);
         if let Some(active) = &mut self.active {
             active.publish(now, &self.quorum, out);
         }
         self.clock.set_alarm(wake)
+    }
+
+    /// Tells the shell of new controllers, ahead of any message to them.
+    fn advance_quorum(&mut self, now: Instant, out: &mut Vec<Effect>) -> Instant {
+        let wake = self.quorum.advance(now, out);
+        let listed = self.quorum.ledger().cluster.controllers();
+        if listed != self.announced && !listed.is_empty() {
+            self.announced = listed.to_vec();
+            out.insert(0, Effect::Controllers(listed.to_vec()));
+        }
+        wake
     }
 
     fn handle(&mut self, now: Instant, event: Event, out: &mut Vec<Effect>) {
@@ -155,6 +173,10 @@ impl Controller {
         {
             self.quorum.note_memory(now, from, seen.metadata_log_id, beat.applied);
         }
+        let needs_referral = match &said {
+            FromBroker::Heartbeat(heartbeat) => heartbeat.applied < self.cluster().position,
+            _ => matches!(said, FromBroker::Register(_)),
+        };
         let mut has_seen_more = false;
         if let WitnessReport::Seen(seen) = witness_report {
             self.quorum.testify(now, from, seen);
@@ -166,7 +188,12 @@ impl Controller {
         }
         match &mut self.active {
             Some(active) if !has_seen_more => active.receive(now, from, said, &self.quorum, out),
-            _ => out.push(Effect::tell(from, FromController::Standby)),
+            _ => {
+                out.push(Effect::tell(from, FromController::Standby));
+                if needs_referral {
+                    out.push(Effect::tell(from, FromController::Referral(self.announced.clone())));
+                }
+            }
         }
     }
 
@@ -192,6 +219,7 @@ impl Controller {
                 (&self.settings, MetadataLogId::new(self.rng.random()));
             let mut active =
                 Active::take_over(self.id, draft, ledger, settings, metadata_log_id, out);
+            active.record_founders(&self.contacts);
             for (node, at) in std::mem::take(&mut self.ended) {
                 if now - at < ENDS_REMEMBERED {
                     active.peer_down(now, node);

@@ -10,6 +10,7 @@ mod balance;
 mod brokers;
 mod ceilings;
 mod chronicle;
+mod controllers;
 mod disks;
 mod draft;
 mod drain;
@@ -89,6 +90,8 @@ pub struct Decider {
     timekeeper: Timekeeper,
     /// As the event log last said.
     reported_clocks: ClockStatus,
+    /// Those that the quorum has not heard from lately, as of the request that is being served.
+    pub missing_controllers: Vec<NodeId>,
 }
 
 /// Something to do every so often.
@@ -127,6 +130,7 @@ impl Decider {
             chronicle: Chronicle::default(),
             timekeeper: Timekeeper::new(id, ledger.notes.steady_time(), now),
             reported_clocks: ClockStatus::default(),
+            missing_controllers: Vec::new(),
             settings,
         };
         if ledger.cluster.metadata_log_id().is_none() {

@@ -1,7 +1,7 @@
 //! All that passes between a controller and the shell that runs it.
 
 use hawser_model::NodeId;
-use hawser_model::metadata::Address;
+use hawser_model::metadata::{Address, Controller};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::FromController;
 
@@ -27,11 +27,13 @@ pub enum Effect {
         to: NodeId,
         message: Message,
     },
-    /// Where a broker can be reached from now on.
+    /// Where a node can be reached from now on.
     Locate {
         node: NodeId,
         address: Address,
     },
+    /// The controllers that the metadata now lists.
+    Controllers(Vec<Controller>),
     /// To be given to [`Store::persist`], in order. If that fails, the controller must be dropped.
     ///
     /// [`Store::persist`]: crate::Store::persist

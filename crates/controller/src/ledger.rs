@@ -83,10 +83,10 @@ impl Ledger {
 
     pub fn snapshot(&self) -> Item {
         let data = postcard::to_stdvec(self).expect("a ledger encodes");
-        Item { position: self.applied, data: Bytes::from(data) }
+        Item { position: self.applied, data: Bytes::from(data), members: None }
     }
 
-    /// An entry without data opens a term.
+    /// An entry without data opens a term, or changes the membership of the quorum.
     pub fn apply(&mut self, position: Position, data: &[u8]) {
         let Decisions { records, notes, timeline } = match data {
             [] => Decisions::default(),

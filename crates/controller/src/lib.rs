@@ -17,6 +17,7 @@ mod feed;
 mod intake;
 mod ledger;
 mod log_start_batch;
+mod membership;
 mod notes;
 mod quorum;
 pub mod rules;

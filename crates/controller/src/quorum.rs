@@ -18,8 +18,9 @@ mod progress;
 mod raft;
 mod recovery;
 mod timer;
+mod voters;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, Position, Witness};
@@ -37,7 +38,9 @@ use self::link::Link;
 use self::message::Body;
 use self::raft::Raft;
 use self::timer::ElectionTimer;
+use self::voters::ReportedMembers;
 use crate::ledger::Ledger;
+use crate::membership::Membership;
 use crate::store::Stored;
 use crate::{Effect, Settings};
 
@@ -56,6 +59,10 @@ pub struct Quorum {
     guard: Guard,
     inquest: Option<Inquest>,
     accept_loss: Option<u64>,
+    reported_members: Option<ReportedMembers>,
+    /// Tells this run from others, on the links.
+    boot: Nonce,
+    /// With each controller that has spoken to us.
     links: BTreeMap<NodeId, Link>,
     timer: ElectionTimer,
     tick: Duration,
@@ -72,29 +79,29 @@ pub struct Quorum {
 }
 
 impl Quorum {
+    /// The `founders` are the voters until a log, ours or another's, says otherwise.
     pub fn new(
         id: NodeId,
-        voters: &[NodeId],
+        founders: &[NodeId],
         settings: &Settings,
         stored: Stored,
         seed: u64,
         now: Instant,
     ) -> Self {
-        assert!(voters.contains(&id), "a controller is one of the voters");
         let mut rng = StdRng::seed_from_u64(seed);
-        let links = fresh_links(voters.iter().copied().filter(|&voter| voter != id), &mut rng);
-        let turn = voters.iter().filter(|&&voter| voter < id).count() as u32;
         Self {
             ledger: Ledger::restore(&stored.snapshot),
-            raft: Raft::new(id, voters, stored),
+            raft: Raft::new(id, Membership::of(founders.iter().copied()), stored),
             leadership: None,
             following: None,
             pre_votes: None,
-            guard: Guard::new(links.len() + 1),
+            guard: Guard::new(id),
             inquest: None,
             accept_loss: settings.accept_loss,
-            links,
-            timer: ElectionTimer::new(now, settings.election_timeout, turn),
+            reported_members: None,
+            boot: Nonce::new(rng.random()),
+            links: BTreeMap::new(),
+            timer: ElectionTimer::new(now, settings.election_timeout),
             tick: settings.election_timeout / TICKS_PER_ELECTION_TIMEOUT,
             next_tick: now,
             next_warning: now + WARNING_INTERVAL,
@@ -129,8 +136,10 @@ impl Quorum {
     }
 
     pub fn missing(&self, now: Instant) -> Vec<NodeId> {
-        let is_missing = |link: &Link| link.last_heard.is_none_or(|at| now - at > MISSING_AFTER);
-        self.links.iter().filter(|(_, link)| is_missing(link)).map(|(&id, _)| id).collect()
+        let last_heard = |id| self.links.get(&id)?.last_heard;
+        self.peers()
+            .filter(|&id| last_heard(id).is_none_or(|at| now - at > MISSING_AFTER))
+            .collect()
     }
 
     pub fn persisted(&mut self, out: &mut Vec<Effect>) {
@@ -161,6 +170,8 @@ impl Quorum {
     /// Does whatever is due. Returns when to call again.
     pub fn advance(&mut self, now: Instant, out: &mut Vec<Effect>) -> Instant {
         self.flush(now, out);
+        self.forget_old_reports(now);
+        self.timer.turn = self.raft.members().voters.range(..self.raft.id()).count() as u32;
         if self.guard.is_surveying() {
             self.survey(now);
         }
@@ -183,6 +194,7 @@ impl Quorum {
 
     /// Sends, applies and writes whatever the events so far have led to.
     fn flush(&mut self, now: Instant, out: &mut Vec<Effect>) {
+        self.commit();
         self.follow_role(now);
         self.replicate(out);
         self.acknowledge(out);
@@ -197,15 +209,16 @@ impl Quorum {
     }
 
     fn survey(&mut self, now: Instant) {
-        let Some(term) = self.guard.conclude(now, &self.report(), &mut self.rng) else { return };
+        let own = Report { members: self.members().clone(), ..self.report() };
+        let Some(term) = self.guard.conclude(now, &own, &mut self.rng) else { return };
         self.raft.step_down(term);
         self.timer.hurry(now, &mut self.rng);
     }
 
     /// Puts `stored` in place of all that we have, and behaves as if restarted with it.
     fn start_from(&mut self, stored: Stored) {
-        self.links = fresh_links(self.links.keys().copied(), &mut self.rng);
-        (self.guard, self.inquest) = (Guard::new(self.links.len() + 1), None);
+        (self.boot, self.links) = (Nonce::new(self.rng.random()), BTreeMap::new());
+        (self.guard, self.inquest) = (Guard::new(self.raft.id()), None);
         (self.leadership, self.following, self.pre_votes) = (None, None, None);
         self.ledger = Ledger::restore(&stored.snapshot);
         self.raft.replace(stored);
@@ -224,7 +237,9 @@ impl Quorum {
             self.inquest = None;
         }
         if self.guard.is_surveying() {
-            out.extend(self.links.keys().map(|&peer| self.seal(peer, Body::Query)));
+            // Whoever else has spoken to us may know of a quorum that we have forgotten.
+            let asked: BTreeSet<_> = self.peers().chain(self.links.keys().copied()).collect();
+            out.extend(asked.into_iter().map(|peer| self.seal(peer, Body::Query)));
         } else if let Some(leader) = self.leader().filter(|_| self.may_campaign()) {
             let brokers = self.running_brokers();
             if now >= self.humbled_until
@@ -243,6 +258,9 @@ impl Quorum {
         let last = self.last();
         let missing: Vec<_> = self.missing(now).into_iter().map(NodeId::get).collect();
         match self.guard.proof(self.ledger.cluster.metadata_log_id()) {
+            _ if !self.members().contains(self.raft.id()) => tracing::warn!(
+                "this controller is not in the quorum; add it with `hawser controller add`, or stop it"
+            ),
             Some(proof) if proof.position > last => tracing::error!(
                 ?last, seen = ?proof.position, ?missing,
                 "this controller's metadata is older than what others have seen; \
@@ -262,6 +280,8 @@ impl Quorum {
             committed: proofs.max_by_key(|proof| proof.position),
             witnesses: self.running_brokers(),
             is_salvaged: self.is_salvaged(),
+            members: self.raft.members().clone(),
+            controllers: self.ledger.cluster.controllers().to_vec(),
         }
     }
 
@@ -276,14 +296,14 @@ impl Quorum {
     }
 
     fn seal(&self, to: NodeId, body: Body) -> Effect {
-        let bytes = self.links[&to].seal(self.ledger.cluster.metadata_log_id(), body);
+        let unused = Link::new(self.boot);
+        let bytes = self
+            .links
+            .get(&to)
+            .unwrap_or(&unused)
+            .seal(self.ledger.cluster.metadata_log_id(), body);
         Effect::Send { to, message: Message::Quorum(bytes) }
     }
-}
-
-fn fresh_links(peers: impl Iterator<Item = NodeId>, rng: &mut StdRng) -> BTreeMap<NodeId, Link> {
-    let boot = Nonce::new(rng.random());
-    peers.map(|peer| (peer, Link::new(boot))).collect()
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::files::Files;
+use crate::membership::Membership;
 
 /// The last file that was found rotted, kept for whoever wants to salvage it.
 const CORRUPTED_LOG: &str = "metadata.corrupted";
@@ -64,6 +65,8 @@ pub struct Stored {
 pub(crate) struct Item {
     pub position: Position,
     pub data: Bytes,
+    /// In a snapshot, and in an entry that changes them. Such an entry has no data.
+    pub members: Option<Membership>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -282,7 +285,8 @@ mod tests {
     }
 
     fn append(term: u64, index: u64) -> Write {
-        let entry = Item { position: Position { term, index }, data: vec![7; 5000].into() };
+        let entry =
+            Item { position: Position { term, index }, data: vec![7; 5000].into(), members: None };
         Write {
             snapshot: None,
             hard_state: HardState { term, vote: None, commit: 0 },
@@ -291,7 +295,11 @@ mod tests {
     }
 
     fn snapshot(index: u64) -> Write {
-        let snapshot = Item { position: Position { term: 1, index }, data: vec![9; 5000].into() };
+        let snapshot = Item {
+            position: Position { term: 1, index },
+            data: vec![9; 5000].into(),
+            members: None,
+        };
         Write { snapshot: Some(snapshot), ..Write::default() }
     }
 

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod consume;
+mod controller;
 mod demo;
 mod disk;
 mod fault;
@@ -43,6 +44,8 @@ pub enum Command {
     Group(group::Arguments),
     /// List, set or remove client quotas
     Quota(quota::Arguments),
+    /// List, add or remove controllers
+    Controller(controller::Arguments),
     #[command(flatten)]
     Operate(operate::Command),
     /// Compare the committed contents of every replica
@@ -71,6 +74,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Consume(arguments) => consume::run(&arguments)?,
         Command::Group(arguments) => group::run(&arguments)?,
         Command::Quota(arguments) => quota::run(arguments)?,
+        Command::Controller(arguments) => controller::run(arguments)?,
         Command::Operate(command) => operate::run(command)?,
         Command::Verify(arguments) => return verify::run(&arguments),
         Command::Disk(command) => return disk::run(command),

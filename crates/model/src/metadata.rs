@@ -10,6 +10,7 @@ mod acl;
 mod broker;
 mod cluster;
 mod config_bytes;
+mod controller;
 mod partition;
 mod quotas;
 mod record;
@@ -20,6 +21,7 @@ pub use access::{Access, AccessChange, AccessVersion, Account, Credential, Scram
 pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
+pub use controller::{Controller, ControllerState};
 pub use partition::{
     LogStart, Move, MoveReason, Partition, Replica, ReplicaState, Truncation, WriteOff,
     count_brokers,

@@ -82,6 +82,7 @@ impl BrokerLoop {
             Effect::Respond { id, response } => self.answers.put(id, response),
             Effect::Answer { id, reply } => self.relay.answer(id, reply),
             Effect::Send { to, message } => self.peers.send(to, message),
+            Effect::Controllers(controllers) => self.peers.set_controllers(&controllers),
             Effect::Locate { node, address } => self.peers.locate(node, &address),
             Effect::Disk { slot, command } => self.disks.submit(slot, command),
             Effect::Limit(quotas) => self.answers.limit(quotas),

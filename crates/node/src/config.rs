@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use hawser_model::NodeId;
-use hawser_model::metadata::Address;
+use hawser_model::metadata::{Address, Controller};
 
 pub use security::Security;
 pub use source::{Override, Source};
@@ -144,6 +144,11 @@ impl Config {
         let as_voter = self.controllers.iter().find(|voter| voter.id == self.id);
         let named = self.advertise.peer.as_ref().or(as_voter.map(|voter| &voter.address));
         named.unwrap_or(&self.listen.peer)
+    }
+
+    /// The controllers to make first contact with. After that, the metadata says who they are.
+    pub fn contacts(&self) -> Vec<Controller> {
+        self.controllers.iter().map(|it| Controller::voter(it.id, it.address.clone())).collect()
     }
 
     pub fn voters(&self) -> Vec<NodeId> {

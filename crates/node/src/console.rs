@@ -51,7 +51,7 @@ struct ClusterReport<'a> {
     node: NodeId,
     version: &'a str,
     now: Timestamp,
-    controllers: &'a [NodeId],
+    controllers: Vec<NodeId>,
     overview: Option<Arc<Overview>>,
     /// When the overview was taken, if no controller has just answered.
     stale_since: Option<Timestamp>,
@@ -111,7 +111,7 @@ impl Console {
             node: self.owner.node,
             version: env!("CARGO_PKG_VERSION"),
             now,
-            controllers: self.peers.voters(),
+            controllers: self.peers.controllers(),
             overview,
             stale_since: taken_at.filter(|_| !is_fresh),
             brokers,

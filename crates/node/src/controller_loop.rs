@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use hawser_controller::{Controller, Effect, Event, Settings, Store, Stored, Write};
-use hawser_model::NodeId;
+use hawser_model::metadata;
 use hawser_storage::fs::RetryingFileSystem;
 use hawser_storage::{OpenError, Owner};
 use tokio::sync::oneshot;
@@ -33,7 +33,7 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 
 pub struct ControllerLoop {
     pub owner: Owner,
-    pub voters: Vec<NodeId>,
+    pub contacts: Vec<metadata::Controller>,
     pub settings: Settings,
     pub events: Mailbox<Event>,
     pub inspector: Inspector<Controller>,
@@ -89,7 +89,7 @@ impl ControllerLoop {
         let (stored, settings) = (stored.await.ok()?, self.settings.clone());
         let (id, seed) = (self.owner.node, rand::random());
         let mut controller =
-            Controller::new(id, &self.voters, settings, stored, seed, clock::now());
+            Controller::new(id, self.contacts.clone(), settings, stored, seed, clock::now());
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
         let (mut stop_by, mut is_ready) = (None, false);
         loop {
@@ -123,6 +123,7 @@ impl ControllerLoop {
     fn carry_out(&self, effect: Effect, writes: &mpsc::Sender<Write>) {
         match effect {
             Effect::Send { to, message } => self.peers.send(to, message),
+            Effect::Controllers(controllers) => self.peers.set_controllers(&controllers),
             Effect::Locate { node, address } => self.peers.locate(node, &address),
             // If the store has gone, its failure is on the way.
             Effect::Persist(write) => drop(writes.send(write)),

@@ -187,7 +187,7 @@ impl<'a> Node<'a> {
         let Some(events) = self.roles.controller.clone() else { return Ok(()) };
         let controller = ControllerLoop {
             owner: self.owner.clone(),
-            voters: self.config.voters(),
+            contacts: self.config.contacts(),
             settings: self.config.controller.clone(),
             events,
             inspector: self.machines.controller.clone().context("the node is not a controller")?,

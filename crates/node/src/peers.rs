@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use hawser_access::NodeSecret;
-use hawser_model::metadata::Address;
+use hawser_model::metadata::{Address, Controller};
 use hawser_model::{Map, NodeId, Nonce};
 use hawser_protocol::peer::{Channel, Hello, Message, status_query};
 use parking_lot::Mutex;
@@ -57,8 +57,10 @@ pub struct Peers {
     id: NodeId,
     boot: Nonce,
     address: Address,
-    /// Their addresses come from the configuration alone.
-    voters: Vec<NodeId>,
+    /// The controllers in the configuration. Their addresses come from there alone.
+    configured: Vec<NodeId>,
+    /// Those in the metadata, once there is any. No link's word changes their addresses.
+    controllers: Mutex<Vec<NodeId>>,
     roles: Roles,
     threads: Threads,
     tls: Option<Arc<Tls>>,
@@ -101,7 +103,8 @@ impl Peers {
             id: config.id,
             boot: Nonce::new(rand::random()),
             address: config.advertised_peer().clone(),
-            voters: config.voters(),
+            configured: config.voters(),
+            controllers: Mutex::new(config.voters()),
             roles,
             threads,
             tls: tls.filter(|tls| tls.covers_peers()),
@@ -115,14 +118,31 @@ impl Peers {
         })
     }
 
-    pub fn voters(&self) -> &[NodeId] {
-        &self.voters
+    pub fn controllers(&self) -> Vec<NodeId> {
+        self.controllers.lock().clone()
+    }
+
+    pub fn set_controllers(&self, controllers: &[Controller]) {
+        *self.controllers.lock() = controllers.iter().map(|controller| controller.id).collect();
+        for controller in controllers.iter().filter(|it| !self.configured.contains(&it.id)) {
+            self.set_address(controller.id, &controller.peer);
+        }
+    }
+
+    fn is_controller(&self, node: NodeId) -> bool {
+        self.configured.contains(&node) || self.controllers.lock().contains(&node)
     }
 
     pub fn locate(&self, node: NodeId, address: &Address) {
+        if !self.is_controller(node) {
+            self.set_address(node, address);
+        }
+    }
+
+    fn set_address(&self, node: NodeId, address: &Address) {
         let mut known = self.known.lock();
         let peer = known.entry(node).or_insert_with(|| Peer::at(address));
-        if *peer.address.borrow() != *address && !self.voters.contains(&node) {
+        if *peer.address.borrow() != *address {
             tracing::info!(%node, %address, "a peer has a new address");
             peer.address.send_replace(address.clone());
             peer.boot = None;
@@ -160,9 +180,7 @@ impl Peers {
         link: impl Future<Output = ()> + Send + 'static,
     ) {
         match channel {
-            Channel::Control if !self.voters.contains(&to) => {
-                drop(self.threads.metadata.spawn(link))
-            }
+            Channel::Control if !self.is_controller(to) => drop(self.threads.metadata.spawn(link)),
             _ => self.spawn(channel, link),
         }
     }

@@ -100,7 +100,8 @@ impl StatusCollector {
 
     /// Only the active one answers.
     pub async fn ask_controllers(self: &Arc<Self>, question: Question) -> Option<Answer> {
-        let mut answers = self.ask(self.peers.voters().iter().map(|&id| (id, question.clone())));
+        let mut answers =
+            self.ask(self.peers.controllers().into_iter().map(|id| (id, question.clone())));
         loop {
             if let Ok((_, Some(answer))) = answers.join_next().await? {
                 return Some(answer);

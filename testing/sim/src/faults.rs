@@ -23,7 +23,7 @@ use crate::agenda::{micros, millis, seconds};
 use crate::world::{Sim, Weather};
 
 /// The moments at which a fault is most likely to find a bug, by their names in the coverage.
-pub const DELICATE_MOMENTS: [&str; 13] = [
+pub const DELICATE_MOMENTS: [&str; 14] = [
     "election: of an in-sync replica",
     "election: of an eligible replica",
     "election: by comparison",
@@ -37,6 +37,7 @@ pub const DELICATE_MOMENTS: [&str; 13] = [
     "metadata: new term",
     "move: begun",
     "move: ended",
+    "voters: change begun",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -27,5 +27,5 @@ pub use coverage::Coverage;
 pub use dice::Dice;
 pub use long_move::LongMove;
 pub use run::{Outcome, run};
-pub use setup::Setup;
+pub use setup::{Setup, peer_address};
 pub use world::Sim;

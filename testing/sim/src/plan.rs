@@ -62,6 +62,9 @@ pub struct Workload {
     /// The mean time between an operator's commands, if there is one.
     pub operator_pause: Option<Duration>,
     pub resizes: bool,
+    /// The mean time between changes of the voters, in a run that has spare controllers.
+    pub voter_change_pause: Duration,
+    pub removes_founders: bool,
     pub sends_oversized_input: bool,
 }
 
@@ -84,6 +87,7 @@ fn setup(dice: &mut Dice) -> Setup {
         brokers,
         disks_per_broker: dice.one_of([1, 2, 2, 3]),
         controllers,
+        spare_controllers: dice.one_of([0, 0, 0, 0, 2, 4]),
         combined: controllers <= brokers && dice.chance(0.25),
         racks: dice.one_of([0, 0, 2, 3]),
         broker: broker_settings(dice),
@@ -187,6 +191,8 @@ fn workload(dice: &mut Dice, setup: &Setup, forecast: &Forecast) -> Workload {
         transactional_ids: dice.one_of([0, 0, 1, 2]),
         group_members: [(); 2].map(|()| dice.one_of([0, 0, 0, 1, 3])),
         operator_pause: dice.chance(0.6).then(|| dice.time(millis(300)..seconds(3))),
+        voter_change_pause: dice.time(millis(100)..seconds(2)),
+        removes_founders: !loses_disks || setup.controllers < 3,
         resizes: !forecast.wipes_overlap,
         sends_oversized_input: dice.chance(0.2),
         recreates_a_topic: dice.chance(0.3),

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use hawser_model::NodeId;
+use hawser_model::metadata::ControllerState;
 use tracing::info;
 
 use crate::agenda::{millis, seconds};
 use crate::checks::audit;
-use crate::clients::{self, Admin, Claim, Consumer, Keys, Operator, Prober, Producer};
+use crate::clients::{
+    self, Admin, Claim, Consumer, Keys, Operator, Prober, Producer, QuorumOperator,
+};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::faults::Storm;
@@ -46,6 +49,7 @@ pub fn run(seed: u64) -> Outcome {
     recover(&mut sim, &mut storm, |sim| {
         audit::is_settled(sim)?;
         sim.clients_are_done()?;
+        voters_are_settled(sim)?;
         has_all_its_replicas(sim, &plan.workload)?;
         answers_are_in(sim, calm_since)?;
         audit::replicas_agree(sim)?;
@@ -80,6 +84,10 @@ fn add_clients(sim: &mut Sim, workload: Workload) {
     if workload.sends_oversized_input {
         let oversizer = clients::oversizer(&mut sim.dice);
         sim.add_client(oversizer);
+    }
+    if sim.setup.spare_controllers > 0 {
+        let (pause, removes_founders) = (workload.voter_change_pause, workload.removes_founders);
+        sim.add_client(QuorumOperator { pause, removes_founders });
     }
     if let Some(pause) = workload.operator_pause {
         sim.add_client(Operator::new(pause, workload.resizes));
@@ -130,6 +138,14 @@ fn has_all_its_replicas(sim: &Sim, workload: &Workload) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// A controller whose disk is dead for good can never finish joining.
+fn voters_are_settled(sim: &Sim) -> Result<(), String> {
+    let mut listed = sim.cluster().controllers().iter();
+    let stuck =
+        listed.find(|it| it.state != ControllerState::Voter && sim.runs_a_controller(it.id));
+    stuck.map_or(Ok(()), |controller| Err(format!("{controller:?} is still changing")))
 }
 
 fn answers_are_in(sim: &Sim, before: Duration) -> Result<(), String> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_broker::Config;
-use hawser_model::metadata::Address;
+use hawser_model::metadata::{Address, Controller};
 use hawser_model::{NodeId, Nonce};
 
 use crate::agenda::{micros, millis};
@@ -15,7 +15,10 @@ pub const CLUSTER_NAME: &str = "simulated";
 pub struct Setup {
     pub brokers: u32,
     pub disks_per_broker: usize,
+    /// Those that found the cluster.
     pub controllers: u32,
+    /// Further controllers, which run from the start and wait to be added.
+    pub spare_controllers: u32,
     /// The first brokers are the controllers too.
     pub combined: bool,
     /// 0 leaves the brokers without racks.
@@ -34,6 +37,7 @@ impl Default for Setup {
             brokers: 3,
             disks_per_broker: 2,
             controllers: 3,
+            spare_controllers: 0,
             combined: false,
             racks: 0,
             broker: hawser_broker::Settings { auto_create_topics: false, ..Default::default() },
@@ -49,17 +53,20 @@ impl Default for Setup {
     }
 }
 
+pub fn peer_address(id: NodeId) -> Address {
+    Address { host: format!("node-{id}"), port: 9093 }
+}
+
 impl Setup {
     pub fn broker_config(&self, id: NodeId, boot: Nonce) -> Config {
-        let address = |port| Address { host: format!("node-{id}"), port };
         Config {
             cluster: CLUSTER_NAME.to_owned(),
             id,
             boot,
             producer_id_key: hawser_broker::ProducerIdKey(u128::from(boot.get()).to_le_bytes()),
             rack: id.get().checked_rem(self.racks).map(|rack| format!("rack-{rack}")),
-            kafka: address(9092),
-            peer: address(9093),
+            kafka: Address { port: 9092, ..peer_address(id) },
+            peer: peer_address(id),
             http_port: 0,
             controllers: self.controllers().collect(),
             security: Default::default(),
@@ -76,8 +83,18 @@ impl Setup {
         (first..first + self.controllers).map(NodeId::new)
     }
 
+    pub fn spares(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (2001..2001 + self.spare_controllers).map(NodeId::new)
+    }
+
+    /// What a controller's configuration lists. It is never brought up to date.
+    pub fn contacts(&self, id: NodeId) -> Vec<Controller> {
+        let ids = self.controllers().chain(self.spares().filter(|&spare| spare == id));
+        ids.map(|id| Controller::voter(id, peer_address(id))).collect()
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         let separate = if self.combined { 0 } else { usize::MAX };
-        self.brokers().chain(self.controllers().take(separate))
+        self.brokers().chain(self.controllers().take(separate)).chain(self.spares())
     }
 }

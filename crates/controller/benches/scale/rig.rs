@@ -276,7 +276,9 @@ fn from_broker(from: NodeId, message: FromBroker) -> Event {
 fn open(disk: &MemoryFileSystem, settings: &Settings, now: Now) -> (Controller, Store) {
     let owner = Owner { cluster: "scale".to_owned(), node: CONTROLLER };
     let (store, stored) = Store::open(Arc::new(disk.clone()), &owner).expect("memory opens");
-    (Controller::new(CONTROLLER, &[CONTROLLER], settings.clone(), stored, 0, now), store)
+    let peer = Address { host: "controller".to_owned(), port: 9093 };
+    let contacts = vec![hawser_model::metadata::Controller::voter(CONTROLLER, peer)];
+    (Controller::new(CONTROLLER, contacts, settings.clone(), stored, 0, now), store)
 }
 
 /// Unlike the wall clock, it leaves out the time that other processes take.

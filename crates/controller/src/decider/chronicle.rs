@@ -87,6 +87,9 @@ impl Decider {
             Operation::Drain { broker, .. }
             | Operation::Undrain { broker, .. }
             | Operation::RemoveBroker(broker) => format!("broker {broker}"),
+            Operation::AddController(id, _) | Operation::RemoveController(id) => {
+                format!("controller {id}")
+            }
             Operation::Rebalance | Operation::TrustClocks => "the cluster".to_owned(),
         }
     }

@@ -212,6 +212,7 @@ impl Draft {
             }
             Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
             Record::Genesis(_)
+            | Record::Controllers(_)
             | Record::Access(_)
             | Record::Topic { .. }
             | Record::LogStart(..)

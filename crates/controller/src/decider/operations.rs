@@ -87,6 +87,8 @@ impl Decider {
             Operation::Drain { broker, disk } => self.drain(broker, disk),
             Operation::Undrain { broker, disk } => self.undrain(broker, disk),
             Operation::RemoveBroker(broker) => self.remove_broker(broker),
+            Operation::AddController(id, ref peer) => self.add_controller(id, peer, dry_run),
+            Operation::RemoveController(id) => self.remove_controller(id, dry_run),
             Operation::Rebalance => Ok(self.rebalance()),
             Operation::TrustClocks => self.trust_clocks(dry_run),
         }

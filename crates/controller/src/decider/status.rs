@@ -44,6 +44,7 @@ impl Decider {
         };
         Status {
             active_controller: NodeId::default(),
+            controllers: self.controllers().to_vec(),
             missing_controllers: Vec::new(),
             totals,
             brokers: draft.cluster().brokers().map(|broker| self.broker_status(broker)).collect(),

@@ -24,7 +24,8 @@ pub struct PreVotes {
 impl Quorum {
     pub(super) fn may_campaign(&self) -> bool {
         let is_installing_snapshot = self.raft.durable() < self.raft.snapshot().position;
-        self.may_lead() && !self.stopping && !is_installing_snapshot
+        let is_voter = self.raft.members().is_voter(self.raft.id());
+        is_voter && self.may_lead() && !self.stopping && !is_installing_snapshot
     }
 
     /// The election timeout has passed.
@@ -34,9 +35,9 @@ impl Quorum {
             let (term, last) = (self.raft.term() + 1, self.last());
             self.following = None;
             self.pre_votes = Some(PreVotes { term, granted: BTreeSet::new() });
-            out.extend(
-                self.links.keys().map(|&peer| self.seal(peer, Body::PreVote { term, last })),
-            );
+            for voter in self.other_voters() {
+                out.push(self.seal(voter, Body::PreVote { term, last }));
+            }
             self.count_pre_vote(now, self.raft.id(), term, out);
         }
     }
@@ -60,7 +61,7 @@ impl Quorum {
             return;
         };
         votes.granted.insert(from);
-        if self.raft.is_majority(|voter| votes.granted.contains(&voter)) {
+        if self.raft.members().is_quorum(|voter| votes.granted.contains(&voter)) {
             self.campaign(now, false, out);
         }
     }
@@ -73,10 +74,15 @@ impl Quorum {
         self.raft.campaign();
         let term = self.raft.term();
         self.timer.await_election(now, term, &mut self.rng);
-        for &peer in self.links.keys() {
+        for peer in self.other_voters() {
             let request = self.seal(peer, Body::RequestVote { term, last, is_transfer });
             self.raft.send_when_durable(request, out);
         }
+    }
+
+    fn other_voters(&self) -> Vec<NodeId> {
+        let members = self.raft.members();
+        members.all().filter(|&id| id != self.raft.id() && members.is_voter(id)).collect()
     }
 
     pub(super) fn may_vote(&self, now: Instant, last: Position, is_transfer: bool) -> bool {

@@ -8,16 +8,20 @@
 //! may have voted in, nor for any log, its own included, that falls short of what it learnt.
 //!
 //! Witnesses can miss a decision, so they will not do for a disk that is known to have been
-//! emptied. If most disks were, the voters know too little between them, and wait for a salvage.
+//! emptied. If most disks were, the voters know too little between them, and wait for a salvage. A
+//! new cluster is founded only by all the controllers that are configured, since any one that is
+//! missing may have a cluster already.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::metadata::{Position, Witness};
+use hawser_model::metadata::{Controller, Position, Witness};
 use hawser_model::{Instant, MetadataLogId, NodeId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+
+use crate::membership::Membership;
 
 /// Reports and testimony are repeated several times in this span, and lapse after it.
 pub const EVIDENCE_LIFE: Duration = Duration::from_secs(1);
@@ -42,21 +46,22 @@ pub struct Report {
     pub witnesses: Vec<NodeId>,
     /// Its log is a salvage, which makes up for whatever the others have forgotten.
     pub is_salvaged: bool,
+    /// The last in its log.
+    pub members: Membership,
+    /// For their addresses.
+    pub controllers: Vec<Controller>,
 }
 
 /// Whether so many voters have emptied disks that they may have decided things on their own.
-pub fn has_lost_its_majority<'a>(
-    voters: usize,
-    reports: impl Iterator<Item = &'a Report> + Clone,
-) -> bool {
-    let empty = reports.clone().filter(|report| report.last == Position::default());
-    2 * empty.count() > voters
-        && reports.clone().any(|report| report.committed.is_some())
-        && !reports.into_iter().any(|report| report.is_salvaged)
+pub fn has_lost_its_majority(members: &Membership, reports: &BTreeMap<NodeId, &Report>) -> bool {
+    let is_empty = |id| reports.get(&id).is_some_and(|report| report.last == Position::default());
+    members.has_any_majority(is_empty)
+        && reports.values().any(|report| report.committed.is_some())
+        && !reports.values().any(|report| report.is_salvaged)
 }
 
 pub struct Guard {
-    voters: usize,
+    id: NodeId,
     stage: Stage,
     /// How far each history is known to have been committed.
     proofs: BTreeMap<MetadataLogId, Witness>,
@@ -75,8 +80,8 @@ enum Stage {
 }
 
 impl Guard {
-    pub fn new(voters: usize) -> Self {
-        Self { voters, stage: Stage::fresh(), proofs: BTreeMap::new(), testified: BTreeMap::new() }
+    pub fn new(id: NodeId) -> Self {
+        Self { id, stage: Stage::fresh(), proofs: BTreeMap::new(), testified: BTreeMap::new() }
     }
 
     pub fn is_surveying(&self) -> bool {
@@ -125,35 +130,52 @@ impl Guard {
     }
 
     /// Ends the survey if enough is known. Returns the last term in which we must not vote.
+    /// `own` must give the latest membership that is known.
     pub fn conclude(&mut self, now: Instant, own: &Report, rng: &mut impl Rng) -> Option<u64> {
         let Stage::Surveying { reports, majority_since } = &mut self.stage else { return None };
         reports.retain(|_, (at, _)| now - *at < EVIDENCE_LIFE);
-        let majority = self.voters / 2 + 1;
-        if reports.len() + 1 < majority {
+        let (id, members) = (self.id, &own.members);
+        let heard = reports.iter().map(|(&from, (_, report))| (from, report)).chain([(id, own)]);
+        let heard: BTreeMap<_, _> = heard.filter(|&(from, _)| members.contains(from)).collect();
+        if !members.is_quorum(|voter| heard.contains_key(&voter)) {
             *majority_since = None;
             return None;
         }
         let waited = now - *majority_since.get_or_insert(now);
-        let meets_every_majority = reports.len() > self.voters - majority;
-        let all = || reports.values().map(|(_, report)| report).chain([own]);
-        let floor = all().map(|report| report.last).max()?;
+        let has_heard_all = members.all().all(|member| heard.contains_key(&member));
+        let meets_every_majority =
+            !members.has_any_majority(|voter| voter == id || !heard.contains_key(&voter));
+        // A learner's log sets no floor, since a learner cannot be elected.
+        let voters =
+            || heard.iter().filter(|(from, _)| members.is_voter(**from)).map(|(_, &it)| it);
+        let floor = voters().map(|report| report.last).max()?;
         // A new cluster looks just like one whose disks were all emptied, until a broker speaks.
-        let may_be_new = floor == Position::default() && self.testified.is_empty();
-        if has_lost_its_majority(self.voters, all())
-            || (may_be_new && waited < WAIT_FOR_ANY_TO_SPEAK)
+        let is_new = floor == Position::default();
+        // One that is missing may lead, and still count on what we acknowledged in our last run.
+        // By the end of this wait it has stepped down, or the others have what it counts.
+        let must_wait = !has_heard_all || (is_new && self.testified.is_empty());
+        // A log that went further than theirs may have added voters that none of them knows of.
+        let is_outdated =
+            own.last > Position::default() && own.committed.is_some_and(|it| it.position > floor);
+        if has_lost_its_majority(members, &heard)
+            || is_outdated
+            || (is_new && !has_heard_all)
+            || (must_wait && waited < WAIT_FOR_ANY_TO_SPEAK)
         {
             return None;
         }
         let proven_term = own.committed.map_or(0, |proof| proof.position.term);
-        let mut term = all().map(|report| report.term).max()?.max(proven_term);
+        let mut term =
+            heard.values().map(|report| report.term).fold(own.term.max(proven_term), u64::max);
         if !meets_every_majority {
             let has_forgotten_all = own.last == Position::default() && floor > own.last;
             if has_forgotten_all {
                 return None;
             }
-            let furthest = all().filter(|report| report.last == floor);
+            let furthest = voters().filter(|report| report.last == floor);
             let witnesses: BTreeSet<_> = furthest.flat_map(|r| r.witnesses.clone()).collect();
-            if !self.has_enough_witnesses(now, waited, &Vec::from_iter(witnesses)) {
+            let is_too_soon = waited < WAIT_FOR_ANY_TO_SPEAK && witnesses.is_empty();
+            if is_too_soon || !self.has_enough_witnesses(now, waited, &Vec::from_iter(witnesses)) {
                 return None;
             }
             term += rng.random_range(TERMS_SKIPPED);
@@ -163,9 +185,6 @@ impl Guard {
     }
 
     fn has_enough_witnesses(&self, now: Instant, waited: Duration, known: &[NodeId]) -> bool {
-        if waited < WAIT_FOR_ANY_TO_SPEAK && (self.voters > 1 || known.is_empty()) {
-            return false;
-        }
         let heard = self.count_heard(now, known);
         self.testified.values().any(|&at| now - at < EVIDENCE_LIFE)
             && (heard == known.len()
@@ -199,12 +218,13 @@ mod tests {
 
     fn report(term: u64) -> Report {
         let last = Position { term: 1, index: 1 };
-        Report { term, last, witnesses: BROKERS.to_vec(), ..Report::default() }
+        let members = Membership::of((1000..1003).map(NodeId::new));
+        Report { term, last, members, witnesses: BROKERS.to_vec(), ..Report::default() }
     }
 
     /// Hears from the same voters and brokers until it concludes. Returns the second and the term.
     fn survey(terms: &[u64], brokers: &[NodeId]) -> Option<(u64, u64)> {
-        let mut guard = Guard::new(3);
+        let mut guard = Guard::new(NodeId::new(1000));
         (0..100).find_map(|second| {
             let now = Instant::default() + Duration::from_secs(second);
             for (voter, &term) in (1001..).zip(terms) {

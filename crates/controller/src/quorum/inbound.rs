@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hawser_model::{Instant, NodeId};
 
 use super::Quorum;
-use super::link::{Admission, Envelope};
+use super::link::{Admission, Envelope, Link};
 use super::message::Body;
 use crate::Effect;
 
@@ -25,7 +25,9 @@ impl Quorum {
             tracing::debug!(%from, "ignoring a controller whose log began separately");
             return None;
         }
-        match (self.links.get_mut(&from)?.admit(now, &envelope, &mut self.rng), envelope.body) {
+        // The sender may have joined since our log or our configuration was written.
+        let link = self.links.entry(from).or_insert_with(|| Link::new(self.boot));
+        match (link.admit(now, &envelope, &mut self.rng), envelope.body) {
             (Admission::Accepted, Body::Complaint) => return Some(Complaint),
             (Admission::Accepted, body) if body.is_well_formed() => {
                 self.dispatch(now, from, body, out);
@@ -47,9 +49,13 @@ impl Quorum {
             // Nobody may count on a salvage that a crash could still take back.
             Body::Query | Body::Inquiry(_) if self.is_salvaged() && self.raft.is_writing() => {}
             Body::Query => out.push(self.seal(from, Body::Report(self.report()))),
-            Body::Report(report) => self.guard.report(now, from, report),
+            Body::Report(report) => {
+                self.learn_members(now, &report, out);
+                self.guard.report(now, from, report);
+            }
             Body::Inquiry(nonce) => out.push(self.seal(from, Body::Finding(nonce, self.report()))),
             Body::Finding(nonce, report) => {
+                self.learn_members(now, &report, out);
                 self.guard.prove(report.committed);
                 if let Some(inquest) = &mut self.inquest {
                     inquest.find(from, nonce, report);

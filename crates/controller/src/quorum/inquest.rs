@@ -2,11 +2,11 @@
 //!
 //! # Invariant
 //!
-//! A loss is declared only on the word of every voter, each given after we knew of the decision
-//! in question. So one that is merely absent, slow or late is always waited for. Only the voter
+//! A loss is declared only on the word of every member, each given after we knew of the decision
+//! in question. So one that is merely absent, slow or late is always waited for. Only the member
 //! with the furthest log acts on it, so two never do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use hawser_model::{Instant, MetadataLogId, NodeId, Nonce};
 use rand::Rng;
 
 use super::guard::{EVIDENCE_LIFE, Report, has_lost_its_majority};
+use crate::membership::Membership;
 
 /// In this time every running broker speaks up several times.
 const SHORTEST_ROUND: Duration = Duration::from_secs(1);
@@ -28,6 +29,8 @@ pub struct Inquest {
     pub memories: BTreeMap<NodeId, Memory>,
     /// The last of them that was sent to us.
     pub recalled: Option<Arc<Cluster>>,
+    /// The controllers that the metadata to be salvaged lists. They must answer too.
+    pub listed: BTreeSet<NodeId>,
 }
 
 /// The metadata that a running broker has.
@@ -49,6 +52,7 @@ struct Round {
 pub struct Loss {
     /// The latest that any of them knows of.
     pub term: u64,
+    pub answered: BTreeSet<NodeId>,
 }
 
 impl Inquest {
@@ -68,23 +72,27 @@ impl Inquest {
         }
     }
 
-    /// Ends the round, once all of the `voters` have answered.
+    /// Ends the round, once all of the `members` have answered.
     pub fn close_round(
         &mut self,
         now: Instant,
-        voters: usize,
+        members: &Membership,
         (id, own): (NodeId, Report),
     ) -> Option<Loss> {
+        let needed: BTreeSet<_> = members.all().chain(self.listed.iter().copied()).collect();
         let is_over = |round: &mut Round| {
-            round.findings.len() + 1 == voters && now - round.began >= SHORTEST_ROUND
+            needed.iter().all(|member| *member == id || round.findings.contains_key(member))
+                && now - round.began >= SHORTEST_ROUND
         };
         let Round { proven, mut findings, .. } = self.round.take_if(is_over)?;
         findings.insert(id, own);
-        // Of equal logs, `max_by_key` takes the last: every voter picks the same.
-        let (&keeper, furthest) = findings.iter().max_by_key(|(_, report)| report.last)?;
-        let is_lost = furthest.last < proven || has_lost_its_majority(voters, findings.values());
+        let findings: BTreeMap<_, _> = needed.iter().map(|&id| (id, &findings[&id])).collect();
+        // Of equal logs, `max_by_key` takes the last: every member picks the same.
+        let (&keeper, _) = findings.iter().max_by_key(|(_, report)| report.last)?;
+        let is_kept = findings.iter().any(|(&id, it)| members.is_voter(id) && it.last >= proven);
+        let is_lost = !is_kept || has_lost_its_majority(members, &findings);
         let term = findings.values().map(|report| report.term).max()?;
-        (is_lost && keeper == id).then_some(Loss { term })
+        (is_lost && keeper == id).then_some(Loss { term, answered: needed })
     }
 
     /// The running broker that has most of this history.

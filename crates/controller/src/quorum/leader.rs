@@ -48,21 +48,29 @@ impl Quorum {
     /// Gives way to a standby that the brokers can reach.
     pub fn yield_to(&mut self, now: Instant, heir: NodeId) {
         self.humbled_until = now + HUMBLED_FOR;
-        if let Some(leadership) = &mut self.leadership {
+        if let Some(leadership) = &mut self.leadership
+            && self.raft.members().stays_voter(heir)
+        {
             leadership.hand_over(now, heir);
         }
     }
 
-    /// Called after anything that may have begun or ended our term as the leader.
+    /// Called after anything that may have changed our role, or who our followers are.
     pub(super) fn follow_role(&mut self, now: Instant) {
         if !self.raft.is_leader() {
             self.leadership = None;
             return;
         }
         // All that a new follower may be expected to lack is the entry that we appended last.
-        let guess = self.raft.last().index - 1;
-        let leadership = self.leadership.get_or_insert_with(Leadership::default);
-        for &peer in self.links.keys() {
+        let (last, own) = (self.raft.last().index, self.raft.id());
+        if last == 1 {
+            // From the start of the log on, it is the log that says who votes.
+            self.raft.propose_members(&self.raft.members().clone());
+        }
+        let (guess, members) = (last - 1, self.raft.members());
+        let leadership = self.leadership.get_or_insert_with(|| Leadership::new(last));
+        leadership.followers.retain(|&id, _| members.contains(id));
+        for peer in members.all().filter(|&id| id != own) {
             leadership.followers.entry(peer).or_insert_with(|| Progress::new(now, guess));
         }
     }
@@ -98,12 +106,20 @@ impl Quorum {
         self.leadership.as_mut()?.followers.get_mut(&follower)
     }
 
-    /// Commits what can be, and sends the followers whatever is new.
-    pub(super) fn replicate(&mut self, out: &mut Vec<Effect>) {
-        let Some(leadership) = &mut self.leadership else { return };
-        for (&follower, progress) in &leadership.followers {
+    /// A leader that is being removed commits nothing, and hands over. Otherwise it could be left
+    /// with the longest log, in which it has no right to campaign, and a vote that the others need.
+    pub(super) fn commit(&mut self) {
+        let stays = self.raft.members().stays_voter(self.raft.id());
+        for (&follower, progress) in
+            self.leadership.iter().filter(|_| stays).flat_map(|it| &it.followers)
+        {
             self.raft.count_ack(follower, progress.matched);
         }
+    }
+
+    /// Sends the followers whatever is new.
+    pub(super) fn replicate(&mut self, out: &mut Vec<Effect>) {
+        let Some(leadership) = &mut self.leadership else { return };
         let is_heartbeat_due = std::mem::take(&mut leadership.is_heartbeat_due);
         let mut messages = Vec::new();
         for (&follower, progress) in &mut leadership.followers {
@@ -128,13 +144,16 @@ impl Quorum {
             return self.step_down();
         }
         leadership.is_heartbeat_due = true;
+        leadership.recent_commits = [leadership.recent_commits[1], self.raft.committed()];
         leadership.transfer.take_if(|transfer| now - transfer.since >= timeout);
 
-        let heir = leadership.best_heir(|id| !missing.contains(&id));
+        let members = self.raft.members();
+        let heir = leadership.best_heir(|id| members.stays_voter(id) && !missing.contains(&id));
+        let is_leaving = !members.stays_voter(self.raft.id());
         let minds_slowness = now >= self.next_slow_handover;
         let is_slow = leadership.has_the_worse_disk(now, &self.raft, heir, minds_slowness);
         match heir {
-            Some(heir) if self.stopping => leadership.hand_over(now, heir),
+            Some(heir) if self.stopping || is_leaving => leadership.hand_over(now, heir),
             Some(heir) if is_slow && leadership.transfer.is_none() => {
                 self.next_slow_handover = now + SLOW_HANDOVER_INTERVAL;
                 tracing::warn!(%heir, "this controller's disk is slow; handing over");

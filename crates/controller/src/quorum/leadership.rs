@@ -16,11 +16,15 @@ const PROMPTLY: Duration = Duration::from_millis(300);
 /// If the follower was slow too, its election would be as well. Only a longer lead is worth that.
 const HUNG_DISK: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
+/// A follower that has not answered for this long does not keep up, whatever it has.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(1);
+
 pub struct Leadership {
     pub followers: BTreeMap<NodeId, Progress>,
     pub is_heartbeat_due: bool,
     pub transfer: Option<Transfer>,
+    /// The commit index at the tick before last, and at the last.
+    pub recent_commits: [u64; 2],
     /// Since when a follower has had more on disk than this leader.
     outrun_since: Option<Instant>,
 }
@@ -33,9 +37,27 @@ pub struct Transfer {
 }
 
 impl Leadership {
+    pub fn new(last_index: u64) -> Self {
+        Self {
+            followers: BTreeMap::new(),
+            is_heartbeat_due: false,
+            transfer: None,
+            recent_commits: [last_index; 2],
+            outrun_since: None,
+        }
+    }
+
+    /// Whether a follower has on disk all that was committed a moment ago.
+    pub fn keeps_up(&self, now: Instant, follower: NodeId) -> bool {
+        self.followers.get(&follower).is_some_and(|it| {
+            it.matched >= self.recent_commits[0]
+                && it.answered_at.is_some_and(|at| now - at < ANSWERED_WITHIN)
+        })
+    }
+
     /// Whether a majority of the voters consists of the leader and followers that pass `test`.
     pub fn has_majority(&self, raft: &Raft, test: impl Fn(&Progress) -> bool) -> bool {
-        raft.is_majority(|id| id == raft.id() || self.followers.get(&id).is_some_and(&test))
+        raft.members().is_quorum(|id| id == raft.id() || self.followers.get(&id).is_some_and(&test))
     }
 
     pub fn hand_over(&mut self, now: Instant, heir: NodeId) {

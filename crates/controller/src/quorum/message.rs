@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::guard::Report;
 use crate::ledger::{Decisions, Ledger};
+use crate::membership::Membership;
 use crate::store::Item;
 
 /// No real term or index comes near this, and nothing that is added to it overflows.
@@ -88,6 +89,7 @@ impl Body {
             Self::Report(report) | Self::Finding(_, report) => {
                 let proven = report.committed.map(|proof| proof.position).unwrap_or_default();
                 [report.term, proven.term, proven.index].iter().all(|&it| it < MAX_COUNTER)
+                    && report.members.is_well_formed()
             }
             Self::PreVote { term, .. }
             | Self::PreVoteGranted { term }
@@ -111,17 +113,20 @@ impl Append {
 
     fn is_well_formed(&self) -> bool {
         let follows = |(before, entry): (Position, &Item)| {
+            let has_same_term = entry.position.term == before.term;
             entry.position.index == before.index + 1
-                && match entry.data.is_empty() {
-                    true => entry.position.term > before.term,
-                    false => {
-                        entry.position.term == before.term
-                            && Decisions::decode(&entry.data).is_some()
+                && match (&entry.members, &entry.data[..]) {
+                    (None, []) => entry.position.term > before.term,
+                    (None, data) => has_same_term && Decisions::decode(data).is_some(),
+                    (Some(members), data) => {
+                        has_same_term && members.is_well_formed() && data.is_empty()
                     }
                 }
         };
         let is_of_previous = |snapshot: &Item| {
-            snapshot.position == self.previous && Ledger::decode(snapshot).is_some()
+            snapshot.position == self.previous
+                && snapshot.members.as_ref().is_some_and(Membership::is_well_formed)
+                && Ledger::decode(snapshot).is_some()
         };
         self.term.max(self.previous.index) < MAX_COUNTER
             && self.last().term <= self.term

@@ -17,12 +17,17 @@ use hawser_model::{Instant, NodeId};
 use noraft::{Actions, ClusterConfig, LogEntries, LogEntry, LogIndex, LogPosition, Message, Term};
 
 use crate::Effect;
+use crate::membership::Membership;
 use crate::store::{HardState, Item, Stored, Write};
 
 pub struct Raft {
     node: noraft::Node,
     /// What the store will hold once it has finished every write.
     log: Stored,
+    /// The membership of an empty log.
+    founders: Membership,
+    /// The last in the log, committed or not.
+    members: Membership,
     /// What has changed since the last flush.
     staged: Option<Write>,
     /// One for each write that the store has not finished, oldest first, and one for `staged`.
@@ -40,15 +45,15 @@ struct Unfinished {
 }
 
 impl Raft {
-    pub fn new(id: NodeId, voters: &[NodeId], log: Stored) -> Self {
-        let voters = voters.iter().copied().map(node_id).collect();
-        let node = start(node_id(id), ClusterConfig { voters, ..ClusterConfig::new() }, &log);
-        Self { node, log, staged: None, unfinished: VecDeque::new(), bytes_since_snapshot: 0 }
+    pub fn new(id: NodeId, founders: Membership, log: Stored) -> Self {
+        let node = start(node_id(id), &founders, &log);
+        let (members, unfinished) = (membership(node.config()), VecDeque::new());
+        Self { node, log, founders, members, staged: None, unfinished, bytes_since_snapshot: 0 }
     }
 
     /// Puts `log` in place of all that we have.
     pub fn replace(&mut self, log: Stored) {
-        self.node = start(self.node.id(), self.node.config().clone(), &log);
+        self.node = start(self.node.id(), &self.founders, &log);
         self.unfinished.iter_mut().for_each(|write| write.messages.clear());
         self.stage(log.into(), 0);
     }
@@ -105,15 +110,19 @@ impl Raft {
         self.log.hard_state.commit.min(self.durable().index)
     }
 
-    /// Whether the voters for which `agrees` holds are a majority.
-    pub fn is_majority(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
-        let voters = &self.node.config().voters;
-        2 * voters.iter().filter(|&&id| agrees(our_id(id))).count() > voters.len()
+    pub fn members(&self) -> &Membership {
+        &self.members
+    }
+
+    pub fn members_at(&self, index: u64) -> Membership {
+        let found = self.node.log().get_position_and_config(LogIndex::new(index));
+        membership(found.expect("the index is in the log").1)
     }
 
     /// Whether an acknowledgement of this follower could still help to commit something.
     pub fn counts_on(&self, follower: NodeId) -> bool {
-        self.node.follower_match_index(node_id(follower)) > Some(self.node.commit_index())
+        self.members.is_voter(follower)
+            && self.node.follower_match_index(node_id(follower)) > Some(self.node.commit_index())
     }
 
     /// Becomes a follower in `term`, and grants no further vote in it.
@@ -153,6 +162,12 @@ impl Raft {
         self.take_actions(|_| data.clone());
     }
 
+    /// Once a joint membership is committed, the library proposes its new voters alone.
+    pub fn propose_members(&mut self, members: &Membership) {
+        assert!(!self.node.propose_config(config(members)).is_invalid(), "{members:?} may follow");
+        self.take_actions(|_| Bytes::new());
+    }
+
     /// Counts what a follower has on disk, as far as we have it there too.
     pub fn count_ack(&mut self, follower: NodeId, index: u64) {
         let Some(both) = self.position(index.min(self.durable().index)) else { return };
@@ -184,7 +199,7 @@ impl Raft {
     pub fn install(&mut self, snapshot: Item) {
         let hard_state = HardState { commit: snapshot.position.index, ..self.log.hard_state };
         let log = Stored { snapshot, hard_state, entries: Vec::new() };
-        self.node = start(self.node.id(), self.node.config().clone(), &log);
+        self.node = start(self.node.id(), &self.founders, &log);
         self.stage(log.into(), 0);
     }
 
@@ -198,9 +213,11 @@ impl Raft {
         }
         let entries = self.entries_after(applied).to_vec();
         let last = log_position(self.position(applied).expect("what is applied is in the log"));
-        if self.node.handle_snapshot_installed(last, self.node.config().clone()) {
+        let members = self.members_at(applied);
+        if self.node.handle_snapshot_installed(last, config(&members)) {
+            let snapshot = Some(Item { members: Some(members), ..take() });
             let hard_state = self.log.hard_state;
-            self.stage(Write { snapshot: Some(take()), hard_state, entries }, u64::MAX);
+            self.stage(Write { snapshot, hard_state, entries }, u64::MAX);
         }
     }
 
@@ -243,12 +260,18 @@ impl Raft {
     /// Stages what the library wants stored. `data` gives the contents of a command by its index.
     fn take_actions(&mut self, data: impl Fn(u64) -> Bytes) -> Actions {
         let actions = std::mem::take(self.node.actions_mut());
-        let item = |(at, entry): (LogPosition, LogEntry)| match entry {
-            LogEntry::Command => Item { position: position(at), data: data(at.index.get()) },
-            _ => Item { position: position(at), data: Bytes::new() },
+        let item = |(at, entry): (LogPosition, LogEntry)| {
+            let (data, members) = match entry {
+                LogEntry::Command => (data(at.index.get()), None),
+                LogEntry::Term(_) => (Bytes::new(), None),
+                LogEntry::ClusterConfig(config) => (Bytes::new(), Some(membership(&config))),
+            };
+            Item { position: position(at), data, members }
         };
         let appended = actions.append_log_entries.iter().flat_map(LogEntries::iter_with_positions);
         let entries: Vec<_> = appended.map(item).collect();
+        // The library also drops conflicting entries without asking for a write.
+        self.members = membership(self.node.config());
         let stored = &mut self.log.hard_state;
         stored.commit = stored.commit.max(self.node.commit_index().get());
         let (term, vote) = (self.node.current_term().get(), self.node.voted_for().map(our_id));
@@ -262,6 +285,7 @@ impl Raft {
 
     fn stage(&mut self, write: Write, keeps: u64) {
         self.log.apply(write.clone());
+        self.members = membership(self.node.config());
         self.staged = Some(match (self.staged.take(), self.unfinished.back_mut()) {
             (Some(staged), Some(unfinished)) => {
                 unfinished.keeps = unfinished.keeps.min(keeps);
@@ -275,7 +299,8 @@ impl Raft {
     }
 }
 
-fn start(id: noraft::NodeId, config: ClusterConfig, stored: &Stored) -> noraft::Node {
+fn start(id: noraft::NodeId, founders: &Membership, stored: &Stored) -> noraft::Node {
+    let config = config(stored.snapshot.members.as_ref().unwrap_or(founders));
     let HardState { term, vote, .. } = stored.hard_state;
     let log = noraft::Log::new(config, log_entries(stored.snapshot.position, &stored.entries));
     noraft::Node::restart(id, Term::new(term), vote.map(node_id), log)
@@ -286,10 +311,25 @@ fn log_entries(previous: Position, items: &[Item]) -> LogEntries {
     for item in items {
         entries.push(match Term::new(item.position.term) {
             term if term != entries.last_position().term => LogEntry::Term(term),
-            _ => LogEntry::Command,
+            _ => {
+                item.members.as_ref().map(config).map_or(LogEntry::Command, LogEntry::ClusterConfig)
+            }
         });
     }
     entries
+}
+
+fn config(members: &Membership) -> ClusterConfig {
+    let [voters, new_voters, non_voters] =
+        [&members.voters, &members.new_voters, &members.learners]
+            .map(|ids| ids.iter().copied().map(node_id).collect());
+    ClusterConfig { voters, new_voters, non_voters }
+}
+
+fn membership(config: &ClusterConfig) -> Membership {
+    let [voters, new_voters, learners] = [&config.voters, &config.new_voters, &config.non_voters]
+        .map(|ids| ids.iter().copied().map(our_id).collect());
+    Membership { voters, new_voters, learners }
 }
 
 fn node_id(id: NodeId) -> noraft::NodeId {

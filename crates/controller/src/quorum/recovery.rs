@@ -6,9 +6,10 @@
 //! failovers, which a comparison of the replicas makes good. Otherwise the log says what is at
 //! risk, and an operator must agree to that very loss.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hawser_model::metadata::{BrokerState, Cluster, Position, Witness};
+use hawser_model::metadata::{BrokerState, Cluster, ControllerState, Position, Witness};
 use hawser_model::{Instant, MetadataLogId, NodeId};
 use hawser_protocol::peer::control::FromController;
 use rand::Rng;
@@ -16,10 +17,12 @@ use rand::Rng;
 use super::guard::TERMS_SKIPPED;
 use super::inquest::{Loss, Memory};
 use super::message::Body;
+use super::voters::locate;
 use super::{Quorum, RECONSIDER_AFTER, WARNING_INTERVAL};
 use crate::Effect;
 use crate::ledger::Ledger;
-use crate::store::{HardState, Stored};
+use crate::membership::Membership;
+use crate::store::{HardState, Item, Stored};
 
 const RUNBOOK: &str = "see docs/runbooks/controller.md";
 
@@ -47,10 +50,13 @@ impl Quorum {
     pub(super) fn hold_inquest(&mut self, now: Instant, out: &mut Vec<Effect>) {
         let own = self.report();
         let Some(seen) = own.committed else { return };
+        let (id, members) = (self.raft.id(), self.members().clone());
         let inquest = self.inquest.get_or_insert_default();
-        let loss = inquest.close_round(now, self.links.len() + 1, (self.raft.id(), own));
+        let loss = inquest.close_round(now, &members, (id, own));
         let nonce = inquest.inquire(now, seen.position, &mut self.rng);
-        out.extend(self.links.keys().map(|&peer| self.seal(peer, Body::Inquiry(nonce))));
+        let mut asked: BTreeSet<_> = members.all().chain(inquest.listed.iter().copied()).collect();
+        asked.remove(&id);
+        out.extend(asked.into_iter().map(|peer| self.seal(peer, Body::Inquiry(nonce))));
         if let Some(loss) = loss {
             self.recover(now, &loss, seen, out);
         }
@@ -71,6 +77,17 @@ impl Quorum {
         {
             return out.push(Effect::tell(broker, FromController::RequestMetadata));
         }
+        // Voters that we had forgotten may have lost nothing, and be at work without us.
+        let (own, controllers) = (self.raft.id(), base.cluster.controllers());
+        let listed: BTreeSet<_> = controllers.iter().map(|controller| controller.id).collect();
+        let have_all_answered = listed.contains(&own) && listed.is_subset(&loss.answered);
+        if !listed.is_empty() && !have_all_answered {
+            self.inquest.get_or_insert_default().listed = listed;
+            return locate(controllers, out);
+        }
+        // One that is joining has caught up if it has the furthest log.
+        let voters = controllers.iter().filter(|it| it.state != ControllerState::Joining);
+        let members = Some(Membership::of(voters.map(|it| it.id).chain([own])));
         if let Some(objection) = self.objection(now, &base.cluster, seen) {
             // Early, and so in place of the vaguer warning that would be due.
             if now + RECONSIDER_AFTER >= self.next_warning {
@@ -84,9 +101,8 @@ impl Quorum {
             "the controllers have lost decisions; carrying on from the latest metadata that is left"
         );
         let term = loss.term.max(seen.position.term) + self.rng.random_range(TERMS_SKIPPED);
-        let snapshot = base.salvaged(seen, term).snapshot();
-        let hard_state =
-            HardState { term, vote: Some(self.raft.id()), commit: snapshot.position.index };
+        let snapshot = Item { members, ..base.salvaged(seen, term).snapshot() };
+        let hard_state = HardState { term, vote: Some(own), commit: snapshot.position.index };
         self.start_from(Stored { snapshot, hard_state, entries: Vec::new() });
     }
 

@@ -28,22 +28,31 @@ impl Liar {
         Position { term: self.near(self.last.term), index: self.near(self.last.index) }
     }
 
+    fn members(&mut self) -> Membership {
+        let mut some = |share| VOTERS.into_iter().filter(|_| self.rng.random_bool(share)).collect();
+        Membership { voters: some(0.8), new_voters: some(0.3), learners: some(0.05) }
+    }
+
     fn append(&mut self, term: u64) -> Append {
         let previous = self.position();
         let mut ledger = Ledger::default();
         ledger.apply(previous, &[]);
-        let snapshot = self.rng.random_bool(0.2).then(|| ledger.snapshot());
+        let snapshot = self
+            .rng
+            .random_bool(0.2)
+            .then(|| Item { members: Some(self.members()), ..ledger.snapshot() });
         let mut position = previous;
         let entry = |_| {
             let (opens_term, is_garbage) = (self.rng.random_bool(0.4), self.rng.random_bool(0.05));
             position.term = position.term.wrapping_add(opens_term.into());
             position.index = position.index.wrapping_add(1);
-            let data = match opens_term {
+            let members = self.rng.random_bool(0.2).then(|| self.members());
+            let data = match opens_term || members.is_some() {
                 _ if is_garbage => vec![0xff; 3],
                 true => Vec::new(),
                 false => Decisions::default().encode(),
             };
-            Item { position, data: data.into() }
+            Item { position, data: data.into(), members }
         };
         let entries = (0..term % 4).map(entry).collect();
         Append { term, serial: 1, commit: self.near(self.last.index), previous, snapshot, entries }
@@ -52,7 +61,7 @@ impl Liar {
     fn say(&mut self) -> Body {
         let (term, last, flag) = (self.near(self.term), self.position(), self.rng.random());
         match self.rng.random_range(0..12) {
-            0 => Body::Report(Report { term, last, ..Report::default() }),
+            0 => Body::Report(Report { term, last, members: self.members(), ..Report::default() }),
             1 => Body::PreVote { term, last },
             2 => Body::PreVoteGranted { term },
             3 => Body::RequestVote { term, last, is_transfer: flag },
@@ -75,7 +84,7 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
         let (mut now, mut rng) = (Instant::default(), StdRng::seed_from_u64(seed));
         let settings = Settings { snapshot_bytes: 10_000, ..Settings::default() };
         let mut quorum = Quorum::new(VOTERS[0], &VOTERS, &settings, Stored::default(), seed, now);
-        let mut links = fresh_links(VOTERS.into_iter(), &mut rng);
+        let mut links = BTreeMap::from(VOTERS.map(|id| (id, Link::new(Nonce::new(1)))));
         let (mut out, mut writes) = (Vec::new(), 0);
         for _ in 0..500 {
             let (term, last) = (quorum.raft.term(), quorum.last());

@@ -11,7 +11,7 @@ const MOST_DOUBLINGS: u32 = 4;
 pub struct ElectionTimer {
     timeout: Duration,
     /// Standbys notice a leader's death together, and stand in turn so as not to split the vote.
-    turn: u32,
+    pub turn: u32,
     /// Until when the last leader deserves our loyalty.
     lease_end: Instant,
     pub deadline: Instant,
@@ -21,8 +21,8 @@ pub struct ElectionTimer {
 }
 
 impl ElectionTimer {
-    pub fn new(now: Instant, timeout: Duration, turn: u32) -> Self {
-        Self { timeout, turn, lease_end: now, deadline: now, term: 0, elections: 0 }
+    pub fn new(now: Instant, timeout: Duration) -> Self {
+        Self { timeout, turn: 0, lease_end: now, deadline: now, term: 0, elections: 0 }
     }
 
     pub fn offline_for(&self, now: Instant) -> Duration {

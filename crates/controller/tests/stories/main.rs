@@ -9,4 +9,5 @@ mod quorum;
 mod racks;
 mod timeline;
 mod topics;
+mod voters;
 mod world;

@@ -16,11 +16,11 @@ fn three_controllers(seed: u64) -> World {
     World::new(seed, 3, 3, Settings { snapshot_bytes: 40_000, ..Settings::default() })
 }
 
-fn decides(world: &mut World, within_ms: u64) -> bool {
+pub fn decides(world: &mut World, within_ms: u64) -> bool {
     world.try_ask(Request::Barrier, millis(within_ms)).is_some()
 }
 
-fn has_topic(world: &World, controller: NodeId, name: &str) -> bool {
+pub fn has_topic(world: &World, controller: NodeId, name: &str) -> bool {
     let process = world.controllers[&controller].process.as_ref().unwrap();
     process.controller.cluster().topic_named(name).is_some()
 }
@@ -380,22 +380,6 @@ fn no_acknowledged_decision_is_lost_under_random_faults() {
 fn a_seed_replays_exactly() {
     let (first, second) = (torment(7), torment(7));
     assert_eq!((first.now, first.history), (second.now, second.history));
-}
-
-#[test]
-fn one_controller_becomes_three_by_a_restart_with_the_longer_list() {
-    let mut world = World::with_brokers(3);
-    world.create_topic("scans", 1);
-    world.kill(world.active().unwrap());
-
-    world.add_controller();
-    world.add_controller();
-    world.controller_ids().into_iter().rev().for_each(|id| {
-        world.start(id);
-        world.run_for(seconds(10));
-    });
-
-    assert!(world.controller_ids().iter().all(|&id| has_topic(&world, id, "scans")));
 }
 
 #[test]

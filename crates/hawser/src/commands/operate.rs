@@ -5,7 +5,7 @@ mod progress;
 use anyhow::{Context, Result, bail, ensure};
 use hawser_model::metadata::DiskState;
 use hawser_model::{DiskId, NodeId};
-use hawser_protocol::peer::admin::{MoveStatus, Operation, Place, Plan, Reply, Request, Status};
+use hawser_protocol::peer::admin::{MoveStatus, Operation, Place, Plan, Status};
 
 use crate::remote::Target;
 use crate::show;
@@ -175,14 +175,8 @@ fn find_disk(target: &Target, broker: NodeId, path: &str) -> Result<DiskId> {
 
 impl OperationOptions {
     fn begin(&self, operation: Operation) -> Result<()> {
-        let request = Request::Operate { operations: vec![operation], dry_run: self.plan };
-        let Reply::Plans(mut plans) = self.target.ask(&request)? else {
-            bail!("the controller gave an unexpected answer");
-        };
-        match plans.pop().context("the controller gave no plan")? {
-            Ok(plan) => self.target.print(&plan, |plan| describe(plan, self.plan)),
-            Err(rejection) => bail!("{}", rejection.message),
-        }
+        let plan = self.target.operate(operation, self.plan)?;
+        self.target.print(&plan, |plan| describe(plan, self.plan));
         Ok(())
     }
 

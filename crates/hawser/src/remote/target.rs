@@ -10,7 +10,7 @@ use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
 use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataResponse};
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
-use hawser_protocol::peer::admin::{Reply, Request, Status};
+use hawser_protocol::peer::admin::{Operation, Plan, Reply, Request, Status};
 
 use super::{Brokers, Connection, Login, Resource, http, id_of, name_of};
 
@@ -97,6 +97,17 @@ impl Target {
     /// Sends a request to the active controller, without retrying.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
         self.http(&self.with_any_broker(http_address)?)?.post(api::ADMIN, request)
+    }
+
+    pub fn operate(&self, operation: Operation, dry_run: bool) -> Result<Plan> {
+        let request = Request::Operate { operations: vec![operation], dry_run };
+        let Reply::Plans(mut plans) = self.ask(&request)? else {
+            bail!("the controller gave an unexpected answer");
+        };
+        match plans.pop().context("the controller gave no plan")? {
+            Ok(plan) => Ok(plan),
+            Err(rejection) => bail!("{}", rejection.message),
+        }
     }
 
     pub fn http(&self, address: &str) -> Result<http::Client> {

@@ -4,6 +4,7 @@ mod browser;
 mod client;
 mod command_line;
 mod connections;
+mod controllers;
 mod demo;
 mod disks;
 mod documents;

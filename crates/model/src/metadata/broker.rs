@@ -85,6 +85,20 @@ impl DiskState {
     }
 }
 
+impl Address {
+    /// Reads `HOST:PORT`, where an IPv6 address stands in brackets.
+    pub fn parse(word: &str) -> Option<Self> {
+        let (host, port) = word.rsplit_once(':')?;
+        let host = match host.strip_prefix('[') {
+            Some(bracketed) => bracketed.strip_suffix(']')?,
+            None if host.contains([':', '/', '@', ' ']) => return None,
+            None => host,
+        };
+        let port = port.parse().ok().filter(|port| *port != 0 && !host.is_empty())?;
+        Some(Self { host: host.to_owned(), port })
+    }
+}
+
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.host.contains(':') {

@@ -7,6 +7,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use super::Controller;
 use super::config_bytes::config_bytes_of;
 use super::{
     Access, Broker, BrokerState, DiskState, Partition, Position, Quotas, Record, Replica,
@@ -27,6 +28,7 @@ pub struct Cluster {
     /// See [`Witness::last_structural`]. `None` while a structural change is being applied.
     last_structural: Option<Position>,
     metadata_log_id: Option<MetadataLogId>,
+    controllers: Vec<Controller>,
     /// In the order of their ids. Nearly every decision looks brokers up, so they are hashed too.
     brokers: IndexMap<NodeId, Broker, FxBuildHasher>,
     topics: BTreeMap<TopicId, Topic>,
@@ -61,6 +63,7 @@ impl Cluster {
         self.config_bytes -= self.config_bytes_replaced_by(record);
         match record {
             Record::Genesis(metadata_log_id) => self.metadata_log_id = Some(*metadata_log_id),
+            Record::Controllers(controllers) => self.controllers.clone_from(controllers),
             Record::Broker(broker) => {
                 self.last_broker_epoch = self.last_broker_epoch.max(broker.broker_epoch);
                 self.brokers.insert_sorted(broker.id, Broker::clone(broker));
@@ -148,6 +151,11 @@ impl Cluster {
             position: self.position,
             last_structural,
         })
+    }
+
+    /// In the order of their ids.
+    pub fn controllers(&self) -> &[Controller] {
+        &self.controllers
     }
 
     pub fn broker(&self, id: NodeId) -> Option<&Broker> {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AccessChange, Broker, LogStart, Partition, Quota, Throttle};
+use super::{AccessChange, Broker, Controller, LogStart, Partition, Quota, Throttle};
 use crate::{MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
 
 /// A committed entry's Raft term and index in the metadata log.
@@ -36,6 +36,8 @@ pub struct Change {
 pub enum Record {
     /// The first record of a log.
     Genesis(MetadataLogId),
+    /// Replaces the list of controllers.
+    Controllers(Vec<Controller>),
     Broker(Box<Broker>),
     RemoveBroker(NodeId),
     /// Creates a topic without partitions, or replaces its settings.

@@ -49,7 +49,7 @@ fn identity(config: &Config) -> Checked {
     let mend = "a node that is only a controller uses one disk; list only one";
     require(config.has_role(Role::Broker) || disks.len() == 1, "disks", mend)?;
     if config.has_role(Role::Controller) {
-        let mend = format!("this node is a controller, so add \"{id}@HOST:PORT\", on every node");
+        let mend = format!("this node is a controller, so add \"{id}@HOST:PORT\"");
         require(voters.contains(id), "controllers", &mend)
     } else {
         let mend = format!("{id} is a controller's id; choose another, or add that role");

@@ -112,8 +112,8 @@ words! {
     NodeId: "a whole number from 0 to 2147483647", |word| NodeId::from_wire(word.parse().ok()?);
     Role: "\"broker\" or \"controller\"", role;
     Mechanism: "\"SCRAM-SHA-256\", \"SCRAM-SHA-512\" or \"PLAIN\"", Mechanism::named;
-    Address: "a host and a port, such as \"10.0.0.7:9092\" or \"[::1]:9092\"", address;
-    Voter: "a controller's id and peer address, such as \"1001@10.0.0.7:9093\"", voter;
+    Address: "a host and a port, such as \"10.0.0.7:9092\" or \"[::1]:9092\"", Address::parse;
+    Voter: "a controller's id and peer Address::parse, such as \"1001@10.0.0.7:9093\"", voter;
 }
 
 fn quantity<T: TryFrom<u64>>(word: &str) -> Option<T> {
@@ -131,18 +131,7 @@ fn role(word: &str) -> Option<Role> {
     }
 }
 
-fn address(word: &str) -> Option<Address> {
-    let (host, port) = word.rsplit_once(':')?;
-    let host = match host.strip_prefix('[') {
-        Some(bracketed) => bracketed.strip_suffix(']')?,
-        None if host.contains([':', '/', '@', ' ']) => return None,
-        None => host,
-    };
-    let port = port.parse().ok().filter(|port| *port != 0 && !host.is_empty())?;
-    Some(Address { host: host.to_owned(), port })
-}
-
 fn voter(word: &str) -> Option<Voter> {
     let (id, place) = word.split_once('@')?;
-    Some(Voter { id: NodeId::parse(id)?, address: address(place)? })
+    Some(Voter { id: NodeId::parse(id)?, address: Address::parse(place)? })
 }

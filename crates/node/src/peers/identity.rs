@@ -48,7 +48,7 @@ impl Peers {
         };
         if let Some(holder) = found.filter(|holder| holder.boot != boot) {
             // Anybody else may know the node by an address that is out of date.
-            let is_certain = self.voters.contains(&node) || self.is_active_controller();
+            let is_certain = self.is_controller(node) || self.is_active_controller();
             if is_certain && self.address_of(node) == probed {
                 drop(timeout(PROBE_TIMEOUT, say_last(stream, &holder)).await);
             }
@@ -68,7 +68,7 @@ impl Peers {
     /// A peer has answered one of our links with the [`Hello`] of another process that has our id.
     pub(super) fn take_refusal(&self, from: NodeId, Hello { node, address, .. }: &Hello) {
         // A broker may have been given a wrong address for one of several controllers.
-        if self.voters.contains(&from) || self.voters == [self.id] {
+        if self.is_controller(from) || self.controllers() == [self.id] {
             self.refusal.send_replace(Some(format!(
                 "another process is running as node {node} at {address}, and node {from} can reach \
                  it; give this one another id, or stop the other first"

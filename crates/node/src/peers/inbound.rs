@@ -99,10 +99,8 @@ impl Peers {
 
     /// So a certificate that is good for a broker's host cannot vote in a controller's name.
     fn check_name(&self, Hello { node, address, .. }: &Hello, certificate: &[u8]) -> Result<()> {
-        let host = match self.voters.contains(node) {
-            true => self.known.lock()[node].address.borrow().host.clone(),
-            false => address.host.clone(),
-        };
+        let listed = self.known.lock().get(node).map(|peer| peer.address.borrow().host.clone());
+        let host = listed.filter(|_| self.is_controller(*node)).unwrap_or(address.host.clone());
         ensure!(
             tls::names_host(certificate, &host),
             "node {node}'s certificate does not name {host}"

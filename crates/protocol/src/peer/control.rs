@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::metadata::{Address, Change, Cluster, DiskState, Position, Witness};
+use hawser_model::metadata::{Address, Change, Cluster, Controller, DiskState, Position, Witness};
 use hawser_model::{
     BrokerEpoch, DiskId, Instant, LeaderEpoch, LogPosition, Nonce, Offset, PartitionEpoch,
     PartitionId, ReplicaId, Timestamp,
@@ -35,6 +35,8 @@ pub enum FromBroker {
 pub enum FromController {
     /// Says that the sender is not the active controller.
     Standby,
+    /// The controllers that a standby knows of, for a broker that may not know them all.
+    Referral(Vec<Controller>),
     /// The active controller's answer to a heartbeat, and its greeting when it takes over.
     Alive { committed: Position, time: Option<TimeReply> },
     /// Asks the broker to register again, naming `latest` as the broker epoch that it replaces.

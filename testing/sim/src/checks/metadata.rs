@@ -8,7 +8,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hawser_model::metadata::{Change, Cluster, Partition, Position, Record, Replica, ReplicaState};
+use hawser_model::metadata::{
+    Change, Cluster, ControllerState, Partition, Position, Record, Replica, ReplicaState,
+};
 use hawser_model::{BrokerEpoch, Map, NodeId, Offset, PartitionId, Set};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
@@ -112,6 +114,10 @@ impl Checks {
                 for record in &change.records {
                     if let Record::RemoveBroker(broker) = record {
                         self.note_removal(*broker);
+                    }
+                    if let Record::Controllers(listed) = record {
+                        let is_done = listed.iter().all(|it| it.state == ControllerState::Voter);
+                        self.coverage.count_if(!is_done, "voters: change begun");
                     }
                 }
             }

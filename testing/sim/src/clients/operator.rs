@@ -73,7 +73,7 @@ fn change_a_minimum(sim: &mut Sim) {
     ask(sim, Request::AlterTopics { topics, validate_only: false });
 }
 
-fn operate(sim: &mut Sim, operation: Operation) {
+pub(super) fn operate(sim: &mut Sim, operation: Operation) {
     ask(sim, Request::Operate { operations: vec![operation], dry_run: false });
 }
 

@@ -15,6 +15,7 @@
 //! - Of three or more controllers, one and the same may lose its disk, as often as chance has it,
 //!   but only while most brokers have the latest metadata on disk, and so can bear witness to it.
 //!   One of three goes for good only once the others have joined: an empty one waits for both.
+//!   One of five goes only once the cluster has been founded, which takes them all.
 //!
 //! A failure or an older disk is forgiven once the replica is in sync again. Corruption may lie
 //! undiscovered for any time, so it is held against a replica for as long as that is a replica.

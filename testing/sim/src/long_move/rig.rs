@@ -83,7 +83,7 @@ impl Rig {
             pattern: Pattern::default(),
             controller: Controller::new(
                 CONTROLLER,
-                &[CONTROLLER],
+                setup.contacts(CONTROLLER),
                 settings,
                 stored,
                 0,
@@ -210,7 +210,7 @@ impl Rig {
                         rig.step_controller(Some(Event::Persisted))
                     });
                 }
-                Effect::Locate { .. } => {}
+                Effect::Locate { .. } | Effect::Controllers(_) => {}
             }
         }
     }

@@ -75,6 +75,9 @@ impl Sim {
             Effect::Locate { node: peer, .. } => {
                 self.process(node).located.insert(peer);
             }
+            Effect::Controllers(controllers) => {
+                self.process(node).located.extend(controllers.iter().map(|it| it.id));
+            }
             Effect::Disk { slot, command } => self.submit(node, slot, command),
             Effect::Limit(_) => unreachable!("no simulated client sets a quota"),
             Effect::Ready => {

@@ -22,8 +22,13 @@ pub struct ControllerRole {
 impl Sim {
     /// Whether some other controller has never had any metadata, and cannot join without this one.
     pub fn is_awaited_by_a_new_controller(&self, node: NodeId) -> bool {
-        let mut others = self.setup.controllers().filter(|other| *other != node);
-        self.setup.controllers == 3 && others.any(|other| !self.nodes[&other].has_joined)
+        let others = self.setup.controllers().filter(|other| *other != node);
+        let joined = others.filter(|other| self.nodes[other].has_joined).count();
+        joined == 0 || (self.setup.controllers == 3 && joined < 2)
+    }
+
+    pub fn runs_a_controller(&self, node: NodeId) -> bool {
+        self.nodes[&node].process.as_ref().is_some_and(|process| process.controller.is_some())
     }
 
     pub(super) fn start_controller(&mut self, node: NodeId) {
@@ -45,9 +50,9 @@ impl Sim {
                 return self.coverage().count("controller: store would not open");
             }
         };
-        let voters: Vec<NodeId> = self.setup.controllers().collect();
+        let contacts = self.setup.contacts(node);
         let (settings, seed) = (self.setup.controller.clone(), self.dice.seed());
-        let machine = Controller::new(node, &voters, settings, stored, seed, self.clocks(node));
+        let machine = Controller::new(node, contacts, settings, stored, seed, self.clocks(node));
         let (inbox, unwritten) = Default::default();
         self.process(node).controller =
             Some(ControllerRole { machine, inbox, store, unwritten, writing: false });
@@ -72,6 +77,9 @@ impl Sim {
                 Effect::Send { to, message } => self.send_message(node, to, message),
                 Effect::Locate { node: peer, .. } => {
                     self.process(node).located.insert(peer);
+                }
+                Effect::Controllers(controllers) => {
+                    self.process(node).located.extend(controllers.iter().map(|it| it.id));
                 }
                 Effect::Persist(write) => self.controller(node).unwritten.push_back(write),
             }

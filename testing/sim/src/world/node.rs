@@ -70,7 +70,11 @@ impl Node {
             if setup.brokers().any(|broker| broker == id) { setup.disks_per_broker } else { 0 };
         Self {
             drives: (0..disks).map(|_| Drive::new()).collect(),
-            store: setup.controllers().any(|controller| controller == id).then(Drive::new),
+            store: setup
+                .controllers()
+                .chain(setup.spares())
+                .any(|controller| controller == id)
+                .then(Drive::new),
             has_joined: false,
             process: None,
             life: 0,

@@ -1,6 +1,7 @@
 //! Controllers that are down, gone for good, or back with less than they had.
 
 use hawser_protocol::kafka::messages::{DeleteTopicsRequest, TopicName};
+use hawser_sim::peer_address;
 
 use crate::stage::*;
 
@@ -95,4 +96,26 @@ fn a_broker_that_hears_no_controller_does_not_say_that_a_topic_is_unknown() {
     // For all that it knows now, the topic has been made since.
     cut_off(&mut sim, A);
     assert_eq!(refusal(&mut sim), ErrorCode::RequestTimedOut.code());
+}
+
+#[test]
+fn brokers_follow_the_quorum_to_controllers_that_their_configuration_does_not_list() {
+    let setup = Setup { controllers: 1, spare_controllers: 3, ..Setup::default() };
+    let mut sim = Sim::with(setup.clone());
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = sim.sender(scans);
+    let founder = CONTROLLERS[0];
+
+    let additions = setup.spares().map(|id| Operation::AddController(id, peer_address(id)));
+    for change in additions.chain([Operation::RemoveController(founder)]) {
+        sim.operate(change).unwrap();
+        sim.write(&truck.pack("meanwhile"));
+        sim.run_for(seconds(2));
+    }
+    assert!(sim.cluster().controllers().iter().map(|it| it.id).eq(setup.spares()));
+    sim.kill(founder, PowerLoss);
+
+    sim.kill(A, Crash);
+    sim.run_until_led_by_another_than(scans, A);
+    sim.write(&truck.pack("after a failover"));
 }

@@ -233,3 +233,45 @@ fn a_salvage_does_not_make_the_cluster_believe_a_leap_of_every_clock() {
 
     assert_eq!(sim.consume(scans), ["kept"]);
 }
+
+/// The founder's configuration still lists only itself.
+fn grown_from_one_controller() -> (Sim, PartitionId, Vec<NodeId>) {
+    let setup = Setup { controllers: 1, spare_controllers: 2, ..Setup::default() };
+    let mut sim = Sim::with(setup.clone());
+    let scans = sim.create_partition([A, B, C]);
+    for id in setup.spares() {
+        sim.operate(Operation::AddController(id, hawser_sim::peer_address(id))).unwrap();
+        sim.run_for(seconds(2));
+    }
+    let voters = setup.controllers().chain(setup.spares()).collect();
+    (sim, scans, voters)
+}
+
+#[test]
+fn an_emptied_founder_salvages_nothing_alone_while_the_voters_that_it_forgot_are_away() {
+    let (mut sim, scans, voters) = grown_from_one_controller();
+    voters.iter().for_each(|&id| sim.kill(id, Crash));
+    sim.wipe(Bay::Store(voters[0]));
+    sim.run_for(seconds(2));
+    sim.start(voters[0]);
+
+    assert!(!carries_on(&mut sim));
+
+    start_all(&mut sim);
+    sim.kill(A, Crash);
+    sim.run_until_led_by_another_than(scans, A);
+}
+
+#[test]
+fn a_salvage_keeps_the_voters_of_the_metadata_and_not_those_of_the_configuration() {
+    let (mut sim, scans, voters) = grown_from_one_controller();
+    lose(&mut sim, &voters);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    sim.run_until_settled();
+
+    // The two that were added go on without the founder.
+    let leader = sim.leader(scans).unwrap();
+    [voters[0], leader].into_iter().for_each(|id| sim.kill(id, Crash));
+    sim.run_until_led_by_another_than(scans, leader);
+}

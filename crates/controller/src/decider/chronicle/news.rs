@@ -109,6 +109,11 @@ impl News {
             .with(others)
     }
 
+    pub fn controllers_changed(id: NodeId, has_joined: bool) -> Self {
+        let change = if has_joined { "is now a voter" } else { "has left the quorum" };
+        Self::new(Severity::Routine, format!("controller {id} {change}"), "")
+    }
+
     pub fn topic_created(name: &str, partitions: usize, replicas: usize) -> Self {
         let shape =
             [count(partitions, "partition", "partitions"), count(replicas, "replica", "replicas")];
@@ -132,7 +137,10 @@ impl News {
             }
             Operation::Drain { .. } => (Severity::Routine, "drain"),
             Operation::Undrain { .. } => (Severity::Routine, "stop draining"),
-            Operation::RemoveBroker(_) => (Severity::Warning, "remove"),
+            Operation::AddController(..) => (Severity::Routine, "add"),
+            Operation::RemoveBroker(_) | Operation::RemoveController(_) => {
+                (Severity::Warning, "remove")
+            }
             Operation::Rebalance => (Severity::Routine, "rebalance"),
             Operation::TrustClocks => (Severity::Warning, "trust the clocks of"),
         };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_controller::{Controller, Effect, Event, Settings, Store, Write};
-use hawser_model::metadata::{Change, Replica};
+use hawser_model::metadata::{self, Change, Replica};
 use hawser_model::{Instant, NodeId, Nonce, Now, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::Reply;
@@ -43,6 +43,8 @@ pub struct World {
 }
 
 pub struct Voter {
+    /// The controllers that its configuration lists.
+    pub contacts: Vec<NodeId>,
     pub disk: MemoryFileSystem,
     pub sync_time: Duration,
     pub process: Option<Process>,
@@ -67,12 +69,13 @@ impl World {
         if let Some(broker) = self.brokers.get_mut(&id) {
             return broker.start(now, Nonce::new(boot));
         }
-        let voters: Vec<_> = self.controllers.keys().copied().collect();
         let voter = self.controllers.get_mut(&id).expect("the node exists");
         let owner = Owner { cluster: "stories".to_owned(), node: id };
         let (store, stored) = Store::open(Arc::new(voter.disk.clone()), &owner).unwrap();
         let settings = self.settings.clone();
-        let controller = Controller::new(id, &voters, settings, stored, boot, at(now));
+        let contact = |&id| metadata::Controller::voter(id, peer_address(id));
+        let contacts = voter.contacts.iter().map(contact).collect();
+        let controller = Controller::new(id, contacts, settings, stored, boot, at(now));
         voter.process = Some(Process { controller, store, boot, alarm: now, disk_free_at: now });
     }
 
@@ -186,7 +189,7 @@ impl World {
             match effect {
                 Effect::Send { to, message } => self.send(id, to, message),
                 Effect::Persist(write) => self.write(id, write),
-                Effect::Locate { .. } => {}
+                Effect::Locate { .. } | Effect::Controllers(_) => {}
             }
         }
     }

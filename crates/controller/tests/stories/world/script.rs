@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_controller::Settings;
-use hawser_model::metadata::{Cluster, DiskState, Partition, ReplicaState};
+use hawser_model::metadata::{Address, Cluster, DiskState, Partition, ReplicaState};
 use hawser_model::{DiskId, Instant, NodeId, Nonce, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Reply, Request};
@@ -56,16 +56,21 @@ impl World {
             arrivals: BTreeMap::new(),
             serial: 0,
         };
-        (0..controllers).for_each(|_| world.add_controller());
+        let founders: Vec<_> = (0..controllers).map(|_| world.add_controller()).collect();
+        world.controllers.values_mut().for_each(|voter| voter.contacts = founders.clone());
         world.controller_ids().into_iter().for_each(|id| world.start(id));
         (0..brokers).for_each(|_| world.add_broker(None));
         world.run_for(seconds(2));
         world
     }
 
-    pub fn add_controller(&mut self) {
-        let voter = Voter { disk: MemoryFileSystem::new(), sync_time: millis(1), process: None };
-        self.controllers.insert(NodeId::new(1001 + self.controllers.len() as u32), voter);
+    /// A machine whose configuration lists itself and the controllers before it. It is not started.
+    pub fn add_controller(&mut self) -> NodeId {
+        let id = NodeId::new(1001 + self.controllers.len() as u32);
+        let (contacts, disk) =
+            ([self.controller_ids(), vec![id]].concat(), MemoryFileSystem::new());
+        self.controllers.insert(id, Voter { contacts, disk, sync_time: millis(1), process: None });
+        id
     }
 
     pub fn add_broker(&mut self, rack: Option<&str>) {
@@ -231,6 +236,10 @@ impl World {
         let created = self.try_create(&name, Layout::Assigned(vec![brokers.to_vec()]));
         PartitionId { topic: created.unwrap().id.unwrap(), index: 0 }
     }
+}
+
+pub fn peer_address(id: NodeId) -> Address {
+    Address { host: format!("node-{id}"), port: 9093 }
 }
 
 pub fn creation(name: &str, layout: Layout) -> Request {

@@ -1,6 +1,6 @@
-//! What an operator can do to replicas, disks and brokers.
+//! What an operator can do to replicas, disks, brokers and controllers.
 
-use hawser_model::metadata::MoveReason;
+use hawser_model::metadata::{Address, MoveReason};
 use hawser_model::{DiskId, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,10 @@ pub enum Operation {
     },
     /// Forgets a broker that has stopped. Any replicas that it still holds count as lost.
     RemoveBroker(NodeId),
+    /// Lists a controller, which becomes a voter once it has caught up.
+    AddController(NodeId, Address),
+    /// Takes a controller out of the quorum, and then off the list.
+    RemoveController(NodeId),
     /// Evens out brokers and disks now, even if the balancer is off.
     Rebalance,
     /// Sets the cluster time to what a majority of the nodes' clocks say, however far off that is.

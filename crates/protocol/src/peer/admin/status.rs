@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_model::metadata::{BrokerState, DiskState};
+use hawser_model::metadata::{BrokerState, Controller, DiskState};
 use hawser_model::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,7 @@ use super::PlannedMove;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub active_controller: NodeId,
+    pub controllers: Vec<Controller>,
     /// The controllers that the active one has not heard from lately.
     pub missing_controllers: Vec<NodeId>,
     pub totals: Totals,

@@ -1,0 +1,66 @@
+//! Which controllers are in the quorum, as an entry of the Raft log states it.
+//!
+//! # Invariant
+//!
+//! The voters change by joint consensus: while `new_voters` is not empty, every decision needs a
+//! majority of the old voters and a majority of the new ones.
+
+use std::collections::BTreeSet;
+
+use hawser_model::NodeId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub voters: BTreeSet<NodeId>,
+    pub new_voters: BTreeSet<NodeId>,
+    /// They are sent the log, and neither vote nor count.
+    pub learners: BTreeSet<NodeId>,
+}
+
+impl Membership {
+    pub fn of(voters: impl IntoIterator<Item = NodeId>) -> Self {
+        Self { voters: voters.into_iter().collect(), ..Self::default() }
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        !self.voters.is_empty() && !self.learners.iter().any(|&id| self.is_voter(id))
+    }
+
+    pub fn is_joint(&self) -> bool {
+        !self.new_voters.is_empty()
+    }
+
+    pub fn is_voter(&self, id: NodeId) -> bool {
+        self.voters.contains(&id) || self.new_voters.contains(&id)
+    }
+
+    /// Whether it is a voter, and will be one after any change that is under way.
+    pub fn stays_voter(&self, id: NodeId) -> bool {
+        if self.is_joint() { &self.new_voters } else { &self.voters }.contains(&id)
+    }
+
+    pub fn contains(&self, id: NodeId) -> bool {
+        self.is_voter(id) || self.learners.contains(&id)
+    }
+
+    /// Voters and learners, each once.
+    pub fn all(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.union(&self.new_voters).chain(&self.learners).copied()
+    }
+
+    /// Whether those that pass `test` can decide.
+    pub fn is_quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        is_majority(&self.voters, &test)
+            && (!self.is_joint() || is_majority(&self.new_voters, &test))
+    }
+
+    /// Whether those that pass `test` could decide before or after any change that is under way.
+    pub fn has_any_majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        is_majority(&self.voters, &test) || is_majority(&self.new_voters, &test)
+    }
+}
+
+fn is_majority(voters: &BTreeSet<NodeId>, test: impl Fn(NodeId) -> bool) -> bool {
+    2 * voters.iter().filter(|&&id| test(id)).count() > voters.len()
+}
