@@ -155,7 +155,7 @@ impl Misbehaviour {
     pub fn arguments(self) -> Vec<&'static str> {
         match self {
             Self::Eio => vec!["eio"],
-            Self::FailFsync => vec!["fail-sync"],
+            Self::FailFsync => vec!["fail-fsync"],
             Self::TornWrite => vec!["torn-write"],
             Self::LoseUnsynced => vec!["lose-unsynced"],
             Self::Hang => vec!["hang"],
