@@ -49,9 +49,7 @@ pub fn kafka_class_path() -> Result<PathBuf> {
     let folder = install_once("java", &[&pom], |folder| {
         require("mvn", "maven")?;
         let mut maven = Command::new("mvn");
-        maven
-            .args(["--batch-mode", "--quiet", "dependency:copy-dependencies", "--file"])
-            .arg(&pom);
+        maven.args(["--batch-mode", "--quiet", "dependency:copy-dependencies", "--file"]).arg(&pom);
         run(maven.arg(format!("-DoutputDirectory={}", folder.display())))
     })?;
     Ok(folder.join("*"))

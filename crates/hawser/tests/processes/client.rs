@@ -15,7 +15,7 @@ use hawser_protocol::kafka::messages::{
     FetchRequest, MetadataRequest, MetadataResponse, TopicName,
 };
 
-const TOPIC: &str = "scans";
+pub const TOPIC: &str = "scans";
 
 pub struct Connection(pub TcpStream);
 

@@ -11,6 +11,7 @@ mod documents;
 mod duplicate_id;
 mod escapes;
 mod full_file_system;
+mod limits;
 mod local_cluster;
 mod log_start;
 mod moves;

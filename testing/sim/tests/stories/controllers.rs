@@ -1,6 +1,10 @@
 //! Controllers that are down, gone for good, or back with less than they had.
 
-use hawser_protocol::kafka::messages::{DeleteTopicsRequest, TopicName};
+use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
+use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
+use hawser_protocol::kafka::messages::{
+    CreateTopicsRequest, DeleteTopicsRequest, MetadataRequest, TopicName,
+};
 use hawser_sim::peer_address;
 
 use crate::stage::*;
@@ -118,4 +122,28 @@ fn brokers_follow_the_quorum_to_controllers_that_their_configuration_does_not_li
     sim.kill(A, Crash);
     sim.run_until_led_by_another_than(scans, A);
     sim.write(&truck.pack("after a failover"));
+}
+
+#[test]
+fn only_so_much_metadata_waits_for_the_controller_to_create_a_topic() {
+    let mut setup = Setup::default();
+    setup.broker.auto_create_topics = true;
+    let mut sim = Sim::with(setup);
+    let name = |name: &'static str| TopicName(name.into());
+    let wide = CreatableTopic::default().with_name(name("wide")).with_replication_factor(3);
+    let create = CreateTopicsRequest::default().with_topics(vec![wide.with_num_partitions(100)]);
+    assert_eq!(sim.request(A, &create, 5).unwrap().topics[0].error_code, 0);
+    CONTROLLERS.into_iter().for_each(|node| sim.pause(node));
+
+    let topics =
+        ["wide", "new"].map(|it| MetadataRequestTopic::default().with_name(Some(name(it))));
+    let request = MetadataRequest::default().with_topics(Some(topics.into()));
+    let asked = Vec::from_iter((0..250).map(|_| sim.begin(A, &request, 9)));
+    sim.run_for(millis(200));
+
+    assert_eq!(
+        asked.iter().filter(|it| !it.is_answered()).count(),
+        200,
+        "20,000 partitions' worth"
+    );
 }
