@@ -86,6 +86,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [A second look at everything that deletes or forgets](bugs-hunt-deletion.md)
 - [A second look at unclean elections, replica counts and node ids](bugs-hunt-unclean.md)
 - [A second look at idempotent and transactional producers](bugs-hunt-producers.md)
+- [A second look at what one client can do to a cluster](bugs-hunt-clients.md)
 - [Bugs that the simulator found](bugs-simulator.md)
 - [What stock clients and real Kafka showed](bugs-stock-clients.md)
 - [Bugs found by storage's own tests](bugs-storage-tests.md)
