@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Every key is either used or refused, and a refusal names the key and says how to mend it.
+//! Every key is either used or refused, and a refusal names the key and says how to correct it.
 
 mod check;
 mod keys;
@@ -72,26 +72,27 @@ pub struct Advertise {
 pub struct TlsFiles {
     pub certificate: Option<PathBuf>,
     pub key: Option<PathBuf>,
-    /// With this, a client is known by a certificate that it has signed.
+    /// If set, a client can authenticate with a certificate signed by this authority.
     pub client_ca: Option<PathBuf>,
-    /// With this, links use TLS, and both ends must show a certificate that it has signed.
+    /// If set, links between nodes use mutual TLS, with certificates signed by this authority.
     pub peer_ca: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]
 pub struct ClientLimits {
     pub max_request_bytes: u32,
-    /// On one connection, from when a request is read until its answer is written.
+    /// The most requests on one connection that have been read and not yet answered.
     pub max_requests_in_flight: u32,
-    /// For unanswered writes; as much again for other requests, and for those still arriving.
+    /// The size of each of three memory budgets: for unanswered Produce requests, for other
+    /// requests, and for requests that are still arriving.
     pub request_memory_bytes: u32,
-    /// While writes take longer than this, no more are let in than can be answered in this time.
+    /// While writes take longer than this, no more are admitted than can be answered in this time.
     pub write_queue_time: Duration,
-    /// For large answers that have not been read yet.
+    /// The memory budget for large responses that clients have not read yet.
     pub response_memory_bytes: u32,
     pub max_connections: u32,
     pub max_connections_per_address: Option<u32>,
-    /// From one address.
+    /// How many new idempotent producers and transactional ids one IP address may introduce.
     pub new_producers_per_second: Option<u32>,
     pub idle_timeout: Duration,
 }
@@ -99,35 +100,35 @@ pub struct ClientLimits {
 #[derive(Clone, Debug)]
 pub struct ProcessSettings {
     pub log_level: tracing::Level,
-    /// The most threads that take over the sockets when the broker's own thread is full.
+    /// The most threads that take over the sockets when the broker's own thread is saturated.
     pub network_threads: u32,
-    /// The least time from one of the broker's rounds to the next, while many clients are busy.
+    /// The least time from one of the broker's steps to the next, while many clients are active.
     /// A broker with many peers takes a multiple of it.
     pub batching_interval: Duration,
-    /// Likewise from one of a disk's syncs to the next.
+    /// The least time from one group commit of a disk to the next, while many clients are active.
     pub fsync_interval: Duration,
-    /// How long a hand-over may take before the node exits regardless.
+    /// How long a controlled shutdown may take before the node exits regardless.
     pub stop_timeout: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Testing {
     pub fault_injection: bool,
-    /// Disks are kept in memory, and each sync takes this long.
+    /// Disks are kept in memory, and each read, write and fsync takes this long.
     pub memory_disks: Option<Duration>,
 }
 
 /// What is wrong with a configuration.
 #[derive(Debug, thiserror::Error)]
-#[error("setting `{key}`: {mend}")]
+#[error("setting `{key}`: {advice}")]
 pub struct BadSetting {
     pub key: String,
-    pub mend: String,
+    pub advice: String,
 }
 
 impl BadSetting {
-    fn new(key: &str, mend: impl Into<String>) -> Self {
-        Self { key: key.to_owned(), mend: mend.into() }
+    fn new(key: &str, advice: impl Into<String>) -> Self {
+        Self { key: key.to_owned(), advice: advice.into() }
     }
 }
 

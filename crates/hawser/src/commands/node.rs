@@ -22,6 +22,6 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let path = std::path::absolute(&arguments.config)?;
     let mut source = Source::read(&path)?;
     source.apply(&arguments.set);
-    let config = source.understand(path.parent().context("the configuration is not a file")?)?;
+    let config = source.to_config(path.parent().context("the configuration is not a file")?)?;
     if arguments.check { Ok(()) } else { hawser_node::run(&config) }
 }

@@ -11,7 +11,7 @@ const REPLICA_STATES = {
   InSync: ["good", "in sync"],
   Eligible: ["warn", "out of the ISR, eligible to lead"],
   Doubtful: ["warn", "to be compared after an unclean restart"],
-  Behind: ["idle", "catching up"],
+  Behind: ["idle", "out of the ISR"],
 };
 
 export const needs = (_, id, first = 0) => [`partitions/${id}/${first}`];

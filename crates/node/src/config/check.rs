@@ -25,11 +25,11 @@ pub fn whole(config: &Config) -> Checked {
     limits(config)?;
     times(config)?;
     coordinator(config)?;
-    config.controller.check().map_err(|mend| BadSetting::new("controller", mend))
+    config.controller.check().map_err(|advice| BadSetting::new("controller", advice))
 }
 
-pub fn require(holds: bool, key: &str, mend: &str) -> Checked {
-    if holds { Ok(()) } else { Err(BadSetting::new(key, mend)) }
+pub fn require(holds: bool, key: &str, advice: &str) -> Checked {
+    if holds { Ok(()) } else { Err(BadSetting::new(key, advice)) }
 }
 
 fn are_distinct<T: Ord>(items: impl IntoIterator<Item = T>) -> bool {
@@ -46,24 +46,24 @@ fn identity(config: &Config) -> Checked {
     require(are_distinct(disks), "disks", "a folder is listed twice; list each once")?;
     require(!voters.is_empty(), "controllers", "list every controller of the cluster")?;
     require(are_distinct(&voters), "controllers", "an id is listed twice; list each once")?;
-    let mend = "a node that is only a controller uses one disk; list only one";
-    require(config.has_role(Role::Broker) || disks.len() == 1, "disks", mend)?;
+    let advice = "a node that is only a controller uses one disk; list only one";
+    require(config.has_role(Role::Broker) || disks.len() == 1, "disks", advice)?;
     if config.has_role(Role::Controller) {
-        let mend = format!("this node is a controller, so add \"{id}@HOST:PORT\"");
-        require(voters.contains(id), "controllers", &mend)
+        let advice = format!("this node is a controller, so add \"{id}@HOST:PORT\"");
+        require(voters.contains(id), "controllers", &advice)
     } else {
-        let mend = format!("{id} is a controller's id; choose another, or add that role");
-        require(!voters.contains(id), "id", &mend)
+        let advice = format!("{id} is a controller's id; choose another, or add that role");
+        require(!voters.contains(id), "id", &advice)
     }
 }
 
 fn addresses(config: &Config) -> Checked {
     let is_reachable =
         |address: &Address| !address.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
-    let mend = "others cannot connect to a wildcard address; set this to one that they can reach";
-    require(is_reachable(config.advertised_peer()), "advertise.peer", mend)?;
+    let advice = "others cannot connect to a wildcard address; set this to one that they can reach";
+    require(is_reachable(config.advertised_peer()), "advertise.peer", advice)?;
     let is_broker = config.has_role(Role::Broker);
-    require(!is_broker || is_reachable(config.advertised_kafka()), "advertise.kafka", mend)
+    require(!is_broker || is_reachable(config.advertised_kafka()), "advertise.kafka", advice)
 }
 
 fn tls(TlsFiles { certificate, key, client_ca, peer_ca }: &TlsFiles) -> Checked {
@@ -117,13 +117,13 @@ fn times(config: &Config) -> Checked {
         ("controller.broker_session_timeout", controller.broker_session_timeout),
         ("controller.election_timeout", controller.election_timeout),
     ];
-    let mend = "give a time from a millisecond to a year";
-    times.into_iter().try_for_each(|(key, time)| require(SANE.contains(&time), key, mend))
+    let advice = "give a time from a millisecond to a year";
+    times.into_iter().try_for_each(|(key, time)| require(SANE.contains(&time), key, advice))
 }
 
 fn coordinator(config: &Config) -> Checked {
     let settings = &config.broker.coordinator;
-    let require = |holds, key, mend| require(holds, &format!("broker.coordinator.{key}"), mend);
+    let require = |holds, key, advice| require(holds, &format!("broker.coordinator.{key}"), advice);
     require(settings.partitions > 0, "partitions", "give at least 1")?;
     let times = [
         ("consumer_heartbeat_interval", settings.consumer_heartbeat_interval),

@@ -141,9 +141,9 @@ fn unknown(name: &str) -> BadSetting {
         score(key.name).max(score(last))
     };
     let nearest = KEYS.iter().max_by(|a, b| likeness(a).total_cmp(&likeness(b)));
-    let mend = match nearest.filter(|key| likeness(key) > 0.6) {
+    let advice = match nearest.filter(|key| likeness(key) > 0.6) {
         Some(key) => format!("there is no such setting; did you mean `{}`?", key.name),
         None => "there is no such setting; docs/configuration.md lists them all".to_owned(),
     };
-    BadSetting::new(name, mend)
+    BadSetting::new(name, advice)
 }

@@ -1,8 +1,8 @@
-//! Who is let in.
+//! The settings for authentication, and the check that they leave no port open by accident.
 //!
 //! # Invariant
 //!
-//! A node is open to strangers only on loopback, or where its configuration says that this is
+//! A node accepts unauthenticated connections only on loopback, or where its configuration says that this is
 //! meant.
 
 use std::collections::BTreeSet;
@@ -17,16 +17,16 @@ use super::{Config, Role};
 
 #[derive(Clone, Debug)]
 pub struct Security {
-    /// With any, clients must log in.
+    /// The enabled SASL mechanisms. If there are any, clients must log in.
     pub sasl: BTreeSet<Mechanism>,
     pub admin_user: String,
-    /// With this, `admin_user` is a super user with the password in this file.
+    /// If set, `admin_user` is a super user with the password in this file.
     pub admin_password_file: Option<PathBuf>,
     pub super_users: BTreeSet<String>,
-    /// With this, both ends of a link must prove that they know what is in this file.
+    /// If set, both ends of a link must prove that they know what is in this file.
     pub node_secret_file: Option<PathBuf>,
     pub allow_unauthenticated: bool,
-    /// More names that the HTTP interface answers to.
+    /// More host names that the HTTP interface answers to.
     pub http_hosts: BTreeSet<String>,
 }
 
@@ -67,14 +67,18 @@ impl Config {
 pub fn check(config: &Config) -> Checked {
     let Security { sasl, admin_password_file, super_users, .. } = &config.security;
     let (is_on, has_admin) = (config.authenticates_clients(), admin_password_file.is_some());
-    let mend = "no password is asked for; set security.sasl too";
-    require(!has_admin || !sasl.is_empty(), "security.admin_password_file", mend)?;
-    let mend = "nobody is asked who they are; set security.sasl or tls.client_ca too";
-    require(is_on || super_users.is_empty(), "security.super_users", mend)?;
-    let mend = "nobody could grant the first right; set this, or security.super_users";
-    require(!is_on || has_admin || !super_users.is_empty(), "security.admin_password_file", mend)?;
-    let mend = "clients must log in, but anyone could join as a node; set this, or tls.peer_ca";
-    require(!is_on || config.authenticates_nodes(), "security.node_secret_file", mend)?;
+    let advice = "no password is asked for; set security.sasl too";
+    require(!has_admin || !sasl.is_empty(), "security.admin_password_file", advice)?;
+    let advice = "nobody is asked who they are; set security.sasl or tls.client_ca too";
+    require(is_on || super_users.is_empty(), "security.super_users", advice)?;
+    let advice = "nobody could grant the first right; set this, or security.super_users";
+    require(
+        !is_on || has_admin || !super_users.is_empty(),
+        "security.admin_password_file",
+        advice,
+    )?;
+    let advice = "clients must log in, but anyone could join as a node; set this, or tls.peer_ca";
+    require(!is_on || config.authenticates_nodes(), "security.node_secret_file", advice)?;
     exposure(config)
 }
 
@@ -87,12 +91,12 @@ fn exposure(config: &Config) -> Checked {
         Some(("listen.http", &config.listen.http, clients)),
     ];
     ports.into_iter().flatten().try_for_each(|(key, address, (is_guarded, settings))| {
-        let mend = format!(
+        let advice = format!(
             "whoever can reach {address} could read or destroy all data; set {settings} (see \
              docs/security.md), or say that this is meant with security.allow_unauthenticated = true"
         );
         let is_meant = config.security.allow_unauthenticated;
-        require(is_guarded || is_meant || is_loopback(address), key, &mend)
+        require(is_guarded || is_meant || is_loopback(address), key, &advice)
     })
 }
 

@@ -1,4 +1,4 @@
-//! Settings as they were written, before they are understood.
+//! Settings as they were written, before they are parsed and checked.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -17,7 +17,7 @@ const REQUIRED: [(&str, &str); 5] = [
     ("controllers", "controllers = [\"1001@10.0.0.7:9093\"]"),
 ];
 
-/// Whoever sets one of these is never given less.
+/// If one of these is set, the node is not standalone, so no topic gets fewer replicas than that.
 const REPLICATION: [&str; 2] =
     ["controller.default_replication_factor", "topic.min.insync.replicas"];
 
@@ -59,7 +59,7 @@ impl Source {
     }
 
     /// Relative paths are taken to start from `folder`.
-    pub fn understand(&self, folder: &Path) -> Result<Config, BadSetting> {
+    pub fn to_config(&self, folder: &Path) -> Result<Config, BadSetting> {
         let mut config = Config::default();
         for (key, value) in &self.0 {
             keys::assign(&mut config, key, value)?;

@@ -21,14 +21,14 @@ min.insync.replicas = 1
 fn with(overrides: &[&str]) -> Result<Config, BadSetting> {
     let mut source: Source = BROKER.parse().unwrap();
     source.apply(&overrides.iter().map(|text| text.parse().unwrap()).collect::<Vec<_>>());
-    source.understand(Path::new("/etc/hawser"))
+    source.to_config(Path::new("/etc/hawser"))
 }
 
 #[track_caller]
-fn check_refusal(overrides: &[&str], key: &str, mend: &str) {
+fn check_refusal(overrides: &[&str], key: &str, advice: &str) {
     let refusal = with(overrides).unwrap_err();
     assert_eq!(refusal.key, key);
-    assert!(refusal.mend.contains(mend), "{refusal}");
+    assert!(refusal.advice.contains(advice), "{refusal}");
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn a_source_reads_back_what_it_prints() {
 }
 
 #[test]
-fn a_bad_setting_names_its_key_and_the_mend() {
+fn a_bad_setting_names_its_key_and_says_how_to_correct_it() {
     check_refusal(&["broker.tail_byte=1"], "broker.tail_byte", "mean `broker.tail_bytes`");
     check_refusal(&["self_heal=false"], "self_heal", "mean `controller.self_heal`");
     check_refusal(&["zookeeper.connect=x"], "zookeeper.connect", "docs/configuration.md");
@@ -96,7 +96,7 @@ fn a_port_beyond_loopback_asks_who_is_calling_unless_told_not_to() {
 
 #[test]
 fn a_missing_setting_comes_with_an_example() {
-    let refusal = Source::default().understand(Path::new("/")).unwrap_err();
+    let refusal = Source::default().to_config(Path::new("/")).unwrap_err();
     assert!(refusal.to_string().contains("cluster = \"billing\""), "{refusal}");
 }
 
@@ -142,7 +142,7 @@ fn the_documents_examples_are_good() {
     for document in [DOCUMENT, include_str!("../../../../docs/deploying.md")] {
         for rest in document.split("```toml").skip(1) {
             let example = rest.split("```").next().unwrap();
-            example.parse::<Source>().unwrap().understand(Path::new("/")).unwrap();
+            example.parse::<Source>().unwrap().to_config(Path::new("/")).unwrap();
         }
     }
 }

@@ -76,7 +76,7 @@ pub fn lay_out(
         }
         fit_replication(&mut source, &manifest, before);
         source.apply(&options.set);
-        source.understand(dir)?;
+        source.to_config(dir)?;
         sources.push(source);
     }
     for (node, source) in manifest.nodes.iter().zip(sources) {
