@@ -27,14 +27,14 @@ enum Command {
     /// Add a controller. It votes once it has caught up
     Add {
         id: u32,
-        /// Its peer port, as the other nodes reach it
+        /// The controller's peer address, as the other nodes reach it
         #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
         address: Address,
         /// Return at once; `hawser controller list` shows the progress
         #[arg(long)]
         no_wait: bool,
     },
-    /// Remove a controller, or call off adding it. Stop it only afterwards
+    /// Remove a controller, or cancel its addition. Stop it only afterwards
     Remove {
         id: u32,
         /// Return at once; `hawser controller list` shows the progress
@@ -72,7 +72,7 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
         }
     };
     if status.controllers.iter().any(|it| it.id.get() == id) != is_adding {
-        bail!("someone has called the change off");
+        bail!("the change was cancelled by another command");
     }
     target.print(&status.controllers, |_| describe(&status) + &advice(&status.controllers));
     Ok(())
