@@ -226,7 +226,7 @@ impl Broker {
             witness_report: self.witness_report(),
             clock: self.clock.reading(self.config.boot),
             stopping: self.phase.is_stopping(),
-            arrivals: self.disks.arrivals(&self.cluster),
+            opened_disks: self.disks.arrivals(&self.cluster),
             disks: self.disks.reports(self.registered()),
             unreadable: self.disks.unreadable(),
             final_commits: self.disks.final_commits.still_due(self.cluster.broker(self.config.id)),

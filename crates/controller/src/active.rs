@@ -1,10 +1,11 @@
-//! What only the active controller does: talk with brokers, and propose what the decider decides.
+//! What only the active controller does: it talks with brokers, and proposes the decisions of the
+//! controller state machine to the quorum.
 //!
 //! # Invariant
 //!
-//! The decider runs ahead of the committed log, but nothing that it knows leaves here until it is
-//! committed, except in the overview, which is only to be looked at. When the term ends, all of
-//! this is thrown away.
+//! The state machine runs ahead of the committed log, but nothing that it knows leaves this module
+//! until it is committed. The one exception is the overview, which is only for display. When the
+//! Raft term ends, all of this state is discarded.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,27 +17,29 @@ use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbea
 use hawser_protocol::peer::control::{Registration, TimeReply, WitnessReport};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 
-use crate::decider::{Admission, Decider, Draft, News};
-use crate::feed::Feed;
-use crate::intake::{Ask, Intake};
-use crate::ledger::Ledger;
+use crate::creation_queue::{Ask, CreationQueue};
+use crate::image::MetadataImage;
 use crate::log_start_batch::LogStartBatch;
+use crate::publisher::Publisher;
 use crate::quorum::Quorum;
+use crate::state_machine::{Admission, EventText, PendingImage, StateMachine};
 use crate::{Effect, Settings};
 
-/// Brokers go on calling the standbys for a moment after a takeover.
-const DEAF_TO_COMPLAINTS: Duration = Duration::from_secs(2);
+/// For this long after a takeover, the controller ignores standbys' reports that brokers cannot
+/// reach it, because brokers go on calling the standbys for a moment.
+const TAKEOVER_GRACE: Duration = Duration::from_secs(2);
 
 pub struct Active {
     id: NodeId,
     pub term: u64,
     since: Instant,
-    decider: Decider,
-    feed: Feed,
-    intake: Intake,
+    state_machine: StateMachine,
+    publisher: Publisher,
+    creation_queue: CreationQueue,
     log_starts: LogStartBatch,
-    /// Registrations that were accepted, and whose brokers have not been told yet.
-    welcomes: BTreeMap<NodeId, Nonce>,
+    /// Registrations that were accepted but are not committed yet, so their brokers have not been
+    /// told.
+    uncommitted_registrations: BTreeMap<NodeId, Nonce>,
     /// The answers of this step, whose decisions have not been proposed yet.
     decided: Vec<Answer>,
     held: VecDeque<Held>,
@@ -48,7 +51,8 @@ struct Answer {
     reply: Reply,
 }
 
-/// Answers that wait for their decisions to commit, and for proof that we still lead.
+/// Answers that wait for their decisions to commit, and for a majority to confirm that this
+/// controller is still the leader.
 struct Held {
     index: u64,
     confirmation: u64,
@@ -59,31 +63,32 @@ impl Active {
     /// `metadata_log_id` is used if the log is new.
     pub fn take_over(
         id: NodeId,
-        draft: Draft,
-        ledger: &Ledger,
+        pending: PendingImage,
+        image: &MetadataImage,
         settings: &Settings,
         metadata_log_id: MetadataLogId,
         out: &mut Vec<Effect>,
     ) -> Self {
-        for broker in ledger.cluster.brokers() {
+        for broker in image.cluster.brokers() {
             out.push(Effect::Locate { node: broker.id, address: broker.peer.clone() });
-            out.push(alive(broker.id, ledger, None));
+            out.push(alive(broker.id, image, None));
         }
-        let (term, since) = (ledger.applied.term, draft.now);
-        let mut decider = Decider::new(id, draft, ledger, settings.clone(), metadata_log_id);
-        if ledger.resumed().is_some_and(|resumed| resumed.index + 1 == ledger.applied.index) {
-            decider.mention(News::metadata_salvaged());
+        let (term, since) = (image.applied.term, pending.now);
+        let mut state_machine =
+            StateMachine::new(id, pending, image, settings.clone(), metadata_log_id);
+        if image.resumed().is_some_and(|resumed| resumed.index + 1 == image.applied.index) {
+            state_machine.log_event(EventText::metadata_salvaged());
         }
-        decider.mention(News::controller_took_over(id, term));
+        state_machine.log_event(EventText::controller_took_over(id, term));
         Self {
             id,
             term,
             since,
-            decider,
-            feed: Feed::default(),
-            intake: Intake::default(),
+            state_machine,
+            publisher: Publisher::default(),
+            creation_queue: CreationQueue::default(),
             log_starts: LogStartBatch::default(),
-            welcomes: BTreeMap::new(),
+            uncommitted_registrations: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
         }
@@ -91,14 +96,14 @@ impl Active {
 
     /// Lists the controllers that have founded the cluster, if none are listed yet.
     pub fn record_founders(&mut self, founders: &[Controller]) {
-        if self.decider.controllers().is_empty() {
-            self.decider.record_controllers(founders.to_vec());
+        if self.state_machine.controllers().is_empty() {
+            self.state_machine.record_controllers(founders.to_vec());
         }
     }
 
     /// Begins a step. `awake` leaves out the time for which the controller was paused.
     pub fn read_clocks(&mut self, now: Now, awake: Instant) {
-        self.decider.read_clocks(now, awake);
+        self.state_machine.read_clocks(now, awake);
     }
 
     pub fn receive(
@@ -110,11 +115,11 @@ impl Active {
         out: &mut Vec<Effect>,
     ) {
         match message {
-            FromBroker::Register(it) => self.register(now, from, &it, quorum.ledger(), out),
-            FromBroker::Heartbeat(it) => self.heartbeat(now, from, &it, quorum.ledger(), out),
-            FromBroker::Ask { id, request } if Intake::concerns(&request) => {
-                self.intake.push(Ask { from, id, request });
-                self.let_in(now, quorum);
+            FromBroker::Register(it) => self.register(now, from, &it, quorum.image(), out),
+            FromBroker::Heartbeat(it) => self.heartbeat(now, from, &it, quorum.image(), out),
+            FromBroker::Ask { id, request } if CreationQueue::concerns(&request) => {
+                self.creation_queue.push(Ask { from, id, request });
+                self.admit_creations(now, quorum);
             }
             FromBroker::Ask { id, request: request @ Request::AdvanceLogStarts(_) } => {
                 self.log_starts.push(Ask { from, id, request });
@@ -124,17 +129,23 @@ impl Active {
         }
     }
 
-    fn let_in(&mut self, now: Instant, quorum: &Quorum) {
-        while let Some(ask) = self.intake.next(now, |index| self.feed.have_most_applied(index)) {
-            let before = self.decider.pending_records();
+    fn admit_creations(&mut self, now: Instant, quorum: &Quorum) {
+        while let Some(ask) =
+            self.creation_queue.next(now, |index| self.publisher.have_most_applied(index))
+        {
+            let before = self.state_machine.pending_records();
             self.answer(now, ask, quorum);
-            self.intake.note(now, self.decider.pending_records() - before, quorum.last().index + 1);
+            self.creation_queue.note(
+                now,
+                self.state_machine.pending_records() - before,
+                quorum.last().index + 1,
+            );
         }
     }
 
     fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
-        self.decider.missing_controllers = quorum.missing(now);
-        let mut reply = self.decider.ask(now, id, request);
+        self.state_machine.missing_controllers = quorum.missing(now);
+        let mut reply = self.state_machine.ask(now, id, request);
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
         }
@@ -147,20 +158,20 @@ impl Active {
     }
 
     pub fn overview(&self, now: Instant, quorum: &Quorum) -> Overview {
-        let (mut status, ledger) = (self.decider.status(), quorum.ledger());
+        let (mut status, image) = (self.state_machine.status(), quorum.image());
         self.add_controllers(now, &mut status, quorum);
-        let running = ledger.cluster.brokers().filter(|it| it.is_up());
+        let running = image.cluster.brokers().filter(|it| it.is_up());
         Overview {
             status,
             peers: running.map(|broker| (broker.id, broker.peer.clone())).collect(),
-            topics: self.decider.topic_summaries(),
-            timeline: ledger.timeline.entries(),
-            leader_changes: self.decider.leader_changes(),
+            topics: self.state_machine.topic_summaries(),
+            event_log: image.event_log.entries(),
+            leader_changes: self.state_machine.leader_changes(),
         }
     }
 
     pub fn partitions(&self, topic: TopicId, first: u32) -> Vec<PartitionView> {
-        self.decider.partition_views(topic, first)
+        self.state_machine.partition_views(topic, first)
     }
 
     fn register(
@@ -168,25 +179,25 @@ impl Active {
         now: Instant,
         from: NodeId,
         registration: &Registration,
-        ledger: &Ledger,
+        image: &MetadataImage,
         out: &mut Vec<Effect>,
     ) {
         let boot = registration.boot;
-        if is_foreign(registration.witness_report, ledger) {
+        if is_foreign(registration.witness_report, image) {
             let reason = "this broker's disks have seen metadata that the controllers lack; \
                           restore the controllers' disks, or empty this broker's"
                 .to_owned();
             return out.push(Effect::tell(from, FromController::Refused { boot, reason }));
         }
-        out.push(alive(from, ledger, Some(self.decider.tell_time(from, registration.clock))));
-        match self.decider.register(now, from, registration) {
+        out.push(alive(from, image, Some(self.state_machine.tell_time(from, registration.clock))));
+        match self.state_machine.register(now, from, registration) {
             Admission::Accepted => {
-                self.feed.forget(from);
-                self.welcomes.insert(from, boot);
+                self.publisher.forget(from);
+                self.uncommitted_registrations.insert(from, boot);
                 out.push(Effect::Locate { node: from, address: registration.peer.clone() });
             }
-            Admission::Repeated if self.welcomes.contains_key(&from) => {}
-            Admission::Repeated => self.feed.heard(now, from, None, ledger, out),
+            Admission::Repeated if self.uncommitted_registrations.contains_key(&from) => {}
+            Admission::Repeated => self.publisher.heard(now, from, None, image, out),
             Admission::Challenged(latest) => {
                 out.push(Effect::tell(from, FromController::Challenge { boot, latest }));
             }
@@ -202,40 +213,41 @@ impl Active {
         now: Instant,
         from: NodeId,
         heartbeat: &Heartbeat,
-        ledger: &Ledger,
+        image: &MetadataImage,
         out: &mut Vec<Effect>,
     ) {
-        if is_foreign(heartbeat.witness_report, ledger) {
+        if is_foreign(heartbeat.witness_report, image) {
             return;
         }
-        out.push(alive(from, ledger, Some(self.decider.tell_time(from, heartbeat.clock))));
-        self.decider.heartbeat(now, from, heartbeat);
-        if !self.welcomes.contains_key(&from) {
-            self.feed.heard(now, from, Some(heartbeat.applied.index), ledger, out);
+        out.push(alive(from, image, Some(self.state_machine.tell_time(from, heartbeat.clock))));
+        self.state_machine.heartbeat(now, from, heartbeat);
+        if !self.uncommitted_registrations.contains_key(&from) {
+            self.publisher.heard(now, from, Some(heartbeat.applied.index), image, out);
         }
     }
 
     pub fn peer_down(&mut self, now: Instant, node: NodeId) {
-        self.feed.forget(node);
-        self.decider.peer_down(now, node);
+        self.publisher.forget(node);
+        self.state_machine.peer_down(now, node);
     }
 
     /// Whether it is likelier that this controller is cut off than that the brokers are.
     pub fn is_isolated(&self, now: Instant) -> bool {
-        now - self.since > DEAF_TO_COMPLAINTS && self.decider.has_lost_most_brokers(now)
+        now - self.since > TAKEOVER_GRACE && self.state_machine.has_lost_most_brokers(now)
     }
 
     /// Proposes all that was decided in this step as one entry.
     pub fn propose(&mut self, now: Now, quorum: &mut Quorum) {
-        self.let_in(now.instant, quorum);
+        self.admit_creations(now.instant, quorum);
         for ask in self.log_starts.take_if_due(now.instant) {
             self.answer(now.instant, ask, quorum);
         }
-        let is_list_committed = self.decider.controllers() == quorum.ledger().cluster.controllers();
+        let is_list_committed =
+            self.state_machine.controllers() == quorum.image().cluster.controllers();
         if is_list_committed && quorum.change_voters(now.instant) {
-            self.decider.finish_controller_change();
+            self.state_machine.finish_controller_change();
         }
-        let decisions = self.decider.finish_step(now);
+        let decisions = self.state_machine.finish_step(now);
         if !decisions.is_empty() {
             quorum.propose(&decisions);
         }
@@ -248,18 +260,18 @@ impl Active {
 
     /// Tells brokers what has been committed.
     pub fn publish(&mut self, now: Instant, quorum: &Quorum, out: &mut Vec<Effect>) {
-        let ledger = quorum.ledger();
-        self.feed.publish(now, ledger, out);
+        let image = quorum.image();
+        self.publisher.publish(now, image, out);
         let is_committed =
-            |&id: &_, boot: &mut _| ledger.cluster.broker(id).is_some_and(|it| it.boot == *boot);
-        for (broker, _) in self.welcomes.extract_if(.., is_committed) {
-            self.feed.heard(now, broker, None, ledger, out);
+            |&id: &_, boot: &mut _| image.cluster.broker(id).is_some_and(|it| it.boot == *boot);
+        for (broker, _) in self.uncommitted_registrations.extract_if(.., is_committed) {
+            self.publisher.heard(now, broker, None, image, out);
         }
         let is_due = |held: &mut Held| {
-            held.index <= ledger.applied.index && quorum.is_confirmed(held.confirmation)
+            held.index <= image.applied.index && quorum.is_confirmed(held.confirmation)
         };
         while let Some(held) = self.held.pop_front_if(is_due) {
-            let position = ledger.cluster.position;
+            let position = image.cluster.position;
             out.extend(held.answers.into_iter().map(|Answer { to, id, reply }| {
                 Effect::tell(to, FromController::Answer { id, position, reply })
             }));
@@ -267,11 +279,12 @@ impl Active {
     }
 }
 
-fn alive(broker: NodeId, ledger: &Ledger, time: Option<TimeReply>) -> Effect {
-    Effect::tell(broker, FromController::Alive { committed: ledger.cluster.position, time })
+fn alive(broker: NodeId, image: &MetadataImage, time: Option<TimeReply>) -> Effect {
+    Effect::tell(broker, FromController::Alive { committed: image.cluster.position, time })
 }
 
-/// Whether a broker has acted on a history other than ours. Its epochs and ids mean other things.
-fn is_foreign(witness_report: WitnessReport, ledger: &Ledger) -> bool {
-    matches!(witness_report, WitnessReport::Seen(Some(witness)) if !ledger.accounts_for(witness))
+/// Whether a broker has applied metadata that is not part of our log. Its epochs and ids would then
+/// mean something other than ours.
+fn is_foreign(witness_report: WitnessReport, image: &MetadataImage) -> bool {
+    matches!(witness_report, WitnessReport::Seen(Some(witness)) if !image.accounts_for(witness))
 }

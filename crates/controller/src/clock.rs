@@ -1,19 +1,21 @@
-//! The controller's own sense of time.
+//! The controller's own clock, which leaves out the time for which its process was not running.
 //!
 //! # Invariant
 //!
-//! It stands still while this process is paused or starved, so that nobody else is blamed for that.
+//! The clock stands still while this process is paused or starved of CPU, so that no broker's or
+//! controller's timeout expires because of that.
 
 use std::time::Duration;
 
 use hawser_model::Instant;
 
-/// How much later than it asked a step may come before the controller counts itself as paused.
+/// How long after its requested wake-up time a step may come before the controller counts itself as
+/// paused.
 const LATENESS_TOLERATED: Duration = Duration::from_millis(100);
 
 pub struct AwakeClock {
     asleep: Duration,
-    /// By the shell's clock.
+    /// When the next step is due, by the process's monotonic clock.
     expected_by: Instant,
     last_read: Instant,
 }
@@ -23,7 +25,7 @@ impl AwakeClock {
         Self { asleep: Duration::ZERO, expected_by: now, last_read: now }
     }
 
-    /// Takes the shell's time, and gives ours.
+    /// Converts the process's monotonic time to this clock's time.
     pub fn read(&mut self, now: Instant) -> Instant {
         self.asleep += now - (self.expected_by + LATENESS_TOLERATED);
         self.last_read = Instant::default() + (now - (Instant::default() + self.asleep));
@@ -34,7 +36,8 @@ impl AwakeClock {
         self.last_read
     }
 
-    /// Takes our time, and gives the shell's.
+    /// Notes when the next step is due by this clock, and returns that moment in the process's
+    /// monotonic time.
     pub fn set_alarm(&mut self, awake: Instant) -> Instant {
         self.expected_by = awake + self.asleep;
         self.expected_by

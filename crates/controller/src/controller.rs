@@ -13,28 +13,29 @@ use rand::{Rng, SeedableRng};
 
 use crate::active::Active;
 use crate::clock::AwakeClock;
-use crate::decider::Draft;
 use crate::quorum::Quorum;
+use crate::state_machine::PendingImage;
 use crate::{Effect, Event, Settings, Stored};
 
-/// A standby that takes over within this time of a broker's end still acts on it.
+/// A standby that takes over within this time of seeing a broker's process end still fences that
+/// broker at once.
 const ENDS_REMEMBERED: Duration = Duration::from_secs(2);
 
 pub struct Controller {
     id: NodeId,
     /// The controllers that the configuration lists. They found the cluster if there is none.
     contacts: Vec<metadata::Controller>,
-    /// The controllers that the metadata lists, as the shell was last told.
+    /// The controllers that the metadata lists, as the I/O layer was last told.
     announced: Vec<metadata::Controller>,
     settings: Settings,
     clock: AwakeClock,
     quorum: Quorum,
     active: Option<Active>,
-    /// Kept by a standby. With 200,000 partitions, building it takes longer than the others would
-    /// wait for a new leader's first heartbeat.
-    spare_draft: Option<Draft>,
-    /// The processes that a standby has seen end, and not start again. The active controller
-    /// may have gone with them.
+    /// A pending image that a standby keeps up to date. With 200,000 partitions, building one would
+    /// take longer than the other controllers wait for a new leader's first heartbeat.
+    spare_pending_image: Option<PendingImage>,
+    /// The nodes whose processes a standby has seen end and not start again, and when. The active
+    /// controller may have died with them, before it could fence them.
     ended: BTreeMap<NodeId, Instant>,
     rng: StdRng,
 }
@@ -61,28 +62,30 @@ impl Controller {
             clock: AwakeClock::new(now.instant),
             quorum,
             active: None,
-            spare_draft: None,
+            spare_pending_image: None,
             ended: BTreeMap::new(),
             rng,
         }
     }
 
-    /// Whether this is the controller that decides. After [`Event::Stop`], exit once it is not.
+    /// Whether this is the active controller. After [`Event::Stop`], the process may exit once this
+    /// is false.
     pub fn is_active(&self) -> bool {
         self.quorum.is_leader()
     }
 
-    /// Whether it has all that it may have had before this start, so that another can be spared.
+    /// Whether this controller has recovered all that it may have had before this start, so that
+    /// another one can safely be stopped.
     pub fn has_caught_up(&self) -> bool {
         self.quorum.has_caught_up()
     }
 
     /// The metadata, as far as this controller knows it to be committed.
     pub fn cluster(&self) -> &Cluster {
-        &self.quorum.ledger().cluster
+        &self.quorum.image().cluster
     }
 
-    /// As of the last step. `None` unless this controller is the active one.
+    /// The cluster's overview as of the last step. `None` unless this controller is the active one.
     pub fn overview(&self) -> Option<Overview> {
         Some(self.active.as_ref()?.overview(self.clock.last_read(), &self.quorum))
     }
@@ -92,7 +95,8 @@ impl Controller {
         Some(self.active.as_ref()?.partitions(topic, first))
     }
 
-    /// Takes all the events that have arrived, perhaps none. Returns when to call again at latest.
+    /// Handles all the events that have arrived, which may be none. Returns the latest time at
+    /// which to call again.
     pub fn step(
         &mut self,
         now: Now,
@@ -120,10 +124,10 @@ impl Controller {
         self.clock.set_alarm(wake)
     }
 
-    /// Tells the shell of new controllers, ahead of any message to them.
+    /// Tells the I/O layer of new controllers, ahead of any message to them.
     fn advance_quorum(&mut self, now: Instant, out: &mut Vec<Effect>) -> Instant {
         let wake = self.quorum.advance(now, out);
-        let listed = self.quorum.ledger().cluster.controllers();
+        let listed = self.quorum.image().cluster.controllers();
         if listed != self.announced && !listed.is_empty() {
             self.announced = listed.to_vec();
             out.insert(0, Effect::Controllers(listed.to_vec()));
@@ -140,7 +144,7 @@ impl Controller {
                 let complaint = self.quorum.receive(now, from, &bytes, out);
                 if complaint.is_some() && self.active.as_ref().is_some_and(|it| it.is_isolated(now))
                 {
-                    tracing::warn!(heir = %from, "most brokers cannot reach us; handing over");
+                    tracing::warn!(successor = %from, "most brokers cannot reach us; handing over");
                     self.quorum.yield_to(now, from);
                 }
                 self.resign_if_deposed();
@@ -166,7 +170,9 @@ impl Controller {
             FromBroker::Register(registration) => registration.witness_report,
             FromBroker::Heartbeat(heartbeat) => heartbeat.witness_report,
             FromBroker::Ask { .. } => WitnessReport::NotYet,
-            FromBroker::Metadata(cluster) => return self.quorum.take_recalled(cluster.clone()),
+            FromBroker::Metadata(cluster) => {
+                return self.quorum.take_broker_metadata(cluster.clone());
+            }
         };
         if let (FromBroker::Heartbeat(beat), WitnessReport::Seen(Some(seen))) =
             (&said, witness_report)
@@ -179,11 +185,11 @@ impl Controller {
         };
         let mut has_seen_more = false;
         if let WitnessReport::Seen(seen) = witness_report {
-            self.quorum.testify(now, from, seen);
-            let ledger = self.quorum.ledger();
+            self.quorum.take_witness_report(now, from, seen);
+            let image = self.quorum.image();
             has_seen_more = seen.is_some_and(|seen| {
-                ledger.cluster.metadata_log_id().is_none_or(|ours| ours == seen.metadata_log_id)
-                    && seen.position > ledger.applied
+                image.cluster.metadata_log_id().is_none_or(|ours| ours == seen.metadata_log_id)
+                    && seen.position > image.applied
             });
         }
         match &mut self.active {
@@ -204,21 +210,23 @@ impl Controller {
         }
     }
 
-    /// A new leader takes over once it has applied its whole log.
+    /// Makes this controller active once it is the Raft leader and has applied its whole log. On a
+    /// standby, keeps the pending image up to date.
     fn follow_quorum(&mut self, now: Instant, out: &mut Vec<Effect>) {
         self.resign_if_deposed();
-        let ledger = self.quorum.ledger();
+        let image = self.quorum.image();
         // A leader that has just been deposed is needed for the election first.
         if self.active.is_some() || self.quorum.leader().is_none() {
             return;
         }
-        let draft = (self.spare_draft.take().and_then(|draft| draft.follow(now, ledger)))
-            .unwrap_or_else(|| Draft::new(now, ledger, self.settings.comparison_wait));
-        if self.quorum.leading_term().is_some() && ledger.applied == self.quorum.last() {
+        let pending =
+            (self.spare_pending_image.take().and_then(|pending| pending.follow(now, image)))
+                .unwrap_or_else(|| PendingImage::new(now, image, self.settings.comparison_wait));
+        if self.quorum.leading_term().is_some() && image.applied == self.quorum.last() {
             let (settings, metadata_log_id) =
                 (&self.settings, MetadataLogId::new(self.rng.random()));
             let mut active =
-                Active::take_over(self.id, draft, ledger, settings, metadata_log_id, out);
+                Active::take_over(self.id, pending, image, settings, metadata_log_id, out);
             active.record_founders(&self.contacts);
             for (node, at) in std::mem::take(&mut self.ended) {
                 if now - at < ENDS_REMEMBERED {
@@ -227,7 +235,7 @@ impl Controller {
             }
             self.active = Some(active);
         } else {
-            self.spare_draft = Some(draft);
+            self.spare_pending_image = Some(pending);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! All that passes between a controller and the shell that runs it.
+//! The events and effects that pass between a controller and the I/O layer that runs it.
 
 use hawser_model::NodeId;
 use hawser_model::metadata::{Address, Controller};

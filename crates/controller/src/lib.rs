@@ -1,30 +1,31 @@
 //! Elections, placement, moves and repair, decided by one controller and agreed through Raft.
 //!
-//! From the outside in:
+//! The modules, from the outside in:
 //!
 //! - [`Controller`] takes events and gives effects. It does no I/O and reads no clock.
-//! - `quorum` agrees on a log, which the [`Store`] keeps and the `ledger` replays.
-//! - `active` is the leader's side of the talk with brokers; its `feed` pushes them the ledger.
-//! - `decider` turns what brokers and operators say into records.
-//! - [`rules`] are the few pure functions on one partition that the promises rest on.
+//! - `quorum` agrees on a log, which the [`Store`] keeps on disk and `image` replays.
+//! - `active` handles brokers' messages on the active controller, and `publisher` pushes committed
+//!   metadata to them.
+//! - `state_machine` turns what brokers and operators say into records.
+//! - [`rules`] are the few pure functions on one partition that the durability guarantees rest on.
 
 mod active;
 mod clock;
 mod controller;
-mod decider;
+mod creation_queue;
 mod event;
-mod feed;
-mod intake;
-mod ledger;
+mod event_log;
+mod image;
 mod log_start_batch;
 mod membership;
 mod notes;
+mod publisher;
 mod quorum;
 pub mod rules;
 mod settings;
+mod state_machine;
 mod store;
 mod timekeeper;
-mod timeline;
 
 pub use controller::Controller;
 pub use event::{Effect, Event};

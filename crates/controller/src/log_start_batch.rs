@@ -1,4 +1,4 @@
-//! Gathers the brokers' proposals of log start offsets, so that many are committed as one entry.
+//! Batches the brokers' proposals of log start offsets, so that many are committed as one entry.
 //!
 //! Every entry is a message to every broker, and every disk may propose once a second. Committed
 //! one by one, they would cost the square of the cluster's size.
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hawser_model::Instant;
 
-use crate::intake::Ask;
+use crate::creation_queue::Ask;
 
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 

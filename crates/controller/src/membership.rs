@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub struct Membership {
     pub voters: BTreeSet<NodeId>,
     pub new_voters: BTreeSet<NodeId>,
-    /// They are sent the log, and neither vote nor count.
+    /// Learners are sent the log, but do not vote and do not count toward a majority.
     pub learners: BTreeSet<NodeId>,
 }
 
@@ -35,7 +35,8 @@ impl Membership {
         self.voters.contains(&id) || self.new_voters.contains(&id)
     }
 
-    /// Whether it is a voter, and will be one after any change that is under way.
+    /// Whether this controller is a voter, and will still be one after any change that is under
+    /// way.
     pub fn stays_voter(&self, id: NodeId) -> bool {
         if self.is_joint() { &self.new_voters } else { &self.voters }.contains(&id)
     }
@@ -49,13 +50,14 @@ impl Membership {
         self.voters.union(&self.new_voters).chain(&self.learners).copied()
     }
 
-    /// Whether those that pass `test` can decide.
+    /// Whether the controllers that pass `test` form a quorum.
     pub fn is_quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
         is_majority(&self.voters, &test)
             && (!self.is_joint() || is_majority(&self.new_voters, &test))
     }
 
-    /// Whether those that pass `test` could decide before or after any change that is under way.
+    /// Whether the controllers that pass `test` are a majority of the voters either before or after
+    /// any change that is under way.
     pub fn has_any_majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
         is_majority(&self.voters, &test) || is_majority(&self.new_voters, &test)
     }

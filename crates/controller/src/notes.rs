@@ -1,7 +1,7 @@
-//! What the controllers agree on among themselves, and brokers need not hear.
+//! *Notes*: entries of the metadata log that only controllers apply, and that brokers are not sent.
 //!
-//! Disk positions change all the time. Pushing each broker's to all the others would cost the
-//! square of the cluster's size, so they are kept here, out of the [`Cluster`].
+//! Disks' write counters change all the time. Pushing each broker's to all the others would cost
+//! the square of the cluster's size, so they are kept here, and not in the [`Cluster`].
 //!
 //! [`Cluster`]: hawser_model::metadata::Cluster
 
@@ -19,18 +19,20 @@ const REMEMBERED_ANSWERS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notes {
-    /// How far each disk's journal had come. A disk that opens behind this is an old one.
+    /// Each disk's last known write counter. A disk that opens with a lower one was restored from
+    /// an older image.
     positions: BTreeMap<Place, u64>,
     draining: BTreeSet<(NodeId, Option<DiskId>)>,
-    /// Placed by an operator, so not moved merely to even things out. With each, the most replicas
-    /// that the operator put in one rack.
+    /// Partitions that an operator placed, and that the balancer therefore does not move merely to
+    /// even out load. Each maps to the most replicas that the operator put in one rack.
     pinned: BTreeMap<PartitionId, usize>,
-    /// Created with fewer replicas than the default, by a standalone node.
+    /// Topics that a standalone node created with fewer replicas than the default.
     growing: BTreeSet<TopicId>,
     rebalancing: bool,
     steady_time: SteadyTime,
-    /// So that a request repeated to the next controller is not carried out twice. Kept encoded,
-    /// so that the format of the log does not depend on that of the replies.
+    /// The replies to recent requests, so that a request repeated to the next controller is not
+    /// carried out twice. They are kept encoded, so that the format of the log does not depend on
+    /// that of the replies.
     answers: VecDeque<(AskId, Vec<u8>)>,
 }
 

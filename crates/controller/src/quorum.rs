@@ -39,7 +39,7 @@ use self::message::Body;
 use self::raft::Raft;
 use self::timer::ElectionTimer;
 use self::voters::ReportedMembers;
-use crate::ledger::Ledger;
+use crate::image::MetadataImage;
 use crate::membership::Membership;
 use crate::store::Stored;
 use crate::{Effect, Settings};
@@ -55,7 +55,7 @@ pub struct Quorum {
     leadership: Option<Leadership>,
     following: Option<Following>,
     pre_votes: Option<PreVotes>,
-    ledger: Ledger,
+    image: MetadataImage,
     guard: Guard,
     inquest: Option<Inquest>,
     accept_loss: Option<u64>,
@@ -90,7 +90,7 @@ impl Quorum {
     ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         Self {
-            ledger: Ledger::restore(&stored.snapshot),
+            image: MetadataImage::restore(&stored.snapshot),
             raft: Raft::new(id, Membership::of(founders.iter().copied()), stored),
             leadership: None,
             following: None,
@@ -114,8 +114,8 @@ impl Quorum {
         }
     }
 
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn image(&self) -> &MetadataImage {
+        &self.image
     }
 
     pub fn leader(&self) -> Option<NodeId> {
@@ -146,8 +146,8 @@ impl Quorum {
         self.raft.persisted(out);
     }
 
-    pub fn testify(&mut self, now: Instant, broker: NodeId, seen: Option<Witness>) {
-        self.guard.testify(now, broker, seen);
+    pub fn take_witness_report(&mut self, now: Instant, broker: NodeId, seen: Option<Witness>) {
+        self.guard.take_witness_report(now, broker, seen);
     }
 
     pub fn peer_down(&mut self, now: Instant, peer: NodeId) {
@@ -199,12 +199,12 @@ impl Quorum {
         self.replicate(out);
         self.acknowledge(out);
         let committed = self.raft.committed();
-        let unapplied = self.raft.entries_after(self.ledger.applied.index).iter();
+        let unapplied = self.raft.entries_after(self.image.applied.index).iter();
         for entry in unapplied.take_while(|entry| entry.position.index <= committed) {
-            self.ledger.apply(entry.position, &entry.data);
+            self.image.apply(entry.position, &entry.data);
         }
-        let applied = self.ledger.applied.index;
-        self.raft.compact_if_due(self.snapshot_bytes, applied, || self.ledger.snapshot());
+        let applied = self.image.applied.index;
+        self.raft.compact_if_due(self.snapshot_bytes, applied, || self.image.snapshot());
         self.raft.flush(now, out);
     }
 
@@ -220,12 +220,12 @@ impl Quorum {
         (self.boot, self.links) = (Nonce::new(self.rng.random()), BTreeMap::new());
         (self.guard, self.inquest) = (Guard::new(self.raft.id()), None);
         (self.leadership, self.following, self.pre_votes) = (None, None, None);
-        self.ledger = Ledger::restore(&stored.snapshot);
+        self.image = MetadataImage::restore(&stored.snapshot);
         self.raft.replace(stored);
     }
 
     fn may_lead(&self) -> bool {
-        self.guard.may_lead(self.ledger.cluster.metadata_log_id(), self.last())
+        self.guard.may_lead(self.image.cluster.metadata_log_id(), self.last())
     }
 
     fn tick_as_standby(&mut self, now: Instant, out: &mut Vec<Effect>) {
@@ -257,7 +257,7 @@ impl Quorum {
         self.next_warning = now + WARNING_INTERVAL;
         let last = self.last();
         let missing: Vec<_> = self.missing(now).into_iter().map(NodeId::get).collect();
-        match self.guard.proof(self.ledger.cluster.metadata_log_id()) {
+        match self.guard.proof(self.image.cluster.metadata_log_id()) {
             _ if !self.members().contains(self.raft.id()) => tracing::warn!(
                 "this controller is not in the quorum; add it with `hawser controller add`, or stop it"
             ),
@@ -272,8 +272,8 @@ impl Quorum {
     }
 
     fn report(&self) -> Report {
-        let own = self.ledger.cluster.witness();
-        let proofs = own.into_iter().chain(self.guard.proof(self.ledger.cluster.metadata_log_id()));
+        let own = self.image.cluster.witness();
+        let proofs = own.into_iter().chain(self.guard.proof(self.image.cluster.metadata_log_id()));
         Report {
             term: self.raft.term(),
             last: self.last(),
@@ -281,27 +281,24 @@ impl Quorum {
             witnesses: self.running_brokers(),
             is_salvaged: self.is_salvaged(),
             members: self.raft.members().clone(),
-            controllers: self.ledger.cluster.controllers().to_vec(),
+            controllers: self.image.cluster.controllers().to_vec(),
         }
     }
 
     /// Whether our log is a salvage that no leader has carried on from yet.
     fn is_salvaged(&self) -> bool {
-        self.ledger.resumed() == Some(self.last())
+        self.image.resumed() == Some(self.last())
     }
 
     fn running_brokers(&self) -> Vec<NodeId> {
-        let brokers = self.ledger.cluster.brokers();
+        let brokers = self.image.cluster.brokers();
         brokers.filter(|broker| broker.state != BrokerState::Fenced).map(|b| b.id).collect()
     }
 
     fn seal(&self, to: NodeId, body: Body) -> Effect {
         let unused = Link::new(self.boot);
-        let bytes = self
-            .links
-            .get(&to)
-            .unwrap_or(&unused)
-            .seal(self.ledger.cluster.metadata_log_id(), body);
+        let bytes =
+            self.links.get(&to).unwrap_or(&unused).seal(self.image.cluster.metadata_log_id(), body);
         Effect::Send { to, message: Message::Quorum(bytes) }
     }
 }

@@ -1,11 +1,12 @@
-//! Who leads a partition, who is in sync, and when a move is done.
+//! The rules that decide which replica leads a partition, which are in the ISR, and when a move is
+//! done.
 //!
 //! # Invariant
 //!
-//! These functions keep the invariant of [`Partition`]: a replica becomes a holder only on its
-//! leader's word, and stops being one only on its leader's word, on proof that it lost data, or by
-//! leaving while enough others are in sync. They raise the epoch whenever the leader changes.
-//! Whoever calls them raises the version if anything changed.
+//! These functions keep the invariant of [`Partition`]: a replica becomes a holder only when its
+//! leader proposes it. It stops being one only when its leader proposes that, on proof that it lost
+//! data, or by being removed while enough others are in sync. The functions raise the leader epoch
+//! whenever the leader changes. The caller raises the partition epoch if anything changed.
 //!
 //! They know nothing of time, indexes or messages, so a model checker can call them as they are.
 
@@ -20,36 +21,40 @@ pub use election::{Comparison, Reopening, compare, raise_known_committed, reopen
 pub use moves::{advance_move, brokers_in_sync, retarget, target};
 pub use proposal::grant;
 
-/// What the controller knows of the broker and disk under a replica, worst first.
+/// The health of a replica's broker and disk, as the controller sees it. The variants are ordered
+/// from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Fitness {
-    /// Its disk has failed or been replaced, or its broker removed. Nobody waits for it.
+pub enum Health {
+    /// The disk has failed or been replaced, or the broker was removed. No election waits for this
+    /// replica.
     Gone,
-    /// Its broker is fenced, or has restarted and not opened the disk yet.
+    /// The broker is fenced, or has restarted and not opened the disk yet.
     Away,
-    /// Its disk is stalled or full, or its broker is stopping. It leads only if no other can.
-    Ailing,
+    /// The disk is stalled, starved or full, or the broker is stopping. The replica leads only if
+    /// no other can.
+    Degraded,
     Healthy,
 }
 
 /// What the rules need to know beyond the partition itself.
-pub trait Surroundings {
-    fn fitness(&self, replica: &Replica) -> Fitness;
+pub trait Environment {
+    fn health(&self, replica: &Replica) -> Health;
 
     /// The replica's position, if it has reported one since the partition lost its leader.
     fn report(&self, replica: &Replica) -> Option<Report>;
 
     /// Whether the partition has been without a leader for so long that two reports suffice.
-    fn is_out_of_patience(&self) -> bool;
+    fn has_comparison_wait_expired(&self) -> bool;
 
-    /// Among replicas with an equal claim to lead, the least burdened is chosen.
-    fn burden(&self, replica: &Replica) -> u32;
+    /// How many partitions the replica's broker leads. Among equally good candidates, the one with
+    /// the fewest is elected.
+    fn leader_count(&self, replica: &Replica) -> u32;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Report {
     pub position: LogPosition,
-    /// As far as this replica knows.
+    /// The committed position, as far as this replica knows.
     pub committed: LogPosition,
     pub complete: bool,
 }

@@ -1,4 +1,4 @@
-//! What an operator may set on the controllers. All of them should be given the same.
+//! What an operator may set on the controllers. All controllers should be given the same settings.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,9 +10,10 @@ const SHORTEST_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The partitions of a topic that does not say.
+    /// The partition count of a topic whose creator does not give one.
     pub default_partitions: u32,
-    /// The replicas of a topic that does not say. Until there are brokers for them, it is refused.
+    /// The replication factor of a topic whose creator does not give one. Such a topic is refused
+    /// until there are that many brokers.
     pub default_replication_factor: u16,
     /// This is the only controller and a broker too, and no replication was configured. A topic
     /// then starts on the brokers that there are, and gains replicas as others join.
@@ -24,15 +25,18 @@ pub struct Settings {
     pub max_topics: usize,
     /// No partition is created beyond this many replicas in all, since every node knows of each.
     pub max_replicas: usize,
-    /// Nor beyond this many for each broker that there is.
+    /// No partition is created beyond this many replicas for each registered broker.
     pub max_replicas_per_broker: usize,
     /// No topic config, ACL, user, quota or throttle is added beyond this many bytes of them all.
     pub max_config_bytes: usize,
-    /// The least silence after which a broker is fenced. One that is often late is given longer.
+    /// The minimum time without a heartbeat after which a broker is fenced. A broker whose
+    /// heartbeats are often late is given longer.
     pub broker_session_timeout: Duration,
-    /// The least silence after which the controllers replace their active one.
+    /// The minimum time without a message from the active controller after which the others elect a
+    /// new one.
     pub election_timeout: Duration,
-    /// How long doubtful replicas wait for every holder to be compared, before two suffice.
+    /// How long an election among doubtful replicas waits for every holder to report, before two
+    /// reports suffice.
     pub comparison_wait: Duration,
     /// Whether lost replicas are rebuilt without being asked for.
     pub self_heal: bool,
@@ -49,7 +53,7 @@ pub struct Settings {
     /// The most replicas that repair, draining and balancing fill on one disk at a time. Small
     /// replicas count for a fraction of one.
     pub moves_per_disk: u32,
-    /// The same for one broker.
+    /// The same limit as `moves_per_disk`, for all the disks of one broker together.
     pub moves_per_broker: u32,
     /// How many other brokers each should share partitions with. 0 lifts the bound.
     pub copyset_peers: u32,
@@ -89,7 +93,7 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Says what is wrong with these settings, if anything, and how to mend it.
+    /// Says what is wrong with these settings, if anything, and how to correct it.
     pub fn check(&self) -> Result<(), String> {
         if self.default_partitions == 0 || self.default_replication_factor == 0 {
             return Err(

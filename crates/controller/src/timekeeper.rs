@@ -2,14 +2,14 @@
 //!
 //! # Invariant
 //!
-//! Time that is vouched for has passed by two independent accounts. One is the wall clocks of a
-//! majority of the nodes, so no minority's clocks count. The other is the *steady time*, which goes
-//! on at the pace of the controller's monotonic clock and does not follow a leap of the wall
-//! clocks. It covers what a majority cannot: nodes that share one machine, or one faulty time
-//! server.
+//! The cluster time says that an interval has passed only if two independent sources agree. One is
+//! the wall clocks of a majority of the nodes, so no minority's clocks count. The other is the
+//! *steady time*, which advances at the pace of the controller's monotonic clock and does not
+//! follow a leap of the wall clocks. It covers what a majority cannot: nodes that share one
+//! machine, or one faulty time server.
 //!
 //! A long outage looks exactly like a leap, so the steady time does close a gap in the end: slowly
-//! at first, and faster for each hour that the majority insists.
+//! at first, and faster for each hour that the majority goes on differing from it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,14 +21,14 @@ use serde::{Deserialize, Serialize};
 
 /// Clocks that are this close to each other agree.
 const AGREEMENT: Duration = Duration::from_secs(10);
-/// A broker that has not reported its clock for this long has no say.
+/// A broker's clock reading is ignored once it is this old.
 const READING_LIFETIME: Duration = Duration::from_secs(5);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(128);
 /// A new active controller cannot have measured the time since its predecessor's last note, and a
 /// paused one cannot tell the pause from a leap. An interval of up to this length is believed.
 const LONGEST_BELIEVED_OUTAGE: Duration = Duration::from_secs(300);
-/// Once this many clocks have vouched for the steady time, no greater number overrules it.
-const ENOUGH_VOUCHERS: usize = 3;
+/// Once this many clocks have agreed with the steady time, no greater number overrules it.
+const ENOUGH_AGREEING_CLOCKS: usize = 3;
 /// In the first hour of a gap the steady time runs this fraction faster or slower. The correction
 /// then doubles every hour: a gap of a minute closes in about an hour, and a week in 14.
 const FIRST_CORRECTION_DIVISOR: u32 = 64;
@@ -36,15 +36,15 @@ const CORRECTION_DOUBLES_AFTER: Duration = Duration::from_secs(3600);
 /// A smaller gap between the steady time and the majority is not worth an operator's attention.
 const REPORTED_GAP: Duration = Duration::from_secs(60);
 
-/// What a controller leaves in the metadata log for its successor.
+/// The steady time, as a controller leaves it in the metadata log for its successor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SteadyTime {
     time: Timestamp,
-    /// The most clocks that have agreed with it at once, up to [`ENOUGH_VOUCHERS`]. A greater
-    /// number overrules it. That is how a new cluster sets it, and corrects it if its first nodes
-    /// were ahead. It is never overruled forwards, or a broker that joined during a leap would
-    /// expire records.
-    vouchers: usize,
+    /// The most clocks that have agreed with it at once, up to [`ENOUGH_AGREEING_CLOCKS`]. A
+    /// greater number overrules it. That is how a new cluster sets it, and corrects it if its first
+    /// nodes were ahead. It is never overruled forwards, or a broker that joined during a leap
+    /// would expire records.
+    agreeing_clocks: usize,
 }
 
 pub struct Timekeeper {
@@ -52,10 +52,11 @@ pub struct Timekeeper {
     now: Now,
     /// The same moment, on the clock that stops while the controller is paused.
     awake: Instant,
-    /// How far the two differ. `None` before the first step.
+    /// How far `awake` is behind `now`, which is the total length of all pauses. `None` before the
+    /// first step.
     paused_for: Option<Duration>,
     brokers: BTreeMap<NodeId, Heard>,
-    /// As of `steady_at`, which is on the clock that stops.
+    /// The steady time as of `steady_at`, which is on the same clock as `awake`.
     steady: SteadyTime,
     steady_at: Instant,
     /// The steady time has not been compared with a majority since this controller took over.
@@ -75,12 +76,12 @@ struct Heard {
 #[derive(Default)]
 struct Review {
     at: Instant,
-    /// Of an even number of clocks, the later of the two in the middle.
+    /// The median of the clocks. Of an even number, it is the later of the two in the middle.
     median: Timestamp,
     /// The latest time that a majority of the nodes have reached, if a majority agree.
     majority: Option<Timestamp>,
-    /// How many clocks agree, up to [`ENOUGH_VOUCHERS`].
-    vouchers: usize,
+    /// How many clocks agree, up to [`ENOUGH_AGREEING_CLOCKS`].
+    agreeing_clocks: usize,
     wrong_clocks: Vec<WrongClock>,
 }
 
@@ -119,7 +120,8 @@ impl Timekeeper {
         }
     }
 
-    /// Compares the clocks, if that is due. A registered broker that is silent counts against.
+    /// Compares the clocks, if that is due. A registered broker without a recent reading counts as
+    /// not agreeing.
     pub fn review(&mut self, registered: impl Iterator<Item = NodeId>) {
         let now = self.now.instant;
         if !std::mem::take(&mut self.has_new_reading) && now - self.review.at < REVIEW_INTERVAL {
@@ -142,16 +144,17 @@ impl Timekeeper {
     }
 
     fn correct_steady_time(&mut self, majority: Timestamp, elapsed: Duration) {
-        let SteadyTime { time, vouchers } = self.steady;
+        let SteadyTime { time, agreeing_clocks } = self.steady;
         let is_short_outage = std::mem::take(&mut self.is_inherited)
             && majority.distance(time) <= LONGEST_BELIEVED_OUTAGE;
-        let is_overruled = self.review.vouchers > vouchers && (vouchers == 0 || majority <= time);
+        let is_overruled = self.review.agreeing_clocks > agreeing_clocks
+            && (agreeing_clocks == 0 || majority <= time);
         if is_short_outage || is_overruled {
             return self.trust_clocks();
         }
         let has_gap = majority.distance(time) > AGREEMENT;
         if !has_gap {
-            self.steady.vouchers = vouchers.max(self.review.vouchers);
+            self.steady.agreeing_clocks = agreeing_clocks.max(self.review.agreeing_clocks);
         }
         self.gap_age = if has_gap { self.gap_age + elapsed } else { Duration::ZERO };
         let doublings = self.gap_age.div_duration_f64(CORRECTION_DOUBLES_AFTER) as u32;
@@ -160,11 +163,11 @@ impl Timekeeper {
         self.steady.time = majority.clamp(time - most, time + most);
     }
 
-    /// Takes the majority's word at once, if there is a majority.
+    /// Sets the steady time to the majority's time at once, if there is a majority.
     pub fn trust_clocks(&mut self) {
         if let Some(time) = self.review.majority {
-            let vouchers = self.steady.vouchers.max(self.review.vouchers);
-            (self.steady, self.gap_age) = (SteadyTime { time, vouchers }, Duration::ZERO);
+            let agreeing_clocks = self.steady.agreeing_clocks.max(self.review.agreeing_clocks);
+            (self.steady, self.gap_age) = (SteadyTime { time, agreeing_clocks }, Duration::ZERO);
         }
     }
 
@@ -195,8 +198,8 @@ impl Timekeeper {
 
 impl SteadyTime {
     /// Whether this is more than the passing of time since `noted`, and so should be noted at once.
-    pub fn has_more_vouchers_than(self, noted: Self) -> bool {
-        self.vouchers > noted.vouchers
+    pub fn has_more_agreeing_clocks_than(self, noted: Self) -> bool {
+        self.agreeing_clocks > noted.agreeing_clocks
     }
 }
 
@@ -211,7 +214,13 @@ impl Review {
             .collect();
         let (agreeing, quorum) = (times.len() - wrong_clocks.len(), nodes / 2 + 1);
         let majority = (agreeing >= quorum).then(|| times[times.len() - quorum]);
-        Self { at, median, majority, vouchers: agreeing.min(ENOUGH_VOUCHERS), wrong_clocks }
+        Self {
+            at,
+            median,
+            majority,
+            agreeing_clocks: agreeing.min(ENOUGH_AGREEING_CLOCKS),
+            wrong_clocks,
+        }
     }
 }
 

@@ -30,7 +30,7 @@ export const placeKey = ({ broker, disk }) => `${broker}/${disk}`;
 /** The result has no `brokers` if no controller has ever answered. */
 export function digest({ overview, brokers: brokerStats, ...report }) {
   if (!overview) return report;
-  const { status, topics, timeline: events } = overview;
+  const { status, topics, event_log: events } = overview;
   const brokers = status.brokers.map((broker) => digestBroker(broker, brokerStats[broker.id]));
   const disks = brokers.flatMap((broker) => broker.disks);
   const places = new Map(disks.map((disk) => [disk.key, disk]));

@@ -104,8 +104,8 @@ impl Console {
             }
         }
         let (now, (taken_at, overview)) = (clock::now().wall, self.overview.lock().clone().unzip());
-        let timeline = overview.as_ref().map_or(&[][..], |overview| &overview.timeline);
-        let history = self.traffic.lock().history(now, timeline);
+        let events = overview.as_ref().map_or(&[][..], |overview| &overview.event_log);
+        let history = self.traffic.lock().history(now, events);
         Packed::new(&ClusterReport {
             cluster: &self.owner.cluster,
             node: self.owner.node,

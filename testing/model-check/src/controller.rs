@@ -1,6 +1,6 @@
 //! What the controller does: the real rules, given every view of the brokers that it might have.
 
-use hawser_controller::rules::{self, Fitness, Reopening, Report, Surroundings};
+use hawser_controller::rules::{self, Environment, Health, Reopening, Report};
 use hawser_model::metadata::{Move, MoveReason, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, LeaderEpoch, LogPosition, NodeId, ReplicaId};
 
@@ -274,12 +274,12 @@ impl Metadata {
     }
 }
 
-impl Surroundings for Outlook {
-    fn fitness(&self, replica: &Replica) -> Fitness {
+impl Environment for Outlook {
+    fn health(&self, replica: &Replica) -> Health {
         match replica.id.get() as usize {
-            slot if self.gone[slot] => Fitness::Gone,
-            slot if self.away[slot] => Fitness::Away,
-            _ => Fitness::Healthy,
+            slot if self.gone[slot] => Health::Gone,
+            slot if self.away[slot] => Health::Away,
+            _ => Health::Healthy,
         }
     }
 
@@ -288,11 +288,11 @@ impl Surroundings for Outlook {
     }
 
     /// Patience only ever puts an election off, which the model may do anyway.
-    fn is_out_of_patience(&self) -> bool {
+    fn has_comparison_wait_expired(&self) -> bool {
         true
     }
 
-    fn burden(&self, _: &Replica) -> u32 {
+    fn leader_count(&self, _: &Replica) -> u32 {
         0
     }
 }

@@ -45,7 +45,7 @@ pub struct Rig {
 #[derive(Clone, Copy, Default)]
 pub struct Cost {
     pub cpu: Duration,
-    /// Of the made-up time, all through which heartbeats go on.
+    /// This is simulated time, throughout which heartbeats go on.
     pub elapsed: Duration,
     pub longest_step: Duration,
     pub bytes_to_each_broker: usize,
@@ -235,10 +235,10 @@ impl Rig {
             witness_report,
             clock,
             stopping: false,
-            arrivals: disks
+            opened_disks: disks
                 .clone()
                 .filter(|it| !known.disks.contains_key(it))
-                .map(arrival)
+                .map(opened)
                 .collect(),
             disks: disks.map(|disk| disk_report(disk, self.steps, self.free_bytes)).collect(),
             unreadable: Vec::new(),
@@ -250,7 +250,7 @@ impl Rig {
     }
 }
 
-fn arrival(disk: DiskId) -> OpenedDisk {
+fn opened(disk: DiskId) -> OpenedDisk {
     let (path, disk_session) = (format!("/data/{}", u64::MAX - disk.get()), Nonce::default());
     OpenedDisk {
         disk,

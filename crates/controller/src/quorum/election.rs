@@ -88,7 +88,7 @@ impl Quorum {
     pub(super) fn may_vote(&self, now: Instant, last: Position, is_transfer: bool) -> bool {
         let has_leader = self.is_leader() || (self.leader().is_some() && self.timer.is_loyal(now));
         (is_transfer || !has_leader)
-            && self.guard.may_lead(self.ledger.cluster.metadata_log_id(), last)
+            && self.guard.may_lead(self.image.cluster.metadata_log_id(), last)
     }
 
     pub(super) fn vote(

@@ -6,7 +6,7 @@ use hawser_model::{Instant, NodeId};
 use super::Quorum;
 use super::message::{Append, Appended, Body};
 use crate::Effect;
-use crate::ledger::Ledger;
+use crate::image::MetadataImage;
 use crate::store::{HardState, Stored};
 
 /// The leader that we last heard from, and what we last told it.
@@ -36,12 +36,12 @@ impl Quorum {
         let is_needed =
             previous.index > self.raft.hard_state().commit && !self.raft.contains(previous);
         if let Some(snapshot) = snapshot.filter(|_| is_needed) {
-            self.ledger = Ledger::restore(&snapshot);
+            self.image = MetadataImage::restore(&snapshot);
             self.raft.learn_term(leader, term);
             self.raft.install(snapshot);
         }
         self.raft.append((leader, term), previous, &entries, commit);
-        let is_rejected = !self.raft.contains(last) && last.index > self.ledger.applied.index;
+        let is_rejected = !self.raft.contains(last) && last.index > self.image.applied.index;
         let reply = self.reply(serial, is_rejected);
         out.push(self.seal(leader, Body::Appended(reply)));
         (self.following, self.pre_votes) = (Some(Following { leader, reply }), None);
@@ -69,8 +69,8 @@ impl Quorum {
     /// Possible only if we committed an entry with a voter that then lost it, and no broker or
     /// other voter ever saw it. The others have gone on without it.
     fn contradicts_committed(&self, position: Position) -> bool {
-        match position.index <= self.ledger.applied.index {
-            true => !self.ledger.contains(position),
+        match position.index <= self.image.applied.index {
+            true => !self.image.contains(position),
             false => {
                 position.index <= self.raft.hard_state().commit && !self.raft.contains(position)
             }

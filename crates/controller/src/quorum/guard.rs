@@ -65,7 +65,7 @@ pub struct Guard {
     stage: Stage,
     /// How far each history is known to have been committed.
     proofs: BTreeMap<MetadataLogId, Witness>,
-    testified: BTreeMap<NodeId, Instant>,
+    reported_at: BTreeMap<NodeId, Instant>,
 }
 
 enum Stage {
@@ -81,7 +81,7 @@ enum Stage {
 
 impl Guard {
     pub fn new(id: NodeId) -> Self {
-        Self { id, stage: Stage::fresh(), proofs: BTreeMap::new(), testified: BTreeMap::new() }
+        Self { id, stage: Stage::fresh(), proofs: BTreeMap::new(), reported_at: BTreeMap::new() }
     }
 
     pub fn is_surveying(&self) -> bool {
@@ -95,9 +95,9 @@ impl Guard {
         }
     }
 
-    pub fn testify(&mut self, now: Instant, broker: NodeId, seen: Option<Witness>) {
+    pub fn take_witness_report(&mut self, now: Instant, broker: NodeId, seen: Option<Witness>) {
         self.prove(seen);
-        self.testified.insert(broker, now);
+        self.reported_at.insert(broker, now);
     }
 
     pub fn prove(&mut self, witness: Option<Witness>) {
@@ -126,7 +126,7 @@ impl Guard {
     }
 
     pub fn has_heard(&self, now: Instant, broker: NodeId) -> bool {
-        self.testified.get(&broker).is_some_and(|&at| now - at < EVIDENCE_LIFE)
+        self.reported_at.get(&broker).is_some_and(|&at| now - at < EVIDENCE_LIFE)
     }
 
     /// Ends the survey if enough is known. Returns the last term in which we must not vote.
@@ -153,7 +153,7 @@ impl Guard {
         let is_new = floor == Position::default();
         // One that is missing may lead, and still count on what we acknowledged in our last run.
         // By the end of this wait it has stepped down, or the others have what it counts.
-        let must_wait = !has_heard_all || (is_new && self.testified.is_empty());
+        let must_wait = !has_heard_all || (is_new && self.reported_at.is_empty());
         // A log that went further than theirs may have added voters that none of them knows of.
         let is_outdated =
             own.last > Position::default() && own.committed.is_some_and(|it| it.position > floor);
@@ -186,7 +186,7 @@ impl Guard {
 
     fn has_enough_witnesses(&self, now: Instant, waited: Duration, known: &[NodeId]) -> bool {
         let heard = self.count_heard(now, known);
-        self.testified.values().any(|&at| now - at < EVIDENCE_LIFE)
+        self.reported_at.values().any(|&at| now - at < EVIDENCE_LIFE)
             && (heard == known.len()
                 || (2 * heard > known.len() && waited >= WAIT_FOR_ALL_WITNESSES)
                 || waited >= WAIT_FOR_MOST_WITNESSES)
@@ -230,7 +230,7 @@ mod tests {
             for (voter, &term) in (1001..).zip(terms) {
                 guard.report(now, NodeId::new(voter), report(term));
             }
-            brokers.iter().for_each(|&broker| guard.testify(now, broker, None));
+            brokers.iter().for_each(|&broker| guard.take_witness_report(now, broker, None));
             Some((second, guard.conclude(now, &report(1), &mut StdRng::seed_from_u64(0))?))
         })
     }

@@ -20,7 +20,7 @@ impl Quorum {
         out: &mut Vec<Effect>,
     ) -> Option<Complaint> {
         let envelope: Envelope = postcard::from_bytes(bytes).ok()?;
-        let lineages = self.ledger.cluster.metadata_log_id().zip(envelope.metadata_log_id);
+        let lineages = self.image.cluster.metadata_log_id().zip(envelope.metadata_log_id);
         if lineages.is_some_and(|(ours, theirs)| ours != theirs) {
             tracing::debug!(%from, "ignoring a controller whose log began separately");
             return None;

@@ -14,7 +14,7 @@ use super::leadership::Leadership;
 use super::message::{Appended, Body};
 use super::progress::Progress;
 use crate::Effect;
-use crate::ledger::Decisions;
+use crate::image::Decisions;
 
 /// Also how long a leadership transfer may take before it is given up.
 const CHECK_QUORUM_TICKS: u32 = 8;
@@ -46,12 +46,12 @@ impl Quorum {
     }
 
     /// Gives way to a standby that the brokers can reach.
-    pub fn yield_to(&mut self, now: Instant, heir: NodeId) {
+    pub fn yield_to(&mut self, now: Instant, successor: NodeId) {
         self.humbled_until = now + HUMBLED_FOR;
         if let Some(leadership) = &mut self.leadership
-            && self.raft.members().stays_voter(heir)
+            && self.raft.members().stays_voter(successor)
         {
-            leadership.hand_over(now, heir);
+            leadership.hand_over(now, successor);
         }
     }
 
@@ -148,16 +148,17 @@ impl Quorum {
         leadership.transfer.take_if(|transfer| now - transfer.since >= timeout);
 
         let members = self.raft.members();
-        let heir = leadership.best_heir(|id| members.stays_voter(id) && !missing.contains(&id));
+        let successor =
+            leadership.best_heir(|id| members.stays_voter(id) && !missing.contains(&id));
         let is_leaving = !members.stays_voter(self.raft.id());
         let minds_slowness = now >= self.next_slow_handover;
-        let is_slow = leadership.has_the_worse_disk(now, &self.raft, heir, minds_slowness);
-        match heir {
-            Some(heir) if self.stopping || is_leaving => leadership.hand_over(now, heir),
-            Some(heir) if is_slow && leadership.transfer.is_none() => {
+        let is_slow = leadership.has_the_worse_disk(now, &self.raft, successor, minds_slowness);
+        match successor {
+            Some(successor) if self.stopping || is_leaving => leadership.hand_over(now, successor),
+            Some(successor) if is_slow && leadership.transfer.is_none() => {
                 self.next_slow_handover = now + SLOW_HANDOVER_INTERVAL;
-                tracing::warn!(%heir, "this controller's disk is slow; handing over");
-                leadership.hand_over(now, heir);
+                tracing::warn!(%successor, "this controller's disk is slow; handing over");
+                leadership.hand_over(now, successor);
             }
             None if self.stopping => self.step_down(),
             _ => {}

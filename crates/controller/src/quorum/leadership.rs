@@ -31,7 +31,7 @@ pub struct Leadership {
 
 /// A leadership transfer. Nothing is proposed while it lasts.
 pub struct Transfer {
-    pub heir: NodeId,
+    pub successor: NodeId,
     pub since: Instant,
     pub is_heir_told: bool,
 }
@@ -60,15 +60,16 @@ impl Leadership {
         raft.members().is_quorum(|id| id == raft.id() || self.followers.get(&id).is_some_and(&test))
     }
 
-    pub fn hand_over(&mut self, now: Instant, heir: NodeId) {
-        self.transfer.get_or_insert(Transfer { heir, since: now, is_heir_told: false });
+    pub fn hand_over(&mut self, now: Instant, successor: NodeId) {
+        self.transfer.get_or_insert(Transfer { successor, since: now, is_heir_told: false });
     }
 
     /// The heir, once, as soon as it has the whole log and can win an election.
     pub fn ready_heir(&mut self, raft: &Raft) -> Option<NodeId> {
         let transfer = self.transfer.as_mut().filter(|transfer| !transfer.is_heir_told)?;
-        transfer.is_heir_told = self.followers.get(&transfer.heir)?.matched == raft.last().index;
-        transfer.is_heir_told.then_some(transfer.heir)
+        transfer.is_heir_told =
+            self.followers.get(&transfer.successor)?.matched == raft.last().index;
+        transfer.is_heir_told.then_some(transfer.successor)
     }
 
     /// Of the `candidates`, the one that has most on disk.
@@ -82,10 +83,11 @@ impl Leadership {
         &mut self,
         now: Instant,
         raft: &Raft,
-        heir: Option<NodeId>,
+        successor: Option<NodeId>,
         minds_slowness: bool,
     ) -> bool {
-        let is_outrun = heir.is_some_and(|it| self.followers[&it].matched > raft.durable().index);
+        let is_outrun =
+            successor.is_some_and(|it| self.followers[&it].matched > raft.durable().index);
         self.outrun_since = is_outrun.then(|| self.outrun_since.unwrap_or(now));
         let waited = raft.oldest_write_age(now);
         let lead = self.outrun_since.map_or(Duration::ZERO, |since| waited.min(now - since));

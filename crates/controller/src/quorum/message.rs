@@ -10,7 +10,7 @@ use hawser_model::metadata::Position;
 use serde::{Deserialize, Serialize};
 
 use super::guard::Report;
-use crate::ledger::{Decisions, Ledger};
+use crate::image::{Decisions, MetadataImage};
 use crate::membership::Membership;
 use crate::store::Item;
 
@@ -126,7 +126,7 @@ impl Append {
         let is_of_previous = |snapshot: &Item| {
             snapshot.position == self.previous
                 && snapshot.members.as_ref().is_some_and(Membership::is_well_formed)
-                && Ledger::decode(snapshot).is_some()
+                && MetadataImage::decode(snapshot).is_some()
         };
         self.term.max(self.previous.index) < MAX_COUNTER
             && self.last().term <= self.term

@@ -20,7 +20,7 @@ use super::message::Body;
 use super::voters::locate;
 use super::{Quorum, RECONSIDER_AFTER, WARNING_INTERVAL};
 use crate::Effect;
-use crate::ledger::Ledger;
+use crate::image::MetadataImage;
 use crate::membership::Membership;
 use crate::store::{HardState, Item, Stored};
 
@@ -40,7 +40,7 @@ impl Quorum {
         }
     }
 
-    pub fn take_recalled(&mut self, cluster: Arc<Cluster>) {
+    pub fn take_broker_metadata(&mut self, cluster: Arc<Cluster>) {
         if let Some(inquest) = &mut self.inquest {
             inquest.recalled = Some(cluster);
         }
@@ -70,7 +70,7 @@ impl Quorum {
                 && it.position > base.cluster.position
         };
         if let Some(recalled) = inquest.recalled.clone().filter(is_later) {
-            base.adopt(recalled);
+            base.replace_cluster(recalled);
         }
         if let Some((broker, held)) = inquest.best_memory(now, seen.metadata_log_id)
             && held > base.cluster.position
@@ -108,7 +108,7 @@ impl Quorum {
 
     /// Our own log, less any tail that a later leader may have replaced. If even the whole of it
     /// falls short, an operator will have to decide, and is best served by all that there is.
-    fn replay_for(&self, seen: Witness) -> Ledger {
+    fn replay_for(&self, seen: Witness) -> MetadataImage {
         let through =
             if self.last().term >= seen.position.term || self.last() < seen.last_structural {
                 self.last().index
@@ -117,15 +117,15 @@ impl Quorum {
             } else {
                 0
             };
-        let mut ledger = Ledger::restore(&self.ledger.snapshot());
-        let unapplied = self.raft.entries_after(ledger.applied.index).iter();
+        let mut image = MetadataImage::restore(&self.image.snapshot());
+        let unapplied = self.raft.entries_after(image.applied.index).iter();
         for entry in unapplied.take_while(|entry| entry.position.index <= through) {
-            ledger.apply(entry.position, &entry.data);
+            image.apply(entry.position, &entry.data);
         }
-        if ledger.cluster.metadata_log_id() == Some(seen.metadata_log_id) {
-            ledger
+        if image.cluster.metadata_log_id() == Some(seen.metadata_log_id) {
+            image
         } else {
-            Ledger::default()
+            MetadataImage::default()
         }
     }
 
@@ -156,7 +156,7 @@ impl Quorum {
         })
     }
 
-    /// All brokers that were running must testify, and most of all that there are.
+    /// All brokers that were running must have reported, and most of all that there are.
     fn unheard_witnesses(&self, now: Instant, base: &Cluster) -> Vec<u32> {
         let unheard = || base.brokers().filter(|broker| !self.guard.has_heard(now, broker.id));
         let are_few = 2 * unheard().count() < base.brokers().count();

@@ -3,7 +3,7 @@ use rand::seq::IndexedRandom;
 use super::link::Envelope;
 use super::message::{Append, Appended};
 use super::*;
-use crate::ledger::Decisions;
+use crate::image::Decisions;
 use crate::store::Item;
 
 const VOTERS: [NodeId; 3] = [NodeId::new(1), NodeId::new(2), NodeId::new(3)];
@@ -35,12 +35,12 @@ impl Liar {
 
     fn append(&mut self, term: u64) -> Append {
         let previous = self.position();
-        let mut ledger = Ledger::default();
-        ledger.apply(previous, &[]);
+        let mut image = MetadataImage::default();
+        image.apply(previous, &[]);
         let snapshot = self
             .rng
             .random_bool(0.2)
-            .then(|| Item { members: Some(self.members()), ..ledger.snapshot() });
+            .then(|| Item { members: Some(self.members()), ..image.snapshot() });
         let mut position = previous;
         let entry = |_| {
             let (opens_term, is_garbage) = (self.rng.random_bool(0.4), self.rng.random_bool(0.05));
@@ -111,7 +111,7 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
                 }
             }
             steps_as_leader += u32::from(quorum.is_leader());
-            most_applied = most_applied.max(quorum.ledger.applied.index);
+            most_applied = most_applied.max(quorum.image.applied.index);
         }
     }
     assert!(steps_as_leader > 1000 && most_applied > 10, "{steps_as_leader}, {most_applied}");

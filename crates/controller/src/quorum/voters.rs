@@ -49,7 +49,7 @@ impl Quorum {
     /// Takes the next step, if one can be taken, of the change that the committed metadata asks
     /// for. Returns whether there is such a change, and it is complete.
     pub fn change_voters(&mut self, now: Instant) -> bool {
-        let mut listed = self.ledger.cluster.controllers().iter();
+        let mut listed = self.image.cluster.controllers().iter();
         let Some(&Controller { id, state, .. }) =
             listed.find(|it| it.state != ControllerState::Voter)
         else {
@@ -57,7 +57,7 @@ impl Quorum {
         };
         let Some(leadership) = self.leadership.as_mut() else { return false };
         let (own, mut members) = (self.raft.id(), self.raft.members().clone());
-        if members.is_joint() || members != self.raft.members_at(self.ledger.applied.index) {
+        if members.is_joint() || members != self.raft.members_at(self.image.applied.index) {
             return false;
         }
         let keeps_up = |id| id == own || leadership.keeps_up(now, id);
@@ -75,7 +75,7 @@ impl Quorum {
             }
         }
         match leadership.best_heir(|id| members.stays_voter(id) && keeps_up(id)) {
-            Some(heir) if !members.stays_voter(own) => leadership.hand_over(now, heir),
+            Some(successor) if !members.stays_voter(own) => leadership.hand_over(now, successor),
             _ => self.raft.propose_members(&members),
         }
         false

@@ -1,20 +1,20 @@
-//! Who may lead.
+//! Leader election.
 
 use std::cmp::Reverse;
 
 use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{LogPosition, Offset, ReplicaId};
 
-use super::{Fitness, Surroundings, set_leader};
+use super::{Environment, Health, set_leader};
 
 /// What is known of a replica whose disk has just been opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Reopening {
-    /// It was closed cleanly by the last run that used it.
+    /// The disk was closed cleanly in the last broker epoch that used it.
     Intact,
-    /// It was not, so it may be an older image of itself.
+    /// The disk was not closed cleanly, so it may have been restored from an older image.
     Unclean,
-    /// It is known to lack something that it once had.
+    /// The replica is known to have lost data that was once durable.
     Lossy,
 }
 
@@ -32,61 +32,65 @@ pub enum Comparison {
     },
 }
 
-/// Brings the leader and the in-sync set into line with the replicas' fitness.
+/// Brings the leader and the ISR into line with the health of the replicas.
 ///
-/// Suspicion costs a replica its place in the in-sync set, and never its claim to lead.
-pub fn review(partition: &mut Partition, around: &impl Surroundings) {
-    let leader = choose_leader(partition, around);
+/// An unhealthy follower leaves the ISR, but stays eligible to lead.
+pub fn review(partition: &mut Partition, environment: &impl Environment) {
+    let leader = choose_leader(partition, environment);
     set_leader(partition, leader);
     for replica in &mut partition.replicas {
         if Some(replica.id) == leader {
             replica.state = ReplicaState::InSync;
         } else if replica.state == ReplicaState::InSync
-            && around.fitness(replica) < Fitness::Healthy
+            && environment.health(replica) < Health::Healthy
         {
             replica.state = ReplicaState::Eligible;
         }
     }
 }
 
-fn choose_leader(partition: &Partition, around: &impl Surroundings) -> Option<ReplicaId> {
+fn choose_leader(partition: &Partition, environment: &impl Environment) -> Option<ReplicaId> {
     let is_trusted = |replica: &&Replica| {
         matches!(replica.state, ReplicaState::InSync | ReplicaState::Eligible)
-            && around.fitness(replica) >= Fitness::Ailing
+            && environment.health(replica) >= Health::Degraded
     };
-    // Of equal claims, `min_by_key` takes the first: the most preferred.
+    // Among equal candidates, `min_by_key` takes the first, which is the most preferred.
     let best = partition.replicas.iter().filter(is_trusted).min_by_key(|replica| {
         let is_leader = partition.leader == Some(replica.id);
-        let claim = (around.fitness(replica), is_leader, replica.state == ReplicaState::InSync);
-        (Reverse(claim), around.burden(replica))
+        let claim = (environment.health(replica), is_leader, replica.state == ReplicaState::InSync);
+        (Reverse(claim), environment.leader_count(replica))
     });
-    match (best, best.is_none().then(|| compare(partition, around))) {
+    match (best, best.is_none().then(|| compare(partition, environment))) {
         (_, Some(Comparison::Winner(replica_id))) => Some(replica_id),
         _ => best.map(|replica| replica.id),
     }
 }
 
-/// Every holder once had every committed record. If one of those compared still does, so does the
-/// one that has come furthest. If that is short of a commit that any replica knew of, none does.
-pub fn compare(partition: &Partition, around: &impl Surroundings) -> Comparison {
+/// Compares the holders' log positions to find a leader. Every holder once had every committed
+/// record. If one of those compared still does, so does the one with the greatest position. If that
+/// position is before one that any replica knew to be committed, none does.
+pub fn compare(partition: &Partition, environment: &impl Environment) -> Comparison {
     let (mut reported, mut awaited, mut known_committed) =
         (Vec::new(), Vec::new(), partition.known_committed);
     for replica in &partition.replicas {
         // A report counts only if it was made in an epoch that has no leader to add to it.
-        let report = around.report(replica).filter(|_| partition.leader.is_none());
+        let report = environment.report(replica).filter(|_| partition.leader.is_none());
         known_committed =
             report.map_or(known_committed, |report| known_committed.max(report.committed));
-        match (replica.state.is_holder(), around.fitness(replica), report) {
-            // One that is behind is only a witness, and is waited for only if it is at hand.
-            (_, Fitness::Gone, _) | (false, Fitness::Away, _) | (false, _, Some(_)) => {}
-            (true, Fitness::Away, _) | (_, _, None) => awaited.push(*replica),
-            (true, fitness, Some(it)) => {
-                reported.push(((it.position, it.complete, fitness), replica))
+        match (replica.state.is_holder(), environment.health(replica), report) {
+            // A replica that is not a holder is only a witness, and is waited for only if it is
+            // running.
+            (_, Health::Gone, _) | (false, Health::Away, _) | (false, _, Some(_)) => {}
+            (true, Health::Away, _) | (_, _, None) => awaited.push(*replica),
+            (true, health, Some(it)) => {
+                reported.push(((it.position, it.complete, health), replica))
             }
         }
     }
-    let is_enough = awaited.is_empty() || (reported.len() >= 2 && around.is_out_of_patience());
-    let best = reported.iter().min_by_key(|(claim, it)| (Reverse(*claim), around.burden(it)));
+    let is_enough =
+        awaited.is_empty() || (reported.len() >= 2 && environment.has_comparison_wait_expired());
+    let best =
+        reported.iter().min_by_key(|(claim, it)| (Reverse(*claim), environment.leader_count(it)));
     match best.map(|&((position, ..), &best)| (position, best)) {
         Some((position, best)) if is_enough && position >= known_committed => {
             Comparison::Winner(best.id)
@@ -98,12 +102,14 @@ pub fn compare(partition: &Partition, around: &impl Surroundings) -> Comparison 
     }
 }
 
-/// Takes note of what a replica knew to be committed, now that it can no longer be asked.
+/// Records what a replica knew to be committed, now that its disk has failed and it can no longer
+/// be asked.
 pub fn raise_known_committed(partition: &mut Partition, committed: LogPosition) {
     partition.known_committed = partition.known_committed.max(committed);
 }
 
-/// A reopened replica has forgotten whatever it was doing, so it neither leads nor is in sync.
+/// Updates a replica whose disk was reopened. It has lost its state in memory, so it neither leads
+/// nor stays in the ISR.
 pub fn reopen(partition: &mut Partition, replica_id: ReplicaId, reopening: Reopening) {
     if partition.leader == Some(replica_id) {
         set_leader(partition, None);

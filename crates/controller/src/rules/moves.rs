@@ -9,9 +9,9 @@
 use hawser_model::ReplicaId;
 use hawser_model::metadata::{Move, MoveReason, Partition, Replica, ReplicaState, count_brokers};
 
-use super::{Surroundings, set_leader};
+use super::{Environment, set_leader};
 
-/// The replicas that a partition will have once it is at rest, in order of preference.
+/// The replicas that a partition will have once any move is done, in order of preference.
 pub fn target(partition: &Partition) -> Vec<Replica> {
     match &partition.moving {
         Some(moving) => {
@@ -21,12 +21,13 @@ pub fn target(partition: &Partition) -> Vec<Replica> {
     }
 }
 
-/// Two replicas on one broker count once.
+/// Counts the distinct brokers that have an in-sync replica among these.
 pub fn brokers_in_sync<'a>(replicas: impl Iterator<Item = &'a Replica> + Clone) -> usize {
     count_brokers(replicas.filter(|replica| replica.state == ReplicaState::InSync))
 }
 
-/// Starts a move, or gives the one under way a new target. New replicas must be behind.
+/// Starts a move, or gives the one under way a new target. New replicas must be in the state
+/// `Behind`.
 pub fn retarget(partition: &mut Partition, target: &[Replica], reason: MoveReason) {
     let original = match partition.moving.take() {
         Some(moving) => moving.original,
@@ -43,7 +44,7 @@ pub fn retarget(partition: &mut Partition, target: &[Replica], reason: MoveReaso
 }
 
 /// Takes a move as far as it can safely go.
-pub fn advance_move(partition: &mut Partition, around: &impl Surroundings) {
+pub fn advance_move(partition: &mut Partition, environment: &impl Environment) {
     let Some(mut moving) = partition.moving.take() else { return };
     if is_needless_repair(partition, &moving) {
         moving.target = moving.original.clone();
@@ -62,17 +63,18 @@ pub fn advance_move(partition: &mut Partition, around: &impl Surroundings) {
         return;
     }
     if partition.leader.is_some_and(|leader| !moving.target.contains(&leader)) {
-        let mut heirs = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
-        let heir = match moving.reason {
-            MoveReason::Requested => heirs.next(),
-            _ => heirs.min_by_key(|heir| around.burden(heir)),
+        let mut successors = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
+        let successor = match moving.reason {
+            MoveReason::Requested => successors.next(),
+            _ => successors.min_by_key(|successor| environment.leader_count(successor)),
         };
-        set_leader(partition, Some(heir.expect("enough of the target is in sync").id));
+        set_leader(partition, Some(successor.expect("enough of the target is in sync").id));
     }
     partition.replicas = staying;
 }
 
-/// Whether all that a repair would replace is back in sync before any replacement is.
+/// Whether all the replicas that a repair would replace are back in the ISR before any replacement
+/// has joined it.
 fn is_needless_repair(partition: &Partition, moving: &Move) -> bool {
     let is_in_sync =
         |&replica_id: &ReplicaId| partition.in_sync().any(|replica| replica.id == replica_id);

@@ -1,27 +1,32 @@
-//! What a leader is granted of the in-sync set that it asks for.
+//! Decides how much of a leader's proposed ISR change is granted.
 
 use hawser_model::ReplicaId;
 use hawser_model::metadata::{Partition, Replica, ReplicaState};
 
-use super::{Fitness, Surroundings, review, set_leader};
+use super::{Environment, Health, review, set_leader};
 
-/// The caller has checked that the proposal is the leader's and is of the current version, and has
-/// left out of `join` any replica that has been reopened since the leader saw it catch up.
+/// Applies a proposal. The caller has checked that it is the leader's and names the current
+/// partition epoch, and has left out of `join` any replica that has been reopened since the leader
+/// saw it catch up.
 pub fn grant(
     partition: &mut Partition,
     keep: &[ReplicaId],
     join: &[ReplicaId],
-    around: &impl Surroundings,
+    environment: &impl Environment,
 ) {
     let Some(leader) = partition.leader else { return };
     let is_wanted = |replica: &Replica| match replica.state {
         ReplicaState::InSync => keep.contains(&replica.id) || join.contains(&replica.id),
-        _ => join.contains(&replica.id) && around.fitness(replica) == Fitness::Healthy,
+        _ => join.contains(&replica.id) && environment.health(replica) == Health::Healthy,
     };
     if !keep.contains(&leader) {
-        let heirs = partition.replicas.iter().filter(|it| it.id != leader && is_wanted(it));
-        let Some(heir) = heirs.min_by_key(|heir| around.burden(heir)) else { return };
-        set_leader(partition, Some(heir.id));
+        let successors = partition.replicas.iter().filter(|it| it.id != leader && is_wanted(it));
+        let Some(successor) =
+            successors.min_by_key(|successor| environment.leader_count(successor))
+        else {
+            return;
+        };
+        set_leader(partition, Some(successor.id));
     }
     for replica in &mut partition.replicas {
         if is_wanted(replica) {
@@ -30,8 +35,9 @@ pub fn grant(
             replica.state = ReplicaState::Eligible;
         }
     }
-    // An ailing leader that has just got itself a successor no longer counts, and releases nobody.
-    review(partition, around);
+    // A degraded leader is replaced here if a healthy replica has just joined. It then releases no
+    // holder.
+    review(partition, environment);
     if partition.leader == Some(leader) && partition.meets_min_isr() {
         let others = partition.replicas.iter_mut().filter(|it| it.state != ReplicaState::InSync);
         others.for_each(|replica| replica.state = ReplicaState::Behind);

@@ -87,7 +87,7 @@ fn one_wrong_clock_changes_nothing_and_is_named() {
 }
 
 #[test]
-fn a_silent_broker_does_not_vouch_for_the_wrong_clocks_of_the_others() {
+fn a_silent_broker_does_not_count_toward_the_wrong_clocks_of_the_others() {
     let mut cluster = Cluster::new();
     cluster.errors = [None, Some(0), Some(DAY_MS), Some(DAY_MS)];
     cluster.run_for(10 * SECOND);

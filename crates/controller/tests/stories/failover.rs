@@ -1,4 +1,4 @@
-//! Brokers and disks die, ail and return.
+//! Failover when brokers and disks fail, slow down and return.
 
 use hawser_controller::{Event, Settings};
 use hawser_model::Nonce;
@@ -212,23 +212,24 @@ fn a_disk_behind_its_noted_position_is_not_trusted_even_if_it_was_closed_cleanly
     assert_eq!((world.leader(scans), world.replica_states(scans)), (None, vec![Behind]));
 }
 
-/// Replaces the active controller. The first that its successor hears of [`A`] is `straggler`.
-fn deliver_to_the_next_controller(world: &mut World, straggler: FromBroker) {
+/// Replaces the active controller. The first message that its successor gets from [`A`] is
+/// `delayed`.
+fn deliver_to_the_next_controller(world: &mut World, delayed: FromBroker) {
     let term = world.cluster().position.term;
     world.paused.insert(A);
     world.kill(world.active().unwrap());
     world.wait_for(seconds(5), |world| world.cluster().position.term > term).unwrap();
-    let message = Message::ToController(straggler);
+    let message = Message::ToController(delayed);
     world.tell(world.active().unwrap(), Event::Message { from: A, message });
     world.run_for(millis(100));
 }
 
 #[test]
-fn a_new_controller_does_not_take_a_late_heartbeat_for_a_disk_that_was_put_back() {
+fn a_new_controller_does_not_take_a_late_heartbeat_for_a_disk_that_was_restored() {
     let mut world = World::new(0, 3, 1, Settings::default());
     let scans = world.create_partition(&[A]);
     world.disk(A, scans).disk_session = Nonce::new(1);
-    let (_, first_disk_session) = world.next_words(A);
+    let (_, first_disk_session) = world.next_message(A);
     let disk = world.disk(A, scans);
     (disk.disk_session, disk.position) = (Nonce::new(2), 100);
     world.run_for(seconds(1));
@@ -241,14 +242,14 @@ fn a_new_controller_does_not_take_a_late_heartbeat_for_a_disk_that_was_put_back(
 }
 
 #[test]
-fn a_new_controller_does_not_elect_a_replica_for_what_it_held_before_its_disk_was_put_back() {
+fn a_new_controller_does_not_elect_a_replica_for_what_it_held_before_its_disk_was_restored() {
     let mut world = World::new(0, 3, 2, Settings::default());
     let scans = world.create_partition(&[A, B]);
     (world.broker(A).log_end, world.broker(B).log_end) = (9, 7);
     [A, B].into_iter().for_each(|id| world.kill(id));
     world.start(A);
     world.run_for(seconds(1));
-    let (_, candidacy) = world.next_words(A);
+    let (_, candidacy) = world.next_message(A);
     (world.disk(A, scans).disk_session, world.broker(A).log_end) = (Nonce::new(1), 5);
     world.run_for(seconds(1));
 
@@ -331,7 +332,7 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
 }
 
 #[test]
-fn an_ailing_leader_that_hands_over_releases_nobody() {
+fn a_degraded_leader_that_hands_over_releases_nobody() {
     let mut world = World::with_brokers(3);
     let scans = world.create_partition(&[A, B, C]);
     [B, C].into_iter().for_each(|id| world.kill(id));

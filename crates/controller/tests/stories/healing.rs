@@ -1,4 +1,5 @@
-//! With nobody watching, lost replicas are rebuilt, leaders go home and the load evens out.
+//! Without an operator, lost replicas are rebuilt, preferred leaders are elected and the load is
+//! balanced.
 
 use hawser_controller::Settings;
 use hawser_model::metadata::{DiskState, Topic};
@@ -176,7 +177,7 @@ fn the_brokers_own_topics_gain_replicas_when_the_default_is_raised() {
 }
 
 #[test]
-fn leadership_goes_back_gradually_and_only_after_a_while() {
+fn preferred_leaders_are_elected_gradually_and_only_after_a_while() {
     let mut world = World::with_brokers(3);
     world.create_topic("scans", 300);
     world.kill(A);

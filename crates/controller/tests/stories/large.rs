@@ -16,7 +16,7 @@ use crate::world::*;
 
 const LIST: &str = "leader.replication.throttled.replicas";
 
-/// Of each item of the request.
+/// The outcome of each item of the request.
 fn refusals(world: &mut World, request: Request) -> Vec<Option<ErrorCode>> {
     let results: Vec<_> = match world.ask(request) {
         Reply::Each(each) => each,

@@ -1,13 +1,13 @@
 //! Real controllers and their stores, among stand-in brokers, on a seeded network.
 
 mod chaos;
+mod event_log;
 mod failover;
 mod healing;
 mod large;
 mod moves;
 mod quorum;
 mod racks;
-mod timeline;
 mod topics;
 mod voters;
 mod world;

@@ -55,7 +55,7 @@ fn the_brokers_own_topics_are_compacted_whoever_creates_them() {
 }
 
 #[test]
-fn a_full_cluster_says_which_setting_to_raise_and_has_free_space_again_after_a_deletion() {
+fn a_full_cluster_says_which_setting_to_raise_and_accepts_topics_again_after_a_deletion() {
     for (settings, setting) in [
         (Settings { max_topics: 1, ..Settings::default() }, "max_topics"),
         (Settings { max_replicas: 14, ..Settings::default() }, "max_replicas"),

@@ -64,11 +64,11 @@ function runs(points) {
   return found;
 }
 
-function mark({ tone, title, at }, left) {
-  if (left < 0 || !MARKED_TONES[tone]) return null;
+function mark({ severity, title, at }, left) {
+  if (left < 0 || !MARKED_TONES[severity]) return null;
   const style = `left:${Math.min(left, 100)}%`;
   return h("span.mark", {
-    class: MARKED_TONES[tone],
+    class: MARKED_TONES[severity],
     style,
     title: `${clock(at)} ${capital(title)}`,
   });

@@ -91,12 +91,12 @@ impl Traffic {
         BrokerTraffic { latest, connections: stats.connections, disks: stats.disks }
     }
 
-    pub fn history(&mut self, now: Timestamp, timeline: &[ClusterEvent]) -> Vec<Point> {
+    pub fn history(&mut self, now: Timestamp, events: &[ClusterEvent]) -> Vec<Point> {
         let settled = (now.get() - SETTLING_MS + 1000) / 1000;
         let oldest = settled - i64::from(RECORDED_SECONDS);
         self.sums = self.sums.split_off(&oldest);
         self.sources.values_mut().for_each(|it| it.counted = it.counted.split_off(&oldest));
-        let departures = timeline.iter().filter(|entry| entry.is_departure);
+        let departures = events.iter().filter(|entry| entry.is_departure);
         let departures: Vec<_> = departures
             .flat_map(|entry| entry.brokers.iter().map(|id| (id, entry.at.get() / 1000 + 1)))
             .collect();

@@ -121,7 +121,7 @@ pub struct Heartbeat {
     /// Requests a controlled shutdown: the broker's leaderships are to be handed over.
     pub stopping: bool,
     /// Opened disks that the metadata does not show as attached yet.
-    pub arrivals: Vec<OpenedDisk>,
+    pub opened_disks: Vec<OpenedDisk>,
     /// Every attached disk.
     pub disks: Vec<DiskReport>,
     /// The paths that could not be opened.

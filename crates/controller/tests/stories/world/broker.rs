@@ -20,9 +20,9 @@ pub struct Broker {
     pub rack: Option<String>,
     pub disks: Vec<Disk>,
     pub witness: Option<Witness>,
-    /// Where each of its logs ends.
+    /// The log end offset of each of this broker's replicas.
     pub log_end: u64,
-    /// Its replicas never catch up while this is set.
+    /// While this is set, this broker's replicas never catch up.
     pub lagging: bool,
     pub run: Option<Run>,
 }
@@ -116,7 +116,7 @@ impl Broker {
             witness_report,
             clock,
             stopping: run.stopping,
-            arrivals: Vec::new(),
+            opened_disks: Vec::new(),
             disks: Vec::new(),
             unreadable: Vec::new(),
             final_commits: Vec::new(),
@@ -151,7 +151,7 @@ impl Broker {
                 heartbeat.unreadable.push(path);
             } else {
                 let (lossy, corrupt) = (false, Vec::new());
-                let arrival = OpenedDisk {
+                let opened = OpenedDisk {
                     disk: id,
                     path,
                     disk_session,
@@ -161,7 +161,7 @@ impl Broker {
                     corrupt,
                     without_state: Vec::new(),
                 };
-                heartbeat.arrivals.push(arrival);
+                heartbeat.opened_disks.push(opened);
             }
         }
     }

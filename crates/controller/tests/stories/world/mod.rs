@@ -1,4 +1,5 @@
-//! Owns time and the network, and checks after every delivery that the log tells one story.
+//! Simulates time and the network, and checks after every delivery that all brokers are sent the
+//! same metadata log.
 
 mod broker;
 mod script;
@@ -27,7 +28,7 @@ pub struct World {
     pub settings: Settings,
     pub controllers: BTreeMap<NodeId, Voter>,
     pub brokers: BTreeMap<NodeId, Broker>,
-    /// What is sent from the first to the second is lost.
+    /// Pairs of nodes for which messages from the first to the second are lost.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub paused: BTreeSet<NodeId>,
     pub loss: f64,
@@ -38,7 +39,7 @@ pub struct World {
     answers: BTreeMap<AskId, Reply>,
     agenda: BTreeMap<(Instant, u64), (NodeId, Happening)>,
     /// When the last message between each pair arrives, so that they stay in order.
-    arrivals: BTreeMap<(NodeId, NodeId), Instant>,
+    opened_disks: BTreeMap<(NodeId, NodeId), Instant>,
     serial: u64,
 }
 
@@ -202,8 +203,8 @@ impl World {
         self.schedule(at, id, Happening::Write { boot, write });
     }
 
-    /// Has a broker say what it would say now, and leaves it to the caller to deliver that.
-    pub fn next_words(&mut self, id: NodeId) -> (Option<NodeId>, FromBroker) {
+    /// Returns the message that a broker would send now, and leaves it to the caller to deliver it.
+    pub fn next_message(&mut self, id: NodeId) -> (Option<NodeId>, FromBroker) {
         let can_catch_up = |replica: &Replica| {
             self.brokers.get(&replica.node).is_some_and(|it| it.run.is_some() && !it.lagging)
         };
@@ -214,7 +215,7 @@ impl World {
     }
 
     fn speak(&mut self, id: NodeId) {
-        let (to, message) = self.next_words(id);
+        let (to, message) = self.next_message(id);
         for controller in to.map_or(self.controller_ids(), |active| vec![active]) {
             self.send(id, controller, Message::ToController(message.clone()));
         }
@@ -225,11 +226,11 @@ impl World {
             return;
         }
         let delay = Duration::from_micros(self.rng.random_range(100..2000));
-        let arrival = self.arrivals.entry((from, to)).or_default();
-        *arrival = (self.now + delay).max(*arrival);
+        let opened = self.opened_disks.entry((from, to)).or_default();
+        *opened = (self.now + delay).max(*opened);
         // On a lossy network, some are stragglers from a connection that has broken.
         let is_straggler = self.rng.random_bool(self.loss);
-        let at = if is_straggler { *arrival + 1000 * delay } else { *arrival };
+        let at = if is_straggler { *opened + 1000 * delay } else { *opened };
         self.schedule(at, to, Happening::Event(Event::Message { from, message }));
     }
 

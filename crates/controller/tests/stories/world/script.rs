@@ -1,4 +1,4 @@
-//! The words that the stories are told in.
+//! The helpers that the scenario tests are written with.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -53,7 +53,7 @@ impl World {
             writes: 0,
             answers: BTreeMap::new(),
             agenda: BTreeMap::new(),
-            arrivals: BTreeMap::new(),
+            opened_disks: BTreeMap::new(),
             serial: 0,
         };
         let founders: Vec<_> = (0..controllers).map(|_| world.add_controller()).collect();

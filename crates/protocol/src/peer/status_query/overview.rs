@@ -14,7 +14,7 @@ pub struct Overview {
     /// The topics, largest first. A long list is cut short.
     pub topics: Vec<TopicSummary>,
     /// The event log, oldest first.
-    pub timeline: Vec<ClusterEvent>,
+    pub event_log: Vec<ClusterEvent>,
     /// How many times a partition's leader has changed, for any reason, since this controller
     /// became active.
     pub leader_changes: u64,
@@ -52,7 +52,7 @@ pub struct ReplicaView {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterEvent {
     pub at: Timestamp,
-    pub tone: Severity,
+    pub severity: Severity,
     /// What happened.
     pub title: String,
     /// Why, and what came of it. It may be empty.

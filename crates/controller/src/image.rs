@@ -1,0 +1,153 @@
+//! The metadata image: the result of replaying the committed log. The active controller and the
+//! standbys each keep one.
+//!
+//! # Invariant
+//!
+//! Only committed entries are applied to the image, and brokers are sent only what is in it.
+
+mod salvage;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_model::metadata::{Change, Cluster, Position, Record, Witness};
+use hawser_protocol::peer::status_query::ClusterEvent;
+use serde::{Deserialize, Serialize};
+
+use self::salvage::Salvage;
+use crate::event_log::EventLog;
+use crate::notes::{Note, Notes};
+use crate::store::Item;
+
+/// A broker that has missed more records than this is sent a snapshot instead.
+const RECENT_RECORDS: usize = 50_000;
+
+/// One batch of decisions, which take effect together.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Decisions {
+    pub records: Vec<Record>,
+    pub notes: Vec<Note>,
+    pub event_log: Vec<ClusterEvent>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct MetadataImage {
+    /// The metadata that brokers see. Its position is that of the last entry that concerned
+    /// brokers.
+    pub cluster: Arc<Cluster>,
+    pub notes: Notes,
+    pub event_log: EventLog,
+    pub applied: Position,
+    /// The first entry of each term.
+    terms: Vec<Position>,
+    /// The latest salvage, if committed decisions were ever lost.
+    salvage: Option<Salvage>,
+    #[serde(skip)]
+    recent: Recent,
+}
+
+/// Every change that follows index `after`.
+#[derive(Default)]
+struct Recent {
+    after: u64,
+    changes: VecDeque<Arc<Change>>,
+    records: usize,
+}
+
+impl Decisions {
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.notes.is_empty() && self.event_log.is_empty()
+    }
+
+    pub fn decode(data: &[u8]) -> Option<Self> {
+        postcard::from_bytes(data).ok()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("decisions encode")
+    }
+}
+
+impl MetadataImage {
+    pub fn restore(snapshot: &Item) -> Self {
+        match snapshot.position.index {
+            0 => Self::default(),
+            _ => Self::decode(snapshot).expect("a snapshot decodes"),
+        }
+    }
+
+    pub fn decode(snapshot: &Item) -> Option<Self> {
+        let mut image: Self = postcard::from_bytes(&snapshot.data).ok()?;
+        image.recent.after = image.cluster.position.index;
+        (image.applied == snapshot.position).then_some(image)
+    }
+
+    pub fn snapshot(&self) -> Item {
+        let data = postcard::to_stdvec(self).expect("a metadata image encodes");
+        Item { position: self.applied, data: Bytes::from(data), members: None }
+    }
+
+    /// Applies a committed entry. An entry without data opens a term.
+    pub fn apply(&mut self, position: Position, data: &[u8]) {
+        let Decisions { records, notes, event_log } = match data {
+            [] => Decisions::default(),
+            _ => Decisions::decode(data).expect("a committed entry decodes"),
+        };
+        let opens_term = position.term > self.applied.term;
+        if opens_term {
+            self.terms.push(position);
+        }
+        self.applied = position;
+        notes.iter().for_each(|note| self.notes.apply(note));
+        event_log.into_iter().for_each(|entry| self.event_log.push(entry));
+        if opens_term || !records.is_empty() {
+            let cluster = Arc::make_mut(&mut self.cluster);
+            for record in &records {
+                cluster.apply(record);
+                self.notes.follow(record);
+            }
+            cluster.reach(position);
+            self.recent.push(Change { position, records });
+        }
+    }
+
+    /// The changes that follow `index`. `None` if some of them are no longer in memory.
+    pub fn changes_after(&self, index: u64) -> Option<Vec<Arc<Change>>> {
+        let changes = &self.recent.changes;
+        let first = changes.partition_point(|change| change.position.index <= index);
+        (index >= self.recent.after).then(|| changes.range(first..).cloned().collect())
+    }
+
+    /// Whether an entry was committed here at exactly this position.
+    pub fn contains(&self, position: Position) -> bool {
+        let begun = self.terms.partition_point(|first| first.index <= position.index);
+        let term = self.terms[..begun].last().map_or(0, |first| first.term);
+        position.index <= self.applied.index && term == position.term
+    }
+
+    /// Whether what a broker has seen is a part of this history, and not of some other.
+    pub fn accounts_for(&self, witness: Witness) -> bool {
+        let was_salvaged = self.salvage.is_some_and(|it| it.accounts_for(witness));
+        self.cluster.metadata_log_id() == Some(witness.metadata_log_id)
+            && (self.contains(witness.position) || was_salvaged)
+    }
+
+    /// Where the log began again after the last salvage.
+    pub fn resumed(&self) -> Option<Position> {
+        self.salvage.map(|salvage| salvage.resumed)
+    }
+}
+
+impl Recent {
+    fn push(&mut self, change: Change) {
+        while self.records > RECENT_RECORDS
+            && let Some(oldest) = self.changes.pop_front()
+        {
+            self.after = oldest.position.index;
+            self.records -= oldest.records.len() + 1;
+        }
+        self.records += change.records.len() + 1;
+        self.changes.push_back(Arc::new(change));
+    }
+}

@@ -1,0 +1,199 @@
+//! Follows the state of each disk as it is opened, slows down, fails or is replaced.
+//!
+//! # Invariant
+//!
+//! A disk serves only in a disk session that was attached here, and attaching it first settles how
+//! far each of its replicas can still be trusted. A disk is marked as failed in the same change
+//! that records its replicas' final commit reports, so no election can come between the two.
+
+use std::collections::BTreeSet;
+
+use hawser_model::metadata::{Broker, Disk, DiskState, Replica};
+use hawser_model::{DiskId, LogPosition, Map, NodeId, PartitionId, ReplicaId};
+use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::control::{DiskReport, Heartbeat, OpenedDisk};
+use hawser_storage::fs::Space;
+
+use super::reporter::ChangeKind;
+use super::{EventText, StateMachine};
+use crate::notes::Note;
+use crate::rules::{self, Reopening};
+
+impl StateMachine {
+    pub(super) fn follow_disks(&mut self, id: NodeId, heartbeat: &Heartbeat) {
+        let known = self.broker(id);
+        let is_new = |opened: &&OpenedDisk| !is_attached(known, opened);
+        let opened_disks: Vec<_> = (heartbeat.opened_disks.iter().filter(is_new))
+            .map(|opened| (opened, self.judge(known, opened)))
+            .collect();
+        let has_changed = |report: &DiskReport| {
+            attached_state(known, report).is_some_and(|state| state != report.state)
+        };
+        let is_just_unreadable = |disk: &Disk| is_unreadable(disk, heartbeat);
+        if !opened_disks.is_empty()
+            || heartbeat.disks.iter().any(has_changed)
+            || known.disks.values().any(is_just_unreadable)
+        {
+            self.change_disks(id, &opened_disks, heartbeat);
+        }
+        heartbeat.disks.iter().for_each(|report| self.take_disk_report(id, report));
+    }
+
+    fn judge(&self, broker: &Broker, opened: &OpenedDisk) -> Reopening {
+        let noted = self.pending.notes().position(Place { broker: broker.id, disk: opened.disk });
+        let last_user = broker.disks.get(&opened.disk).map(|disk| disk.broker_epoch);
+        if opened.lossy || opened.position < noted {
+            Reopening::Lossy
+        } else if opened.closed_by.is_some() && opened.closed_by == last_user {
+            Reopening::Intact
+        } else {
+            Reopening::Unclean
+        }
+    }
+
+    fn change_disks(
+        &mut self,
+        id: NodeId,
+        opened_disks: &[(&OpenedDisk, Reopening)],
+        beat: &Heartbeat,
+    ) {
+        let old = self.broker(id).clone();
+        let mut new = old.clone();
+        opened_disks.iter().for_each(|(opened, _)| attach(&mut new, opened));
+        for report in &beat.disks {
+            if attached_state(&new, report).is_some() {
+                new.disks.entry(report.disk).and_modify(|disk| disk.state = report.state);
+            }
+        }
+        for disk in new.disks.values_mut().filter(|disk| is_unreadable(disk, beat)) {
+            disk.state = DiskState::Failed;
+        }
+        let changed = new.disks.iter().filter(|&(disk, it)| old.disks.get(disk) != Some(it));
+        let changed: Vec<_> = changed.map(|(&disk, it)| (disk, it)).collect();
+        let places = changed.iter().map(|&(disk, _)| Place { broker: id, disk });
+        let affected: BTreeSet<PartitionId> =
+            places.flat_map(|place| &self.pending.index.disk(place).partitions).copied().collect();
+        self.log_disk_changes(&old, &changed, opened_disks);
+        self.pending.put_broker(new);
+        for (opened, _) in opened_disks {
+            let place = Place { broker: id, disk: opened.disk };
+            self.positions.remove(&place);
+            self.pending.note(Note::Position(place, opened.position));
+        }
+        let final_commits =
+            beat.final_commits.iter().map(|it| (it.replica_id, it.committed)).collect();
+        for partition in affected {
+            self.revise_replicas(id, partition, opened_disks, &final_commits);
+        }
+    }
+
+    /// Reports changed disks to the event log. A disk that opens as expected is routine, and any
+    /// other change is an event.
+    fn log_disk_changes(
+        &mut self,
+        old: &Broker,
+        changed: &[(DiskId, &Disk)],
+        opened_disks: &[(&OpenedDisk, Reopening)],
+    ) {
+        let mut notable = Vec::new();
+        for &(id, disk) in changed {
+            let found = opened_disks.iter().find(|(opened, _)| opened.disk == id).map(|it| it.1);
+            let kind = match found {
+                Some(Reopening::Unclean) if old.disks.contains_key(&id) => {
+                    ChangeKind::DiskOpenedAfterCrash
+                }
+                Some(Reopening::Unclean | Reopening::Intact) => ChangeKind::DiskOpened,
+                Some(Reopening::Lossy) | None => {
+                    notable.push((disk.path.as_str(), disk.state, found.is_some()));
+                    continue;
+                }
+            };
+            self.pending.change_counts.note(kind, None, Some(old.id));
+        }
+        if !notable.is_empty() {
+            self.open_event(EventText::disks_changed(old.id, &notable));
+        }
+    }
+
+    fn revise_replicas(
+        &mut self,
+        broker: NodeId,
+        id: PartitionId,
+        disks: &[(&OpenedDisk, Reopening)],
+        final_commits: &Map<ReplicaId, LogPosition>,
+    ) {
+        let here =
+            self.pending.partition(id).replicas.iter().filter(|replica| replica.node == broker);
+        let here: Vec<Replica> = here.copied().collect();
+        // The verdict on each reopened replica's log, and whether it still has its producer state.
+        let reopened = here.iter().filter_map(|replica| {
+            let (opened, of_disk) = disks.iter().find(|(it, _)| it.disk == replica.disk)?;
+            let is_corrupt = opened.corrupt.contains(&replica.id);
+            let verdict = if is_corrupt { Reopening::Lossy } else { *of_disk };
+            Some((replica, verdict, !opened.without_state.contains(&replica.id)))
+        });
+        self.pending.revise(id, |partition, _| {
+            for &committed in here.iter().filter_map(|replica| final_commits.get(&replica.id)) {
+                rules::raise_known_committed(partition, committed);
+            }
+            for (replica, verdict, has_state) in reopened.clone() {
+                let verdict = if has_state { verdict } else { Reopening::Lossy };
+                rules::reopen(partition, replica.id, verdict);
+            }
+        });
+        let Some(election) = self.pending.elections.get_mut(&id) else { return };
+        for (replica, verdict, has_state) in reopened {
+            if verdict == Reopening::Lossy {
+                election.up_to_date.remove(&replica.id);
+            } else if replica.state.is_holder() && !has_state {
+                election.up_to_date.insert(replica.id);
+            }
+        }
+    }
+
+    fn take_disk_report(&mut self, broker: NodeId, report: &DiskReport) {
+        if attached_state(self.broker(broker), report).is_none() {
+            return;
+        }
+        let place = Place { broker, disk: report.disk };
+        if report.position > self.pending.notes().position(place) {
+            self.positions.insert(place, report.position);
+        }
+        let space = Space { total_bytes: report.total_bytes, free_bytes: report.free_bytes };
+        self.pending.spaces.insert(place, space);
+    }
+
+    pub(super) fn note_positions(&mut self) {
+        for (place, position) in std::mem::take(&mut self.positions) {
+            self.pending.note(Note::Position(place, position));
+        }
+    }
+}
+
+fn is_attached(broker: &Broker, opened: &OpenedDisk) -> bool {
+    (broker.disks.get(&opened.disk)).is_some_and(|disk| {
+        disk.disk_session == opened.disk_session && disk.broker_epoch == broker.broker_epoch
+    })
+}
+
+/// The disk's recorded state. `None` unless the report is about the disk session in use. A session
+/// that has failed never recovers.
+fn attached_state(broker: &Broker, report: &DiskReport) -> Option<DiskState> {
+    let disk =
+        broker.disks.get(&report.disk).filter(|disk| disk.disk_session == report.disk_session)?;
+    disk.state.is_in_use().then_some(disk.state)
+}
+
+fn is_unreadable(disk: &Disk, heartbeat: &Heartbeat) -> bool {
+    disk.state == DiskState::Absent && heartbeat.unreadable.contains(&disk.path)
+}
+
+fn attach(broker: &mut Broker, opened: &OpenedDisk) {
+    for disk in broker.disks.values_mut().filter(|disk| disk.path == opened.path) {
+        disk.state = DiskState::Replaced;
+    }
+    let OpenedDisk { path, disk_session, .. } = opened.clone();
+    let disk =
+        Disk { path, state: DiskState::Online, broker_epoch: broker.broker_epoch, disk_session };
+    broker.disks.insert(opened.disk, disk);
+}

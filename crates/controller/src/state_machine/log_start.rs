@@ -1,0 +1,29 @@
+//! Commits the log start offsets that leaders propose.
+//!
+//! # Invariant
+//!
+//! Records are deleted only when the partition's current leader proposes it, and only for a reason
+//! that holds under the topic's current configuration. A leader that was paused or cut off while
+//! `retention.ms` was raised therefore deletes nothing by the old value.
+
+use hawser_model::metadata::Record;
+use hawser_protocol::peer::admin::{DeletionReason, StartProposal};
+
+use super::StateMachine;
+
+impl StateMachine {
+    pub(super) fn advance_log_start(&mut self, proposal: StartProposal) {
+        let StartProposal { partition: id, start, reason } = proposal;
+        let cluster = self.pending.cluster();
+        let Some((topic, partition)) = cluster.topic(id.topic).zip(cluster.partition(id)) else {
+            return;
+        };
+        let is_justified = match reason {
+            DeletionReason::Retention(limits) => limits == topic.settings.effective_retention(),
+            DeletionReason::DeleteRecords => topic.settings.cleanup.delete,
+        };
+        if is_justified && start.epoch == partition.epoch && start > partition.start {
+            self.pending.record(Record::LogStart(id, start));
+        }
+    }
+}

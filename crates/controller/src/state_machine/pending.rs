@@ -1,0 +1,330 @@
+//! The pending image: the metadata as it will be once everything decided so far has committed.
+//!
+//! # Invariant
+//!
+//! The pending image changes only by records, and each is queued for the log, so replaying the log
+//! gives the same cluster. Applying the [`rules`] again would change no partition in it: whoever
+//! changes a broker or a disk revises the partitions on it in the same batch.
+
+mod savepoint;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
+use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId, ReplicaId};
+use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::control::Candidate;
+use hawser_storage::fs::Space;
+
+use super::index::{Index, Size, is_displaced, place};
+use super::racks::{Racks, most_in_one_rack};
+use super::reporter::ChangeCounts;
+use crate::image::{Decisions, MetadataImage};
+use crate::notes::{Note, Notes};
+use crate::rules::{self, Environment, Health, Report};
+
+/// How long a broker must stay live after its partition goes offline, for a failed disk not to be
+/// waited for. It is longer than a controller takes to fence a dead broker, even just after
+/// starting.
+const OUTLIVING: Duration = Duration::from_secs(5);
+
+pub struct PendingImage {
+    cluster: Cluster,
+    notes: Notes,
+    unproposed: Decisions,
+    /// How to undo each record since the latest savepoint, if there is one.
+    undo: Option<Vec<savepoint::Undo>>,
+    pub index: Index,
+    pub racks: Racks,
+    /// The changes that have been recorded but not yet reported to the event log.
+    pub change_counts: ChangeCounts,
+    pub now: Instant,
+    pub brokers_changed_at: Instant,
+    comparison_wait: Duration,
+    pub elections: BTreeMap<PartitionId, Election>,
+    /// Since when each partition's preferred replica has been able to lead, and has not.
+    pub displaced: BTreeMap<PartitionId, Instant>,
+    /// Each disk's total and free space, as last reported.
+    pub spaces: Map<Place, Space>,
+}
+
+/// An election in progress: the state of an offline partition during one leader epoch.
+#[derive(Clone)]
+pub struct Election {
+    pub epoch: LeaderEpoch,
+    pub since: Instant,
+    /// The candidates' reports. Each is valid only for the disk session in which it was made.
+    pub reports: BTreeMap<ReplicaId, (Nonce, Candidate)>,
+    /// The replicas that stopped being holders during this election only because their producer
+    /// state was corrupt. Nothing has been committed without them.
+    pub up_to_date: BTreeSet<ReplicaId>,
+}
+
+/// What the [`rules`] see of the pending image for one partition.
+pub struct View<'a> {
+    pending: &'a PendingImage,
+    election: Option<&'a Election>,
+}
+
+impl PendingImage {
+    pub fn new(now: Instant, image: &MetadataImage, comparison_wait: Duration) -> Self {
+        let mut pending = Self {
+            cluster: Cluster::clone(&image.cluster),
+            notes: Notes::default(),
+            unproposed: Decisions::default(),
+            undo: None,
+            index: Index::default(),
+            racks: Racks::default(),
+            change_counts: ChangeCounts::default(),
+            now,
+            brokers_changed_at: now,
+            comparison_wait,
+            elections: BTreeMap::new(),
+            displaced: BTreeMap::new(),
+            spaces: Map::default(),
+        };
+        for (id, partition) in image.cluster.partitions() {
+            pending.index.replace(id, None, Some(partition));
+            pending.watch(id, Some(partition));
+        }
+        pending
+    }
+
+    /// Brings a standby's pending image up to the committed one, so that taking over costs nothing.
+    /// `None` if the changes in between are not available, as after a snapshot was installed.
+    pub fn follow(mut self, now: Instant, image: &MetadataImage) -> Option<Self> {
+        self.now = now;
+        let position = self.cluster.position;
+        if position == image.cluster.position {
+            return Some(self);
+        }
+        for change in image.changes_after(position.index).filter(|_| image.contains(position))? {
+            change.records.iter().for_each(|record| self.apply(record));
+            self.cluster.reach(change.position);
+        }
+        Some(self)
+    }
+
+    /// Called when the controller becomes active. From here on, the pending image runs ahead of the
+    /// committed one.
+    pub fn take_over(&mut self, image: &MetadataImage) {
+        assert_eq!(self.cluster.position, image.cluster.position);
+        self.notes = image.notes.clone();
+        self.brokers_changed_at = self.now;
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    pub fn notes(&self) -> &Notes {
+        &self.notes
+    }
+
+    pub fn partition(&self, id: PartitionId) -> &Partition {
+        self.cluster.partition(id).expect("the partition is known")
+    }
+
+    /// The partition's name as an operator knows it: `topic-index`.
+    pub fn name(&self, id: PartitionId) -> String {
+        format!("{}-{}", self.topic_name(id), id.index)
+    }
+
+    pub fn topic_name(&self, id: PartitionId) -> &str {
+        &self.cluster.topic(id.topic).expect("the topic is known").name
+    }
+
+    pub fn disk_state(&self, place: Place) -> Option<DiskState> {
+        Some(self.cluster.broker(place.broker)?.disks.get(&place.disk)?.state)
+    }
+
+    pub fn health(&self, place: Place) -> Health {
+        let Some(broker) = self.cluster.broker(place.broker) else { return Health::Gone };
+        match (broker.state, broker.disks.get(&place.disk).map(|disk| disk.state)) {
+            (_, None | Some(DiskState::Failed | DiskState::Replaced)) => Health::Gone,
+            (BrokerState::Fenced, _) | (_, Some(DiskState::Absent)) => Health::Away,
+            (BrokerState::Live, Some(DiskState::Online)) => Health::Healthy,
+            _ => Health::Degraded,
+        }
+    }
+
+    pub fn disk_session(&self, replica: &Replica) -> Option<Nonce> {
+        Some(self.cluster.broker(replica.node)?.disks.get(&replica.disk)?.disk_session)
+    }
+
+    pub fn view(&self, id: PartitionId) -> View<'_> {
+        View { pending: self, election: self.elections.get(&id) }
+    }
+
+    /// The records that have not been proposed yet.
+    pub fn unproposed(&self) -> &[Record] {
+        &self.unproposed.records
+    }
+
+    pub fn take_decisions(&mut self) -> Decisions {
+        std::mem::take(&mut self.unproposed)
+    }
+
+    pub fn note(&mut self, note: Note) {
+        self.notes.apply(&note);
+        self.unproposed.notes.push(note);
+    }
+
+    /// Notes that an operator has chosen these brokers for a partition.
+    pub fn pin(&mut self, partition: PartitionId, brokers: &[NodeId]) {
+        let in_one_rack = most_in_one_rack(&self.cluster, brokers);
+        if self.notes.allowed_in_one_rack(partition) != Some(in_one_rack) {
+            self.note(Note::Pinned { partition, in_one_rack });
+        }
+    }
+
+    /// Notes that an operator has chosen a disk for a partition, which says nothing about racks.
+    pub fn pin_disks(&mut self, partition: PartitionId) {
+        if !self.notes.is_pinned(partition) {
+            self.note(Note::Pinned { partition, in_one_rack: 1 });
+        }
+    }
+
+    pub fn record(&mut self, record: Record) {
+        let undo = self.undo.is_some().then(|| self.undo_for(&record));
+        self.undo.iter_mut().zip(undo).for_each(|(list, undo)| list.push(undo));
+        if let Record::Partition(id, new) = &record
+            && let Some(old) = self.cluster.partition(*id)
+        {
+            self.change_counts.observe(*id, old, new);
+        }
+        self.apply(&record);
+        self.notes.follow(&record);
+        self.unproposed.records.push(record);
+    }
+
+    fn apply(&mut self, record: &Record) {
+        match record {
+            Record::Partition(id, new) => {
+                self.index.replace(*id, self.cluster.partition(*id), Some(new));
+                self.watch(*id, Some(new));
+            }
+            Record::RemoveTopic(topic) => {
+                let topic = self.cluster.topic(*topic).expect("the topic is known").clone();
+                for (id, old) in topic.partitions() {
+                    self.index.replace(id, Some(old), None);
+                    self.watch(id, None);
+                }
+                self.index.forget_topic(topic.id);
+            }
+            Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
+            Record::Genesis(_)
+            | Record::Controllers(_)
+            | Record::Access(_)
+            | Record::Topic { .. }
+            | Record::LogStart(..)
+            | Record::Throttle(_)
+            | Record::Quota(_) => {}
+        }
+        self.cluster.apply(record);
+    }
+
+    pub fn resize(&mut self, id: PartitionId, size: Size) {
+        if let Some(partition) = self.cluster.partition(id) {
+            self.index.resize(id, partition, size);
+        }
+    }
+
+    /// Updates the sets of partitions that are poorly spread, offline, or not led by their
+    /// preferred replica.
+    fn watch(&mut self, id: PartitionId, partition: Option<&Partition>) {
+        self.racks.watch(&self.cluster, id, partition);
+        match partition.filter(|partition| partition.leader.is_none()) {
+            Some(it) if self.elections.get(&id).is_some_and(|known| known.epoch == it.epoch) => {}
+            Some(it) => {
+                let (reports, up_to_date) = Default::default();
+                let election = Election { epoch: it.epoch, since: self.now, reports, up_to_date };
+                self.elections.insert(id, election);
+            }
+            None => drop(self.elections.remove(&id)),
+        }
+        if partition.is_some_and(is_displaced) {
+            self.displaced.entry(id).or_insert(self.now);
+        } else {
+            self.displaced.remove(&id);
+        }
+    }
+
+    /// Records a broker. The caller must then revise whatever that affects.
+    pub fn put_broker(&mut self, broker: Broker) {
+        if self.cluster.broker(broker.id) != Some(&broker) {
+            self.record(Record::Broker(Box::new(broker)));
+        }
+    }
+
+    pub fn review_broker(&mut self, broker: NodeId) {
+        self.review(self.index.partitions_on(broker));
+    }
+
+    pub fn review(&mut self, partitions: impl IntoIterator<Item = PartitionId>) {
+        partitions.into_iter().for_each(|id| self.revise(id, |_, _| {}));
+    }
+
+    /// Edits a partition, lets the rules settle it, and records it if it has changed at all.
+    pub fn revise(&mut self, id: PartitionId, edit: impl FnOnce(&mut Partition, &View)) {
+        let (old, view) = (self.partition(id), self.view(id));
+        let mut new = old.clone();
+        edit(&mut new, &view);
+        self.settle(id, &mut new);
+        if new != *old {
+            new.version = old.version.next();
+            self.record(Record::Partition(id, new));
+        }
+    }
+
+    pub fn settle(&self, id: PartitionId, partition: &mut Partition) {
+        let asked = self.cluster.topic(id.topic).expect("the topic is known").settings.min_isr;
+        let capped = |partition: &Partition| partition.replication_factor().min(asked.into()) as u8;
+        let view = self.view(id);
+        rules::review(partition, &view);
+        partition.min_isr = capped(partition);
+        rules::advance_move(partition, &view);
+        partition.min_isr = capped(partition);
+    }
+}
+
+impl<'a> View<'a> {
+    /// The replica's candidate report, if it has made one in its current disk session since the
+    /// partition lost its leader.
+    pub fn candidate(&self, replica: &Replica) -> Option<&'a Candidate> {
+        let (disk_session, candidate) = self.election?.reports.get(&replica.id)?;
+        (self.pending.disk_session(replica) == Some(*disk_session)).then_some(candidate)
+    }
+
+    /// When power fails, disks often report errors just before their broker dies, and come back
+    /// with it. So a comparison passes over a failed disk only once its broker has outlived it.
+    fn may_return_from_failure(&self, replica: &Replica) -> bool {
+        let cluster = self.pending.cluster();
+        let is_live = cluster.broker(replica.node).is_some_and(|it| it.state == BrokerState::Live);
+        let is_recent = self.election.is_some_and(|it| self.pending.now - it.since < OUTLIVING);
+        cluster.disk_state(replica) == Some(DiskState::Failed) && (is_recent || !is_live)
+    }
+}
+
+impl Environment for View<'_> {
+    fn health(&self, replica: &Replica) -> Health {
+        if self.may_return_from_failure(replica) {
+            return Health::Away;
+        }
+        self.pending.health(place(replica))
+    }
+
+    fn report(&self, replica: &Replica) -> Option<Report> {
+        let &Candidate { position, committed, complete, .. } = self.candidate(replica)?;
+        Some(Report { position, committed, complete })
+    }
+
+    fn has_comparison_wait_expired(&self) -> bool {
+        self.election.is_some_and(|it| self.pending.now - it.since >= self.pending.comparison_wait)
+    }
+
+    fn leader_count(&self, replica: &Replica) -> u32 {
+        self.pending.index.broker(replica.node).leaders
+    }
+}

@@ -1,0 +1,259 @@
+//! Tells an operator what is wrong, and what each thing is waiting for.
+
+use hawser_model::metadata::{Broker, BrokerState, DiskState, Partition, Replica, ReplicaState};
+use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::peer::admin::{
+    BrokerStatus, DiskStatus, MoveStatus, UnderReplicatedPartition,
+};
+use hawser_protocol::peer::admin::{Place, Status, Totals};
+use hawser_protocol::peer::control::ReplicaReport;
+
+use super::StateMachine;
+use super::index::place;
+use super::mover::describe_move;
+use super::repair::{RepairAction, places_of};
+use super::spread::is_as_requested;
+use super::unclean::describe_gaps;
+use crate::rules::{self, Comparison, Health};
+
+const LONGEST_LIST: usize = 1000;
+
+impl StateMachine {
+    /// The cluster's status. The caller fills in the fields about controllers, which only the
+    /// quorum knows.
+    pub fn status(&self) -> Status {
+        let (pending, index) = (&self.pending, &self.pending.index);
+        let mut under_replicated: Vec<_> = index.under_replicated.iter().copied().collect();
+        under_replicated.extend(self.in_sync_but_incomplete());
+        under_replicated.sort_by_cached_key(|&id| {
+            rules::brokers_in_sync(pending.partition(id).replicas.iter())
+        });
+        let is_under_min_isr = |id: &&PartitionId| {
+            pending.partition(**id).leader.is_some() && !pending.partition(**id).meets_min_isr()
+        };
+        let poorly_spread = &pending.racks.poorly_spread;
+        let as_requested = poorly_spread.iter().filter(|&&id| is_as_requested(pending, id)).count();
+        let totals = Totals {
+            topics: pending.cluster().topics().count() as u32,
+            partitions: index.partitions,
+            offline: pending.elections.len() as u32,
+            under_min_isr: under_replicated.iter().filter(is_under_min_isr).count() as u32,
+            under_replicated: under_replicated.len() as u32,
+            unprotected: index.unprotected,
+            poorly_spread: (poorly_spread.len() - as_requested) as u32,
+            poorly_spread_on_request: as_requested as u32,
+            moving: index.moving.len() as u32,
+        };
+        Status {
+            active_controller: NodeId::default(),
+            controllers: self.controllers().to_vec(),
+            missing_controllers: Vec::new(),
+            totals,
+            brokers: pending.cluster().brokers().map(|broker| self.broker_status(broker)).collect(),
+            under_replicated: under_replicated
+                .iter()
+                .take(LONGEST_LIST)
+                .map(|&id| self.describe_under_replicated(id))
+                .collect(),
+            moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
+            rebalancing: pending.notes().is_rebalancing(),
+            clocks: self.timekeeper.status(),
+        }
+    }
+
+    fn broker_status(&self, broker: &Broker) -> BrokerStatus {
+        let disk_status = |place: Place| {
+            let (disk, tally) = (&broker.disks[&place.disk], self.pending.index.disk(place));
+            let space = self.pending.spaces.get(&place);
+            DiskStatus {
+                id: place.disk,
+                path: disk.path.clone(),
+                state: disk.state,
+                draining: self.pending.notes().is_draining(place),
+                replicas: tally.partitions.len() as u32,
+                log_bytes: tally.bytes,
+                total_bytes: space.map_or(0, |space| space.total_bytes),
+                free_bytes: space.map_or(0, |space| space.free_bytes),
+            }
+        };
+        let mut disks: Vec<_> = places_of(broker).map(disk_status).collect();
+        disks.retain(|disk| !is_retired(disk));
+        disks.sort_by(|a, b| a.path.cmp(&b.path));
+        BrokerStatus {
+            id: broker.id,
+            state: broker.state,
+            address: broker.kafka.to_string(),
+            rack: broker.rack.clone(),
+            draining: self.pending.notes().is_broker_draining(broker.id),
+            replicas: disks.iter().map(|disk| disk.replicas).sum(),
+            leaders: self.pending.index.broker(broker.id).leaders,
+            disks,
+        }
+    }
+
+    fn describe_under_replicated(&self, id: PartitionId) -> UnderReplicatedPartition {
+        let partition = self.pending.partition(id);
+        let target = rules::target(partition);
+        let missing = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
+        UnderReplicatedPartition {
+            topic: self.pending.topic_name(id).to_owned(),
+            partition: id.index,
+            leader: partition.leading_replica().map(|leader| leader.node),
+            in_sync: rules::brokers_in_sync(partition.replicas.iter()) as u32,
+            replicas: partition.replication_factor() as u32,
+            writable: partition.meets_min_isr(),
+            waiting_for: match partition.leader {
+                Some(_) => {
+                    let outlooks = missing.map(|replica| self.awaited_for_replica(id, replica));
+                    self.advice_on_gaps(id).into_iter().chain(outlooks).collect()
+                }
+                None => self.awaited_for_election(id, partition),
+            },
+        }
+    }
+
+    /// The partitions that lack no replica, but whose replicas all lack the same records.
+    fn in_sync_but_incomplete(&self) -> impl Iterator<Item = PartitionId> {
+        let leads = |report: &&ReplicaReport| {
+            let partition = self.pending.cluster().partition(report.partition);
+            partition.is_some_and(|it| it.leader == Some(report.replica_id))
+        };
+        self.progress.values().filter(leads).map(|report| report.partition).filter(|id| {
+            !self.pending.index.under_replicated.contains(id) && self.advice_on_gaps(*id).is_some()
+        })
+    }
+
+    fn advice_on_gaps(&self, id: PartitionId) -> Option<String> {
+        let gaps = Some(self.gaps_that_no_replica_can_fill(id)).filter(|gaps| !gaps.is_empty())?;
+        Some(format!(
+            "a lost disk or broker to be brought back, since no running replica has all records; \
+             or for {}, with which {}",
+            self.unclean_election_command(id),
+            describe_gaps(&gaps)
+        ))
+    }
+
+    fn awaited_for_election(&self, id: PartitionId, partition: &Partition) -> Vec<String> {
+        let describe = |replica: &Replica| match self.fault(replica) {
+            Some(fault) => format!("a replica that may hold acknowledged records: {fault}"),
+            None => format!("broker {} to say how far its replica has come", replica.node),
+        };
+        let election = match self.running_candidates(id) {
+            Ok(_) => format!("an unclean election ({})", self.unclean_election_command(id)),
+            Err(awaited) => format!("{awaited}, and then an unclean election"),
+        };
+        match rules::compare(partition, &self.pending.view(id)) {
+            Comparison::Awaiting(holders) if holders.is_empty() => {
+                vec![format!(
+                    "a lost disk to be brought back, or {election}: no other replica is known to \
+                     hold every acknowledged record"
+                )]
+            }
+            Comparison::Awaiting(holders) if !holders.iter().any(|it| self.is_running(it)) => {
+                let mut awaited: Vec<_> = holders.iter().map(describe).collect();
+                awaited[holders.len() - 1] += &format!("; or, if none comes back, {election}");
+                awaited
+            }
+            Comparison::Awaiting(holders) => holders.iter().map(describe).collect(),
+            Comparison::Short { best, end, committed } => vec![format!(
+                "a lost disk to be brought back, or {election}: all before offset \
+                 {committed} was acknowledged, but the best replica left, on broker {}, is an older \
+                 state that ends at {end}",
+                best.node
+            )],
+            Comparison::Winner(_) => vec!["an election, which is due".to_owned()],
+        }
+    }
+
+    /// What will bring a replica, or its replacement, into sync.
+    fn awaited_for_replica(&self, id: PartitionId, replica: &Replica) -> String {
+        let Some(fault) = self.fault(replica) else {
+            return format!("the replica on broker {} to catch up", replica.node);
+        };
+        match self.repair_action(place(replica)) {
+            RepairAction::Stay => fault,
+            RepairAction::Leave(_) if self.repair.unplaceable.contains(&id) => {
+                format!(
+                    "{fault}, and its replica has nowhere to go; add or undrain a disk or broker"
+                )
+            }
+            RepairAction::Leave(_) => format!("{fault}; its replica waits its turn to be rebuilt"),
+            RepairAction::Grace(left) => {
+                format!("{fault}; its replica is rebuilt in {} s", left.as_secs())
+            }
+            RepairAction::SelfHealingIsOff => format!("{fault}; self-healing is off, so drain it"),
+            RepairAction::MassOutage => {
+                format!("{fault}; too many brokers are down to rebuild automatically")
+            }
+        }
+    }
+
+    fn fault(&self, replica: &Replica) -> Option<String> {
+        let node = replica.node;
+        let Some(broker) = self.pending.cluster().broker(node) else {
+            return Some(format!("broker {node} was removed"));
+        };
+        let path = broker.disks.get(&replica.disk).map_or("a disk", |disk| &disk.path);
+        let disk = |trouble| Some(format!("{path} on broker {node} {trouble}"));
+        match (broker.state, self.pending.disk_state(place(replica))) {
+            (_, None | Some(DiskState::Replaced)) => disk("was replaced"),
+            (_, Some(DiskState::Failed)) => disk("has failed"),
+            (BrokerState::Fenced, _) => Some(format!("broker {node} is down")),
+            (BrokerState::Stopping, _) => Some(format!("broker {node} is stopping")),
+            (_, Some(DiskState::Absent)) => disk("has not been opened"),
+            (_, Some(DiskState::Starved)) => disk("is waiting for file descriptors or memory"),
+            (_, Some(DiskState::Stalled)) => disk("is stalled"),
+            (_, Some(DiskState::Full)) => disk("is full"),
+            (_, Some(DiskState::Online)) => {
+                let is_stopped = self.progress.get(&replica.id).is_some_and(|it| it.in_conflict);
+                let alarm = "holds committed records that its leader lacks, and has stopped";
+                is_stopped.then(|| format!("the replica on broker {node} {alarm}"))
+            }
+        }
+    }
+
+    fn move_status(&self, id: PartitionId) -> MoveStatus {
+        let plan = describe_move(&self.pending, id).expect("it is moving");
+        let partition = self.pending.partition(id);
+        let (mut done_bytes, mut remaining_bytes, mut bytes_per_second) = (0, 0, 0);
+        for replica in partition.replicas.iter().filter(|it| plan.joining.contains(&place(it))) {
+            match self.progress.get(&replica.id).and_then(|report| report.backfill) {
+                _ if replica.state == ReplicaState::InSync => done_bytes += plan.bytes,
+                Some(backfill) => {
+                    done_bytes += backfill.done_bytes;
+                    remaining_bytes += backfill.remaining_bytes;
+                    bytes_per_second += backfill.bytes_per_second;
+                }
+                None => remaining_bytes += plan.bytes,
+            }
+        }
+        let stalled = self.stall_reason(partition);
+        let eta_seconds = (stalled.is_none() && bytes_per_second > 0)
+            .then(|| remaining_bytes.div_ceil(bytes_per_second));
+        MoveStatus { plan, done_bytes, remaining_bytes, bytes_per_second, eta_seconds, stalled }
+    }
+
+    /// Why a move is making no progress. `None` while any new replica is being filled.
+    pub(super) fn stall_reason(&self, partition: &Partition) -> Option<String> {
+        if partition.leader.is_none() {
+            return Some("the partition has no leader".to_owned());
+        }
+        let stall_reason = |replica: &Replica| {
+            let backfill = self.progress.get(&replica.id).and_then(|report| report.backfill);
+            let lacks_source = backfill.is_some_and(|backfill| backfill.lacks_source)
+                && self.pending.health(place(replica)) == Health::Healthy;
+            let starved =
+                || format!("no replica can supply what broker {} still lacks", replica.node);
+            lacks_source.then(starved).or_else(|| self.fault(replica))
+        };
+        let target = rules::target(partition);
+        let awaited = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
+        Some(awaited.map(stall_reason).collect::<Option<Vec<_>>>()?.join("; "))
+    }
+}
+
+/// Whether a disk is gone and nobody misses it: another took its place, or it was drained.
+fn is_retired(disk: &DiskStatus) -> bool {
+    let is_gone = matches!(disk.state, DiskState::Absent | DiskState::Failed);
+    disk.replicas == 0 && (disk.state == DiskState::Replaced || (is_gone && disk.draining))
+}

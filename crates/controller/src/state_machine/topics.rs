@@ -1,0 +1,424 @@
+//! Creating, growing, altering and deleting topics, with Kafka's error codes.
+//!
+//! # Invariant
+//!
+//! Each topic of a request is checked in full before anything is recorded for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::metadata::{Partition, Record, Replica, ReplicaState, Topic};
+use hawser_model::{NodeId, PartitionId, ReplicaId, TopicId, TopicSetting, TopicSettings};
+use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
+use hawser_protocol::peer::admin::{
+    ConfigChange, CreatedTopic, Edit, Layout, NewPartitions, NewTopic,
+};
+use hawser_protocol::peer::admin::{Place, Rejection};
+
+use super::pending::PendingImage;
+use super::placement::{Placer, listed_disks, usable_brokers};
+use super::{EventText, Outcome, StateMachine, reject};
+use crate::notes::Note;
+use crate::rules;
+
+const LONGEST_NAME: usize = 249;
+/// Keeps one entry of the log to a few megabytes.
+const MOST_REPLICAS_AT_ONCE: usize = 300_000;
+/// Each topic costs a look at every disk, even one that is then refused. Kafka takes no more.
+const MOST_TOPICS_AT_ONCE: usize = 10_000;
+/// Any change to a topic's configs writes them all again. This is enough for both lists of
+/// throttled replicas at their longest.
+const MOST_CONFIG_BYTES_PER_TOPIC: usize = 2 * MAX_STRING_BYTES + 4096;
+
+/// The number and layout of the partitions that a request would add.
+struct Shape<'a> {
+    partitions: usize,
+    replicas: usize,
+    assigned: Option<&'a [Vec<NodeId>]>,
+}
+
+impl StateMachine {
+    pub(super) fn create_topics(
+        &mut self,
+        topics: &[NewTopic],
+        validate_only: bool,
+    ) -> Vec<Outcome<CreatedTopic>> {
+        let repeated = repeated(topics.iter().map(|topic| &topic.name));
+        let mut budget = MOST_REPLICAS_AT_ONCE;
+        let create = |topic: &NewTopic| {
+            if repeated.contains(&topic.name) {
+                return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
+            }
+            self.create_topic(topic, validate_only, &mut budget)
+        };
+        first_topics_of(topics, create)
+    }
+
+    fn create_topic(
+        &mut self,
+        NewTopic { name, layout, settings }: &NewTopic,
+        validate_only: bool,
+        budget: &mut usize,
+    ) -> Outcome<CreatedTopic> {
+        check_name(name)?;
+        if self.pending.cluster().topic_named(name).is_some() {
+            return reject(ErrorCode::TopicAlreadyExists, format!("topic '{name}' already exists"));
+        }
+        let mut overrides = settings.clone();
+        if Topic::is_internal_name(name) {
+            overrides.entry("cleanup.policy".to_owned()).or_insert("compact".to_owned());
+        }
+        let settings = self.resolve(overrides)?;
+        check_cleanup(name, &settings)?;
+        let shape = match layout {
+            Layout::Assigned(assigned) => Shape::assigned(assigned),
+            Layout::Counts { partitions, replicas } => {
+                let partitions = partitions.unwrap_or(self.settings.default_partitions) as usize;
+                let replicas = replicas
+                    .map_or_else(|| self.default_replication_factor(), |it| Ok(it.into()))?;
+                Shape { partitions, replicas, assigned: None }
+            }
+        };
+        let placer = self.check_shape(&shape, budget)?;
+        check_min_isr(&settings, shape.replicas)?;
+        // Groups and transactions must work in a cluster that is full.
+        if !Topic::is_internal_name(name) {
+            self.check_limit_on_topic()?;
+            self.check_limit_on_configs(settings.config_bytes())?;
+            self.check_limit_on_replicas(shape.partitions * shape.replicas)?;
+        }
+        let id = (!validate_only).then(|| self.pending.cluster().next_topic());
+        if let Some(id) = id {
+            self.log_event(EventText::topic_created(name, shape.partitions, shape.replicas));
+            self.put_topic(id, name, settings.clone());
+            self.add_partitions(id, &shape, placer);
+            let took_default = matches!(layout, Layout::Counts { replicas: None, .. });
+            if took_default && shape.replicas < self.settings.default_replication_factor.into() {
+                self.pending.note(Note::Growing(id, true));
+            }
+        }
+        let (partitions, replicas) = (shape.partitions as u32, shape.replicas as u16);
+        Ok(CreatedTopic { id, partitions, replicas, settings })
+    }
+
+    /// Brokers that have not started yet look just like brokers that there will never be. So only a
+    /// standalone node, whose configuration says that it may be the whole cluster, uses a lower
+    /// replication factor.
+    fn default_replication_factor(&self) -> Outcome<usize> {
+        let (wanted, brokers) =
+            (self.settings.default_replication_factor.into(), usable_brokers(&self.pending));
+        if brokers < wanted && !self.settings.is_standalone {
+            let why = format!(
+                "the default replication factor is {wanted}, and the cluster has brokers for only \
+                 {brokers}; start or undrain the others and try again, or, if the cluster is meant \
+                 to be this small, set controller.default_replication_factor on the controllers"
+            );
+            return reject(ErrorCode::InvalidReplicationFactor, why);
+        }
+        Ok(brokers.clamp(1, wanted))
+    }
+
+    pub(super) fn grow_topics(
+        &mut self,
+        topics: &[NewPartitions],
+        validate_only: bool,
+    ) -> Vec<Outcome> {
+        let repeated = repeated(topics.iter().map(|growth| growth.topic));
+        let mut budget = MOST_REPLICAS_AT_ONCE;
+        let grow = |growth: &NewPartitions| {
+            if repeated.contains(&growth.topic) {
+                return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
+            }
+            let shape = Shape::of_growth(self.known_topic(growth.topic)?, growth)?;
+            let placer = self.check_shape(&shape, &mut budget)?;
+            self.check_limit_on_replicas(shape.partitions * shape.replicas)?;
+            if !validate_only {
+                self.add_partitions(growth.topic, &shape, placer);
+            }
+            Ok(())
+        };
+        first_topics_of(topics, grow)
+    }
+
+    pub(super) fn delete_topic(&mut self, id: TopicId) -> Outcome {
+        let Some(topic) = self.pending.cluster().topic(id) else {
+            return reject(ErrorCode::UnknownTopicId, "the topic does not exist");
+        };
+        if topic.is_internal() {
+            return reject(ErrorCode::InvalidRequest, "the brokers' own topics cannot be deleted");
+        }
+        self.log_event(EventText::topic_deleted(&topic.name));
+        self.pending.record(Record::RemoveTopic(id));
+        Ok(())
+    }
+
+    pub(super) fn alter_topics(
+        &mut self,
+        topics: &[ConfigChange],
+        validate_only: bool,
+    ) -> Vec<Outcome> {
+        let repeated = repeated(topics.iter().map(|alteration| alteration.topic));
+        first_topics_of(topics, |alteration| {
+            if repeated.contains(&alteration.topic) {
+                return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
+            }
+            self.alter_topic(alteration, validate_only)
+        })
+    }
+
+    fn alter_topic(&mut self, alteration: &ConfigChange, validate_only: bool) -> Outcome {
+        let topic = self.known_topic(alteration.topic)?;
+        if let Some(name) = repeated(alteration.edits.iter().map(|(name, _)| name)).first() {
+            return reject(ErrorCode::InvalidRequest, format!("the request names {name} twice"));
+        }
+        let mut overrides = topic.settings.overrides.clone();
+        overrides.retain(|_, _| !alteration.replace_all);
+        for (name, edit) in &alteration.edits {
+            match edited(&topic.settings, name, edit)? {
+                Some(value) => overrides.insert(name.clone(), value),
+                None => overrides.remove(name),
+            };
+        }
+        let settings = self.resolve(overrides)?;
+        check_cleanup(&topic.name, &settings)?;
+        if settings.min_isr > topic.settings.min_isr {
+            let fewest = topic.partitions().map(|(_, it)| rules::target(it).len()).min();
+            check_min_isr(&settings, fewest.unwrap_or(0))?;
+        }
+        let growth = settings.config_bytes().saturating_sub(topic.settings.config_bytes());
+        self.check_limit_on_configs(growth)?;
+        if !validate_only {
+            self.change_settings(alteration.topic, settings);
+        }
+        Ok(())
+    }
+
+    /// Applies the cluster's defaults to every topic, in case they changed with a restart.
+    pub(super) fn refresh_defaults(&mut self) {
+        let resolve = |it: &Topic| Some((it.id, self.resolve(it.settings.overrides.clone()).ok()?));
+        let resolved: Vec<_> = self.pending.cluster().topics().filter_map(resolve).collect();
+        resolved.into_iter().for_each(|(id, settings)| self.change_settings(id, settings));
+    }
+
+    fn change_settings(&mut self, id: TopicId, settings: TopicSettings) {
+        let topic = self.pending.cluster().topic(id).expect("the topic is known");
+        if topic.settings != settings {
+            let partitions: Vec<_> = topic.partitions().map(|(id, _)| id).collect();
+            self.put_topic(id, &topic.name.clone(), settings);
+            self.pending.review(partitions);
+        }
+    }
+
+    fn put_topic(&mut self, id: TopicId, name: &str, settings: TopicSettings) {
+        self.pending.record(Record::Topic {
+            id,
+            name: name.to_owned(),
+            settings: Box::new(settings),
+        });
+    }
+
+    fn resolve(&self, overrides: BTreeMap<String, String>) -> Outcome<TopicSettings> {
+        let invalid = |why| Rejection::new(ErrorCode::InvalidConfig, why);
+        let settings = self.topic_defaults.overridden(overrides).map_err(invalid)?;
+        let longest = settings.overrides.values().map(String::len).max().unwrap_or(0);
+        if longest > MAX_STRING_BYTES || settings.config_bytes() > MOST_CONFIG_BYTES_PER_TOPIC {
+            return Err(invalid(format!(
+                "a config's value may have {MAX_STRING_BYTES} bytes, and all of a topic's \
+                 {MOST_CONFIG_BYTES_PER_TOPIC}; for every replica of a topic, write *"
+            )));
+        }
+        Ok(settings)
+    }
+
+    fn known_topic(&self, id: TopicId) -> Outcome<&Topic> {
+        let unknown =
+            || Rejection::new(ErrorCode::UnknownTopicOrPartition, "the topic does not exist");
+        self.pending.cluster().topic(id).ok_or_else(unknown)
+    }
+
+    fn check_shape(&self, shape: &Shape, budget: &mut usize) -> Outcome<Placer> {
+        let Shape { partitions, replicas, assigned } = *shape;
+        if partitions == 0 {
+            return reject(ErrorCode::InvalidPartitions, "a topic needs at least one partition");
+        }
+        for brokers in assigned.unwrap_or_default() {
+            check_brokers(&self.pending, brokers, |_| false)?;
+            if brokers.len() != replicas {
+                let why =
+                    format!("every partition must have {replicas} replicas, not {}", brokers.len());
+                return reject(ErrorCode::InvalidReplicaAssignment, why);
+            }
+        }
+        let placer = Placer::new(&self.pending, self.settings.copyset_peers);
+        if !(1..=placer.brokers()).contains(&replicas) {
+            let why = format!(
+                "{replicas} replicas cannot be placed on {} usable brokers",
+                placer.brokers()
+            );
+            return reject(ErrorCode::InvalidReplicationFactor, why);
+        }
+        let Some(left) = budget.checked_sub(partitions.saturating_mul(replicas)) else {
+            let why =
+                format!("one request may create {MOST_REPLICAS_AT_ONCE} replicas; use several");
+            return reject(ErrorCode::PolicyViolation, why);
+        };
+        *budget = left;
+        Ok(placer)
+    }
+
+    fn add_partitions(&mut self, topic: TopicId, shape: &Shape, mut placer: Placer) {
+        let first = self.pending.cluster().topic(topic).map_or(0, |topic| topic.partitions.len());
+        for offset in 0..shape.partitions {
+            let id = PartitionId { topic, index: (first + offset) as u32 };
+            let brokers = match shape.assigned {
+                Some(assigned) => assigned[offset].clone(),
+                None => placer.choose_brokers(&self.pending, shape.replicas),
+            };
+            let disk = |broker| placer.choose_disk(&self.pending, broker).expect("it has a disk");
+            let places: Vec<_> = brokers.into_iter().map(disk).collect();
+            let mut partition = empty_partition(self.pending.cluster().next_replica(), &places);
+            self.pending.settle(id, &mut partition);
+            self.pending.record(Record::Partition(id, partition));
+            if let Some(assigned) = shape.assigned {
+                self.pending.pin(id, &assigned[offset]);
+            }
+        }
+    }
+}
+
+impl<'a> Shape<'a> {
+    fn assigned(assigned: &'a [Vec<NodeId>]) -> Self {
+        let replicas = assigned.first().map_or(0, Vec::len);
+        Self { partitions: assigned.len(), replicas, assigned: Some(assigned) }
+    }
+
+    fn of_growth(topic: &Topic, growth: &'a NewPartitions) -> Outcome<Self> {
+        let (have, total) = (topic.partitions.len(), growth.total as usize);
+        if topic.is_internal() {
+            let why = "more partitions would hide groups and transactions from their coordinators";
+            return reject(ErrorCode::InvalidRequest, why);
+        }
+        if total <= have {
+            let why = format!("the topic has {have} partitions already, and can only gain more");
+            return reject(ErrorCode::InvalidPartitions, why);
+        }
+        let (partitions, assigned) = (total - have, growth.assigned.as_deref());
+        if assigned.is_some_and(|assigned| assigned.len() != partitions) {
+            let why = format!("each of the {partitions} new partitions needs one list of brokers");
+            return reject(ErrorCode::InvalidReplicaAssignment, why);
+        }
+        Ok(Self { partitions, replicas: rules::target(&topic.partitions[0]).len(), assigned })
+    }
+}
+
+/// A new partition. Nothing is committed yet, so every replica starts in the ISR.
+fn empty_partition(first_replica: ReplicaId, places: &[Place]) -> Partition {
+    let replica = |(replica_id, place): (u64, &Place)| Replica {
+        id: ReplicaId::new(replica_id),
+        node: place.broker,
+        disk: place.disk,
+        state: ReplicaState::InSync,
+    };
+    Partition {
+        version: Default::default(),
+        epoch: Default::default(),
+        leader: Some(first_replica),
+        replicas: (first_replica.get()..).zip(places).map(replica).collect(),
+        min_isr: 1,
+        known_committed: Default::default(),
+        start: Default::default(),
+        written_off: None,
+        moving: None,
+    }
+}
+
+/// Checks an operator's list. A broker that `has_replica` already needs no disk for a new one.
+pub fn check_brokers(
+    pending: &PendingImage,
+    brokers: &[NodeId],
+    has_replica: impl Fn(NodeId) -> bool,
+) -> Outcome {
+    let fault = |&id: &NodeId| match pending.cluster().broker(id) {
+        None => Some(format!("there is no broker {id}")),
+        Some(broker) if !has_replica(id) && listed_disks(pending, broker).next().is_none() => {
+            Some(format!("broker {id} is being drained, or has no disk"))
+        }
+        Some(_) => None,
+    };
+    let why = match repeated(brokers.iter()).first() {
+        Some(id) => Some(format!("broker {id} is named twice")),
+        None if brokers.is_empty() => Some("a partition needs at least one broker".to_owned()),
+        None => brokers.iter().find_map(fault),
+    };
+    why.map_or(Ok(()), |why| reject(ErrorCode::InvalidReplicaAssignment, why))
+}
+
+fn check_name(name: &str) -> Outcome {
+    let is_legal = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+    if matches!(name, "" | "." | "..") || name.len() > LONGEST_NAME || !name.chars().all(is_legal) {
+        let why = format!("a name is 1 to {LONGEST_NAME} letters, digits, '.', '_' or '-'");
+        return reject(ErrorCode::InvalidTopicException, why);
+    }
+    Ok(())
+}
+
+/// Requires the internal topics to be compacted only, whoever creates or alters them. Retention
+/// would delete live offsets.
+fn check_cleanup(name: &str, settings: &TopicSettings) -> Outcome {
+    if Topic::is_internal_name(name) && (settings.cleanup.delete || !settings.cleanup.compact) {
+        let why = "groups and transactions need their topics compacted, and nothing deleted";
+        return reject(ErrorCode::InvalidConfig, why);
+    }
+    Ok(())
+}
+
+/// Refuses a `min.insync.replicas` set on the topic that its replicas could never meet. The
+/// cluster's default is not checked, because it is capped for a topic with fewer replicas.
+fn check_min_isr(settings: &TopicSettings, replicas: usize) -> Outcome {
+    let minimum = settings.min_isr;
+    if settings.overrides.contains_key("min.insync.replicas") && usize::from(minimum) > replicas {
+        let why = format!(
+            "min.insync.replicas={minimum} cannot be met with a replication factor of {replicas}; \
+             lower the one or raise the other"
+        );
+        return reject(ErrorCode::InvalidConfig, why);
+    }
+    Ok(())
+}
+
+/// A setting's new value, or `None` for the default.
+fn edited(settings: &TopicSettings, name: &str, edit: &Edit) -> Outcome<Option<String>> {
+    let (items, adds) = match edit {
+        Edit::Set(value) => return Ok(Some(value.clone())),
+        Edit::Delete => return Ok(None),
+        Edit::Append(items) => (items, true),
+        Edit::Subtract(items) => (items, false),
+    };
+    let is_list = name == "cleanup.policy" || name.ends_with(".throttled.replicas");
+    let Some(setting) = TopicSetting::named(name).filter(|_| is_list) else {
+        return reject(ErrorCode::InvalidConfig, format!("{name} is not a list"));
+    };
+    let split = |list: &str| -> Vec<String> {
+        list.split(',').map(str::trim).filter(|it| !it.is_empty()).map(str::to_owned).collect()
+    };
+    let (mut list, items) = (split(&setting.value_in(settings)), split(items));
+    let named: BTreeSet<_> = items.iter().collect();
+    list.retain(|item| !named.contains(item));
+    list.extend(items.into_iter().filter(|_| adds));
+    Ok(Some(list.join(",")))
+}
+
+/// Serves as many of a request's topics as one request may have, and refuses the rest.
+fn first_topics_of<Asked, T>(
+    topics: &[Asked],
+    serve: impl FnMut(&Asked) -> Outcome<T>,
+) -> Vec<Outcome<T>> {
+    let mut outcomes: Vec<_> = topics.iter().take(MOST_TOPICS_AT_ONCE).map(serve).collect();
+    let why = format!("one request may name {MOST_TOPICS_AT_ONCE} topics; use several");
+    outcomes.resize_with(topics.len(), || reject(ErrorCode::PolicyViolation, &why));
+    outcomes
+}
+
+fn repeated<T: Ord + Copy>(items: impl Iterator<Item = T>) -> BTreeSet<T> {
+    let mut seen = BTreeSet::new();
+    items.filter(|&item| !seen.insert(item)).collect()
+}

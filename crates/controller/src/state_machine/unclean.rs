@@ -1,0 +1,275 @@
+//! Unclean leader election: the only way in which acknowledged records are given up, and only at an
+//! operator's request.
+//!
+//! # Invariant
+//!
+//! No replica survives an unclean election that could hold what the leader has given up. Each such
+//! replica is replaced by a fresh one. The offsets that no remaining replica has are written off,
+//! or none could ever become complete, and they are exactly those that the operator is told of.
+
+use std::ops::Range;
+
+use hawser_model::metadata::{Partition, Replica, ReplicaState, Truncation, WriteOff};
+use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::control::{Candidate, ProducerStateCondition};
+
+use super::index::place;
+use super::mover::{Mover, Queue, staying_brokers, target_places};
+use super::{Outcome, StateMachine, reject};
+use crate::rules::{self, Environment, Health};
+
+/// More gaps than this are described by their count and their bounds.
+const MOST_LISTED_GAPS: usize = 20;
+
+impl StateMachine {
+    pub(super) fn elect_survivor(&mut self, id: PartitionId) -> Outcome<String> {
+        if self.pending.partition(id).leader.is_some() {
+            return self.reject_as_needless(id);
+        }
+        let mut places = self.pending.partition(id).replicas.iter().map(place);
+        if places.all(|it| self.pending.health(it) < Health::Degraded) {
+            let why = "no replica is running; start one, or give up all records with `hawser elect-unclean`";
+            return reject(ErrorCode::EligibleLeadersNotAvailable, why);
+        }
+        self.elect_unclean(id)
+    }
+
+    /// Holds an unclean election, and returns what is lost, in words for the operator.
+    pub(super) fn elect_unclean(&mut self, id: PartitionId) -> Outcome<String> {
+        if self.pending.partition(id).leader.is_some() {
+            return self.write_off_leaders_gaps(id);
+        }
+        let candidates = self.running_candidates(id).or_else(|awaited| {
+            let why = format!("waiting for {awaited}; try again");
+            reject(ErrorCode::EligibleLeadersNotAvailable, why)
+        })?;
+        let survivor = choose_survivor(&candidates);
+        let (home, written_off, loss) = match &survivor {
+            Some((candidate, replica)) => {
+                let truncation = self.truncation_by_electing(id, candidate, replica);
+                let earlier = self.pending.partition(id).written_off.as_deref();
+                let written_off = WriteOff {
+                    gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
+                    truncation: truncation.or(self.pending.partition(id).truncation()),
+                };
+                (place(replica), written_off, describe_loss(candidate, truncation))
+            }
+            None => {
+                let loss = "ALL of its records are lost".to_owned();
+                let truncation =
+                    Truncation { at: Offset::ZERO, epoch: self.pending.partition(id).epoch };
+                let written_off = WriteOff { gaps: Vec::new(), truncation: Some(truncation) };
+                (self.home_for_empty_replica(id)?, written_off, loss)
+            }
+        };
+        let first_fresh = self.pending.cluster().next_replica();
+        self.pending.revise(id, |partition, _| {
+            start_again(partition, home, survivor.map(|(_, best)| best.id), first_fresh);
+            partition.written_off = Some(Box::new(written_off));
+        });
+        Ok(format!("{} goes to broker {}, and {loss}", self.pending.name(id), home.broker))
+    }
+
+    /// Each running replica's candidate report or, as the error, what an unclean election has to
+    /// wait for.
+    pub(super) fn running_candidates(
+        &self,
+        id: PartitionId,
+    ) -> Result<Vec<(Candidate, Replica)>, String> {
+        let view = self.pending.view(id);
+        let replicas = self.pending.partition(id).replicas.iter();
+        let candidate = |replica: &Replica| match view.candidate(replica) {
+            None => Err(format!("broker {} to say what it holds", replica.node)),
+            Some(it) if it.producer_state_condition == ProducerStateCondition::Rebuilding => {
+                Err(format!("broker {} to rebuild its producer state from its log", replica.node))
+            }
+            Some(it) => Ok((it.clone(), *replica)),
+        };
+        replicas.filter(|it| view.health(it) >= Health::Degraded).map(candidate).collect()
+    }
+
+    /// `None` if the survivor was given every committed batch, and nothing shows it to have lost any
+    /// from its end.
+    fn truncation_by_electing(
+        &self,
+        id: PartitionId,
+        survivor: &Candidate,
+        replica: &Replica,
+    ) -> Option<Truncation> {
+        let election = &self.pending.elections[&id];
+        let known = election.reports.values().map(|(_, it)| it.committed);
+        let was_holder = replica.state.is_holder() || election.up_to_date.contains(&replica.id);
+        let is_up_to_date = was_holder
+            && survivor.position
+                >= known.fold(self.pending.partition(id).known_committed, LogPosition::max);
+        (!is_up_to_date).then_some(Truncation { at: survivor.position.end, epoch: election.epoch })
+    }
+
+    /// The offsets that the leader has asked its followers for in vain, and that every running
+    /// replica reports as missing too.
+    pub(super) fn gaps_that_no_replica_can_fill(&self, id: PartitionId) -> Vec<Range<Offset>> {
+        let partition = self.pending.partition(id);
+        let of_leader = partition.leader.and_then(|leader| self.progress.get(&leader));
+        let Some(report) = of_leader.filter(|it| it.backfill.is_some_and(|it| it.lacks_source))
+        else {
+            return Vec::new();
+        };
+        let running = partition.replicas.iter().filter(|replica| self.is_running(replica));
+        let gaps = running.map(|it| self.progress.get(&it.id).map_or(&[][..], |it| &it.gaps));
+        let common = gaps.fold(report.gaps.clone(), |common, gaps| intersection(&common, gaps));
+        // Reports trail a write-off by a second or so.
+        let given_up = partition.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
+        if intersection(&common, given_up) == common { Vec::new() } else { common }
+    }
+
+    pub(super) fn is_running(&self, replica: &Replica) -> bool {
+        self.pending.health(place(replica)) >= Health::Degraded
+    }
+
+    /// Gives up the gaps that no replica can fill, in a partition that has a leader. The leader
+    /// stays, and so do the running replicas, which have the same log and the same gaps.
+    fn write_off_leaders_gaps(&mut self, id: PartitionId) -> Outcome<String> {
+        let gaps = self.gaps_that_no_replica_can_fill(id);
+        if gaps.is_empty() {
+            return self.reject_as_needless(id);
+        }
+        let loss = describe_gaps(&gaps);
+        let away = self.pending.partition(id).replicas.iter().filter(|it| !self.is_running(it));
+        let fresh = (self.pending.cluster().next_replica().get()..).map(ReplicaId::new);
+        let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
+        self.pending.revise(id, |partition, _| {
+            replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
+            let written_off = partition.written_off.get_or_insert_default();
+            written_off.gaps = with_earlier_gaps(&gaps, Some(written_off), Offset::MAX);
+        });
+        Ok(format!("{} keeps its leader, and {loss}", self.pending.name(id)))
+    }
+
+    fn reject_as_needless(&self, id: PartitionId) -> Outcome<String> {
+        reject(ErrorCode::ElectionNotNeeded, format!("{} has a leader", self.pending.name(id)))
+    }
+
+    /// The command that accepts this partition's loss, as the status recommends it.
+    pub(super) fn unclean_election_command(&self, id: PartitionId) -> String {
+        format!("`hawser elect-unclean {} {} --accept-loss`", self.pending.topic_name(id), id.index)
+    }
+
+    fn home_for_empty_replica(&mut self, id: PartitionId) -> Outcome<Place> {
+        let places = target_places(self.pending.partition(id));
+        let mover = Mover::new(&mut self.pending, &self.settings, Queue::Unlimited);
+        let home =
+            |&it: &Place| mover.find_target(id, &staying_brokers(&places, it), Some(it), |_| true);
+        let nowhere =
+            || reject(ErrorCode::EligibleLeadersNotAvailable, "no disk can take a replica");
+        places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
+    }
+}
+
+/// The complete replica that has come furthest, unless another has more records in spite of its
+/// gaps.
+fn choose_survivor(candidates: &[(Candidate, Replica)]) -> Option<(Candidate, Replica)> {
+    let held = |it: &Candidate| it.position.end.get() - count_offsets(&it.gaps);
+    let (complete, others): (Vec<&_>, Vec<&_>) = candidates.iter().partition(|(it, _)| it.complete);
+    let furthest = complete.into_iter().max_by_key(|(it, _)| it.position);
+    others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).cloned()
+}
+
+fn describe_loss(survivor: &Candidate, truncation: Option<Truncation>) -> String {
+    let mut losses = Vec::new();
+    losses.extend((!survivor.gaps.is_empty()).then(|| describe_gaps(&survivor.gaps)));
+    let end = survivor.position.end;
+    losses.push(format!("any acknowledged records from offset {end} on are lost"));
+    if truncation.is_some() {
+        losses.push("any transaction that is open at that offset is aborted".to_owned());
+    }
+    if let ProducerStateCondition::Rebuilt { hidden_transactions } =
+        survivor.producer_state_condition
+    {
+        losses.push("its producer state was corrupt, and has been rebuilt from its log".to_owned());
+        losses.extend((hidden_transactions > 0).then(|| {
+            format!(
+                "{hidden_transactions} transactions may have ended among the lost records, so \
+                 read_committed consumers are not shown what they wrote before those"
+            )
+        }));
+    }
+    losses.join("; ")
+}
+
+/// Describes the lost records for an operator. `gaps` must not be empty.
+pub(super) fn describe_gaps(gaps: &[Range<Offset>]) -> String {
+    let bounds = |from, to| format!("between offsets {from} and {to}");
+    let places = if gaps.len() > MOST_LISTED_GAPS {
+        format!("in {} gaps {}", gaps.len(), bounds(gaps[0].start, gaps[gaps.len() - 1].end))
+    } else {
+        gaps.iter().map(|gap| bounds(gap.start, gap.end)).collect::<Vec<_>>().join(", ")
+    };
+    format!("{} records {places} are lost", count_offsets(gaps))
+}
+
+fn count_offsets(gaps: &[Range<Offset>]) -> u64 {
+    gaps.iter().map(|gap| gap.end - gap.start).sum()
+}
+
+fn intersection(these: &[Range<Offset>], those: &[Range<Offset>]) -> Vec<Range<Offset>> {
+    let overlaps = these.iter().flat_map(|this| {
+        let later = &those[those.partition_point(|that| that.end <= this.start)..];
+        let overlapping = later.iter().take_while(|that| that.start < this.end);
+        overlapping.map(|that| this.start.max(that.start)..this.end.min(that.end))
+    });
+    overlaps.collect()
+}
+
+/// Merges new gaps with those given up earlier, except from `end` on, where new records will take
+/// the offsets.
+fn with_earlier_gaps(
+    gaps: &[Range<Offset>],
+    earlier: Option<&WriteOff>,
+    end: Offset,
+) -> Vec<Range<Offset>> {
+    let earlier = earlier.map_or(&[][..], |it| &it.gaps);
+    let mut all = [gaps, &intersection(earlier, &[Offset::ZERO..end])].concat();
+    all.sort_by_key(|gap| gap.start);
+    all.dedup_by(|next, kept| {
+        let touches = next.start <= kept.end;
+        if touches {
+            kept.end = kept.end.max(next.end);
+        }
+        touches
+    });
+    all
+}
+
+/// Puts an empty replica in the place of another.
+fn replace(partition: &mut Partition, old: ReplicaId, fresh: ReplicaId) {
+    for replica in partition.replicas.iter_mut().filter(|replica| replica.id == old) {
+        (replica.id, replica.state) = (fresh, ReplicaState::Behind);
+    }
+    let moving = partition.moving.iter_mut();
+    let listed = moving.flat_map(|it| it.original.iter_mut().chain(&mut it.target));
+    listed.filter(|replica_id| **replica_id == old).for_each(|replica_id| *replica_id = fresh);
+}
+
+fn start_again(
+    partition: &mut Partition,
+    home: Place,
+    survivor: Option<ReplicaId>,
+    fresh: ReplicaId,
+) {
+    let mut places = target_places(partition);
+    let slot = places.iter().position(|place| place.broker == home.broker).unwrap_or(0);
+    places[slot] = home;
+    let replica = |(replica_id, at): (u64, Place)| {
+        let (replica_id, state) = match at == home {
+            true => (survivor.unwrap_or(ReplicaId::new(replica_id)), ReplicaState::InSync),
+            false => (ReplicaId::new(replica_id), ReplicaState::Behind),
+        };
+        Replica { id: replica_id, node: at.broker, disk: at.disk, state }
+    };
+    partition.replicas = (fresh.get()..).zip(places).map(replica).collect();
+    partition.moving = None;
+    partition.known_committed = LogPosition::default();
+    rules::set_leader(partition, Some(partition.replicas[slot].id));
+}
