@@ -24,9 +24,9 @@ The [guard](raft-library.md#the-guard) asks "the other voters", but a controller
 - It does not end its survey while a witness proves that the log went further than any voter's that it has heard.
 - A learner's log sets no floor. After a blackout it may be the longest, and a learner cannot be elected.
 - A salvage needs the word of every controller that the salvaged metadata lists. Otherwise an emptied founder, whose file lists only
-  itself, would take the metadata from a broker and lead beside the two voters that it has forgotten.
-- A cluster is founded only by all the controllers in the list. A majority was enough before, and then two new controllers that could
-  not reach the old one would have founded their own.
+  itself, would take the metadata from a broker and put that in place of the sound logs of the voters that it has forgotten.
+- A cluster is founded only by all the controllers in the list. A majority was enough before, and then new controllers that could
+  not reach the old one might have founded their own.
 
 **What it cannot catch.** A first start and a start with an emptied disk look the same, and a new cluster must form with no extra
 command. So an emptied founder with an old file, cut off from every node that knows the cluster, founds another. The command prints the
@@ -43,3 +43,8 @@ leaving therefore hands over, and if it is elected during its own removal it com
 `cargo test -p hawser-controller --test stories voters` tells the stories, and runs 100 seeds in which one to six voters change under
 kills, cuts and lost disks. A third of the simulator's random runs have spare controllers and an operator who adds and removes at
 random. `cargo test -p hawser --test processes controllers` takes real processes from one controller to five and back under writes.
+
+The random story also passed once on seeds 100 to 2,099. We took six safeguards out in turn. Stories failed without the wait for a
+learner, without asking whoever has spoken, and without the rule for founding. The story of the emptied founder did not notice a salvage
+made without the others' word, and now does. No story fails when a leader that is leaving commits, or when the library is told of an
+acknowledgement beyond the leader's own disk, so those two rest on reasoning alone.

@@ -38,7 +38,7 @@ It does votes, log matching, the commit rule, learners and joint consensus. It h
 ## What it cost
 
 **The quorum did not come out smaller**, as we had hoped it would. `wc -l` over `quorum.rs`, `quorum/` and `store.rs`, less the new
-`quorum/tests.rs`, gave 1,822 before and 2,277 after. What went is 15 of the 324 packages in `Cargo.lock`, `protoc` in the build, and our
+`quorum/tests.rs`, gave 1,822 before and 2,277 after. [Changing voters](changing-voters.md) and other work have since made it 2,681. What went is 15 of the 324 packages in `Cargo.lock`, `protoc` in the build, and our
 writes to the old library's internal fields. A follower now decodes each entry twice, once to check it.
 
 Simulated time from the active controller's end to its successor's election is the same with both libraries. We ran the faults of

@@ -260,6 +260,7 @@ fn an_emptied_founder_salvages_nothing_alone_while_the_voters_that_it_forgot_are
     start_all(&mut sim);
     sim.kill(A, Crash);
     sim.run_until_led_by_another_than(scans, A);
+    assert!(sim.cluster().position.index < 1000, "a salvage has replaced the others' log");
 }
 
 #[test]
