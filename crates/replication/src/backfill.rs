@@ -1,10 +1,11 @@
-//! Which part of its missing history a replica asks for next, and of whom.
+//! Backfill: chooses which part of a gap a replica fetches next, and from which other replica.
 //!
 //! # Invariant
 //!
-//! It asks only for records that it knows to be committed, which are the same on every replica.
-//! The newest window comes first, so that retention shortens the job. Within a window it goes
-//! forwards, so that the window becomes one segment.
+//! A replica asks only for records that it knows to be committed, which are the same on every
+//! replica. A gap is fetched in windows, the newest first, because retention may delete the oldest
+//! records before their turn comes. Each window is fetched in offset order, so that it becomes one
+//! segment.
 
 use std::ops::Range;
 
@@ -14,7 +15,7 @@ use hawser_protocol::peer::backfill::Chunk;
 
 use crate::Log;
 
-/// The size of a record, until some have been seen.
+/// The assumed size of a record until the first chunk has arrived.
 const GUESSED_RECORD_BYTES: u64 = 1024;
 
 #[derive(Debug, Default)]
@@ -23,7 +24,7 @@ pub struct Backfill {
     cursor: Option<Offset>,
     /// The replica that served the last chunk.
     source: Option<ReplicaId>,
-    /// The replicas that have failed us since.
+    /// The replicas that have failed to serve a request since the last chunk arrived.
     failed: Vec<ReplicaId>,
     done_bytes: u64,
     done_offsets: u64,
@@ -40,14 +41,16 @@ impl Backfill {
         Some(newest.start + (newest.end - newest.start).saturating_sub(window)..newest.end)
     }
 
-    /// What follows the last chunk, while that still counts as missing.
+    /// The rest of the gap after the last chunk. `None` if the offset after that chunk is not
+    /// missing.
     pub fn rest_of_window(&self, log: &Log) -> Option<Range<Offset>> {
         let cursor = self.cursor?;
         fillable(log).find(|gap| gap.contains(&cursor)).map(|gap| cursor..gap.end)
     }
 
-    /// The source that last served us, or else an in-sync follower, which spares the leader.
-    /// `None` when all have failed us; the next call tries them again.
+    /// Chooses the replica that served the last chunk, or else an in-sync follower, which spares
+    /// the leader. Returns `None` when every candidate has failed; the next call tries them all
+    /// again.
     pub fn next_source(
         &mut self,
         own: ReplicaId,
@@ -61,12 +64,8 @@ impl Backfill {
         let untried = |replica: &&Replica| replica.id != own && !self.failed.contains(&replica.id);
         let best =
             partition.replicas.iter().filter(untried).filter(can_serve).min_by_key(|replica| {
-                let replica_id = Some(replica.id);
-                (
-                    replica_id != self.source,
-                    replica.state != ReplicaState::InSync,
-                    replica_id == partition.leader,
-                )
+                let id = Some(replica.id);
+                (id != self.source, replica.state != ReplicaState::InSync, id == partition.leader)
             });
         if best.is_none() {
             self.failed.clear();
@@ -90,7 +89,7 @@ impl Backfill {
         self.done_bytes
     }
 
-    /// An estimate, from the records seen so far.
+    /// Estimates the size of all gaps from the average size of the records fetched so far.
     pub fn remaining_bytes(&self, log: &Log) -> u64 {
         let offsets: u64 = log.gaps().iter().map(|gap| gap.end - gap.start).sum();
         offsets.saturating_mul(self.bytes_per_offset())

@@ -1,14 +1,15 @@
-//! When a replica is compacted, and whose history it may mix with its own.
+//! Decides when a replica is compacted, and whether a backfilled chunk is safe to store in it.
 //!
-//! The leader sets a goal, and each replica compacts itself up to there. Tombstones and spent
-//! markers are purged by a later pass, once every replica has been clean past them for the topic's
-//! `delete.retention.ms`.
+//! The leader sets a goal offset, and each replica compacts itself up to there. Tombstones, and
+//! transaction markers with no record left, are purged by a later pass, once every replica has been
+//! compacted past them for the topic's `delete.retention.ms`.
 //!
 //! # Invariant
 //!
-//! A replica never holds a dead record whose tombstone it lacks, so no deleted key comes back and
-//! no aborted record passes for committed. That rests on the marks alone, not on what a leader
-//! says: they reach the disk before the history that they describe, and travel with every chunk.
+//! A replica never holds a superseded or aborted record without the tombstone or marker that
+//! cancels it. So no deleted key comes back and no aborted record is read as committed. This
+//! depends only on the [`CompactionMarks`], not on what a leader says: they reach the disk before
+//! the batches that they describe, and are sent with every backfilled chunk.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset};
 use hawser_protocol::peer::pull::CompactionTargets;
 use hawser_storage::{Compacted, CompactionOrder};
 
-/// A pass that was given up is not tried again for this long.
+/// How long to wait before retrying a pass that was abandoned.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
@@ -33,7 +34,7 @@ enum Pass {
     Underway {
         purges: bool,
     },
-    /// History has changed under it, so its outcome proves nothing.
+    /// A chunk was backfilled during the pass, so its result does not show that the log is clean.
     Invalidated,
     GivenUp {
         at: Instant,
@@ -45,7 +46,8 @@ enum Pass {
 pub enum CompactionStep {
     Nothing,
     WaitFor(Duration),
-    /// A purge is due, unless `delete.retention.ms` has been raised without this replica knowing.
+    /// A purge is due. First the broker must confirm with the controller that `delete.retention.ms`
+    /// has not been raised.
     ConfirmSettings,
     Order(CompactionOrder),
 }
@@ -54,11 +56,11 @@ pub enum CompactionStep {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TombstoneRetention {
     pub age: Duration,
-    /// The controller has just shown that it is up to date.
+    /// Whether the controller has just confirmed that `age` is up to date.
     pub is_confirmed: bool,
 }
 
-/// Whether a chunk from another replica fits with this one's history.
+/// Whether a chunk from another replica is safe to store, given how far each has been compacted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fit {
     Fits,
@@ -77,8 +79,8 @@ impl Compaction {
         matches!(self.pass, Pass::Underway { .. } | Pass::Invalidated)
     }
 
-    /// For a replica that is complete, and has decided every transaction before `stable`.
-    /// An order does not yet list what was aborted.
+    /// Decides the next step for a replica that has no gaps. `stable` is its last stable offset.
+    /// The caller must add the aborted transactions to an order.
     pub fn step(
         &mut self,
         stable: Offset,
@@ -110,7 +112,7 @@ impl Compaction {
 
     fn purge(&mut self, retention: TombstoneRetention, now: ClusterNow) -> CompactionStep {
         let marks = &mut self.marks;
-        // A marker is spent only if its records are gone from every replica, not just from this
+        // A marker may be purged only once its records are gone from every replica, not just this
         // one.
         if !marks.has_tombstones || self.targets.horizon.min(marks.clean) < marks.goal {
             return CompactionStep::Nothing;
@@ -140,7 +142,7 @@ impl Compaction {
         }
     }
 
-    /// Judges a chunk that begins at `from`, by its source's marks.
+    /// Checks a chunk that begins at `from` against the marks of the replica that served it.
     pub fn judge(&self, from: Offset, source: &CompactionMarks) -> Fit {
         if source.clean.max(from) < self.marks.purged {
             Fit::SourceIsStale
@@ -151,7 +153,8 @@ impl Compaction {
         }
     }
 
-    /// Makes the marks true of this replica with the chunk in it, once what was stale is forgotten.
+    /// Updates the marks to describe this replica with the chunk stored. The caller must first have
+    /// discarded any records that [`Self::judge`] found stale.
     pub fn merge(&mut self, from: Offset, source: &CompactionMarks) {
         let marks = &mut self.marks;
         if from < source.purged {

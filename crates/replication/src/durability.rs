@@ -1,16 +1,16 @@
-//! What of a log has reached its disk.
+//! Tracks how much of a log has been fsynced.
 //!
 //! # Invariant
 //!
-//! [`Durability::on_disk`] describes the log as it is now, never a part that has been cut: a sync
-//! that was begun before a truncation vouches only for what survived it.
+//! [`Durability::on_disk`] describes the log as it is now, never a part that has been truncated: an
+//! fsync that began before a truncation counts only for the records that survived it.
 
 use std::collections::VecDeque;
 
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_storage::Ticket;
 
-/// A log's extent at one moment.
+/// A log's end offset and adopted leader epoch at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub end: Offset,

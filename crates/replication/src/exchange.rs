@@ -1,17 +1,17 @@
-//! One end of a session of the live stream: numbers messages, and notices when one is lost.
+//! One end of a replication stream's session. It numbers messages, and detects when one is lost.
 //!
 //! # Invariant
 //!
-//! The messages accepted are a prefix of those that the other end sent. Whatever carries news is
-//! acknowledged in the end, or probed for, so a loss is always found; and an acknowledgement needs
-//! none itself, so an idle session falls silent.
+//! The messages accepted are a prefix of those that the other end sent. Every message with content
+//! is eventually acknowledged or followed by a probe, so a loss is always detected. An
+//! acknowledgement is not itself acknowledged, so an idle session sends nothing.
 
 use std::time::Duration;
 
 use hawser_model::Instant;
 use hawser_protocol::peer::pull::{Envelope, Session};
 
-/// How long news may go unacknowledged before the other end is asked about it.
+/// How long a message may go unacknowledged before the other end is probed.
 const PROBE_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
@@ -20,9 +20,9 @@ pub struct Exchange {
     sent: u64,
     received: u64,
     acknowledged: u64,
-    /// The last message of ours that needs acknowledging.
+    /// The number of the last message sent that needs an acknowledgement.
     last_to_acknowledge: u64,
-    /// When we began to wait for that, or last heard.
+    /// When the wait for an acknowledgement began, or when the last one arrived if that is later.
     waiting_since: Instant,
     probed_at: Instant,
     owes_acknowledgement: bool,
@@ -50,12 +50,12 @@ impl Exchange {
         self.session
     }
 
-    /// The last of our messages that the other end is known to have taken in.
+    /// The number of the last message that the other end is known to have received.
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged
     }
 
-    /// How long the other end has had news to acknowledge, and acknowledged nothing.
+    /// How long the other end has owed an acknowledgement without sending any.
     pub fn unanswered_for(&self, now: Instant) -> Duration {
         if self.acknowledged < self.last_to_acknowledge {
             now - self.waiting_since
@@ -73,7 +73,8 @@ impl Exchange {
         self.must_send = true;
     }
 
-    /// Has the next message sent, and answered, at once. Returns its number.
+    /// Makes the next message due at once, and has it ask for an immediate answer. Returns that
+    /// message's number.
     pub fn probe(&mut self) -> u64 {
         (self.must_send, self.must_probe) = (true, true);
         self.sent + 1
@@ -95,7 +96,8 @@ impl Exchange {
         Envelope { session: self.session, number: self.sent, received: self.received, urgent }
     }
 
-    /// False if an earlier message was lost, and with it the session.
+    /// Records a received message. Returns false if an earlier one was lost, which ends the
+    /// session.
     #[must_use]
     pub fn receive(&mut self, envelope: &Envelope, has_content: bool, now: Instant) -> bool {
         if envelope.number != self.received + 1 {
@@ -110,7 +112,8 @@ impl Exchange {
         true
     }
 
-    /// A peer that is known to be down is not probed until it is back.
+    /// Schedules owed acknowledgements and overdue probes. A peer that is known to be down is not
+    /// probed until it is back.
     pub fn tick(&mut self, peer_is_up: bool, now: Instant) {
         self.must_send |= self.owes_acknowledgement;
         let overdue = self.unanswered_for(now).min(now - self.probed_at) > PROBE_AFTER;

@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! Once accepted, the log is a prefix of the leader's, gaps aside. Until then it vouches for no
-//! record and believes nothing of what is committed, for its own end may be records that the leader
-//! never had.
+//! Once the leader has accepted the follower, its log is a prefix of the leader's, apart from gaps.
+//! Until then it reports no progress and does not advance its high watermark, because its log may
+//! end in records that the leader never had.
 
 use hawser_model::{LeaderEpoch, NodeId, Nonce, Offset, PartitionId};
 use hawser_protocol::peer::pull::{Follow, Progress, Step};
@@ -19,7 +19,7 @@ pub struct Follower {
     pub has_free_space: bool,
     state: State,
     reported: Option<Progress>,
-    /// The pieces of a jump that is under way.
+    /// The pieces of producer state received so far for an unfinished jump.
     incoming: Option<Box<Incoming>>,
 }
 
@@ -29,7 +29,8 @@ enum State {
     Accepted {
         epoch_start: Offset,
     },
-    /// It cannot take what this leader has. It keeps its bytes and waits for an operator.
+    /// The follower cannot apply what the leader sent, as when that would truncate committed
+    /// records. It keeps its log and waits for an operator.
     InConflict,
 }
 
@@ -46,7 +47,8 @@ impl Follower {
         matches!(self.state, State::InConflict)
     }
 
-    /// Starts over. Only what answers this very request may be given to [`Self::take`].
+    /// Builds a new request to follow the leader. From now on, only steps that answer this request
+    /// may be given to [`Self::take`].
     pub fn ask(&mut self, log: &Log, partition: PartitionId, disk_session: Nonce) -> Follow {
         self.state = State::Asking;
         self.reported = None;
@@ -102,7 +104,7 @@ impl Follower {
         }
     }
 
-    /// What the leader has not been told yet.
+    /// The follower's progress, if it has changed since it was last reported to the leader.
     pub fn unreported_progress(&mut self, log: &Log) -> Option<Progress> {
         let State::Accepted { epoch_start } = self.state else { return None };
         let on_disk = log.on_disk();

@@ -1,4 +1,4 @@
-//! The parts of its history that a replica lacks.
+//! A replica's gaps: the ranges of offsets that it has jumped over or found corrupt.
 //!
 //! # Invariant
 //!

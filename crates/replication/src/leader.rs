@@ -26,14 +26,13 @@ pub struct Leader {
     replica_id: ReplicaId,
     /// The partition as the controller last confirmed it.
     confirmed: Partition,
-    /// The log's end at election. Earlier leaders may have committed anything up to here.
+    /// The log end offset at election. Earlier leaders may have committed anything up to here.
     epoch_start: Offset,
     peers: Vec<Peer>,
     proposal: Option<Proposal>,
-    /// A follower has told us of a later epoch.
+    /// Whether a follower has reported a later leader epoch.
     deposed: bool,
-    /// A replica that commit waits for is long overdue, and the controller has not relieved us of
-    /// it.
+    /// Whether an electable follower is long overdue while an ISR proposal is still unanswered.
     stuck: bool,
 }
 
@@ -43,9 +42,11 @@ pub struct Peer {
     pub replica: Replica,
     subscription: Option<Subscription>,
     lag: Lag,
-    /// Commit waits for it so that it can draw level, and on until its proposal is settled.
+    /// Whether the follower is joining the ISR. Commits wait for it, first so that it can catch up
+    /// and then until the controller has decided on the proposal.
     joining: bool,
-    /// It was too slow, and is not let back before this.
+    /// If the follower was removed from the ISR for lagging, the earliest time at which it may
+    /// rejoin.
     barred_until: Option<Instant>,
 }
 
@@ -62,7 +63,7 @@ impl Peer {
         self.subscription.as_ref()?.progress
     }
 
-    /// The end of what it has on disk, once that counts toward commit.
+    /// The end of the follower's fsynced log. `None` until it has adopted the leader's epoch.
     fn durable(&self) -> Option<Offset> {
         self.progress().filter(|progress| progress.adopted).map(|progress| progress.durable)
     }
@@ -90,7 +91,7 @@ impl Leader {
         leader
     }
 
-    /// Takes in the partition's latest metadata, which is of this same epoch.
+    /// Applies the partition's latest metadata, which must have this leader's epoch.
     pub fn confirm(&mut self, partition: &Partition) {
         if let Some(settled) = self.proposal.take_if(|open| open.version < partition.version) {
             for peer in &mut self.peers {
@@ -129,7 +130,7 @@ impl Leader {
         &self.peers
     }
 
-    /// What the controller has yet to settle.
+    /// The ISR change that the controller has not decided on yet.
     pub fn proposal(&self) -> Option<&Proposal> {
         self.proposal.as_ref()
     }
@@ -142,17 +143,19 @@ impl Leader {
         self.deposed
     }
 
-    /// Whether there is reason to think that the cluster has gone on without this leader.
+    /// Whether there is reason to think that the cluster has elected another leader.
     pub fn is_cut_off(&self) -> bool {
         self.deposed || self.stuck
     }
 
-    /// Until this holds, the high watermark may be lower than one that a client has seen.
+    /// Whether the high watermark has reached this epoch's start. Until then it may be lower than
+    /// one that an earlier leader has shown to a client.
     pub fn knows_high_watermark(&self, log: &Log) -> bool {
         log.committed() >= self.epoch_start
     }
 
-    /// The latest epoch that is not after `epoch`, and where it ends.
+    /// Answers OffsetForLeaderEpoch: the latest epoch that is not after `epoch`, and its end
+    /// offset.
     pub fn end_of_epoch(&self, log: &Log, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
         if epoch >= self.epoch() {
             return (epoch == self.epoch()).then(|| (epoch, log.end()));
@@ -161,7 +164,7 @@ impl Leader {
         Some((found.unwrap_or(epoch), end))
     }
 
-    /// Gives a batch, already judged, its place. Returns its first offset.
+    /// Appends a batch that has passed [`Log::judge`], and returns its base offset.
     pub fn append(&self, log: &mut Log, batch: Submitted, now: Timestamp) -> Offset {
         let base = log.end();
         log.append(batch.place(base, self.epoch(), now));
@@ -169,16 +172,17 @@ impl Leader {
         base
     }
 
-    /// After an unclean election that may have lost the log's last batches, a transaction that is
-    /// open here may have ended long ago, with an outcome that nobody remembers. Left open, it
-    /// would hold the last stable offset for good, or be committed along with its producer's next
-    /// one.
+    /// Aborts the open transactions after an unclean election that may have lost the log's last
+    /// batches. Such a transaction may have ended long ago, with an outcome that no coordinator
+    /// remembers. Left open, it would hold back the last stable offset for ever, or be committed
+    /// along with its producer's next transaction.
     pub fn abort_truncated_transactions(&self, log: &mut Log, now: Timestamp) {
         if self.confirmed.truncation().is_none_or(|it| it.at != log.end()) {
             return;
         }
         for producer in log.producers_in_transaction() {
-            // It takes no serial of its own, so a marker that a coordinator still owes is appended.
+            // The marker uses up no serial number, so one that a coordinator still has to send is
+            // accepted.
             let serial = producer.last_marker().unwrap_or_default();
             let marker =
                 Submitted::marker(producer.id, producer.epoch, Outcome::Abort, serial, now);
@@ -192,8 +196,9 @@ impl Leader {
         }
     }
 
-    /// Whether every replica that may lead has taken this leader's log for its own. Until then one
-    /// of them may hold an earlier leader's last writes, and commit them if it is elected.
+    /// Whether every electable replica has adopted this leader's epoch and the high watermark is
+    /// known. Until then one of them may hold an earlier leader's last writes, and commit them if
+    /// it is elected.
     pub fn has_taken_over(&self, log: &Log) -> bool {
         self.commit_limit(log).is_some() && self.knows_high_watermark(log)
     }
@@ -204,7 +209,8 @@ impl Leader {
         commit::limit(commit::ceiling(&self.confirmed, self.epoch_start), durable)
     }
 
-    /// Tells the replicas how far all of them have been compacted, and how far any of them has.
+    /// Updates the compaction targets that followers are sent: how far every replica has been
+    /// compacted, and how far all must be, which is at least as far as any has been.
     pub fn update_compaction_targets(&self, log: &mut Log) {
         let marks = log.marks();
         let cleans =
@@ -220,9 +226,10 @@ impl Leader {
     }
 }
 
-/// What followers say, and what they are sent.
+/// Handles followers' requests and progress reports, and chooses what to send them.
 impl Leader {
-    /// False if `replica` is not a replica, as far as this leader knows yet.
+    /// Starts replicating to a follower. Returns false if the leader's metadata does not list
+    /// `replica_id` yet.
     pub fn subscribe(
         &mut self,
         log: &mut Log,
@@ -236,9 +243,9 @@ impl Leader {
         let identity = Joiner { replica_id, broker_epoch: by, disk_session: follow.disk_session };
         let subscription = Subscription::new(log, epoch_start, identity, follow);
         if subscription.is_accepted() {
-            // An earlier leader may have committed more than it told us. The follower may need
-            // those records, or the producer state as of them, before it can help to commit any
-            // others.
+            // An earlier leader may have committed more than this replica knows. The follower may
+            // need those records, or the producer state as of them, before it can help to commit
+            // any others.
             log.commit(log.boundary_before(follow.committed));
         }
         peer.subscription = Some(subscription);
@@ -263,7 +270,7 @@ impl Leader {
         }
     }
 
-    /// The followers that have something coming.
+    /// The followers that have something waiting to be sent to them.
     pub fn pending<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = (&'a Peer, Pending)> {
         self.peers.iter().filter_map(|peer| {
             Some((peer, peer.subscription.as_ref()?.pending(log, peer.is_electable())?))
@@ -278,7 +285,8 @@ impl Leader {
         self.pending(log).find(|(peer, _)| peer.replica.id == replica_id)
     }
 
-    /// The next step for a follower, with about `max_bytes` of batches at most, and its size.
+    /// The next step to send to a follower, with about `max_bytes` of batches at most, and its size
+    /// in bytes.
     pub fn feed(
         &mut self,
         log: &mut Log,

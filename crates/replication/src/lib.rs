@@ -1,7 +1,11 @@
-//! One replica of one partition: its log, and its part as leader or follower.
+//! One replica of one partition: its log, its producer state, and its role as leader or follower.
 //!
 //! Nothing here does I/O or reads a clock. A [`LocalReplica`] is told what happened, and is then
-//! asked what follows: changes for its disk, steps for its followers, progress for its leader.
+//! asked for the results: changes for its disk, steps for its followers, progress for its leader.
+//!
+//! Throughout, `committed` is the high watermark and `start` is the log start offset. A *step* is
+//! one instruction from a leader to a follower, such as to truncate or to append. The glossary in
+//! `docs/architecture.md` defines holder, doubtful, adopt, jump, gap and backfill.
 
 mod backfill;
 pub mod commit;

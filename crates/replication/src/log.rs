@@ -1,9 +1,9 @@
-//! A replica's log as its broker knows it, ahead of its disk.
+//! A replica's log as its broker sees it in memory, which may be ahead of its disk.
 //!
 //! # Invariant
 //!
-//! `start <= committed <= end`, and `committed` never falls. Every batch from `committed` on is in
-//! memory, so the disk is only ever read for records that no truncation can touch.
+//! `start <= committed <= end`, and `committed` never decreases. Every batch from `committed` on is
+//! in memory, so the disk is only ever read for records that cannot be truncated.
 //!
 //! Each edit takes effect here at once and is queued for the disk in the same order.
 
@@ -35,10 +35,12 @@ const BATCH_OVERHEAD_BYTES: u64 = 192;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// How much may be committed before the producer state is saved again.
+    /// How many bytes may be committed before the producer state is saved again. This bounds what
+    /// recovery replays.
     pub replay_bytes: u64,
     pub producer_expiry: Duration,
-    /// How many producers, and how many aborted transactions, go into one piece of a jump.
+    /// The most producers, and the most aborted transactions, in one piece of a jump's producer
+    /// state.
     pub piece_entries: usize,
 }
 
@@ -46,8 +48,8 @@ pub struct Limits {
 pub struct Log {
     replica_id: ReplicaId,
     limits: Limits,
-    /// The log start offset, which the controller has committed. It survives a crash in the
-    /// metadata, so nothing waits for the disk to record it.
+    /// The log start offset, which the controller has committed. The metadata preserves it across a
+    /// crash, so nothing waits for the disk to record it.
     start: Offset,
     committed: Offset,
     /// The last epoch in which this replica, as leader, has committed anything.
@@ -57,20 +59,22 @@ pub struct Log {
     gaps: Gaps,
     pub(crate) compaction: Compaction,
     producer_state: ProducerState,
-    /// The saved producer state was corrupt, so `producer_state` is incomplete and must be neither
-    /// used nor saved. This is what would replace it if an unclean election chose this replica.
+    /// Set if the saved producer state was corrupt. `producer_state` is then incomplete and must be
+    /// neither used nor saved. This rebuild replaces it if an unclean election chooses this
+    /// replica.
     rebuild: Option<Box<Rebuild>>,
-    /// How far the log has been read back since it was opened, in case of an unclean election.
+    /// How far the log has been read back since it was opened, to prepare for an unclean election.
     scanned: Offset,
-    /// Of the whole log, committed or not.
+    /// The leader epochs of the whole log, including uncommitted batches.
     epochs: Epochs,
     uncommitted: Uncommitted,
-    /// The weight of all that was committed since this log was opened.
+    /// The memory size in bytes of all batches committed since this log was opened.
     committed_weight: u64,
     last_save: (Offset, u64),
-    /// How many pieces of an unfinished jump the disk has, in place of the saved producer state.
+    /// How many pieces of an unfinished jump have been saved to disk, in place of this log's own
+    /// producer state.
     pieces_saved: usize,
-    /// The commit point that the disk has been given.
+    /// The high watermark that was last queued for the disk.
     noted: Offset,
     changes: Vec<Change>,
     durability: Durability,
@@ -115,7 +119,7 @@ impl Log {
             producer_state,
             rebuild,
             scanned: start,
-            // Whatever was replayed counts as a full share, or restarts could pile replays up.
+            // Any replay makes a save due, or repeated restarts would replay more and more.
             committed_weight: if replay.is_empty() { 0 } else { limits.replay_bytes },
             last_save: (replay.first().map_or(committed, |first| first.base), 0),
             pieces_saved: 0,
@@ -135,7 +139,7 @@ impl Log {
         self.fold_uncommitted();
     }
 
-    /// Brings what is known of producers up to the log's end.
+    /// Applies the uncommitted batches to the leader's view of producers, up to the log's end.
     pub(crate) fn fold_uncommitted(&mut self) {
         let from = self.uncommitted.folded.max(self.committed);
         for batch in self.tail.within(from..self.tail.end()) {
@@ -144,7 +148,7 @@ impl Log {
     }
 }
 
-/// Where the log stands.
+/// The log's offsets and condition.
 impl Log {
     pub fn start(&self) -> Offset {
         self.start
@@ -169,7 +173,7 @@ impl Log {
         Bounds { start: self.start, last_stable, high_watermark: self.committed }
     }
 
-    /// The end of what may be read from the disk.
+    /// The end of the records that are both committed and fsynced, and so may be read from disk.
     pub fn stored_end(&self) -> Offset {
         self.committed.min(self.on_disk().end)
     }
@@ -201,18 +205,18 @@ impl Log {
         self.gaps().is_empty() && !self.producer_state_is_lost()
     }
 
-    /// Rises by the memory that each batch takes, as it commits.
+    /// The memory size in bytes of all batches committed since this log was opened.
     pub fn committed_weight(&self) -> u64 {
         self.committed_weight
     }
 
-    /// The end of the last whole batch before `offset`, or the commit point if that is later.
+    /// The end of the last whole batch before `offset`, or the high watermark if that is later.
     pub(crate) fn boundary_before(&self, offset: Offset) -> Offset {
         let ends = self.tail.within(self.committed..offset).map(|batch| batch.header.end());
         ends.filter(|end| *end <= offset).last().unwrap_or(self.committed)
     }
 
-    /// The batches that have an offset in `range`, unless the first has left memory.
+    /// The batches that overlap `range`. `None` if the first of them is no longer in memory.
     pub fn in_memory(&self, range: Range<Offset>) -> Option<impl Iterator<Item = &Batch>> {
         self.is_in_memory(range.start).then(|| self.tail.within(range))
     }
@@ -252,7 +256,8 @@ impl Log {
         }
     }
 
-    /// Every holder has adopted this log's epoch, and has all before `up_to` on disk.
+    /// Advances the high watermark. Every holder must have adopted this log's epoch, and have
+    /// fsynced all records before `up_to`.
     pub(crate) fn commit_as_leader(&mut self, up_to: Offset) {
         if up_to > self.committed {
             self.committed_in = self.adopted;

@@ -1,10 +1,12 @@
-//! What a log's batches add up to: its epochs, producers and transactions.
+//! Producer state: the idempotent producers, transactions and leader epochs that a log's batches
+//! imply. It covers Kafka's producer snapshots, transaction index and leader epoch cache.
 //!
 //! # Invariant
 //!
-//! A producer state is a fold over the *committed* batches, from the first that was ever written.
-//! Those are never truncated, so neither is a producer state, nor any saved form of it. It outlives
-//! the batches themselves, through retention, compaction, restarts and moves.
+//! The producer state is the result of applying every *committed* batch that was ever written, in
+//! order. Committed batches are never truncated, so neither the state nor any saved form of it is
+//! ever rolled back. It outlives the batches themselves, through retention, compaction, restarts
+//! and moves.
 
 mod bloom_filter;
 mod epochs;
@@ -36,15 +38,15 @@ pub use transfer::{Incoming, Transfer};
 
 const FORMAT_VERSION: u8 = 1;
 
-/// Deltas may come to this many times the size of the full state that they follow.
+/// A new full state is saved once the deltas exceed this multiple of the last one's size.
 const DELTAS_PER_FULL: usize = 2;
 
-/// How often, in one expiry period, the producers are searched for silent ones.
+/// How many times in one expiry period the producers are searched for expired ones.
 const SWEEPS_PER_EXPIRY: u32 = 8;
 
-/// Once encoded.
+/// The usual size of one encoded producer.
 const USUAL_PRODUCER_BYTES: usize = 64;
-/// The same, for one that has written a single batch.
+/// The size of an encoded producer that has written a single batch.
 const LEAST_PRODUCER_BYTES: usize = 32;
 /// Looking at a producer takes about as long as encoding this many bytes of one.
 const SEARCH_COST_BYTES: usize = 4;
@@ -56,14 +58,14 @@ pub struct ProducerState {
     pub transactions: Transactions,
     pub(crate) expired: Expired,
     pub(crate) overtaken: Overtaken,
-    /// No producer that wrote from here on has been forgotten.
+    /// No producer that wrote at or after this offset has expired.
     remembers_from: Offset,
     /// When the last batch was appended.
     log_time: Timestamp,
-    /// The time by which producers were last judged.
+    /// The time as of which the last sweep expired producers.
     swept_at: Timestamp,
-    /// The size of the last full state that was saved, and of all that was saved from then on.
-    /// `None` if the next save must be a full one.
+    /// The size in bytes of the last full save, and of that save together with its deltas. `None`
+    /// if the next save must be a full one.
     saved_bytes: Option<(usize, usize)>,
 }
 
@@ -76,14 +78,15 @@ struct Saved<P> {
     producers: Vec<P>,
     open: Vec<(ProducerId, Offset)>,
     aborted: Vec<Aborted>,
-    /// Only in a full state, or its last piece, since a producer's expiry is followed by one.
+    /// Present only in a full state, or its last piece, since every expiry is followed by a full
+    /// save.
     expired: Option<Expired>,
     overtaken: Vec<OvertakenBatch>,
     remembers_from: Offset,
 }
 
 impl ProducerState {
-    /// For a log whose producer state is lost for good: any producer may have a past before
+    /// An empty state for a log whose producer state is lost. Any producer may have written before
     /// `committed`.
     pub fn with_unknown_history(committed: Offset) -> Self {
         Self { expired: Expired::Unknown, remembers_from: committed, ..Self::default() }
@@ -105,18 +108,20 @@ impl ProducerState {
         self.known_until(now) - self.swept_at > expiry / SWEEPS_PER_EXPIRY
     }
 
-    /// A producer is known to have been silent only until the last batch that this replica has,
-    /// since the replica may be lagging. That batch's stamp alone could be ahead of the true time.
+    /// The time up to which producers are known to have been idle. This replica may be lagging, so
+    /// it is no later than its last batch. That batch's append time may be ahead of the true time,
+    /// so it is also no later than the earliest that the cluster time can be.
     fn known_until(&self, now: ClusterNow) -> Timestamp {
         self.log_time.min(now.earliest)
     }
 
-    /// What going through all the producers takes, as the bytes that could be encoded instead.
+    /// The CPU cost of going through all producers, as the bytes that could be encoded in that
+    /// time.
     pub fn search_cost(&self) -> usize {
         self.producers.count() * SEARCH_COST_BYTES
     }
 
-    /// Forgets the producers that have been silent for `expiry`.
+    /// Expires the producers that have not written for `expiry` and have no open transaction.
     pub fn sweep(&mut self, expiry: Duration, now: ClusterNow, committed: Offset) {
         self.swept_at = self.known_until(now);
         let has_expired = |producer: &Producer| {
@@ -134,14 +139,15 @@ impl ProducerState {
         self.transactions.trim(start);
     }
 
-    /// What has changed since the last save, which was at `since`; or everything, once the deltas
-    /// have outgrown it. So saving costs in proportion to the changes.
+    /// Encodes what has changed since the last save, which was at offset `since`, or the whole
+    /// state once the deltas have outgrown it. So the cost of saving is proportional to the
+    /// changes.
     pub fn save(&mut self, since: Offset) -> SavedState {
         let changed = self.producers.take_changed();
         let (aborted, overtaken) =
             (self.transactions.aborted_from(since), self.overtaken.since(since));
         let delta = self.encode(changed.iter().collect(), aborted, overtaken, None);
-        // Deltas that bring new producers repeat nothing, so a full state would be no shorter.
+        // Deltas that only add new producers repeat nothing, so a full state would be no shorter.
         let least = self.producers.count() * LEAST_PRODUCER_BYTES;
         if let Some((full, total)) = &mut self.saved_bytes
             && *total + delta.len() <= (1 + DELTAS_PER_FULL) * least.max(*full)
@@ -186,8 +192,8 @@ impl ProducerState {
         postcard::to_extend(&saved, Vec::with_capacity(size)).expect("plain data encodes").into()
     }
 
-    /// From a full state and the deltas after it. `None` if one is not in a format that we know,
-    /// or if they are the pieces of a jump that was never finished.
+    /// Decodes a full state and the deltas after it. Returns `None` if a part has an unknown
+    /// format, or if the parts are the pieces of a jump that was never finished.
     pub fn restore(parts: &[Bytes]) -> Option<Self> {
         let mut producer_state = Self::default();
         let mut is_whole = parts.is_empty();
@@ -199,7 +205,8 @@ impl ProducerState {
         is_whole.then_some(producer_state)
     }
 
-    /// Returns whether the part completes a full state.
+    /// Applies one saved part. Returns whether it completes a full state, or `None` if its format
+    /// is unknown.
     fn absorb(&mut self, part: &[u8], put: fn(&mut ProducerTable, Producer)) -> Option<bool> {
         let saved = postcard::from_bytes::<Saved<Producer>>(part).ok();
         let saved = saved.filter(|saved| saved.version == FORMAT_VERSION)?;

@@ -1,8 +1,8 @@
-//! A log, and the part that the metadata gives it.
+//! A replica on this broker: its log, and the role that the metadata assigns to it.
 //!
 //! # Invariant
 //!
-//! A role lasts for one epoch, and nothing learnt in it is carried into the next. Only the log is.
+//! A role lasts for one leader epoch. Only the log is carried into the next.
 
 use hawser_model::metadata::Partition;
 use hawser_model::{LeaderEpoch, NodeId, PartitionId, ReplicaId};
@@ -87,7 +87,7 @@ impl LocalReplica {
         }
     }
 
-    /// Whom it follows, in which epoch, and whether with room for records.
+    /// The leader that this replica follows, the leader epoch, and whether its disk has free space.
     pub fn following(&self) -> Option<(NodeId, LeaderEpoch, bool)> {
         self.follower().map(|follower| (follower.leader, follower.epoch, follower.has_free_space))
     }

@@ -35,7 +35,7 @@ impl Tail {
         self.batches.push_back(batch);
     }
 
-    /// The batches that have an offset in `range`.
+    /// The batches that overlap `range`.
     pub fn within(&self, range: Range<Offset>) -> impl Iterator<Item = &Batch> {
         let first = self.place_of(range.start);
         self.batches.range(first..).take_while(move |batch| batch.header.base < range.end)
@@ -45,8 +45,9 @@ impl Tail {
         self.batches.iter().rev()
     }
 
-    /// Nearly every search is for one of the newest batches, and each older one that it looks at
-    /// is a miss in the processor's cache. So it goes back from the end in doubling strides.
+    /// The index of the first batch that ends after `offset`. Nearly every search is for one of the
+    /// newest batches, and each older one that it looks at is a CPU cache miss. So it goes back
+    /// from the end in doubling strides.
     fn place_of(&self, offset: Offset) -> usize {
         let (mut earlier, mut later, mut stride) = (0, self.batches.len(), 1);
         while earlier < later {

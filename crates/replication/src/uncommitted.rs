@@ -2,10 +2,10 @@
 //!
 //! # Invariant
 //!
-//! Laid over the producer state, this equals a fold over the log up to `folded`. Only a leader
-//! keeps that at the log's end, since only a leader judges batches. A follower folds the few
-//! batches that it has skipped when it is elected, and so recognises the retry of any batch that it
-//! holds. A truncation throws it all away.
+//! Combined with the producer state, this equals the result of applying the log up to `folded`.
+//! Only a leader keeps `folded` at the log's end, since only a leader checks sequences. A follower
+//! applies its few uncommitted batches when it is elected, and so recognises the retry of any batch
+//! that it holds. After a truncation this is rebuilt from scratch.
 
 use hawser_model::{Map, Offset, ProducerId};
 use hawser_protocol::batch::{BatchHeader, Kind};
@@ -43,7 +43,7 @@ impl Uncommitted {
         }
     }
 
-    /// The producer state has taken this batch in.
+    /// Drops a producer's entry once its last batch is committed, and so is in the producer state.
     pub fn committed(&mut self, batch: &BatchHeader) {
         if let Some(stamp) = batch.contents.producer
             && self.writers.get(&stamp.id).is_some_and(|writer| writer.last_batch == batch.base)

@@ -129,7 +129,7 @@ impl Trio {
         }
     }
 
-    /// Each is fed, syncs its disk and reports.
+    /// Each of these replicas receives its records, fsyncs them and reports its progress.
     fn sync(&mut self, some: &[usize]) {
         for &who in some {
             self.feed(who);
@@ -156,7 +156,7 @@ impl Trio {
         self.sync(&[A, B, C]);
     }
 
-    /// Commits batches while C is away, and lets them out of the leader's memory.
+    /// Commits batches while C is out of the ISR, and evicts them from the leader's memory.
     fn leave_c_behind(&mut self, batches: impl IntoIterator<Item = Submitted>) {
         self.set_replica_state(C, ReplicaState::Behind);
         for batch in batches {
@@ -552,7 +552,7 @@ proptest! {
     ) {
         let mut trio = Trio::within(Limits { piece_entries: 2, ..LIMITS });
         let write = |trio: &mut Trio, id: u64| {
-            // One that has expired comes back in a later epoch.
+            // A producer that has expired comes back with a later epoch.
             let known = trio.log(A).producer(ProducerId::new(id));
             let fresh = (trio.committed().get() as u16, 0);
             let (epoch, next) = known.map_or(fresh, |it| (it.epoch.get(), it.next_sequence.get()));
@@ -572,7 +572,7 @@ proptest! {
         }
         trio.let_c_jump();
         for id in (0..40).map(ProducerId::new) {
-            // A follower expires producers at times of its own.
+            // A follower expires producers on its own schedule, so it may still have more.
             if let Some(producer) = trio.log(A).producer(id) {
                 prop_assert_eq!(trio.log(C).producer(id), Some(producer));
             }

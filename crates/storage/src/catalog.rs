@@ -1,11 +1,11 @@
-//! All that a disk holds, and where. Decides, and does no I/O.
+//! The catalog: which replicas a disk holds, and where their data is. It does no I/O.
 //!
 //! # Invariant
 //!
 //! The catalog is the result of applying every durable record of the journal, in order, up to
-//! [`Catalog::journal`]. Besides that only data's whereabouts change: it moves from memory into
-//! files, is found corrupt, or is let go. A checkpoint is the catalog and its [`Tails`], written
-//! out.
+//! [`Catalog::journal`]. Apart from that only the location of data changes: it moves from memory
+//! into files, is found corrupt, or is deleted. A checkpoint is the catalog and its [`Tails`],
+//! serialized.
 
 mod history;
 mod journal_usage;
@@ -36,20 +36,21 @@ use crate::segment::{JournalLocation, Pointer};
 pub struct Catalog {
     journal: Place,
     pub shelf: Shelf,
-    /// Counts the broker's writes.
+    /// The disk's *position*: the number of broker writes that it has applied. It leaps ahead when
+    /// writes are lost to corruption.
     pub position: u64,
     pub witness: Option<Witness>,
     pub closed_by: Option<BrokerEpoch>,
     pub lossy: bool,
     pub lost_tails: Vec<ReplicaId>,
     logs: BTreeMap<ReplicaId, Log>,
-    /// What is in memory and belongs in files, over all replicas.
+    /// The bytes in memory that are waiting to be flushed to files, over all replicas.
     #[serde(skip)]
     backlog_bytes: u64,
-    /// The replicas that may have some of that.
+    /// The replicas that may have bytes waiting to be flushed.
     #[serde(skip)]
     pub unflushed: BTreeSet<ReplicaId>,
-    /// The replicas that have changed since maintenance last looked.
+    /// The replicas that have changed since the last tick of maintenance.
     #[serde(skip)]
     pub changed: BTreeSet<ReplicaId>,
     /// Files that nothing refers to any more.
@@ -57,7 +58,7 @@ pub struct Catalog {
     pub garbage: Vec<Name>,
 }
 
-/// A record that cannot follow those before it: the bug of whoever asked for it.
+/// A record that cannot follow those before it, which points to a bug in whoever sent the change.
 #[derive(Debug, thiserror::Error)]
 #[error("replica {replica_id} was given a change that {reason}")]
 pub struct Illegal {
@@ -83,7 +84,7 @@ impl Catalog {
         }
     }
 
-    /// Works out again what a checkpoint leaves out.
+    /// Recomputes the fields that a checkpoint does not store.
     pub fn restored(mut self) -> Self {
         self.logs.values_mut().for_each(|log| log.history.recheck_every_segment());
         self.backlog_bytes = self.logs.values().map(Log::backlog_bytes).sum();
@@ -92,7 +93,7 @@ impl Catalog {
         self
     }
 
-    /// Where the next round goes.
+    /// Where the next group commit goes.
     pub fn journal(&self) -> Place {
         self.journal
     }
@@ -112,7 +113,7 @@ impl Catalog {
         self.backlog_bytes
     }
 
-    /// `None` if there is no such replica.
+    /// Changes a replica's log. Returns `None` if there is no such replica.
     pub fn update<T>(
         &mut self,
         replica_id: ReplicaId,
@@ -130,7 +131,8 @@ impl Catalog {
         Some(result)
     }
 
-    /// `None` if that life is over.
+    /// Like [`Self::update`], but returns `None` if this instance of the replica has been deleted
+    /// since.
     pub fn update_instance<T>(
         &mut self,
         instance: ReplicaInstance,
@@ -140,7 +142,7 @@ impl Catalog {
             .flatten()
     }
 
-    /// Turns to garbage what the replica no longer needs.
+    /// Marks the files that `prune` returns as garbage, without counting the replica as changed.
     pub fn prune(&mut self, replica_id: ReplicaId, prune: impl FnOnce(&mut Log) -> Vec<Name>) {
         let Some(log) = self.logs.get_mut(&replica_id) else { return };
         self.backlog_bytes -= log.backlog_bytes();
@@ -168,7 +170,7 @@ impl Catalog {
             }
             Entry::Delete(replica_id) => self.delete(replica_id),
             Entry::Log(replica_id, entry) => {
-                let spot = record.journaled.map(|it| JournalLocation {
+                let location = record.journaled.map(|it| JournalLocation {
                     volume: self.shelf.current(),
                     pointer: Pointer { journal: self.journal.file.id, position: it.position },
                     checksum: it.checksum,
@@ -178,7 +180,7 @@ impl Catalog {
                     if matches!(entry, LogEntry::Forget(_)) {
                         log.marked_at = position;
                     }
-                    log.apply(entry, record.payload, spot)
+                    log.apply(entry, record.payload, location)
                 });
                 let applied = applied.unwrap_or_else(|| Err("precedes its creation".into()));
                 applied.map_err(|reason| Illegal { replica_id, reason })?;

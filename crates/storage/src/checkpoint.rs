@@ -1,9 +1,10 @@
-//! The disk's label and catalog, kept twice.
+//! The checkpoint: the disk's label and catalog, stored in two identical files.
 //!
 //! # Invariant
 //!
-//! The twins are overwritten one after the other, the sound one last, so a crash leaves at least
-//! one whole. The journal is freed only when both are new, so either is enough to recover from.
+//! The files are overwritten one after the other, the one known to be intact last, so a crash
+//! leaves at least one intact. The journal is freed only when both are new, so either is enough to
+//! recover from.
 
 use std::io;
 
@@ -18,20 +19,20 @@ use crate::name::CHECKPOINT_FILES;
 
 const TEMPORARY: &str = "checkpoint.draft";
 const MAGIC: &[u8; 8] = b"HAWSERCK";
-/// Of all that is on the disk. Every version keeps the envelope that says so.
+/// The version of every format on the disk. The envelope that holds it must never change.
 const FORMAT_VERSION: u32 = 1;
 /// The magic, the checksum of the rest, the version and the size of the contents.
 const ENVELOPE_BYTES: usize = 24;
 const CHECKED_FROM: usize = 12;
 
 pub struct CheckpointFiles {
-    /// One that is known to be whole.
+    /// The index of a file that is known to be intact.
     intact: usize,
     /// Counts the checkpoints.
     serial: u64,
 }
 
-/// The newer of the twins, as read.
+/// The contents of the newer intact checkpoint file.
 pub struct Loaded {
     pub label: Label,
     catalog: Catalog,
@@ -41,7 +42,7 @@ pub struct Loaded {
 }
 
 impl CheckpointFiles {
-    /// Labels an empty disk, wholly or not at all.
+    /// Labels an empty disk, atomically.
     pub fn create(fs: &dyn FileSystem, label: &Label, catalog: &Catalog) -> io::Result<()> {
         let temporary = fs.create(TEMPORARY, Access::Buffered)?;
         temporary.write_at(
@@ -53,7 +54,8 @@ impl CheckpointFiles {
         fs.rename(TEMPORARY, CHECKPOINT_FILES[0])
     }
 
-    /// Writes nothing. `None` if neither twin exists.
+    /// Reads the newer intact checkpoint, and writes nothing. Returns `None` if neither file
+    /// exists.
     pub fn load(fs: &dyn FileSystem) -> Result<Option<Loaded>, OpenError> {
         let mut exists = false;
         let mut intact = Vec::new();
@@ -102,8 +104,8 @@ impl CheckpointFiles {
 }
 
 impl Loaded {
-    /// Makes both twins equal and durable. What was read may have been only in the page cache,
-    /// and after a failed sync not even on its way to the device, so it is written again.
+    /// Makes both files equal and durable. What was read may have been only in the page cache, and
+    /// after a failed fsync not even on its way to the device, so it is written again.
     pub fn settle(self, fs: &dyn FileSystem) -> io::Result<(CheckpointFiles, Catalog, Tails)> {
         fs.sync_folder()?;
         for file_index in [self.checkpoint_files.intact, 1 - self.checkpoint_files.intact] {
@@ -116,7 +118,7 @@ impl Loaded {
     }
 }
 
-/// In place, so that it usually needs no room.
+/// Overwrites in place, so that it usually needs no free space.
 fn overwrite(fs: &dyn FileSystem, file_index: usize, bytes: &[u8]) -> io::Result<()> {
     const MOST_SLACK_BYTES: u64 = 1 << 20;
     let existing = if_found(fs.open(CHECKPOINT_FILES[file_index], Access::Buffered))?;

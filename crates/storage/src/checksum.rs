@@ -1,9 +1,10 @@
-//! Checksums that also vouch for where their bytes lie.
+//! Checksums, including salted ones that tie bytes to the place where they were written.
 //!
 //! # Invariant
 //!
-//! Framing is valid only on the disk, in the file and at the position for which it was written.
-//! So a search for the next sound frame cannot be fooled by what a client put in a record.
+//! A salted checksum is valid only on the disk, in the file and at the position for which it was
+//! written. So a search for the next intact frame cannot be fooled by what a client put in a
+//! record.
 
 use hawser_model::DiskId;
 
@@ -13,7 +14,7 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-/// Long enough to correct a bit by.
+/// A 64-bit CRC, which is long enough to locate a flipped bit.
 pub fn long_checksum(bytes: &[u8]) -> u64 {
     crc_fast::crc64_nvme(bytes)
 }
@@ -22,8 +23,8 @@ pub fn long_checksum(bytes: &[u8]) -> u64 {
 /// single bit does.
 ///
 /// A CRC is linear, so a flipped bit changes it by an amount that depends only on the bit's
-/// distance from the end. Other damage passes for one flipped bit with a chance of one in 2^64 for
-/// each bit of `bytes`.
+/// distance from the end. Other corruption passes for one flipped bit with a chance of one in 2^64
+/// for each bit of `bytes`.
 pub fn correct_flipped_bit(bytes: &mut [u8], expected: u64) -> bool {
     const NVME_REFLECTED: u64 = 0x9a6c_9329_ac4b_c9b5;
     let difference = long_checksum(bytes) ^ expected;
@@ -49,7 +50,7 @@ pub fn decode_despite_flipped_bit<T>(
     })
 }
 
-/// Stands for one file of one disk.
+/// Identifies one file of one disk, and is mixed into its checksums.
 #[derive(Clone, Copy, Debug)]
 pub struct Salt(u64);
 
@@ -62,13 +63,13 @@ impl Salt {
         checksum(bytes) ^ (scramble(self.0 ^ position) >> 32) as u32
     }
 
-    /// Fills the first four bytes with the checksum of the rest.
+    /// Fills the first four bytes with the salted checksum of the rest.
     pub fn put_checksum(self, position: u64, bytes: &mut [u8]) {
         let (sum, rest) = bytes.split_at_mut(SALTED_CHECKSUM_BYTES);
         sum.copy_from_slice(&self.checksum(position, rest).to_le_bytes());
     }
 
-    /// What follows the seal, if that is unbroken.
+    /// The bytes after the salted checksum, if they match it.
     pub fn verify(self, position: u64, bytes: &[u8]) -> Option<&[u8]> {
         let (sum, rest) = bytes.split_first_chunk()?;
         (u32::from_le_bytes(*sum) == self.checksum(position, rest)).then_some(rest)

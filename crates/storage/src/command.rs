@@ -1,13 +1,14 @@
-//! What a broker asks of a disk, and what it hears back.
+//! The commands that a broker gives a disk, and the completions that it gets back.
 //!
 //! # Invariant
 //!
 //! Writes become durable in the order of their tickets, and none is ever dropped: each becomes
-//! durable in the end, or the disk fails. After a crash the disk holds a prefix of the changes
-//! that it was given, which includes all that it reported durable.
+//! durable in the end, or the disk fails. After a crash the disk holds a prefix of the changes that
+//! it was given, which includes all that it reported durable.
 //!
-//! Reads and fills concern only committed records, which are never truncated. So they need no
-//! order with respect to writes, except that a read sees all that was reported durable or filled.
+//! Reads and fills (the storing of backfilled chunks) concern only committed records, which are
+//! never truncated. So they need no order with respect to writes, except that a read sees all that
+//! was reported durable or filled.
 
 use std::ops::Range;
 
@@ -20,7 +21,7 @@ use hawser_model::{Compaction, CompactionMarks, ProducerId};
 use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::backfill::Chunk;
 
-/// Numbers the writes to one opening of a disk, from 1.
+/// Numbers the writes from 1, each time that a disk is opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
@@ -30,7 +31,8 @@ pub struct ReadId(pub u64);
 
 #[derive(Clone, Debug)]
 pub enum Command {
-    /// `witness` is the metadata that the changes were decided on. It is durable with them.
+    /// Applies the changes in order. `witness` identifies the metadata that they were decided on,
+    /// and becomes durable with them.
     Write {
         ticket: Ticket,
         witness: Witness,
@@ -51,31 +53,34 @@ pub enum Command {
         range: Range<Offset>,
         query: TimeQuery,
     },
-    /// Checks the first few megabytes of the range, and reads their batch headers. It passes over
-    /// gaps, and yields to clients.
+    /// Verifies the first few megabytes of the range, and returns their batch headers. It skips
+    /// gaps, and has lower priority than clients' reads.
     ReadHeaders {
         id: ReadId,
         replica_id: ReplicaId,
         range: Range<Offset>,
     },
-    /// Stores history that was missing, without the journal. Whatever part of the chunk is not
-    /// missing is ignored. It waits until the writes given before it are durable.
+    /// Stores a backfilled chunk directly in a segment. Any part of the chunk that is not missing
+    /// is ignored. It waits until the writes given before it are durable.
     Fill {
         replica_id: ReplicaId,
         chunk: Chunk,
     },
-    /// A time that has certainly come, by which segments' ages are judged. The machine's own wall
-    /// clock is never used for that. Until this is given, nothing expires by age.
+    /// Gives a lower bound on the cluster time, against which segments' ages are measured. The
+    /// machine's own wall clock is never used for that. Until this is given, nothing expires by
+    /// age.
     SetTime(Timestamp),
-    /// Not remembered across a restart. Until it is given, nothing of the replica expires.
+    /// Sets a replica's retention settings, which are not remembered across a restart. Until this
+    /// is given, none of the replica's records expire.
     Retain {
         replica_id: ReplicaId,
         retention: Retention,
         /// Set if the replica is to be compacted.
         compaction: Option<Compaction>,
     },
-    /// Begins once the writes given before it are durable, and leaves alone all from the saved
-    /// state on. It is given up if history is missing, the disk is full, or the marks change.
+    /// Starts a pass of compaction once the writes given before it are durable. Batches after the
+    /// last saved producer state are left alone. The pass is abandoned if it meets a gap, the disk
+    /// is full, or the compaction marks change.
     Compact {
         replica_id: ReplicaId,
         order: CompactionOrder,
@@ -84,57 +89,61 @@ pub enum Command {
 
 #[derive(Clone, Debug, Default)]
 pub struct CompactionOrder {
-    /// Records here replace earlier ones with their keys. All before it is clean already, and
-    /// every transaction that began before its end is decided.
+    /// Records in this range replace earlier ones with the same key. The log before it is compacted
+    /// already, and every transaction that began before its end has been committed or aborted.
     pub dirty: Range<Offset>,
     /// The aborted transactions that reach into `dirty`, from their first batch to their marker.
     pub aborted: Vec<(ProducerId, Range<Offset>)>,
-    /// Tombstones before this are dropped, and markers that have no record left. At most the
-    /// start of `dirty`. The last record before the end of `dirty` is kept even so.
+    /// Tombstones before this offset are dropped, as are markers that have no record left. It is at
+    /// most the start of `dirty`. The last record before the end of `dirty` is kept even so.
     pub purge_before: Offset,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Compacted {
-    /// Short of what was asked if there were too many keys to hold in memory.
+    /// The log is compacted up to here. This is short of the order if there were too many keys to
+    /// hold in memory.
     pub before: Offset,
-    /// Something is left that a purge would drop.
+    /// Whether a tombstone or marker is left that a later purge would drop.
     pub has_tombstones: bool,
 }
 
 #[derive(Clone, Debug)]
 pub enum Change {
-    /// An empty log at offset 0.
+    /// Creates an empty log at offset 0.
     Create { replica_id: ReplicaId, partition: PartitionId },
-    /// Continues the log at its end. Also notes that all before `committed` is committed, which
-    /// never falls and is never beyond the new end. There may be no batches.
+    /// Appends batches, of which there may be none, and records the high watermark. `committed`
+    /// never decreases and is never beyond the new end.
     Append { replica_id: ReplicaId, batches: Vec<Batch>, committed: Offset },
-    /// Drops the batches from `end` on. Never cuts a batch, nor anything noted as committed.
+    /// Drops the batches from `end` on. It never splits a batch, nor drops one recorded as
+    /// committed.
     Truncate { replica_id: ReplicaId, end: Offset },
-    /// Notes that the log contains all that this epoch's leader had when it was elected.
+    /// Records that the log contains all that this epoch's leader had when it was elected.
     Adopt { replica_id: ReplicaId, epoch: LeaderEpoch },
-    /// Stores the state as of `at`, which is a batch boundary and counts as committed.
+    /// Saves the producer state as of `at`, which is a batch boundary and counts as committed.
     Save { replica_id: ReplicaId, at: Offset, state: SavedState },
-    /// Moves the end up to `at` (or leaves it there) and saves the state as of there. All
-    /// before `at` counts as committed, and what was skipped is missing. The log starts at `start`
-    /// if that is later than it did.
+    /// Moves the log's end up to `at` (or leaves it there) and saves the producer state as of
+    /// there. All before `at` counts as committed, and the skipped offsets become a gap. The log
+    /// start offset becomes `start` if that is later.
     Jump { replica_id: ReplicaId, at: Offset, start: Offset, state: SavedState },
-    /// Moves the log's start up, at most to the committed offset and perhaps into a batch.
-    /// Recovery still replays from the saved state, even if that lies before the start, so space
-    /// beyond that is freed only by the next save.
-    /// On a full disk this frees space without waiting for the writes ahead of it.
+    /// Raises the log start offset, at most to the high watermark and perhaps into a batch.
+    /// Recovery replays from the saved producer state even if that lies before the start, so later
+    /// batches are freed only after the next save. On a full disk this frees space without waiting
+    /// for the writes ahead of it.
     Trim { replica_id: ReplicaId, start: Offset },
-    /// On a full disk this frees space without waiting for the writes ahead of it.
+    /// Deletes the replica. On a full disk this frees space without waiting for the writes ahead of
+    /// it.
     Delete { replica_id: ReplicaId },
-    /// Kept for the broker. Of the marks, only `clean` means anything here.
+    /// Stores the compaction marks, to be returned by recovery.
     Mark { replica_id: ReplicaId, marks: CompactionMarks },
-    /// All before this committed offset is missing until it is filled.
+    /// Discards the records before this committed offset, which become a gap until they are
+    /// backfilled.
     Forget { replica_id: ReplicaId, before: Offset },
-    /// The last write before a clean stop.
+    /// The last write before a clean shutdown.
     Close { broker_epoch: BrokerEpoch },
 }
 
-/// What replication has derived from a log. Opaque here.
+/// Encoded producer state, which storage does not interpret.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SavedState {
     /// Replaces all that was saved.
@@ -147,7 +156,7 @@ pub enum SavedState {
 pub enum Priority {
     /// A client is waiting.
     Client,
-    /// Backfill: yields to clients, and leaves the page cache alone.
+    /// Backfill, which yields to clients and bypasses the page cache.
     Bulk,
 }
 
@@ -176,9 +185,9 @@ pub struct Headers {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScrubProgress {
-    /// Of the pass that is under way, before and since the disk was opened.
+    /// The bytes checked in the current pass, including those from before the disk was opened.
     pub checked_bytes: u64,
-    /// What the disk held when that pass began or was resumed.
+    /// The bytes that the disk held when the current pass began or was resumed.
     pub total_bytes: u64,
     /// When a pass last ended, if one has since the disk was opened.
     pub completed_at: Option<Timestamp>,
@@ -186,7 +195,8 @@ pub struct ScrubProgress {
 
 #[derive(Clone, Debug)]
 pub enum Completion {
-    /// Every write up to this one is durable. `position` only grows, across restarts too.
+    /// Every write up to this ticket is durable. `position` counts the disk's writes, and only
+    /// grows, across restarts too.
     Durable {
         ticket: Ticket,
         position: u64,
@@ -201,13 +211,13 @@ pub enum Completion {
         id: ReadId,
         result: Result<Option<TimeMatch>, ReadError>,
     },
-    /// A piece of a search by time is done, and more is left. It shows that reads do not hang.
+    /// A search by time has made progress but is not finished. This shows that reads do not hang.
     Searching,
     ReadHeaders {
         id: ReadId,
         result: Result<Headers, ReadError>,
     },
-    /// Answers each fill, once it is durable. `stored` is false if there was no room.
+    /// Answers a fill, once it is durable. `stored` is false if the disk had no free space.
     Filled {
         replica_id: ReplicaId,
         range: Range<Offset>,
@@ -219,43 +229,49 @@ pub enum Completion {
         replica_id: ReplicaId,
         range: Range<Offset>,
     },
-    /// The saved state has rotted. It is lost, deltas included, until a full one is saved.
+    /// The saved producer state is corrupt. It is lost, deltas included, until a full one is saved.
     SaveNeeded {
         replica_id: ReplicaId,
     },
-    /// All before this offset has expired under `retention`. Nothing goes until it is trimmed, and
-    /// the log is judged afresh every few seconds until then.
+    /// The records before this offset have expired under `retention`. Nothing is deleted until a
+    /// [`Change::Trim`] says so, and until then the log is checked again every few seconds.
     Expired {
         replica_id: ReplicaId,
         before: Offset,
         retention: Retention,
     },
-    /// Under `compaction` it would be worth compacting up to this offset. Repeated like an expiry.
+    /// Under `compaction` it would be worth compacting up to this offset. It is repeated like
+    /// `Expired`.
     Compactable {
         replica_id: ReplicaId,
         before: Offset,
         compaction: Compaction,
     },
-    /// Answers each order to compact: once it is durable, or with `None` if it was given up.
+    /// Answers a [`Command::Compact`], once the result is durable, or with `None` if the pass was
+    /// abandoned.
     Compacted {
         replica_id: ReplicaId,
         done: Option<Compacted>,
     },
-    /// The replicas whose size has changed, and the disk's room. At most about once a second.
+    /// The new size in bytes of each replica whose size has changed, and the disk's free space. It
+    /// is sent at most about once a second.
     Usage {
         replicas: Vec<(ReplicaId, u64)>,
         total_bytes: u64,
         free_bytes: u64,
-        /// Journal that is kept because its batches have not been sorted into segments.
+        /// The size of the journal files that are kept because their batches have not been copied
+        /// into segments yet.
         deferred_bytes: u64,
     },
-    /// At most once a tick, when it has changed.
+    /// The scrub's progress. It is sent at most once a tick, when it has changed.
     Scrubbing(ScrubProgress),
-    /// Writes are waiting for maintenance, which has just done a piece of its work.
+    /// Writes are waiting for maintenance, which has just made progress. This shows that the disk
+    /// does not hang.
     CatchingUp,
-    /// The disk has run out of room (true), or has enough again (false). Writes may wait meanwhile.
+    /// The disk has run out of free space (true), or has enough again (false). Writes may wait
+    /// meanwhile.
     Full(bool),
-    /// The disk is retired. Nothing more is heard from it, and nothing is retried.
+    /// The disk has failed and is offline. No completion follows, and nothing is retried.
     Failed {
         reason: String,
     },
@@ -263,8 +279,8 @@ pub enum Completion {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadError {
-    /// The answer lies in history that is missing or corrupt here.
+    /// The answer lies in a range that is missing or corrupt on this disk.
     Missing,
-    /// The offset has been trimmed, or the replica deleted.
+    /// The offset is before the log start offset, or the replica has been deleted.
     Gone,
 }

@@ -1,10 +1,11 @@
-//! The journal's lane: group commit, with no timer.
+//! The journal's work queue: group commit, with no timer.
 //!
 //! # Invariant
 //!
-//! A round takes whatever has arrived, in order, and is one write and one sync. Its records reach
-//! the catalog, and are reported, only after that sync. A write that cannot go yet waits: for a
-//! journal file, for room, or for maintenance to work off its backlog if the write would add to it.
+//! A group commit takes whatever has arrived, in order, and is one write and one fsync. Its records
+//! reach the catalog, and are reported durable, only after that fsync. A write may have to wait:
+//! for a journal file, for free space, or for maintenance to flush its backlog if the write would
+//! add to it.
 
 mod bypass;
 mod slow_commits;
@@ -24,9 +25,10 @@ use crate::record::Record;
 use crate::shared::{Purpose, Request, Shared};
 use crate::{Completion, Ticket, WorkQueue};
 
-/// Keeps the wait for a round short, and its buffer small. A single write may be larger.
+/// Keeps a group commit short and its buffer small. A single write may be larger.
 const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
-/// Larger, because its files' syncs share one commit of the file system's own journal.
+/// Larger than a group commit, because the segments' fsyncs share one commit of the file system's
+/// own journal.
 const USUAL_BYPASS_BYTES: u64 = 16 << 20;
 
 pub struct Committer {
@@ -35,7 +37,7 @@ pub struct Committer {
     slow_commits: SlowCommitDetector,
     /// Writes that the bypass has not seen yet.
     arrived: VecDeque<(Ticket, Vec<Record>)>,
-    /// Ready for a round. Notes come before writes.
+    /// The requests that are ready for a group commit. Internal writes come before the broker's.
     waiting: VecDeque<Request>,
 }
 
@@ -104,7 +106,7 @@ impl Committer {
     fn divert(&mut self, shared: &Shared) -> io::Result<bool> {
         let (has_free_space, has_arrivals) =
             (!shared.inbox.lock().is_full, !self.arrived.is_empty());
-        // A deferring disk writes everything once anyway, and with one sync.
+        // A deferring disk writes everything only once anyway, and with a single fsync.
         let may_bypass = has_free_space && !shared.pool.lock().is_deferring;
         while self.bypass.unsynced_bytes < USUAL_BYPASS_BYTES
             && let Some((ticket, records)) = self.arrived.pop_front()
@@ -154,7 +156,7 @@ impl Committer {
             shared.pool.lock().offer(group_commit_bytes.next_multiple_of(BLOCK_BYTES as u64));
         shared.wake(WorkQueue::Maintenance);
         let Some(next) = next else { return Ok(false) };
-        // What stays in the journal will be read from it, most likely soon.
+        // Batches that stay in the journal will be read from it, most likely soon.
         let is_cached = shared.pool.lock().is_deferring && !shared.options.skip_page_cache;
         let access = if is_cached { Access::Buffered } else { Access::Direct };
         let continued = self.writer.continue_in(&shared.folder, next, access);
@@ -163,7 +165,7 @@ impl Committer {
         Ok(true)
     }
 
-    /// The first `count` requests are durable.
+    /// Applies and reports the first `count` requests, which have become durable.
     fn finish(&mut self, shared: &Shared, count: usize, out: &mut Vec<Completion>) {
         let mut outcome = Outcome::default();
         let mut catalog = shared.catalog.lock();
@@ -193,7 +195,7 @@ impl Committer {
     }
 }
 
-/// What a round has achieved.
+/// What a group commit has made durable.
 #[derive(Default)]
 struct Outcome {
     ticket: Option<Ticket>,
@@ -211,7 +213,8 @@ impl Outcome {
             Purpose::Fill(replica_id, range) => {
                 self.has_stored = true;
                 out.push(Completion::Filled { replica_id, range: range.clone(), stored: true });
-                // A part that was passed over as present may have rotted since.
+                // A part that the fill skipped because it was present may have been found corrupt
+                // since.
                 let missing = catalog.logs().get(&replica_id).map(|log| log.missing(range));
                 out.extend(
                     missing
@@ -228,7 +231,7 @@ impl Outcome {
         }
     }
 
-    /// True if maintenance has work that may have been waiting for this round.
+    /// Returns true if maintenance has work that may have been waiting for this group commit.
     fn tell_maintenance(&self, shared: &Shared) -> bool {
         let mut inbox = shared.inbox.lock();
         inbox.journal.needs_end_marker = self.needs_end_marker;

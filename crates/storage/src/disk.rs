@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! The first error other than a lack of room retires the disk: it is reported once, no lane
-//! starts any more work, and nothing else is reported after it.
+//! The first error other than a lack of free space takes the disk offline. The failure is reported
+//! once, no work queue starts any more work, and nothing else is reported after it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,7 +21,7 @@ use crate::{Command, Completion, OpenError, Options, Owner, Recovered, WorkQueue
 
 pub struct Disk {
     shared: Shared,
-    /// Each of these is held across I/O, but only by its own lane.
+    /// Each of these three locks is held across I/O, but only by its own work queue.
     committer: Mutex<Committer>,
     maintenance: Mutex<Maintenance>,
     reader: Mutex<Reader>,
@@ -31,8 +31,8 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// Recovers the disk, or labels it with `fresh_id` if it is empty.
-    /// It is in use until this is dropped.
+    /// Recovers the disk, or labels it with `fresh_id` if it is empty. The folder stays locked
+    /// until the `Disk` is dropped.
     pub fn open(
         fs: Arc<dyn FileSystem>,
         owner: &Owner,
@@ -62,7 +62,7 @@ impl Disk {
         }
     }
 
-    /// Does one bounded piece of a lane's work. False if there was none.
+    /// Does one bounded piece of a queue's work. Returns false if there was none.
     pub fn work(&self, work_queue: WorkQueue, now: Now, out: &mut Vec<Completion>) -> bool {
         if self.has_failed.load(Ordering::Acquire) {
             return false;
@@ -84,7 +84,8 @@ impl Disk {
         })
     }
 
-    /// Parks the thread until the lane may have work. False once the disk has failed or stopped.
+    /// Parks the thread until the queue may have work. Returns false once the disk has failed or
+    /// stopped.
     pub fn wait(&self, work_queue: WorkQueue, now: Now) -> bool {
         if !self.is_stopped.load(Ordering::Acquire) {
             let timeout = (work_queue == WorkQueue::Maintenance)

@@ -40,8 +40,8 @@ impl Folder {
         FileId(2 * self.next_pair.fetch_add(1, Ordering::Relaxed))
     }
 
-    /// For a segment that the journal will name. These are odd and all others even, because
-    /// recovery makes segments before it has seen which numbers the rest of the journal uses.
+    /// An id for a segment that a journal record will name. These are odd and all others even,
+    /// because recovery creates segments before it has seen which ids the rest of the journal uses.
     pub fn new_journaled_file_id(&self) -> FileId {
         FileId(self.new_file_id().0 + 1)
     }
@@ -72,7 +72,7 @@ impl Folder {
         if_found(self.fs.remove(&name.to_string())).map(drop)
     }
 
-    /// The disk's room. Fails if someone has taken the folder away, or emptied it.
+    /// The disk's total and free space. Fails if someone has removed the folder, or emptied it.
     pub fn inspect(&self) -> io::Result<Space> {
         let space = self.fs.space()?;
         for file_index in CHECKPOINT_FILES {

@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! Only syncs promise anything. A file's bytes and length survive a power loss once
+//! Only an fsync makes anything durable. A file's bytes and length survive a power loss once
 //! [`File::sync`] has returned, and its name once [`FileSystem::sync_folder`] has. Until then any
-//! sector of any write, and any change of name, may be lost. A rename happens wholly or not at all.
+//! sector of any write, and any change of name, may be lost. A rename is atomic.
 
 mod aligned;
 mod faulty;
@@ -25,10 +25,10 @@ pub use overlay::OverlayFileSystem;
 pub use real::RealFileSystem;
 pub use shortage::{RetryingFileSystem, is_shortage};
 
-/// One disk's folder. Running out of room is [`io::ErrorKind::StorageFull`].
+/// One disk's folder. Running out of free space is [`io::ErrorKind::StorageFull`].
 pub trait FileSystem: Send + Sync {
-    /// Claims the folder until the claim is dropped, without writing to it.
-    /// Fails with [`io::ErrorKind::WouldBlock`] if it is in use.
+    /// Locks the folder until the [`Claim`] is dropped, without writing to it. Fails with
+    /// [`io::ErrorKind::WouldBlock`] if it is in use.
     fn lock(&self) -> io::Result<Claim>;
 
     /// Creates a file, or empties the one of that name.
@@ -49,7 +49,8 @@ pub trait FileSystem: Send + Sync {
     /// [shortage](is_shortage) only if the fsync itself was never attempted.
     fn sync_folder(&self) -> io::Result<()>;
 
-    /// Syncs each of these. Where that is done at once, they share one flush of the device.
+    /// Fsyncs each of these files. If that is done concurrently, they share one flush of the
+    /// device.
     fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
         files.iter().try_for_each(|file| file.sync())
     }
@@ -57,7 +58,7 @@ pub trait FileSystem: Send + Sync {
     /// Fails if the folder is gone, or may no longer be read and written.
     fn space(&self) -> io::Result<Space>;
 
-    /// A steady clock, to tell how long some I/O has taken. By default it stands still.
+    /// A monotonic clock, to measure how long I/O has taken. By default it stands still.
     fn stopwatch(&self) -> Duration {
         Duration::ZERO
     }
@@ -83,7 +84,7 @@ pub trait File: Send + Sync {
 
     fn resize(&self, size: u64) -> io::Result<()>;
 
-    /// Grows the file to this size, and sets the room aside if the file system can.
+    /// Grows the file to this size, and reserves the space if the file system can.
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.resize(size)
     }
@@ -91,7 +92,8 @@ pub trait File: Send + Sync {
     /// Makes the file's bytes and size durable, but not its name.
     fn sync(&self) -> io::Result<()>;
 
-    /// Hints that these bytes should start on their way to the device, and need not stay cached.
+    /// Hints that writeback of these bytes should start, and that they need not stay in the page
+    /// cache.
     fn release(&self, _range: Range<u64>) {}
 
     /// Hints that these bytes are about to be read.
@@ -115,7 +117,7 @@ pub struct Space {
 /// Keeps others out of a folder for as long as it lives.
 pub type Claim = Box<dyn Send + Sync>;
 
-/// Whether an error means that there is no room, as opposed to a broken disk.
+/// Whether an error means that there is no free space, as opposed to a broken disk.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

@@ -1,9 +1,10 @@
-//! Reads the batch headers of a range, from which the producer state is worked out.
+//! Reads the batch headers of a range, from which the producer state is rebuilt.
 //!
 //! # Invariant
 //!
-//! Unlike a read of batches, this goes on past a gap, and includes the header of a corrupt batch
-//! if that is still legible. The caller sees what is unknown as offsets that no header covers.
+//! Unlike a read of batches, this continues past a gap, and includes the header of a corrupt batch
+//! if that can still be decoded. The caller recognises missing batches as offsets that no header
+//! covers.
 
 use std::io;
 use std::ops::{ControlFlow, Range};

@@ -42,24 +42,23 @@ impl Inspection {
         })
     }
 
-    /// Hands over each sound batch from `from` on, and returns the ranges that are missing or
-    /// corrupt.
+    /// Visits each intact batch from `from` on, and returns the ranges that are missing or corrupt.
     pub fn read(
         &self,
-        replica_id: &RecoveredReplica,
+        replica: &RecoveredReplica,
         from: Offset,
         mut visit: impl FnMut(&Batch),
     ) -> io::Result<Vec<Range<Offset>>> {
-        let mut rest = from.max(replica_id.start).min(replica_id.committed)..replica_id.committed;
+        let mut rest = from.max(replica.start).min(replica.committed)..replica.committed;
         let mut lacking = Vec::new();
         loop {
-            let mut walk = Walk::new(&self.shared, replica_id.replica_id, rest.clone());
+            let mut walk = Walk::new(&self.shared, replica.replica_id, rest.clone());
             let _stopped_at_a_gap = walk.run(|batch| {
                 visit(&batch);
                 ControlFlow::Continue(())
             })?;
-            let gaps = self.shared.catalog.lock().logs()[&replica_id.replica_id]
-                .missing(walk.range.clone());
+            let gaps =
+                self.shared.catalog.lock().logs()[&replica.replica_id].missing(walk.range.clone());
             let gap = gaps.into_iter().next().unwrap_or(walk.range);
             if gap.is_empty() {
                 break;
@@ -67,7 +66,7 @@ impl Inspection {
             rest.start = gap.end;
             lacking.push(gap);
         }
-        replica_id.uncommitted.iter().filter(|batch| batch.header.end() > from).for_each(visit);
+        replica.uncommitted.iter().filter(|batch| batch.header.end() > from).for_each(visit);
         Ok(lacking)
     }
 }

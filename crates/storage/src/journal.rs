@@ -1,11 +1,12 @@
-//! The journal: a chain of pre-written files, filled with rounds and recycled.
+//! The journal: a write-ahead log that all replicas on a disk share. It is a chain of preallocated
+//! files, which are filled with group commits and recycled.
 //!
 //! # Invariant
 //!
-//! Rounds are numbered consecutively, and one is begun only when the one before is synced. Each
-//! begins on a fresh block, so a block that holds a durable round is not written again until a
-//! checkpoint has freed its file. What is left in a recycled file has lower numbers than any
-//! round that recovery looks for.
+//! Group commits are numbered consecutively, and one begins only when the one before is fsynced.
+//! Each begins on a fresh block, so a block that holds a durable group commit is not written again
+//! until a checkpoint has freed its file. What is left in a recycled file has lower numbers than
+//! any group commit that recovery looks for.
 
 mod group_commit;
 mod journal_check;
@@ -28,7 +29,7 @@ use crate::name::{FileId, Name};
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A file's first block holds its header, and its last is kept for naming its successor.
 pub const FILE_OVERHEAD_BYTES: u64 = 2 * BLOCK;
-/// The seal and the file's size.
+/// The salted checksum and the file's size.
 const FILE_HEADER_BYTES: usize = SALTED_CHECKSUM_BYTES + size_of::<u64>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,13 +41,15 @@ pub struct JournalFile {
 /// How a new file gets its blocks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Blocks {
-    /// Each is written once, so that no later sync has to wait for the file system's own journal.
+    /// Each block is written in advance, so that no later fsync has to wait for the file system's
+    /// own journal.
     Written,
-    /// For a file that may be filled only once, where that would be writing twice.
+    /// The blocks are only reserved. This is for a file that may be filled only once, where writing
+    /// them in advance would double the I/O.
     Reserved,
 }
 
-/// Where a round goes, and its number.
+/// Where a group commit goes, and its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     pub file: JournalFile,
@@ -59,7 +62,7 @@ impl Place {
         Self { file, position: BLOCK, group_commit }
     }
 
-    /// The most that a round may take here.
+    /// The most bytes that a group commit may take here.
     pub fn free_bytes(&self) -> u64 {
         self.file.bytes - BLOCK - self.position
     }
@@ -104,13 +107,13 @@ impl JournalFile {
         file.sync()
     }
 
-    /// Whether it is still there, and fit to be filled again.
+    /// Whether the file still exists and can be recycled.
     pub fn is_intact(self, folder: &Folder) -> io::Result<bool> {
         let Some(file) = folder.open(self.name(), Access::Direct)? else { return Ok(false) };
         Ok(Self::identify(folder, self.id, &*file)? == Some(self))
     }
 
-    /// `None` unless the file is as it was created, apart from its rounds.
+    /// `None` unless the file's header and size are as they were when it was created.
     fn identify(folder: &Folder, id: FileId, file: &dyn File) -> io::Result<Option<Self>> {
         let mut buffer = AlignedBuffer::default();
         let block = buffer.get(BLOCK_BYTES);

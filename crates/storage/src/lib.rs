@@ -1,12 +1,13 @@
-//! One disk: a journal that makes writes durable, and segments that keep each replica's history.
+//! One disk: a journal that makes writes durable, and segments that keep each replica's records.
 //!
-//! This is plain blocking code over [`fs::FileSystem`]. It keeps no thread and reads no clock:
-//! the node gives each [`WorkQueue`] a thread, and the simulator runs the lanes in any order it likes.
+//! This is plain blocking code over [`fs::FileSystem`]. It keeps no thread and reads no clock: the
+//! node gives each [`WorkQueue`] a thread, and the simulator runs the queues in any order it likes.
 //!
-//! From the top down: `disk` is the interface, and `recovery` opens it. The lanes are `commit`,
-//! `reads` and `maintenance`, and they meet in `shared`. The `catalog` says what the disk holds, and a
-//! `walk` reads it back. The formats are in `journal`, `record`, `segment`, `state_file`,
-//! `remnants` and `checkpoint`. An `inspection` recovers a disk without touching it.
+//! From the top down: `disk` is the interface, and `recovery` opens it. The work queues are
+//! `commit`, `reads` and `maintenance`, and they communicate through `shared`. The `catalog` says
+//! what the disk holds, and a `walk` reads it back. The formats are in `journal`, `record`,
+//! `segment`, `state_file`, `remnants` and `checkpoint`. An `inspection` recovers a disk without
+//! changing it.
 
 mod catalog;
 mod checkpoint;

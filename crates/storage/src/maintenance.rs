@@ -1,11 +1,11 @@
-//! The lane that does all that no write is waiting for.
+//! The work queue for background jobs: flushes, checkpoints, retention, compaction and the scrub.
 //!
 //! # Invariant
 //!
-//! Only this lane removes files, and it writes all that no acknowledgement is waiting for. Its jobs
-//! take turns, so none starves another; only what gives the journal its next file, and the rest of
-//! a flush, go out of turn. One that runs out of room is left as it was before, and tried again on
-//! the next tick.
+//! Only this queue removes files, and it does every write that no acknowledgement is waiting for.
+//! Its jobs take turns, so none starves another; only work that gives the journal its next file,
+//! and the rest of a paused flush, go out of turn. A job that runs out of free space leaves things
+//! as they were, and is tried again on the next tick.
 
 mod checkpointer;
 mod compaction;
@@ -62,7 +62,8 @@ pub struct Maintenance {
     pub next_tick: Instant,
     next_job: usize,
     flusher: Flusher,
-    /// Each tick flushes even a little, so that an idle disk holds nothing in memory.
+    /// Set on each tick, so that even a small backlog is flushed and an idle disk holds none in
+    /// memory.
     is_flush_due: bool,
     checkpointer: Checkpointer,
     compactor: Compactor,
@@ -70,7 +71,7 @@ pub struct Maintenance {
     retainer: Retainer,
     free_space: FreeSpace,
     scrub: Scrub,
-    /// Lower numbers are from before the disk was opened.
+    /// Files with lower ids are from before the disk was opened.
     first_file: FileId,
     journaled_bytes_at_last_tick: u64,
 }
@@ -108,7 +109,7 @@ impl Maintenance {
     ) -> io::Result<bool> {
         let replicas = take(&mut shared.inbox.lock().new_policies);
         replicas.into_iter().for_each(|replica_id| self.retainer.note_new_policy(replica_id));
-        // A job follows even so, or on a very slow disk there would be nothing but ticks.
+        // A job runs even after a tick, or on a very slow disk there would be nothing but ticks.
         let is_tick = now.instant >= self.next_tick;
         if is_tick {
             self.next_tick = now.instant + shared.options.tick;
@@ -180,7 +181,8 @@ impl Maintenance {
         Ok(())
     }
 
-    /// Lets go of what the changed replicas no longer need, and returns their sizes.
+    /// Marks the files that the changed replicas no longer need as garbage, and returns those
+    /// replicas' sizes.
     fn prune(&self, shared: &Shared) -> Vec<(ReplicaId, u64)> {
         let growing = shared.inbox.lock().growing.clone();
         let mut catalog = shared.catalog.lock();
@@ -192,8 +194,8 @@ impl Maintenance {
         changed.into_iter().filter_map(size).collect()
     }
 
-    /// Corruption in the last round looks like a torn write, so an idle journal ends in an empty
-    /// round.
+    /// Corruption in the last group commit looks like a torn write, so an idle journal ends with an
+    /// end marker.
     fn on_idle(&mut self, shared: &Shared) {
         self.flusher.release_buffers();
         if take(&mut shared.inbox.lock().journal.needs_end_marker) {

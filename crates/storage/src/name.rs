@@ -10,7 +10,7 @@ use std::fmt;
 use hawser_model::ReplicaId;
 use serde::{Deserialize, Serialize};
 
-/// The two replicas of the checkpoint.
+/// The two copies of the checkpoint.
 pub const CHECKPOINT_FILES: [&str; 2] = ["a.checkpoint", "b.checkpoint"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,11 +1,11 @@
-//! Who may open a disk, and why an opening fails.
+//! Who may open a disk, and why opening it can fail.
 
 use std::io;
 
 use hawser_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-/// Whose a disk is.
+/// The cluster and node that a disk belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
     pub cluster: String,
@@ -14,11 +14,11 @@ pub struct Owner {
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// It is another node's or cluster's, is in use, or is of a newer format. It was not touched,
-    /// and the node must not start.
+    /// The disk is another node's or cluster's, is in use, or has another format version. It was
+    /// not changed, and the node must not start.
     #[error("{0}")]
     Refused(String),
-    /// It cannot be read or written. The node carries on without it.
+    /// The disk cannot be read or written. The node carries on without it.
     #[error("{0}")]
     Failed(String),
 }

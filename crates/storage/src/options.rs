@@ -8,7 +8,7 @@ const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 
-/// None of these bears on a promise, and each may differ from one opening to the next.
+/// No guarantee depends on these, and each may change when the disk is reopened.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
     /// The size of the first journal file. Later ones double the journal, as traffic demands.
@@ -21,18 +21,22 @@ pub struct Options {
     pub checkpoint_interval: Duration,
     /// A replica whose appends are usually this large writes them only once, straight to a segment.
     pub skip_journal_bytes: u64,
-    /// What is written only once uses direct I/O. That halves its CPU, but a reader that lags goes
-    /// to the device.
+    /// Whether batches that are written only once use direct I/O. That halves their CPU cost, but a
+    /// consumer that lags must read from the device.
     pub skip_page_cache: bool,
-    /// A disk that takes this much, and is strained, leaves batches in the journal for now.
+    /// A disk that journals at least this much, and has slow group commits, defers writing batches
+    /// to segments.
     pub defer_bytes_per_second: u64,
-    /// The most journal that is kept for that. Zero means that the disk never defers.
+    /// The most journal bytes that are kept for deferred batches. Zero means that the disk never
+    /// defers.
     pub defer_bytes: u64,
-    /// With less room than this a disk does not defer, and sorts what it has put off.
+    /// With less free space than this a disk does not defer, and copies its deferred batches into
+    /// segments.
     pub defer_min_free_bytes: u64,
-    /// Batches are not sorted until they are this old, since they may expire first.
+    /// Deferred batches are not copied into segments until they are this old, since they may expire
+    /// first.
     pub sort_delay: Duration,
-    /// A disk is strained when a round takes this much longer than it should.
+    /// A group commit is slow if it takes this much longer than four times the disk's quickest.
     pub slow_commit_margin: Duration,
     /// How much committed data gathers in memory before it is written to segments.
     pub flush_bytes: u64,
@@ -44,19 +48,19 @@ pub struct Options {
     pub burst_segment_bytes: u64,
     /// How much of a segment one index entry stands for. Fixed when the disk is labelled.
     pub index_interval_bytes: u64,
-    /// The most files that are held open while they wait for a sync.
+    /// The most files that are held open while they wait for an fsync.
     pub open_files: usize,
-    /// The disk is full when it has less room than this, and until it has twice as much.
+    /// The disk is full when it has less free space than this, and until it has twice as much.
     pub reserve_bytes: u64,
     /// The most keys that one pass of compaction holds, at about 30 bytes each.
     pub compaction_keys: usize,
-    /// How often room, retention and sizes are looked at.
+    /// How often free space, retention and sizes are checked.
     pub tick: Duration,
-    /// The least that the scrub reads. Zero turns the scrub off.
+    /// The scrub's minimum rate. Zero turns the scrub off.
     pub scrub_bytes_per_second: u64,
     /// The scrub reads faster where that is needed to end a pass within this time.
     pub scrub_period: Duration,
-    /// The longest rest between one pass of the scrub and the next.
+    /// The longest pause between one pass of the scrub and the next.
     pub scrub_pause: Duration,
 }
 
@@ -120,7 +124,7 @@ impl Options {
         }
     }
 
-    /// Cut down in proportion, where these sizes would crowd a small disk.
+    /// These options, scaled down where their sizes would take too much of a small disk.
     pub(crate) fn fitted_to(&self, disk_bytes: u64) -> Self {
         let least_journal = 4 * self.least_journal_file_bytes();
         let journal_bytes = self.journal_bytes.min(disk_bytes / 8).max(least_journal);
@@ -135,12 +139,12 @@ impl Options {
         }
     }
 
-    /// The room that is set aside for remnants, at about 40 bytes each: usually 1 MiB.
+    /// The space that is reserved for remnants, at about 40 bytes each: usually 1 MiB.
     pub(crate) fn remnant_bytes(&self) -> u64 {
         (self.journal_bytes / 256).max(2 * self.least_journal_file_bytes())
     }
 
-    /// A file needs a block for its header, one for a round and one to name its successor.
+    /// A file needs a block for its header, one for a group commit and one to name its successor.
     pub(crate) fn least_journal_file_bytes(&self) -> u64 {
         self.first_journal_file_bytes.max(3 * BLOCK_BYTES as u64)
     }

@@ -1,4 +1,5 @@
-//! Pieces, one after another in a file: each sealed, and preceded by its size.
+//! Pieces: byte strings stored one after another in a file, each after a salted checksum and its
+//! size.
 
 use bytes::{Buf, BufMut, Bytes};
 
@@ -15,7 +16,7 @@ pub fn encode(salt: Salt, position: u64, piece: &[u8], out: &mut Vec<u8>) {
     salt.put_checksum(position + at as u64, &mut out[at..]);
 }
 
-/// The piece at this position of a file, and where it ends. `None` unless it is sound.
+/// The piece at this position of a file, and where it ends. `None` unless it is intact.
 pub fn decode(salt: Salt, file: &Bytes, at: usize) -> Option<(Bytes, usize)> {
     let size = file.get(at + SALTED_CHECKSUM_BYTES..)?.try_get_u64_le().ok()?;
     let start = at + SALTED_CHECKSUM_BYTES + SIZE_BYTES;

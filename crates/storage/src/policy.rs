@@ -1,4 +1,4 @@
-//! What a replica's topic asks of its segments.
+//! A topic's retention and compaction settings, and the limits that they put on a segment.
 
 use std::time::Duration;
 
@@ -22,12 +22,13 @@ pub struct Policy {
 pub struct SegmentLimits {
     bytes: u64,
     age: Duration,
-    /// Whatever those say, a segment takes what comes within [`BURST`] until it has this size.
+    /// Regardless of those limits, a segment takes what arrives within [`BURST`] until it has this
+    /// size.
     least_bytes: u64,
 }
 
 impl Policy {
-    /// Until a replica's own is given.
+    /// The policy of a replica whose own has not been given yet.
     pub const KEEP_ALL: Self = Self {
         retention: Retention {
             age: None,
@@ -48,7 +49,8 @@ impl Policy {
         SegmentLimits { bytes, age: self.segment_age(), least_bytes }
     }
 
-    /// Compaction merges old with new, unless that would keep the old from expiring.
+    /// Compaction merges old and new segments, unless that would keep the old records from
+    /// expiring.
     pub fn limits_when_compacting(&self, options: &Options) -> SegmentLimits {
         let age = if self.retention.age.is_some() { self.segment_age() } else { Duration::MAX };
         SegmentLimits { age, ..self.limits(options) }

@@ -1,4 +1,4 @@
-//! The lane that answers reads and searches by time.
+//! The work queue that answers reads and searches by time.
 //!
 //! # Invariant
 //!
@@ -18,7 +18,7 @@ use crate::shared::{Read, Shared, Wanted};
 use crate::walk::Walk;
 use crate::{Completion, Priority, ReadError};
 
-/// So that backfill keeps a floor, however busy clients are.
+/// Guarantees backfill a minimum share of the reads, however busy clients are.
 const CLIENT_READS_PER_BULK_READ: u32 = 16;
 
 #[derive(Default)]

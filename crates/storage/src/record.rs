@@ -1,9 +1,9 @@
-//! What the journal holds: small entries, some with a payload.
+//! The journal's records: small entries, some with a payload.
 //!
 //! # Invariant
 //!
-//! An entry is understood without its payload. So a rotted payload costs that one batch or saved
-//! state, and all that follows it can still be replayed.
+//! An entry can be decoded without its payload. So a corrupt payload costs only that one batch or
+//! saved producer state, and all that follows it can still be replayed.
 
 use std::ops::Range;
 
@@ -24,9 +24,9 @@ const MOST_ENTRY_BYTES: usize = 176;
 #[derive(Clone, Debug)]
 pub struct Record {
     pub entry: Entry,
-    /// Empty if the entry has none, and `None` if it has rotted.
+    /// Empty if the entry has no payload, and `None` if the payload is corrupt.
     pub payload: Option<Bytes>,
-    /// Known once it is in a round.
+    /// Known once the record is in a group commit.
     pub journaled: Option<Journaled>,
 }
 
@@ -40,7 +40,7 @@ pub struct Journaled {
 /// Variants are stored by number: add new ones at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
-    /// Opens each of the broker's writes.
+    /// Begins each of the broker's writes.
     Write(Witness),
     Close(BrokerEpoch),
     Create(ReplicaId, PartitionId),
@@ -48,13 +48,14 @@ pub enum Entry {
     Log(ReplicaId, LogEntry),
     /// Recovery found the uncommitted batch at this offset corrupt, and ended the log there.
     LostTail(ReplicaId, Offset),
-    /// A synced segment now holds this range, in place of whatever did.
+    /// An fsynced segment now holds this backfilled range, in place of whatever did.
     Stored(ReplicaInstance, Segment, Range<Offset>),
-    /// Says nothing, but proves that the round before it was not torn.
+    /// Has no effect, but proves that the group commit before it was not torn.
     EndMarker,
     /// The journal goes on in another file.
     Continue(JournalFile),
-    /// A synced segment now holds this range, compacted or sorted, unless the edition has passed.
+    /// An fsynced segment now holds this range, compacted or sorted. The entry is ignored if the
+    /// replica's history version has changed since.
     Rewritten(HistoryVersion, Segment, Range<Offset>),
     Mark(ReplicaId, CompactionMarks),
 }
@@ -66,17 +67,18 @@ pub enum LogEntry {
     Commit(Offset),
     Truncate(Offset),
     Adopt(LeaderEpoch),
-    /// Its payload is the state.
+    /// Its payload is the whole producer state.
     SaveFull(Offset),
-    /// Its payload is the delta.
+    /// Its payload is a delta of the producer state.
     SaveDelta(Offset),
     /// Moves the end up. A full save follows.
     Skip(Offset),
     Trim(Offset),
     Forget(Offset),
-    /// A batch that is in a synced segment already. Its payload is not journaled.
+    /// A batch that bypassed the journal and is in an fsynced segment already. Its payload is not
+    /// journaled.
     Placed(BatchHeader, Placement),
-    /// No more batches will be placed in the segment that the last one was.
+    /// No more batches will be placed in the segment that received the last one.
     Leave,
 }
 
@@ -90,7 +92,8 @@ pub struct Placement {
     pub batch_bytes: u64,
 }
 
-/// A replica from its creation to its deletion. Work begun for one life never touches the next.
+/// A replica from its creation to its deletion on this disk. Its id may be created again, and work
+/// that was begun for one instance never touches the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReplicaInstance {
     pub replica_id: ReplicaId,
@@ -98,11 +101,12 @@ pub struct ReplicaInstance {
     pub since: u64,
 }
 
-/// A replica between two changes of its marks, or forgettings.
+/// Changes whenever a replica's compaction marks are set or its records are discarded as stale.
+/// Compaction and sorting take effect only if it has not changed while they ran.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryVersion {
     pub instance: ReplicaInstance,
-    /// The disk's position at the first of them.
+    /// The disk's position at the last such change.
     pub since: u64,
 }
 
@@ -115,13 +119,13 @@ impl Record {
         Self { entry, payload: Some(payload), journaled: None }
     }
 
-    /// What follows the entries in a round.
+    /// The bytes that are written after the entries of a group commit.
     pub fn payload(&self) -> &[u8] {
         let is_placed = matches!(self.entry, Entry::Log(_, LogEntry::Placed(..)));
         self.payload.as_deref().filter(|_| !is_placed).unwrap_or_default()
     }
 
-    /// An upper bound on the room that it takes in a round.
+    /// An upper bound on the bytes that the record takes in a group commit.
     pub fn most_bytes(&self) -> usize {
         MOST_ENTRY_BYTES + self.payload().len()
     }

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! All that is reported here is durable: what a killed process wrote but never synced has been
-//! synced or cut. Damage is reported as damage, and never as a shorter log.
+//! All that is reported here is durable: what a killed process wrote but never fsynced has been
+//! fsynced or dropped. Corruption is reported as such, and never as a shorter log.
 
 use std::ops::Range;
 
@@ -18,11 +18,12 @@ use hawser_protocol::batch::{Batch, BatchHeader};
 pub struct Recovered {
     pub disk: DiskId,
     pub position: u64,
-    /// Set if the last write was a close.
+    /// Set if the last write was a clean shutdown.
     pub closed_by: Option<BrokerEpoch>,
     pub witness: Option<Witness>,
-    /// Durable writes were lost to damage, and it is not known whose. Reported at every opening
-    /// until the disk has been written to again.
+    /// Whether durable writes were lost to corruption, without it being known which replicas they
+    /// were for. It is reported each time that the disk is opened, until the disk has been written
+    /// to again.
     pub lossy: bool,
     pub replicas: Vec<RecoveredReplica>,
 }
@@ -36,14 +37,15 @@ pub struct RecoveredReplica {
     pub adopted: Option<LeaderEpoch>,
     pub marks: CompactionMarks,
     pub bytes: u64,
-    /// Ascending, disjoint, and all within `start..committed`.
+    /// The gaps: ascending, disjoint, and all within `start..committed`.
     pub missing: Vec<Range<Offset>>,
-    /// `None` if it is corrupt, or the header of a batch that it needs is.
+    /// The producer state. `None` if it is corrupt, or the header of a batch that it needs is.
     pub state: Option<RecoveredState>,
     /// The log from `committed` to its end.
     pub uncommitted: Vec<Batch>,
-    /// Durable batches beyond `committed` were corrupt, so the log now ends before them. Reported
-    /// at every opening until the disk has been written to again.
+    /// Whether durable batches beyond `committed` were corrupt, so that the log now ends before
+    /// them. It is reported each time that the disk is opened, until the disk has been written to
+    /// again.
     pub lost_tail: bool,
 }
 

@@ -1,10 +1,11 @@
-//! Opens a disk: the newer checkpoint, and then the journal after it.
+//! Recovery: opens a disk by loading the newer checkpoint and replaying the journal after it.
 //!
 //! # Invariant
 //!
 //! Recovery changes nothing that a second recovery would need, so a crash during it is safe. Its
-//! work is bounded by the journal's size and by what each replica has logged since its last save,
-//! whatever the logs' size. It needs no room, unless the disk is new or has lost rounds.
+//! work is bounded by the journal's size and by what each replica has logged since it last saved
+//! its producer state, whatever the logs' size. It needs no free space, unless the disk is new or
+//! has lost group commits.
 
 mod report;
 mod tails;
@@ -27,7 +28,7 @@ use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::{OpenError, Options, Owner, Recovered};
 
-/// More rounds, and more writes, than any journal holds.
+/// More group commits, and more writes, than any journal holds.
 const NUMBERING_GAP: u64 = 1 << 32;
 
 pub struct Opened {
@@ -89,7 +90,8 @@ pub fn open(
 
     let place = shared.catalog.lock().journal();
     let mut committer = Committer::new(GroupCommitWriter::open(&shared.folder, place)?);
-    // The seal is written now, since what is about to be reported must never pass for a torn tail.
+    // The end marker is written now, so that what is about to be reported can never be mistaken for
+    // a torn tail.
     while committer.work(&shared, now.instant, &mut Vec::new())? {}
     let maintenance = Maintenance::new(&shared, flusher, checkpoint_files, oldest_needed, now);
     Ok(Opened { shared, committer, maintenance, recovered })
@@ -128,8 +130,8 @@ fn label(
         .ok_or_else(|| OpenError::Failed("its new label has vanished".into()))
 }
 
-/// Stops believing segments that are gone or too short. Only each replica's newest few are
-/// measured.
+/// Turns segments that are gone or too short into gaps. Only each replica's newest few have their
+/// size checked.
 fn check_segments(shared: &Shared) -> io::Result<()> {
     const MEASURED_SEGMENTS: usize = 4;
     let listed = shared.folder.list()?;
@@ -159,7 +161,7 @@ fn check_segments(shared: &Shared) -> io::Result<()> {
     Ok(())
 }
 
-/// Stops believing pointers into journal files that are gone or too short.
+/// Turns pointers into journal files that are gone or too short into gaps.
 fn check_shelf(shared: &Shared) -> io::Result<()> {
     let shelved = shared.catalog.lock().shelf.files().clone();
     let mut broken = BTreeSet::new();
@@ -213,7 +215,8 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
     Ok(replay.ending())
 }
 
-/// Starts a new journal, numbered so that no round of the old one can pass for one of its own.
+/// Starts a new journal, numbered so that no group commit of the old one can be mistaken for one of
+/// its own.
 fn abandon_journal(
     shared: &Shared,
     flusher: &mut Flusher,
@@ -240,7 +243,7 @@ fn abandon_journal(
     checkpoint_files.write(&*folder.fs, &encoded)
 }
 
-/// Leaves it to maintenance to remove the files that nothing refers to.
+/// Marks the files that nothing refers to as garbage, for maintenance to remove.
 fn collect_garbage(shared: &Shared) -> io::Result<()> {
     let listed = shared.folder.list()?;
     let mut needed: BTreeSet<Name> = shared.pool.lock().files().map(|file| file.name()).collect();

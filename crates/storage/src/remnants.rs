@@ -1,9 +1,9 @@
-//! The headers of batches that a full disk has had to free before it could save the state which
-//! replaces them. They are all that recovery needs of those batches.
+//! Remnants: the headers of batches that a full disk had to free before it could save the producer
+//! state that covers them. Recovery needs only the headers to replay those batches.
 //!
 //! # Invariant
 //!
-//! The file's room is set aside when the disk is opened. It holds only headers of committed
+//! The file's space is reserved when the disk is opened. It holds only headers of committed
 //! batches, so one that is no longer needed does no harm. A piece that is still needed is never
 //! overwritten with other bytes.
 
@@ -25,7 +25,7 @@ use crate::walk::Walk;
 use crate::{headers, piece};
 
 const NAME: &str = "remnants";
-/// For its seals. No other file ever has this number.
+/// The salt of the file's checksums. No other file ever has this id.
 const FILE: FileId = FileId(u64::MAX);
 
 /// Some consecutive headers of one replica.
@@ -39,8 +39,9 @@ pub struct Remnants {
 }
 
 impl Remnants {
-    /// Sets the room aside, if there is any. A disk that has lost writes may have been left with
-    /// headers beyond what it has committed, where other batches may follow. Then all must go.
+    /// Reserves the file's space, if the disk has enough. A disk that has lost writes may have
+    /// remnants beyond its high watermark, where other batches may be appended. Then all remnants
+    /// are dropped.
     pub fn recover(shared: &Shared) -> io::Result<Self> {
         let bytes = shared.options.remnant_bytes();
         if let Some(file) = unless_full(open(shared))?
@@ -112,7 +113,7 @@ impl Remnants {
         Ok(())
     }
 
-    /// Keeps as much as there is room for. All is written again, since after a failed sync what
+    /// Stores as much as there is space for. All is written again, since after a failed fsync what
     /// was loaded may be in the page cache only.
     pub fn store(&self, shared: &Shared) -> io::Result<()> {
         if !self.contents.is_empty()
@@ -125,7 +126,7 @@ impl Remnants {
     }
 }
 
-/// False if that life is over.
+/// False if this instance of the replica has been deleted since.
 fn ask(shared: &Shared, instance: ReplicaInstance, question: impl FnOnce(&Log) -> bool) -> bool {
     let catalog = shared.catalog.lock();
     catalog

@@ -20,7 +20,8 @@ use crate::{Completion, ReadError, ReadId, TimeMatch, TimeQuery};
 
 /// A piece goes through at most this fraction of a full segment: 8 MiB by default.
 const PIECES_PER_SEGMENT: u64 = 128;
-/// Clients that hang up leave their searches behind. Any more are answered as missing.
+/// Clients that disconnect leave their searches behind. Searches beyond this limit fail with
+/// [`ReadError::Missing`].
 const MOST_SEARCHES_PER_REPLICA: usize = 1024;
 
 type Found = Result<Option<TimeMatch>, ReadError>;

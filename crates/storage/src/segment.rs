@@ -1,4 +1,4 @@
-//! A file of one replica's committed batches, in order, and its index.
+//! A segment: a file of one replica's committed batches, in order, and its index.
 //!
 //! # Invariant
 //!
@@ -25,6 +25,7 @@ use crate::name::{FileId, Name};
 use crate::volume::Generation;
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
+/// For retention, a record's timestamp counts as at most this far ahead of the append time.
 /// Otherwise one producer whose clock is years ahead would stop retention for good.
 const MOST_CLOCK_LEAD_MS: i64 = 3_600_000;
 
@@ -34,28 +35,28 @@ pub struct Segment {
     pub origin: Origin,
     pub start: Offset,
     pub end: Offset,
-    /// Of its file.
+    /// The bytes of the file that are in use.
     pub bytes: u64,
-    /// Of the bodies that it has left in the journal.
+    /// The size of the batch bodies in the journal that the segment points to.
     pub pointed_bytes: u64,
-    /// Of its batches in Kafka's format, without our framing and padding.
+    /// The size of its batches in Kafka's format, without our framing and padding.
     pub batch_bytes: u64,
-    /// Of any record.
+    /// The greatest timestamp of any record.
     pub greatest_time: Timestamp,
     /// The same, but a batch without timestamps counts with the time of its append.
     pub greatest_known_time: Timestamp,
-    /// By the broker's clock.
+    /// When the first batch was appended, by the broker and not by its records' timestamps.
     pub first_appended_at: Timestamp,
     pub last_appended_at: Timestamp,
 }
 
-/// A segment is only ever continued in the way that it was begun.
+/// How a segment was written. It is only ever continued in the same way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
     Journal,
     Fill,
     Compaction,
-    /// Written before its batches were committed, in place of the journal.
+    /// Written directly, before its batches were committed, instead of through the journal.
     Bypass,
     /// Its frames may point into these journal files, instead of holding their bodies.
     Pointers(Generation),
@@ -80,7 +81,8 @@ impl Segment {
         }
     }
 
-    /// How much of the log it stands for.
+    /// The bytes of log that the segment represents, including bodies that are still in the
+    /// journal.
     pub fn size(&self) -> u64 {
         self.bytes + self.pointed_bytes
     }
@@ -97,19 +99,21 @@ impl Segment {
         [self.name(replica_id), Name::Index(replica_id, self.id)]
     }
 
-    /// What retention counts its age from: its records' time, or the broker's where they have none.
-    /// `None` if it holds no batch, as when compaction has emptied its range.
+    /// The time from which retention counts the segment's age: its records' timestamps, or the
+    /// append time where they have none. `None` if it holds no batch, as when compaction has
+    /// emptied its range.
     pub fn retention_time(&self) -> Option<Timestamp> {
         Some(self.greatest_known_time.min(self.latest_plausible_time()?))
     }
 
-    /// No record that was appended before this segment's last batch counts as later than this.
+    /// For retention, no record that was appended up to this segment's last batch counts as later
+    /// than this.
     pub fn latest_plausible_time(&self) -> Option<Timestamp> {
         let latest = self.last_appended_at.get().saturating_add(MOST_CLOCK_LEAD_MS);
         (self.batch_bytes > 0).then_some(Timestamp::new(latest))
     }
 
-    /// Takes in a batch of this size, whose frame ends at this position in the file.
+    /// Accounts for a batch of this size, whose frame ends at this position in the file.
     pub fn note(&mut self, header: &BatchHeader, batch_bytes: u64, frame_end: u64) {
         if self.bytes == 0 {
             self.first_appended_at = header.appended_at;

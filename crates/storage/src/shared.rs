@@ -1,4 +1,4 @@
-//! Where the lanes meet.
+//! The state that a disk's work queues share.
 //!
 //! # Invariant
 //!
@@ -35,17 +35,19 @@ pub struct Shared {
     wakeups: [Wakeup; WorkQueue::ALL.len()],
 }
 
-/// What waits for each lane.
+/// The work that is waiting in each queue.
 #[derive(Default)]
 pub struct Inbox {
     pub writes: Vec<(Ticket, Witness, Vec<Change>)>,
     /// What the disk's position will be once all writes so far are durable.
     pub position: u64,
-    /// Storage's own records. They go ahead of the broker's.
+    /// Records that storage itself wants journaled. They go ahead of the broker's writes.
     pub internal_writes: Vec<Request>,
-    /// Those, and the ones that the journal's lane has taken but not yet made durable.
+    /// The number of internal writes that are not durable yet, including those that the journal has
+    /// taken.
     pub unapplied_internal_writes: usize,
-    /// Reported by the journal's lane, so as to keep its order with the fills that mend it.
+    /// Corruption that has been found. The journal's queue reports it, to keep it in order with the
+    /// fills that repair it.
     pub corruption: Vec<(ReplicaId, Range<Offset>)>,
 
     pub client_reads: VecDeque<Read>,
@@ -58,9 +60,10 @@ pub struct Inbox {
     pub time: Option<Timestamp>,
     pub new_policies: Vec<ReplicaId>,
     pub suspect_segments: BTreeSet<(ReplicaId, FileId)>,
-    /// The segments that a note on its way to the journal is about.
+    /// The segments that a pending internal write refers to, which must not be deleted meanwhile.
     pub growing: Vec<FileId>,
-    /// What the writes that are not yet durable will let go of: all before this offset.
+    /// The trims and deletes that are not durable yet, each with the offset before which it frees
+    /// records.
     pub releases: VecDeque<(Ticket, ReplicaId, Offset)>,
     pub journal: JournalStatus,
     pub is_full: bool,
@@ -70,15 +73,16 @@ pub struct Inbox {
 pub struct JournalStatus {
     /// Writes are waiting for maintenance.
     pub is_blocked: bool,
-    /// Even overwriting took room that there was not, as on a replica-on-write file system.
+    /// Whether even overwriting failed for lack of space, as it can on a copy-on-write file system.
     pub is_out_of_space: bool,
-    /// The last round holds something that corruption must not be able to pass off as a torn tail.
+    /// Whether the last group commit holds data, so that corruption in it must not be mistaken for
+    /// a torn tail.
     pub needs_end_marker: bool,
-    /// A round has taken far too long since the last tick.
+    /// Whether a group commit has been slow since the last tick.
     pub had_slow_commit: bool,
 }
 
-/// Records that go into one round together.
+/// Records that go into one group commit together.
 pub struct Request {
     pub records: Vec<Record>,
     pub most_bytes: u64,
@@ -89,7 +93,7 @@ pub struct Request {
 pub enum Purpose {
     Write(Ticket),
     Fill(ReplicaId, Range<Offset>),
-    /// With the outcome, if it is the last of its pass.
+    /// Has the outcome if this is the last request of its pass.
     Compaction(ReplicaId, Option<Compacted>),
     Sorting,
     Recovery,
@@ -155,7 +159,8 @@ impl Shared {
         self.wake(WorkQueue::Journal);
     }
 
-    /// Stops believing a segment within a range, and says so if that is news.
+    /// Removes a corrupt range from a segment's extents, and reports the part that was not already
+    /// known.
     pub fn report_corruption(
         &self,
         replica_id: ReplicaId,
@@ -171,7 +176,7 @@ impl Shared {
         });
         for range in cut.unwrap_or_default() {
             let disk = self.folder.label.disk;
-            tracing::warn!(%disk, %replica_id, from = %range.start, to = %range.end, "found damage");
+            tracing::warn!(%disk, %replica_id, from = %range.start, to = %range.end, "found corruption");
             self.inbox.lock().corruption.push((replica_id, range));
             self.wake(WorkQueue::Journal);
         }
@@ -194,7 +199,8 @@ impl Shared {
         *is_signalled = false;
     }
 
-    /// From half to all of it. Disks that were opened together must not do their chores together.
+    /// Between half and all of `interval`, depending on the disk's id, so that disks which were
+    /// opened together do not run their background jobs together.
     pub fn staggered(&self, interval: Duration) -> Duration {
         interval - interval / 512 * u32::from(self.folder.label.disk.get() as u8)
     }
@@ -250,7 +256,8 @@ impl Inbox {
         }
     }
 
-    /// Tells maintenance what it cannot wait to learn from the journal.
+    /// Tells maintenance of a trim or delete before it is journaled, since a full disk cannot wait
+    /// for that.
     fn preview(&mut self, ticket: Ticket, change: &Change) {
         match *change {
             Change::Trim { replica_id, start } => {

@@ -1,4 +1,4 @@
-//! A file of saved state: a full state and then deltas, each a piece.
+//! A file of saved producer state: a full state and then deltas, each stored as a [`piece`].
 
 use std::io;
 
@@ -18,7 +18,7 @@ pub struct StateFile {
 }
 
 impl StateFile {
-    /// Writes pieces at the end of the file, and returns what this makes of it.
+    /// Writes pieces at the end of the file, and returns the file with its new size.
     pub fn append(self, folder: &Folder, file: &dyn File, pieces: &[Bytes]) -> io::Result<Self> {
         let mut bytes = Vec::new();
         for piece in pieces {

@@ -1,7 +1,8 @@
-//! Bounds a piece of a lane's work by time.
+//! A turn is one piece of a work queue's work. This bounds it by time.
 //!
-//! Each pointer and each file may cost a seek, so bytes are no measure of how long work over many
-//! takes. A disk is judged by what it finishes, and one that is merely slow must not seem to hang.
+//! Each pointer and each file may cost a seek, so bytes do not tell how long work over many of them
+//! takes. The broker judges a disk's health by the work that it finishes, and one that is merely
+//! slow must not seem to hang.
 
 use std::time::Duration;
 

@@ -1,10 +1,10 @@
-//! Goes through a range of one replica's batches, wherever they lie.
+//! A walk reads a range of one replica's batches in order, from segments or from memory.
 //!
 //! # Invariant
 //!
-//! A batch is handed over only once its header and body have passed their checksums, and none is
-//! passed over in silence: a walk that meets damage reports it, and stops there. Files are read
-//! without a lock, so one may vanish meanwhile; the catalog then says what became of its range.
+//! A batch is returned only once its header and body have passed their checksums, and none is
+//! skipped silently: a walk that meets corruption reports it, and stops there. Files are read
+//! without a lock, so one may be deleted meanwhile; the catalog then says what became of its range.
 
 use std::io;
 use std::ops::{ControlFlow, Range};
@@ -27,15 +27,15 @@ pub struct Walk<'a> {
     /// What is left to go through.
     pub range: Range<Offset>,
     pub access: Access,
-    /// It stops before exceeding this, but hands over at least one batch. A walk with such a limit
-    /// also stops once it has spent long on pointers, or on one segment after another.
+    /// The walk stops before exceeding this many bytes, but returns at least one batch. A walk with
+    /// such a limit also stops once it has spent long on pointers, or on one segment after another.
     pub max_bytes: u64,
     /// Batches with no record this late are passed over.
     pub earliest: Timestamp,
-    /// Whether to go by what is still there, rather than by the log's start.
+    /// Whether to include batches before the log start offset that have not been deleted yet.
     pub includes_trimmed: bool,
     bytes: u64,
-    /// Begins at the first pointer.
+    /// Times the following of pointers, from the first one.
     following: Option<Turn<'a>>,
     pause: Option<Pause<'a>>,
 }
@@ -249,7 +249,7 @@ impl<'a> Walk<'a> {
         visit(batch)
     }
 
-    /// Notes that there is nothing more to hand over before this offset.
+    /// Records that there is nothing more to return before this offset.
     fn pass(&mut self, offset: Offset) {
         self.range.start = self.range.start.max(offset.min(self.range.end));
     }

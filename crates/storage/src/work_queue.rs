@@ -1,6 +1,6 @@
-//! A disk's work, divided so that each part can have a thread.
+//! A disk's work, divided into queues so that each can have an I/O thread.
 
-/// A kind of work. Each lane is run by one thread at a time, and none waits for another's I/O.
+/// A kind of work. Each queue is run by one thread at a time, and none waits for another's I/O.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkQueue {
     /// Makes writes durable.

@@ -1,10 +1,10 @@
-//! Whom a leader asks the controller to let into the in-sync set, and whom to put out.
+//! Decides which followers a leader asks the controller to add to the ISR or remove from it.
 //!
 //! # Invariant
 //!
-//! A joiner is proposed only when it has every committed record on disk and commit already waits
-//! for it. One proposal is open at a time. Nothing here loosens the commit rule: only the
-//! controller's confirmation does.
+//! A follower is proposed for the ISR only when it has every committed record on disk and commits
+//! already wait for it. One proposal is open at a time. Commits stop waiting for a holder only when
+//! the controller has confirmed the change.
 
 use std::time::Duration;
 
@@ -15,21 +15,25 @@ use hawser_protocol::peer::control::{Joiner, Proposal};
 use super::{Leader, Peer, Subscription};
 use crate::Log;
 
-/// Commit begins to wait for a joiner that trails by less than this share of the timeout.
+/// Commits begin to wait for a joining follower once its lag is below the replica lag time divided
+/// by this.
 const NEAR_SHARE: u32 = 4;
 
-/// A replica that was put out for being slow stays out for this many timeouts.
+/// A follower that was removed for lagging stays out of the ISR for this multiple of the replica
+/// lag time, unless the partition is under min ISR.
 const BARRED_TIMEOUTS: u32 = 4;
 
 impl Leader {
-    /// A follower that is being fed is not late for the time before its broker's last excuse.
+    /// Excuses followers whose brokers are overloaded rather than faulty: their lag counts only
+    /// from `excused_at`. This applies only to followers that are being sent records.
     pub fn excuse_followers(&mut self, excused_at: impl Fn(NodeId) -> Instant) {
         for peer in self.peers.iter_mut().filter(|peer| peer.is_fed()) {
             peer.lag.excuse(excused_at(peer.replica.node));
         }
     }
 
-    /// Weighs the followers. Returns a proposal when it makes a new one.
+    /// Measures each follower's lag against `timeout`, the replica lag time. Returns a proposal if
+    /// it makes a new one.
     pub fn review(
         &mut self,
         id: PartitionId,
@@ -65,14 +69,14 @@ impl Leader {
         Some(self.proposal.insert(Proposal { partition: id, version, join, keep }))
     }
 
-    /// Whether time alone could change the next review.
+    /// Whether the next review could decide differently just because time has passed.
     pub fn needs_watching(&self, log: &Log) -> bool {
         log.committed() < log.end() || self.peers.iter().any(|peer| peer.barred_until.is_some())
     }
 
     fn measure(&mut self, log: &Log, timeout: Duration, now: Instant) {
         let own = self.own_durable(log);
-        // While nothing waits to commit, nobody is holding it up.
+        // An electable follower counts as lagging only while records are waiting to be committed.
         let pace = own.filter(|&own| own > log.committed());
         for peer in &mut self.peers {
             peer.lag.observe(peer.durable(), if peer.is_electable() { pace } else { own }, now);
@@ -81,8 +85,8 @@ impl Leader {
         self.stuck = self.proposal.is_some() && awaited.any(|p| p.lag.is_late(2 * timeout, now));
     }
 
-    /// Several followers have all gone quiet at once. A leader that put them out would be left
-    /// alone, and is more likely to be the one at fault.
+    /// Whether there are several in-sync followers and all are lagging at once. The leader is then
+    /// more likely at fault than they are, so it proposes an ISR without itself.
     fn leader_is_likely_at_fault(&self, timeout: Duration, now: Instant) -> bool {
         let followers = || self.peers.iter().filter(|peer| peer.is_in_sync());
         followers().any(|peer| peer.lag.is_late(timeout, now))
@@ -97,8 +101,9 @@ impl Leader {
             || self.may_release()
     }
 
-    /// A holder that the controller suspects is let go once the rest have been heard since. Until
-    /// then they may be just as dead, and it may be the only one that comes back.
+    /// Whether an eligible or doubtful replica may stop being a holder. That needs an answer from
+    /// every in-sync follower since the controller demoted it. Until then they may have failed too,
+    /// and the demoted replica may be the only one that comes back.
     fn may_release(&self) -> bool {
         let has_answered =
             |peer: &Peer| peer.subscription.as_ref().is_some_and(|it| it.has_answered());
@@ -125,7 +130,7 @@ impl Peer {
         self.is_in_sync() && !self.lag.is_late(timeout, now)
     }
 
-    /// Whether the controller would admit it, once it is level.
+    /// Whether the controller would admit the follower to the ISR once it has caught up.
     fn may_join(&self, cluster: &Cluster) -> bool {
         let Some(subscription) = &self.subscription else { return false };
         let Joiner { broker_epoch, disk_session, .. } = subscription.identity;

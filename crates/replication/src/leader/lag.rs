@@ -1,24 +1,27 @@
-//! How long a follower's disk trails its leader's.
+//! Measures a follower's lag: how long after its leader it fsyncs the same records.
 //!
 //! # Invariant
 //!
-//! The clock starts only when the leader has the records on disk, and starts again whenever the
-//! follower is excused. So it is never blamed for a delay that they share, nor for a queue that it
-//! is working through, and an idle one is never late.
+//! The clock starts only when the leader has fsynced the records. It restarts whenever the follower
+//! is *excused*, which happens while its broker is overloaded but making progress. So a follower is
+//! never blamed for a delay that the leader shares, nor for a backlog that it is working through,
+//! and the follower of an idle partition is never late.
 
 use std::time::Duration;
 
 use hawser_model::{Instant, Offset};
 
-/// A replica is late at this many times its usual lag, between the timeout and as many times that.
+/// A follower is late when its lag exceeds this multiple of its usual lag. That limit is at least
+/// the replica lag time, and at most this multiple of it.
 const TOLERANCE: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Lag {
-    /// What the leader had, and since when.
+    /// An offset that the leader has fsynced and the follower has not, and when that was first
+    /// seen.
     owed: Option<(Offset, Instant)>,
     excused_at: Instant,
-    /// How long the last debt took to settle, excused or not.
+    /// How long the follower took to reach the last `owed` offset, including any excused time.
     last: Option<Duration>,
     usual: Duration,
 }

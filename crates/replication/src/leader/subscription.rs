@@ -1,13 +1,14 @@
-//! What a leader has sent to one follower, and what comes next.
+//! Tracks what a leader has sent to one follower, and chooses what to send next.
 //!
 //! # Invariant
 //!
-//! The steps, taken in order, keep the follower's log a prefix of the leader's. They come from
-//! memory alone: a follower that needs something older jumps ahead and backfills, so it can never
-//! chase a log that grows faster than it replicas, and never makes the leader's disk seek.
+//! The steps, applied in order, keep the follower's log a prefix of the leader's. They come from
+//! memory alone: a follower that needs older records jumps to the high watermark and backfills the
+//! gap. So it never chases a log that grows faster than it can be copied, and following never reads
+//! the leader's disk.
 //!
-//! A follower without room gets no records but those that the leader inherited and cannot commit
-//! without it. It still hears where the log starts, so that it can make room.
+//! A follower whose disk is full is sent only records from earlier epochs that the leader cannot
+//! commit without it. It is still sent the log start offset, so that it can free space.
 
 use std::collections::VecDeque;
 
@@ -19,8 +20,9 @@ use hawser_protocol::peer::pull::{CompactionTargets, Follow, Progress, Step};
 use crate::Log;
 use crate::producer_state::{Epochs, Transfer};
 
-/// How far a follower that commit does not wait for may be fed beyond what its disk has taken.
-/// The others need no such limit: the leader's own backlog is theirs.
+/// The most that a learner (a follower that commits do not wait for) is sent beyond what it has
+/// fsynced. Other followers need no such limit, since their backlog is at most the leader's
+/// uncommitted batches.
 const LEARNER_WINDOW_BYTES: usize = 8 << 20;
 
 #[derive(Debug)]
@@ -32,13 +34,13 @@ pub struct Subscription {
     progress_request: ProgressRequest,
     epoch_start: Offset,
     next: Offset,
-    /// The commit point and log start that the follower has been told.
+    /// The high watermark and log start offset that the follower was last sent.
     last_sent: (Offset, Offset),
     last_sent_targets: CompactionTargets,
-    /// The ends and sizes of what a learner has been sent and has not synced.
+    /// The end offset and size in bytes of each step that a learner has not fsynced yet.
     unsynced: VecDeque<(Offset, usize)>,
     unsynced_bytes: usize,
-    /// Of a jump whose last piece is still to be sent.
+    /// The transfer of producer state for a jump whose last piece has not been sent yet.
     transfer: Option<Transfer>,
 }
 
@@ -51,7 +53,8 @@ enum Stage {
     Refused,
 }
 
-/// An idle follower says nothing, so one that has died silently looks the same until it is asked.
+/// The state of a request for the follower's progress. An idle follower sends nothing, so the
+/// leader must ask in order to tell it from a dead one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ProgressRequest {
     Due,
@@ -59,14 +62,14 @@ enum ProgressRequest {
     Answered,
 }
 
-/// What a follower has coming.
+/// What is waiting to be sent to a follower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pending {
-    /// To be sent at once.
+    /// Records or a control step, to be sent at once.
     Records,
-    /// It must jump, which with many producers takes a while. Commit is not waiting for it.
+    /// A jump, which takes a while if there are many producers. No commit is waiting for it.
     Jump,
-    /// Only the commit point, the log start or compaction has moved, which can wait a moment.
+    /// Only a new high watermark, log start offset or compaction target, which can wait a moment.
     Bounds,
 }
 
@@ -103,7 +106,7 @@ impl Subscription {
         self.progress_request = ProgressRequest::Due;
     }
 
-    /// Whether it has been heard from since the roll was last called.
+    /// Whether the follower has reported its progress since it was last asked to.
     pub fn has_answered(&self) -> bool {
         self.progress_request == ProgressRequest::Answered
     }
@@ -144,7 +147,7 @@ impl Subscription {
         }
     }
 
-    /// How much of the log the follower is to be sent.
+    /// The offset up to which the follower should be sent records.
     fn goal(&self, log: &Log, electable: bool) -> Offset {
         match self.has_free_space {
             true => log.end(),
@@ -185,7 +188,8 @@ impl Subscription {
             }
             (Stage::Streaming, false) | (Stage::NeedsSnapshot, _) => self.jump(log),
         };
-        // A piece is not written until its jump, so no progress would ever release it.
+        // Progress reports do not cover pieces of producer state, so a piece would never leave the
+        // window.
         if !electable && size > 0 && !matches!(step, Step::Piece(_)) {
             self.unsynced.push_back((self.next, size));
             self.unsynced_bytes += size;
@@ -200,7 +204,7 @@ impl Subscription {
         (Step::Append { batches, committed: self.last_sent.0, start: log.start() }, size)
     }
 
-    /// The next piece of the producer state. The last is the jump itself.
+    /// The next piece of the producer state. The last piece is sent as the jump itself.
     fn jump(&mut self, log: &mut Log) -> (Step, usize) {
         let mut transfer = match self.transfer.take() {
             Some(transfer) if transfer.must_restart() => {
@@ -222,21 +226,21 @@ impl Subscription {
         (Step::Jump { at: log.committed(), start: log.start(), producer_state }, size)
     }
 
-    /// Changes will do if the follower has a producer state, and its log could be compared with
-    /// ours.
+    /// The offset from which changes to the producer state suffice. `None` if the follower has lost
+    /// its producer state, or its log ends too early to be compared with the leader's.
     fn has_producer_state_until(&self, log: &Log) -> Option<Offset> {
         let since = self.last_sent.0;
         (self.is_streaming() && since > log.start()).then_some(since)
     }
 }
 
-/// How much of its log a follower may keep. `None` if that would cost it committed records.
+/// The offset to which a follower must truncate. `None` if that would drop committed records.
 fn common_end(log: &Log, follow: &Follow) -> Option<Offset> {
     if follow.needs_snapshot {
         return (follow.committed <= log.end()).then_some(follow.committed);
     }
     let agreed = log.epochs().agreement(log.end(), &Epochs(follow.epochs.clone()), follow.end);
-    // What lies before our start can no longer be compared, and no longer matters.
+    // Records before the leader's log start offset cannot be compared, and no longer matter.
     (agreed >= follow.committed || follow.committed <= log.start())
         .then_some(agreed.max(follow.committed))
 }

@@ -1,4 +1,4 @@
-//! What compaction asks of a log. The rules themselves are in [`crate::compaction`].
+//! The log's part in compaction. The rules themselves are in [`crate::compaction`].
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -16,11 +16,11 @@ impl Log {
         self.compaction.marks
     }
 
-    /// The new goal for all replicas, if the leader's disk finds it worth compacting up to
-    /// `before`. There is none until the leader has reached the last one.
+    /// The new compaction goal for all replicas, given that the leader's disk finds it worth
+    /// compacting up to `before`. There is none until the leader has reached the previous goal.
     ///
-    /// It stays out of open transactions. It also stays out of an aborted transaction whose marker
-    /// ends the log, because compaction never removes a partition's last record.
+    /// The goal stops before any open transaction. It also stops before an aborted transaction
+    /// whose marker ends the log, because compaction never removes a partition's last record.
     pub fn next_compaction_goal(&self, before: Offset) -> Option<Offset> {
         let last_aborted = self.producer_state.transactions.last_aborted();
         let final_abort = last_aborted.filter(|it| it.marker + 1 == self.committed);
@@ -29,14 +29,15 @@ impl Log {
         (self.marks().clean == last_goal && goal > last_goal.max(self.start)).then_some(goal)
     }
 
-    /// For a leader only.
+    /// Sets the goal that [`Self::next_compaction_goal`] gives. For a leader only.
     pub fn raise_compaction_goal(&mut self, before: Offset) {
         if let Some(goal) = self.next_compaction_goal(before) {
             self.compaction.targets.goal = goal;
         }
     }
 
-    /// An order must reach the disk after the changes that this queues.
+    /// Decides the next step of compaction. If that is an order, the caller must send it to the
+    /// disk after the changes that this call queues.
     pub fn compact(&mut self, retention: TombstoneRetention, now: ClusterNow) -> CompactionStep {
         if !self.is_complete() {
             return CompactionStep::Nothing;
@@ -44,7 +45,7 @@ impl Log {
         let earlier = self.marks();
         let mut step = self.compaction.step(self.bounds().last_stable, retention, now);
         if let CompactionStep::Order(order) = &mut step {
-            // The markers that decide its transactions may lie beyond its end.
+            // The markers of transactions in the dirty range may lie beyond that range.
             self.note_commit();
             self.save_beyond(order.dirty.end);
             let aborted = self.producer_state.transactions.aborted_within(order.dirty.clone());
@@ -65,25 +66,28 @@ impl Log {
         }
     }
 
-    /// As much of a range as may be served. The disk may still hold what has just been forgotten.
+    /// Cuts a range short at the first gap. The disk may still hold stale records there, which must
+    /// not be served.
     pub fn up_to_gap(&self, range: Range<Offset>) -> Range<Offset> {
         let gap = self.gaps().iter().find(|gap| gap.end > range.start);
         range.start..gap.map_or(range.end, |gap| gap.start.min(range.end))
     }
 
-    /// Of a read that began when the marks were as given.
+    /// Describes a chunk for the replica that backfills it. `earlier` is what this replica's marks
+    /// were when the read of the chunk began.
     pub fn provenance(&self, earlier: CompactionMarks) -> Provenance {
         let marks =
             CompactionMarks { clean: earlier.clean.min(self.marks().clean), ..self.marks() };
         Provenance { marks, is_complete: self.gaps().is_empty() }
     }
 
-    /// Whether a chunk may be stored, once the changes that this queues have been.
+    /// Whether a backfilled chunk may be stored. If so, the caller must send it to the disk after
+    /// the changes that this call queues.
     pub fn admit(&mut self, chunk: &Chunk, source: &Provenance) -> bool {
         let (from, earlier) = (chunk.range.start, self.marks());
         match self.compaction.judge(from, &source.marks) {
             Fit::Fits => {}
-            // Nothing is given up unless the source can replace all of it.
+            // Stale records are discarded only if the source can replace all of them.
             Fit::OwnIsStaleBefore(before) if source.is_complete && before <= self.committed => {
                 self.note_commit();
                 self.save_beyond(before);
@@ -94,15 +98,16 @@ impl Log {
         }
         self.save_beyond(source.marks.goal.min(chunk.range.end));
         self.compaction.merge(from, &source.marks);
-        // Even the same marks, noted again, tell the disk to give up a pass that is under way.
+        // Writing the marks, even unchanged, makes the disk abandon a pass that is under way.
         if self.marks() != earlier || self.compaction.is_underway() {
             self.note_marks();
         }
         true
     }
 
-    /// An empty chunk for a gap that an operator has given up. To be stored once the changes that
-    /// this queues have been. Readers then pass over it, as over what compaction has dropped.
+    /// Returns an empty chunk for a gap whose loss an operator has accepted. The caller must send
+    /// it to the disk after the changes that this call queues. Readers then skip the range, as they
+    /// skip records that compaction has removed.
     pub fn write_off(&mut self, given_up: &[Range<Offset>]) -> Option<Chunk> {
         let range = given_up.iter().find_map(|given_up| {
             let after = self.gaps().partition_point(|gap| gap.end <= given_up.start);
@@ -115,10 +120,10 @@ impl Log {
         self.admit(&chunk, &self.provenance(self.marks())).then_some(chunk)
     }
 
-    /// What a reader of committed records must be told along with these batches: the producer and
-    /// offset of the first batch that each aborted transaction has among them, ascending by offset.
+    /// The aborted transactions for a `read_committed` fetch response with these batches: the
+    /// producer and offset of the first batch that each has among them, ascending by offset.
     ///
-    /// KafkaJS takes in only one entry of that list at each record. Given the offset of an earlier
+    /// KafkaJS consumes only one entry of that list at each record. Given the offset of an earlier
     /// batch, which was written off or is before the fetch, it would fall behind and show aborted
     /// records.
     ///
@@ -144,7 +149,8 @@ impl Log {
         aborted
     }
 
-    /// Recovery replays the batches since the last save, so those may not be compacted.
+    /// Saves the producer state if the last save was before `offset`. Recovery replays the batches
+    /// since the last save, so those must not be compacted or deleted.
     pub(super) fn save_beyond(&mut self, offset: Offset) {
         if self.last_save.0 < offset {
             self.save();

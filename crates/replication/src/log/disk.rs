@@ -1,4 +1,4 @@
-//! What a log tells its disk, and what it hears back.
+//! Hands a log's changes to its disk, and applies the disk's completions.
 
 use std::ops::Range;
 
@@ -9,7 +9,8 @@ use super::Log;
 use crate::durability::Extent;
 
 impl Log {
-    /// Each append tells the disk what is committed. This is true after the last of a burst.
+    /// Whether the high watermark has advanced since it was last queued for the disk. Every append
+    /// carries it, so this stays true only after the last append of a burst.
     pub fn has_unnoted_commit(&self) -> bool {
         self.noted < self.committed
     }

@@ -1,9 +1,10 @@
-//! A log skips to its leader's high watermark, and takes the leader's producer state as of there.
+//! A jump: a follower skips to its leader's high watermark, and takes the leader's producer state
+//! as of that offset. The skipped offsets become a gap.
 //!
 //! # Invariant
 //!
-//! Until the last piece has come, the log and its producer state are as they were. So is what the
-//! disk has of that producer state, unless the log is empty and has nothing to lose.
+//! The producer state arrives in pieces. Until the last one, the log and its producer state are
+//! unchanged. So is the producer state on disk, unless the log is empty and has nothing to lose.
 
 use bytes::Bytes;
 use hawser_model::Offset;
@@ -15,8 +16,8 @@ use crate::producer_state::{Incoming, Transfer};
 use crate::tail::Tail;
 
 impl Log {
-    /// An empty log saves each piece as it comes, since one write of them all could stall its disk.
-    /// `None` if the piece is of no use.
+    /// Receives a piece of producer state. An empty log saves each piece as it comes, since one
+    /// write of them all could stall its disk. Returns `None` if the piece cannot be decoded.
     pub(crate) fn take_piece(
         &mut self,
         piece: ProducerSnapshot,
@@ -35,15 +36,16 @@ impl Log {
         incoming.add(piece)
     }
 
-    /// The pieces so far will not be completed.
+    /// Abandons an unfinished jump, and overwrites any of its pieces that were saved.
     pub(crate) fn discard_pieces(&mut self) {
         if self.pieces_saved > 0 {
             self.save_in_full();
         }
     }
 
-    /// Resumes at the leader's committed offset `at`, with its producer state as of there. All that
-    /// this log has must agree with the leader's. False if `producer_state` is of no use.
+    /// Resumes the log at the leader's high watermark `at`, with the leader's producer state as of
+    /// there. The log must already agree with the leader's. Returns false if `producer_state`
+    /// cannot be decoded, or is a delta that this log has no base for.
     pub(crate) fn jump(
         &mut self,
         at: Offset,
@@ -62,7 +64,7 @@ impl Log {
         (self.committed, self.noted, self.last_save) = (at, at, (at, self.committed_weight));
         self.refold_uncommitted();
         self.changes.push(Change::Jump { replica_id: self.replica_id, at, start, state });
-        // They go to the disk in the same write, so a crash leaves all of them or none.
+        // The pieces go to the disk in one write, so a crash leaves all of them or none.
         let save = |piece| Change::Save {
             replica_id: self.replica_id,
             at,
@@ -72,7 +74,8 @@ impl Log {
         true
     }
 
-    /// Returns what must be saved of it, and the deltas that must follow that.
+    /// Installs the received producer state. Returns the state to save with the jump, and the
+    /// deltas to save after it.
     fn take_producer_state(
         &mut self,
         last: ProducerSnapshot,
@@ -105,7 +108,7 @@ impl Log {
         self.producer_state.begin_transfer(since, self.limits.piece_entries)
     }
 
-    /// What the search for the last piece of a jump may take, as bytes that could be encoded.
+    /// The most CPU that finding one piece of a jump takes, in the unit of [`Self::save`].
     pub fn piece_search_cost(&self) -> usize {
         self.producer_state.piece_search_cost(self.limits.piece_entries)
     }

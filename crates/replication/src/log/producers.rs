@@ -1,4 +1,4 @@
-//! What a leader knows of producers and transactions, up to its log's end.
+//! A leader's checks of producers and transactions, against its whole log up to the end offset.
 
 use std::collections::BTreeSet;
 
@@ -9,11 +9,12 @@ use super::Log;
 use crate::producer_state::{Producer, ProducerState, Verdict};
 use crate::uncommitted::Uncommitted;
 
-/// How many of the latest batches are searched for one that its producer's state does not list.
+/// How many of the newest batches are searched for a duplicate that is not among its producer's
+/// last five.
 const MOST_SEARCHED: usize = 1024;
 
 impl Log {
-    /// Whether a batch may be appended, going by the whole log, committed or not.
+    /// Checks a batch's producer epoch and sequence against the whole log, committed or not.
     pub fn judge(&self, batch: &Submitted) -> Verdict {
         let Some(stamp) = batch.contents.producer else { return Verdict::Next };
         let verdict = match self.producer(stamp.id) {
@@ -34,7 +35,7 @@ impl Log {
         may_be_retry.then(|| self.find(stamp, batch)).flatten().map_or(verdict, Verdict::Duplicate)
     }
 
-    /// Where the records of this batch are, if that can be shown without reading the disk.
+    /// The offset at which this batch is already in the log, if that can be found in memory.
     fn find(&self, stamp: Stamp, batch: &Submitted) -> Option<Offset> {
         let fingerprints = batch.fingerprints;
         let is_same = |header: &BatchHeader| {
@@ -47,12 +48,12 @@ impl Log {
             .or_else(|| self.producer_state.overtaken.find(fingerprints))
     }
 
-    /// Going by the whole log, committed or not.
+    /// A producer's state, including its uncommitted batches.
     pub fn producer(&self, id: ProducerId) -> Option<&Producer> {
         self.folded().producer(&self.producer_state, id)
     }
 
-    /// Going by the whole log, committed or not.
+    /// Whether the producer has a transaction open, counting uncommitted batches.
     pub fn in_transaction(&self, id: ProducerId) -> bool {
         self.folded().in_transaction(&self.producer_state, id)
     }

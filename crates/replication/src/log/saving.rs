@@ -1,4 +1,4 @@
-//! When a log's producer state is saved, so that a recovery has little to replay.
+//! Saves a log's producer state often enough that recovery has few batches to replay.
 
 use hawser_model::ClusterNow;
 use hawser_storage::{Change, SavedState};
@@ -6,13 +6,15 @@ use hawser_storage::{Change, SavedState};
 use super::Log;
 use crate::producer_state::Producer;
 
-/// Beyond this many a save waits no longer, or it would come to stall the broker when it is made.
+/// More changed producers than this do not postpone a save further, since a larger save would stall
+/// the broker.
 const MOST_CHANGED_PRODUCERS: usize = 1 << 17;
 
 impl Log {
-    /// Whether a recovery would replay more than it should.
+    /// Whether recovery would replay so much that the producer state should be saved.
     pub fn is_save_due(&self) -> bool {
-        // With very many producers, wait until the delta is small beside the log that it spares.
+        // With very many producers, wait until the delta is small compared with the replay that it
+        // saves.
         let changed = self.producer_state.producers.changed_count().min(MOST_CHANGED_PRODUCERS);
         let delta_bytes = changed * size_of::<Producer>();
         let unsaved = self.committed_weight - self.last_save.1;
@@ -21,7 +23,7 @@ impl Log {
     }
 
     /// Saves the producer state, so that recovery replays nothing that is committed now. Returns
-    /// what that cost, as bytes encoded.
+    /// the CPU cost, measured as the number of bytes encoded.
     pub fn save(&mut self) -> usize {
         self.pieces_saved = 0;
         if self.producer_state_is_lost() {
@@ -36,8 +38,8 @@ impl Log {
         cost
     }
 
-    /// Forgets the producers that have long been silent, if it is time to look for them. Returns
-    /// what that cost, in the unit of [`Self::save`].
+    /// Expires the producers that have not written for `producer_expiry`, if a sweep is due.
+    /// Returns the CPU cost, in the unit of [`Self::save`].
     pub fn expire_producers(&mut self, now: ClusterNow) -> usize {
         let expiry = self.limits.producer_expiry;
         if !self.producer_state.is_sweep_due(expiry, now) {
@@ -48,7 +50,8 @@ impl Log {
         cost
     }
 
-    /// Replaces all that was saved, some of which has rotted.
+    /// Saves the whole producer state in place of all earlier saves, as when one of them is
+    /// corrupt.
     pub fn save_in_full(&mut self) {
         self.producer_state.forget_saves();
         self.save();

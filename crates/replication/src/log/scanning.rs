@@ -1,12 +1,12 @@
-//! A replica that only an unclean election could choose reads its log back while it has no leader.
+//! Reads a log back while its partition is offline, if only an unclean election could choose it.
 //!
-//! That finds corruption, so that the operator is told all that would be lost. If the saved
-//! producer state was corrupt, it also rebuilds that.
+//! The scan finds corruption, so that the operator is told everything that would be lost. If the
+//! saved producer state was corrupt, the scan also rebuilds it.
 //!
 //! # Invariant
 //!
 //! The rebuilt state is used only once an operator has elected this replica. A leader's state is
-//! better, so a replica that finds a leader takes that instead.
+//! more accurate, so a replica that finds a leader takes that instead.
 
 use std::ops::Range;
 
@@ -21,7 +21,7 @@ impl Log {
         self.scanned.max(self.start)..self.stored_end()
     }
 
-    /// Takes in what the disk found from the start of [`Self::unscanned`] on.
+    /// Applies the batch headers that the disk read from the start of [`Self::unscanned`] on.
     pub fn take_scan(&mut self, found: &Headers) {
         if let Some(rebuild) = &mut self.rebuild {
             rebuild.apply(self.scanned..found.end, &found.headers, self.gaps.ranges());
@@ -39,7 +39,8 @@ impl Log {
         }
     }
 
-    /// Only an unclean election makes a leader of a replica that has lost its producer state.
+    /// Installs the rebuilt producer state, if there is one. Only an unclean election makes a
+    /// leader of a replica that has lost its producer state.
     pub(crate) fn use_rebuilt_producer_state(&mut self) {
         let Some(rebuild) = self.rebuild.take() else { return };
         assert!(self.unscanned().is_empty(), "an unclean election waits for the rebuild");

@@ -1,10 +1,10 @@
-//! Which leader wrote which part of a log.
+//! The leader epoch cache: which leader wrote which part of a log.
 //!
 //! # Invariant
 //!
 //! One epoch has one leader, and a leader only appends. So two logs that both have batches of an
-//! epoch agree up to where the shorter run of it ends. That is the only ground on which a replica
-//! is ever truncated.
+//! epoch agree up to where that epoch ends in the shorter one. A replica is never truncated for any
+//! other reason than this comparison.
 
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_protocol::batch::BatchHeader;

@@ -1,10 +1,10 @@
-//! What is left of the producers whose state has expired in one partition.
+//! What a partition remembers of the producers whose state has expired.
 //!
 //! # Invariant
 //!
-//! A producer that has expired here is never taken for one that has not. Until there are too many,
-//! each is listed with its epoch, its sequence and its last marker. So one producer's expiry
-//! changes nothing for any other, and one that comes back goes on exactly where it left off.
+//! An expired producer is never mistaken for one that has never written here. Until there are too
+//! many, each is listed with its epoch, its sequence and its last marker. So one producer's expiry
+//! changes nothing for any other, and one that comes back continues exactly where it left off.
 
 use std::collections::BTreeMap;
 
@@ -16,15 +16,15 @@ use super::bloom_filter::BloomFilter;
 use super::producer::FinalState;
 use super::{Producer, Verdict};
 
-/// Under a megabyte of memory. Short-lived producers would otherwise pile up for ever.
+/// Keeps the list under a megabyte. Short-lived producers would otherwise pile up for ever.
 const MOST_LISTED: usize = 16_384;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Expired {
     Listed(BTreeMap<ProducerId, FinalState>),
-    /// Too many to list.
+    /// There are too many to list, so only their ids are kept, in a Bloom filter.
     Filtered(BloomFilter),
-    /// Any producer may have had state here.
+    /// The producer state was lost, so any producer may have written here.
     Unknown,
 }
 
@@ -48,18 +48,18 @@ impl Expired {
         }
     }
 
-    /// The state that a producer had when it expired, but for its last five batches.
+    /// The state that a producer had when it expired, without its last five batches.
     pub fn recall(&self, id: ProducerId) -> Option<Producer> {
         let Self::Listed(final_states) = self else { return None };
         Some(Producer::resuming(id, *final_states.get(&id)?))
     }
 
-    /// What a batch is applied to, if its producer has no state in this partition.
+    /// The state to start from for a producer that has no live state in this partition.
     pub fn first_state(&self, stamp: Stamp) -> Producer {
         self.recall(stamp.id).unwrap_or_else(|| Producer::new(stamp))
     }
 
-    /// For a producer that has no state in this partition.
+    /// Checks the stamp of a producer that has no live state in this partition.
     pub fn judge(&self, stamp: Stamp) -> Verdict {
         let producer = self.first_state(stamp);
         let is_behind = stamp.sequence.is_some_and(|it| producer.next_sequence.is_after(it));

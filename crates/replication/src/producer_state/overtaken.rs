@@ -1,12 +1,13 @@
 //! Batches that a producer may still retry although it has written five more.
 //!
-//! A client may have five batches in flight on each connection. Java's leaves some waiting at an
-//! old leader, sends any number to the new one, and retries the first when they time out.
+//! A client may have five batches in flight on each connection. The Java client leaves some waiting
+//! at an old leader, sends any number to the new one, and retries the first ones when they time
+//! out.
 //!
 //! # Invariant
 //!
-//! These are the latest batches, by offset, that a batch of a later leader epoch has pushed out of
-//! their producer's last five.
+//! A batch is *overtaken* when a batch of a later leader epoch pushes it out of its producer's last
+//! five. The overtaken batches with the highest offsets are kept.
 
 use std::collections::VecDeque;
 
@@ -14,13 +15,13 @@ use hawser_model::Offset;
 use hawser_protocol::batch::{Fingerprint, Fingerprints};
 use serde::{Deserialize, Serialize};
 
-/// Every producer may leave five batches behind, with each of two leaders in a row.
+/// A producer may leave five batches in flight at each of two successive leaders.
 const KEPT_PER_PRODUCER: usize = 10;
 const LEAST_KEPT: usize = 512;
-/// 384 KiB of memory.
+/// This many take 384 KiB of memory.
 const MOST_KEPT: usize = 16_384;
 
-/// By ascending base.
+/// Sorted by base offset.
 #[derive(Debug, Default)]
 pub struct Overtaken(VecDeque<OvertakenBatch>);
 
@@ -28,12 +29,12 @@ pub struct Overtaken(VecDeque<OvertakenBatch>);
 pub struct OvertakenBatch {
     pub base: Offset,
     pub fingerprint: Fingerprint,
-    /// The batch that pushed it out.
+    /// The offset of the batch that pushed this one out of the last five.
     pub by: Offset,
 }
 
 impl Overtaken {
-    /// `producers` is how many the partition has.
+    /// `producers` is the partition's number of producers, which decides how many batches are kept.
     pub fn add(&mut self, batch: OvertakenBatch, producers: usize) {
         if let Err(place) = self.0.binary_search_by_key(&batch.base, |it| it.base) {
             self.0.insert(place, batch);
@@ -42,7 +43,7 @@ impl Overtaken {
         self.0.drain(..self.0.len().saturating_sub(kept));
     }
 
-    /// Those that a batch from `offset` on has pushed out.
+    /// The batches that were overtaken by one at or after `offset`.
     pub fn since(&self, offset: Offset) -> Vec<OvertakenBatch> {
         self.0.iter().filter(|it| it.by >= offset).copied().collect()
     }

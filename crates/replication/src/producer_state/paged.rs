@@ -2,12 +2,12 @@
 //!
 //! # Invariant
 //!
-//! Every page but the last is full. So a push replicas at most one page, and at most one is
-//! spare, however long the vector is.
+//! Every page but the last is full. So a push copies at most one page, and at most one page of
+//! capacity is unused, however long the vector is.
 
 use std::ops::{Index, IndexMut};
 
-/// A power of two, which a page reaches exactly as it doubles.
+/// A power of two, so that the first page's capacity reaches it exactly by doubling.
 const PAGE_ITEMS: usize = 256;
 
 #[derive(Debug)]

@@ -1,10 +1,10 @@
-//! One producer's last few batches in one partition, so that a retry lands once.
+//! One producer's last five batches in one partition, so that a retry is not appended twice.
 //!
 //! # Invariant
 //!
-//! The remembered batches are the producer's latest, of one epoch, with no hole in their
-//! sequences and no transaction marker after any of them. A batch is taken for a retry of one of
-//! them only if it has the same fingerprint: sequence numbers alone prove nothing, since a client
+//! The remembered batches are the producer's latest, of one epoch, with consecutive sequences and
+//! no transaction marker after any of them. A batch counts as a retry of one of them only if it has
+//! the same fingerprint (a hash of the batch). Sequence numbers alone prove nothing, since a client
 //! may use them again for other records.
 
 use std::cmp::Ordering;
@@ -13,10 +13,10 @@ use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, Trans
 use hawser_protocol::batch::{BatchHeader, Fingerprint, Fingerprints, Kind, Stamp};
 use serde::{Deserialize, Serialize};
 
-/// As many as a client may have in flight on one connection.
+/// As many batches as a client may have in flight on one connection.
 const REMEMBERED: usize = 5;
 
-/// Sequences wrap, so one that is further back than this might as well be ahead.
+/// Caps `unbroken`. Sequences wrap, so one that is further behind could just as well be ahead.
 const LONGEST_UNBROKEN: u32 = 1 << 29;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,23 +24,26 @@ pub struct Producer {
     pub id: ProducerId,
     pub epoch: ProducerEpoch,
     pub next_sequence: Sequence,
-    /// Not if only a marker has been seen, which says nothing of the sequence in its epoch.
+    /// False if only a marker has been seen, which says nothing about the sequence in its epoch.
     is_sequence_known: bool,
-    /// In cluster time, not by the records' timestamps: a scan may be a day old when it is sent.
+    /// When the producer's last batch was appended, in cluster time. Record timestamps are not
+    /// used, because a record may be a day old when it is sent.
     pub last_seen: Timestamp,
-    /// Of the latest transaction that has ended here, in any epoch. 0 if none has.
+    /// The serial number of the latest transaction that has ended here, in any epoch. 0 if none
+    /// has.
     last_marker: TransactionSerial,
-    /// How many sequences before the next are in the log with no hole and no marker among them.
+    /// How many consecutive sequences before `next_sequence` are in the log with no marker among
+    /// them.
     unbroken: u32,
-    /// Newest first.
+    /// The base offsets of the last five batches, newest first.
     bases: [Offset; REMEMBERED],
-    /// In the same order. A place that is not in use has the default.
+    /// The fingerprints of the same batches. An unused entry has the default value.
     fingerprints: [Fingerprint; REMEMBERED],
 }
 
 const _: () = assert!(size_of::<Producer>() <= 96, "a broker holds tens of millions of these");
 
-/// Where an expired producer stopped: all that decides what it may write next.
+/// The part of an expired producer's state that decides what it may write next.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FinalState {
     epoch: ProducerEpoch,
@@ -49,28 +52,27 @@ pub struct FinalState {
     last_marker: TransactionSerial,
 }
 
-/// What a leader makes of a batch's stamp.
+/// The result of checking a batch's producer id, epoch and sequence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// It is the one that was due.
+    /// The batch has the expected sequence, or needs none, and may be appended.
     Next,
-    /// What its producer wrote before may have been forgotten here, so no sequence is known to be
-    /// due.
+    /// The producer's state may have expired or been lost, so the expected sequence is not known.
     Unverifiable,
-    /// It is not at sequence 0, and its producer has never written to this log.
+    /// The sequence is not 0, and the producer has never written a record to this log.
     UnknownProducer,
-    /// Its records are in the log at this offset, though perhaps not yet committed.
+    /// The batch is already in the log at this offset, though perhaps not yet committed.
     Duplicate(Offset),
-    /// Its sequence has been used, and these records cannot be shown to be in the log.
+    /// The sequence has been used, but these records cannot be shown to be in the log.
     SequenceUsed,
-    /// Its sequence is neither due nor known to have been used.
+    /// The sequence is neither the expected one nor known to have been used.
     OutOfOrder,
     /// The producer has moved on to a later epoch.
     Fenced,
 }
 
 impl Producer {
-    /// One that has written nothing yet.
+    /// A producer that has written nothing yet.
     pub fn new(stamp: Stamp) -> Self {
         Self {
             id: stamp.id,
@@ -104,7 +106,7 @@ impl Producer {
         (self.unbroken > 0).then_some(self.bases[0])
     }
 
-    /// Going by the sequence alone, so a retry's is used too.
+    /// Checks the epoch and sequence only, so a retry gets [`Verdict::SequenceUsed`] too.
     pub fn judge(&self, stamp: Stamp) -> Verdict {
         match (stamp.epoch.cmp(&self.epoch), stamp.sequence) {
             (Ordering::Less, _) => Verdict::Fenced,
@@ -126,8 +128,8 @@ impl Producer {
         self.fingerprints.iter().position(|it| batch.matches(*it)).map(|place| self.bases[place])
     }
 
-    /// Takes in a batch of the log. It judges nothing: the leader did. Returns the batch that is
-    /// no longer among the last five.
+    /// Applies a batch of the log without checking it, since the leader has done that. Returns the
+    /// batch that is no longer among the last five.
     pub fn apply(&mut self, stamp: Stamp, batch: &BatchHeader) -> Option<(Offset, Fingerprint)> {
         if stamp.epoch > self.epoch {
             let last_marker = self.last_marker;

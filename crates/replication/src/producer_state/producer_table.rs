@@ -1,14 +1,14 @@
-//! All of a partition's producers, packed tightly, in a table that never stops to grow.
+//! All of a partition's producers, packed tightly, in a hash table that grows without a pause.
 //!
 //! # Invariant
 //!
 //! Each entry is in the chain of the bucket that its id belongs to, and `changed` lists once each
 //! entry that has changed since it was last saved.
 //!
-//! An ordinary hash map doubles, which leaves up to half of its room empty and moves all that it
-//! holds at once. Producers that write everywhere would make every table of a broker do that in
-//! the same moment. This is linear hashing: each new entry brings one new bucket, which takes over
-//! part of one old chain.
+//! An ordinary hash map doubles, which leaves up to half of its capacity unused and moves all that
+//! it holds at once. Producers that write to every partition would make every table of a broker do
+//! that in the same moment. This is linear hashing: each new entry brings one new bucket, which
+//! takes over part of one old chain.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
@@ -21,15 +21,16 @@ use super::Producer;
 use super::expired::Expired;
 use super::paged::Paged;
 
-/// Ends a chain.
+/// The index that marks the end of a chain.
 const NOWHERE: u32 = u32::MAX;
 
 #[derive(Debug, Default)]
 pub struct ProducerTable {
-    /// Apart from their links, because the allocator would round a page of both up by a thirteenth.
+    /// Stored apart from `links`, because the allocator would round a page of both up by a
+    /// thirteenth.
     entries: Paged<Producer>,
     links: Paged<Link>,
-    /// The place of each chain's first entry. There are as many buckets as entries.
+    /// The index of each chain's first entry. There are as many buckets as entries.
     buckets: Paged<u32>,
     /// Keyed at random, since a writer may make up its ids. The order of the entries does not
     /// depend on it, so a simulated run still replays exactly.
@@ -40,12 +41,12 @@ pub struct ProducerTable {
 
 type Places = Mutex<BTreeSet<usize>>;
 
-/// The places of the entries that have changed since it was begun. Dropping it ends that.
+/// Collects the indexes of the entries that change, until it is dropped.
 #[derive(Debug)]
 pub struct Watch(Arc<Places>);
 
 impl Watch {
-    /// Whether the table has been rebuilt, so that its entries are in other places now.
+    /// Whether the table has been rebuilt, which invalidates the indexes.
     pub fn has_lapsed(&self) -> bool {
         Arc::weak_count(&self.0) == 0
     }
@@ -54,7 +55,7 @@ impl Watch {
         self.places().is_empty()
     }
 
-    /// Takes out at most `most` of those before `end`, and forgets those from `end` on.
+    /// Removes and returns at most `most` indexes below `end`, and discards those from `end` on.
     pub fn take_before(&mut self, end: usize, most: usize) -> Vec<usize> {
         let mut places = self.places();
         places.split_off(&end);
@@ -113,13 +114,13 @@ impl ProducerTable {
         self.entries[place].apply(stamp, batch)
     }
 
-    /// Takes another replica's word for a producer.
+    /// Overwrites a producer with the state that the leader sent.
     pub fn replace(&mut self, producer: Producer) {
         let place = self.put(producer);
         self.note_change(place);
     }
 
-    /// Takes back a producer that was saved.
+    /// Inserts a producer from a saved state, without marking it as changed.
     pub fn restore(&mut self, producer: Producer) {
         self.put(producer);
     }
@@ -184,7 +185,8 @@ impl ProducerTable {
         place
     }
 
-    /// The new bucket's entries were so far in the one whose number lacks its highest bit.
+    /// Splits one chain: that of the bucket whose number is the new bucket's without its highest
+    /// bit.
     fn add_bucket(&mut self) {
         let new = self.buckets.len();
         self.buckets.push(NOWHERE);
@@ -202,7 +204,8 @@ impl ProducerTable {
         self.links[place as usize].next = std::mem::replace(&mut self.buckets[bucket], place);
     }
 
-    /// The low bits of the hash; one fewer if they name a bucket that is still to come.
+    /// Takes the low bits of the hash, or one bit fewer if they name a bucket that does not exist
+    /// yet.
     fn bucket_of(&self, id: ProducerId) -> usize {
         let width = self.buckets.len().next_power_of_two();
         let bucket = self.hasher.hash_one(id) as usize & (width - 1);

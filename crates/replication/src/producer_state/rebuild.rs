@@ -1,11 +1,12 @@
-//! Works the producer state out again from the batch headers that a log still has.
+//! Rebuilds lost producer state from the batch headers that a log still has.
 //!
 //! # Invariant
 //!
 //! A transaction counts as committed only if the log proves it. Where headers are missing, one of
 //! them may have been the marker of a transaction that was open there, and the producer's next
 //! marker would then belong to a later transaction. So what the producer wrote before such a gap is
-//! hidden from readers of committed records, unless the gap is shown to have held no marker of its.
+//! *hidden*, that is, treated as aborted, unless the gap is shown to have held no marker of that
+//! producer.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -39,7 +40,7 @@ impl Rebuild {
         }
     }
 
-    /// Takes in the headers of the next `range`. `missing` is what the replica knows that it lacks.
+    /// Applies the headers of the next `range`. `missing` lists the replica's known gaps.
     pub fn apply(
         &mut self,
         range: Range<Offset>,
@@ -71,7 +72,8 @@ impl Rebuild {
         self.producer_state
     }
 
-    /// Compaction leaves gaps too, but drops no marker while its transaction has a record left.
+    /// Records offsets that no header covers. Those that compaction removed are harmless, because
+    /// it drops no marker while its transaction has a record left.
     fn pass_over(&mut self, gap: Range<Offset>, missing: &[Range<Offset>]) {
         let is_missing = || missing.iter().any(|it| it.start < gap.end && gap.start < it.end);
         if !gap.is_empty() && (gap.end > self.marks.goal || is_missing()) {
@@ -93,7 +95,8 @@ impl Rebuild {
             }
             Kind::Transactional => drop(self.open_until.insert(stamp.id, header.end())),
             Kind::Marker { serial, .. } => {
-                // A producer's transactions are numbered, so none has ended between two in a row.
+                // If the serial numbers are consecutive, no marker of this producer was lost
+                // between them.
                 let previous =
                     self.producer_state.producers.get(stamp.id).and_then(Producer::last_marker);
                 if previous.unwrap_or_default().next() != serial {
@@ -120,7 +123,8 @@ impl Rebuild {
         }
     }
 
-    /// What the producer has written since the gap is still decided by its next marker.
+    /// Hides what the producer's open transaction wrote before a gap. What it wrote after the gap
+    /// is still decided by its next marker.
     fn hide_before_gap(&mut self, id: ProducerId) {
         let Some(gap) = self.gap_within(id) else { return };
         let goes_on_from = (self.open_until[&id] > gap.end).then_some(gap.end);

@@ -1,9 +1,9 @@
-//! A partition's open and aborted transactions, for readers of committed records.
+//! A partition's open and aborted transactions, for `read_committed` consumers.
 //!
 //! # Invariant
 //!
-//! Every transactional batch before the first open transaction has been decided, and is covered
-//! by an entry of `aborted` exactly if it was aborted.
+//! Every transactional batch before the first open transaction has been committed or aborted, and
+//! is covered by an entry of `aborted` exactly if it was aborted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -27,7 +27,7 @@ pub struct Aborted {
     pub producer: ProducerId,
     pub first: Offset,
     pub marker: Offset,
-    /// No transaction that was aborted later began before this.
+    /// No transaction that was aborted later began before this offset, so a search may stop here.
     stable: Offset,
 }
 
@@ -93,14 +93,16 @@ impl Transactions {
         &self.aborted[self.aborted.partition_point(|aborted| aborted.marker < offset)..]
     }
 
-    /// Where the producer's transaction that has a batch or its marker at `offset` was aborted.
+    /// The offset of the abort marker, if the producer's batch or marker at `offset` belongs to an
+    /// aborted transaction.
     pub fn abort_marker_of(&self, producer: ProducerId, offset: Offset) -> Option<Offset> {
         let (&(next, marker), &first) =
             self.aborted_by_producer.range((producer, offset)..).next()?;
         (next == producer && first <= offset).then_some(marker)
     }
 
-    /// How the transaction that the producer's committed batch at `offset` belongs to has ended.
+    /// The outcome of the transaction of the producer's batch at `offset`, which must be below the
+    /// high watermark. `None` if the transaction is still open.
     pub fn outcome_at(&self, producer: ProducerId, offset: Offset) -> Option<Outcome> {
         match self.abort_marker_of(producer, offset) {
             Some(_) => Some(Outcome::Abort),

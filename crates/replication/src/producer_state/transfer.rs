@@ -1,11 +1,11 @@
-//! Sends a producer state to a follower in pieces of bounded size, while the log goes on.
+//! Sends the producer state to a jumping follower in pieces of bounded size, while appends go on.
 //!
 //! # Invariant
 //!
-//! Taken in order, the pieces add up to the producer state as it is when the last one is made.
-//! Every producer behind the cursor has either been sent as it is now, or is listed to be sent
-//! again. So the leader freezes nothing, replicas nothing, and never looks at all its producers in
-//! one step.
+//! Applied in order, the pieces give the producer state as it is when the last one is made. Every
+//! producer before the cursor has either been sent as it is now, or is listed to be sent again. So
+//! the leader neither freezes nor copies its state, and never looks at all its producers in one
+//! step.
 
 use bytes::Bytes;
 use hawser_model::Offset;
@@ -16,13 +16,14 @@ use super::{ProducerState, SEARCH_COST_BYTES};
 
 /// Looking at this many producers takes about as long as encoding one.
 const SEARCHED_PER_SENT: usize = 16;
-/// A follower applies changes all at once, so beyond this many full pieces it is sent everything.
+/// A follower applies a delta all at once. Beyond this many full pieces that would take too long,
+/// so it is sent the whole state instead.
 const MOST_PIECES_OF_CHANGES: usize = 64;
 
-/// The leader's end.
+/// The leader's side of a transfer.
 #[derive(Debug)]
 pub struct Transfer {
-    /// The follower's producer state has come this far, so only changes are sent.
+    /// Set if the follower has the producer state up to this offset, so that only changes are sent.
     since: Option<Offset>,
     piece_entries: usize,
     cursor: usize,
@@ -31,17 +32,18 @@ pub struct Transfer {
     entries_sent: usize,
 }
 
-/// The follower's end. Its own producer state is untouched until the last piece has come.
+/// The follower's side of a transfer. Its own producer state is untouched until the last piece.
 #[derive(Debug, Default)]
 pub struct Incoming {
     pub pieces: Vec<Bytes>,
-    /// Built as the pieces come, unless they are only changes.
+    /// The state built from the pieces so far. It stays empty if they are only changes.
     pub whole: ProducerState,
 }
 
 impl ProducerState {
-    /// Sends only the changes from `since` on, unless a producer that the follower knows of may
-    /// have gone on and been forgotten.
+    /// Starts a transfer of the changes from `since` on. It sends the whole state instead if a
+    /// producer may have written since then and expired, because the follower would keep its stale
+    /// entry.
     pub fn begin_transfer(&mut self, since: Option<Offset>, piece_entries: usize) -> Transfer {
         let since = since.filter(|&since| since >= self.remembers_from);
         Transfer {
@@ -54,25 +56,25 @@ impl ProducerState {
         }
     }
 
-    /// The most that the search for one piece takes, as the bytes that could be encoded instead.
+    /// The most CPU that finding one piece takes, as the bytes that could be encoded in that time.
     pub fn piece_search_cost(&self, piece_entries: usize) -> usize {
         self.search_cost().min(piece_entries * SEARCHED_PER_SENT * SEARCH_COST_BYTES)
     }
 
-    /// Takes in a piece of changes. `None` if it is not in a format that we know.
+    /// Applies a piece of changes. Returns `None` if its format is unknown.
     pub fn catch_up(&mut self, changes: &[u8]) -> Option<()> {
         self.absorb(changes, ProducerTable::replace).map(drop)
     }
 }
 
 impl Transfer {
-    /// Whether a transfer of the whole producer state must take its place.
+    /// Whether this transfer must be replaced by a new one of the whole producer state.
     pub fn must_restart(&self) -> bool {
         let is_long = self.entries_sent > MOST_PIECES_OF_CHANGES * self.piece_entries;
         self.changed.has_lapsed() || self.since.is_some() && is_long
     }
 
-    /// Also returns whether it is the last.
+    /// Encodes the next piece, and returns whether it is the last.
     pub fn next_piece(&mut self, producer_state: &ProducerState) -> (ProducerSnapshot, bool) {
         let (table, most) = (&producer_state.producers, self.piece_entries);
         let again = self.changed.take_before(self.cursor, most);
@@ -80,7 +82,8 @@ impl Transfer {
         let search_end = table.count().min(self.cursor + most * SEARCHED_PER_SENT);
         while self.cursor < search_end && producers.len() < again.len() + most {
             let producer = table.at(self.cursor);
-            // A marker leaves no offset behind, so whoever has had one last may have changed.
+            // A marker's offset is not kept, so a producer whose last batch is a marker may have
+            // changed.
             if producer.latest_batch().is_none_or(|base| Some(base) >= self.since) {
                 producers.push(producer);
             }
@@ -108,7 +111,7 @@ impl Transfer {
 }
 
 impl Incoming {
-    /// `None` if it is not in a format that we know.
+    /// Adds a piece. Returns `None` if its format is unknown.
     pub fn add(&mut self, piece: ProducerSnapshot) -> Option<()> {
         if let ProducerSnapshot::Whole(bytes) = &piece {
             self.whole.absorb(bytes, ProducerTable::restore)?;

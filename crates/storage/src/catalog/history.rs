@@ -1,10 +1,12 @@
-//! Which segment holds which offsets of one replica.
+//! A replica's *history*: its committed batches in segments, and which segment holds which offsets.
+//!
+//! An *extent* is a range of offsets that is read from one segment.
 //!
 //! # Invariant
 //!
-//! Extents are disjoint, and each lies within the range of its segment. A segment is believed
-//! only within its extents: so damage is cutting a range out, and a repair or a compaction is
-//! laying another segment over it. A segment with no extent left is garbage.
+//! Extents are disjoint, and each lies within the range of its segment. A segment is read only
+//! within its extents. So corruption removes a range from the extents, and a repair or a compaction
+//! assigns a range to another segment. A segment with no extent left is garbage.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -62,13 +64,13 @@ impl History {
         extents.map(|(&start, extent)| (start..extent.end, &self.segments[&extent.segment]))
     }
 
-    /// The segment that ends at this offset, and is believed up to there.
+    /// The segment that ends at this offset, provided that its extent does too.
     pub fn ending_at(&self, end: Offset) -> Option<&Segment> {
         let (_, extent) = self.extents.range(..end).next_back()?;
         Some(&self.segments[&extent.segment]).filter(|found| extent.end == end && found.end == end)
     }
 
-    /// Notes a segment that holds nothing committed yet, unless it is known already.
+    /// Registers a segment that holds nothing committed yet, unless it is known already.
     pub fn expect(&mut self, segment: Segment) {
         self.segments.entry(segment.id).or_insert_with(|| {
             self.maybe_unused.push(segment.id);
@@ -76,7 +78,7 @@ impl History {
         });
     }
 
-    /// Notes a new or grown segment, and lays it over the range.
+    /// Registers a new or grown segment, and assigns the range to it.
     pub fn store(&mut self, segment: Segment, range: Range<Offset>) {
         self.cut(range.clone(), |_| true);
         let earlier = self.segments.insert(segment.id, segment);
@@ -91,7 +93,8 @@ impl History {
         }
     }
 
-    /// Stops believing the chosen segments within the range. Returns what they held of it.
+    /// Removes the range from the extents of the chosen segments. Returns the parts that were
+    /// removed.
     pub fn cut(
         &mut self,
         range: Range<Offset>,
@@ -113,8 +116,8 @@ impl History {
         lost
     }
 
-    /// Drops the extents that end by `retained_from`, and hands over the segments that have none left,
-    /// except for those that are about to be given another.
+    /// Drops the extents that end at or before `retained_from`. Returns the segments that have no
+    /// extent left, except for the `growing` ones, which are about to be given another.
     pub fn release(&mut self, retained_from: Offset, growing: &[FileId]) -> Vec<Segment> {
         while let Some(first) =
             self.extents.first_entry().filter(|first| first.get().end <= retained_from)

@@ -1,4 +1,4 @@
-//! Who points into the journal, and how much of what it keeps for them is waste.
+//! Which segments point into old journal files, and how much of those files is no longer needed.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ pub struct JournalUsage {
     generations: BTreeMap<Generation, GenerationUsage>,
 }
 
-/// The use that is made of one generation.
+/// The segments that point into one generation of journal files, and how much of it they use.
 #[derive(Default)]
 pub struct GenerationUsage {
     pub segments: Vec<(ReplicaId, FileId)>,

@@ -1,11 +1,11 @@
-//! One replica's log.
+//! The catalog's entry for one replica's log.
 //!
 //! # Invariant
 //!
-//! The history holds only committed batches, so it is never truncated. A batch is first
-//! `uncommitted`, then `unwritten` unless it skipped the journal, and then in the `history`.
-//! The uncommitted ones run without
-//! a gap from `committed` to the end. An offset below that is missing if nothing holds it.
+//! The `history` holds only committed batches, so it is never truncated. A batch is first
+//! `uncommitted`, then `unwritten` unless it bypassed the journal, and then in the `history`. The
+//! uncommitted batches run without a gap from `committed` to the end. An offset below `committed`
+//! is missing if neither a segment nor memory holds it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -33,12 +33,13 @@ pub struct Log {
     pub committed: Offset,
     pub adopted: Option<LeaderEpoch>,
     pub marks: CompactionMarks,
-    /// The disk's position when the marks were last set, or history was forgotten.
+    /// The disk's position when the compaction marks were last set, or a [`LogEntry::Forget`] was
+    /// applied.
     pub marked_at: u64,
     pub saved: Saved,
     pub history: History,
     /// The headers of committed batches that were found corrupt, by offset. The producer state can
-    /// be worked out from headers alone, so it need not be lost with such a batch.
+    /// be rebuilt from headers alone, so it need not be lost with such a batch.
     corrupt: BTreeMap<Offset, BatchHeader>,
     #[serde(skip)]
     unwritten: VecDeque<Unwritten>,
@@ -46,21 +47,22 @@ pub struct Log {
     unwritten_bytes: u64,
     #[serde(skip)]
     uncommitted: VecDeque<Uncommitted>,
-    /// The segment that batches are being placed in.
+    /// The segment that receives this replica's batches while they bypass the journal.
     #[serde(skip)]
     pub placing: Option<FileId>,
 }
 
-/// A committed batch that is yet to be given to a segment.
+/// A committed batch that has not been written to a segment yet.
 pub struct Unwritten {
     pub batch: Batch,
-    /// `None` if it came from a checkpoint.
-    pub spot: Option<JournalLocation>,
+    /// Where its body is in the journal. `None` if that is not known, as after a restore from a
+    /// checkpoint.
+    pub location: Option<JournalLocation>,
 }
 
 /// Where to read from some offset on.
 pub enum Location {
-    /// The segment is believed up to `end`.
+    /// The segment's extent reaches up to `end`.
     Segment { segment: Segment, end: Offset },
     /// Consecutive batches.
     Memory(Vec<Batch>),
@@ -94,12 +96,12 @@ impl Log {
         self.uncommitted.back().map_or(self.committed, |last| last.header.end())
     }
 
-    /// The size of what is committed.
+    /// The size in bytes of the committed batches.
     pub fn bytes(&self) -> u64 {
         self.history.bytes() + self.unwritten_bytes
     }
 
-    /// What is in memory only because it has not been written to a file yet.
+    /// The bytes that are in memory only because they have not been flushed to a file yet.
     pub fn backlog_bytes(&self) -> u64 {
         self.unwritten_bytes + if self.saved.is_large() { self.saved.unwritten_bytes } else { 0 }
     }
@@ -108,7 +110,7 @@ impl Log {
         &self.unwritten
     }
 
-    /// The uncommitted batches, up to the first that has rotted.
+    /// The uncommitted batches, up to the first that is corrupt.
     pub fn uncommitted(&self) -> impl Iterator<Item = Batch> {
         self.uncommitted_from(0)
     }
@@ -126,9 +128,9 @@ impl Log {
         self.uncommitted.push_back(batch);
     }
 
-    pub fn push_unwritten(&mut self, batch: Batch, spot: Option<JournalLocation>) {
+    pub fn push_unwritten(&mut self, batch: Batch, location: Option<JournalLocation>) {
         self.unwritten_bytes += batch.size() as u64;
-        self.unwritten.push_back(Unwritten { batch, spot });
+        self.unwritten.push_back(Unwritten { batch, location });
     }
 
     pub fn uncommitted_mut(&mut self) -> impl Iterator<Item = &mut Uncommitted> {
@@ -145,13 +147,13 @@ impl Log {
         &mut self,
         entry: LogEntry,
         payload: Option<Bytes>,
-        spot: Option<JournalLocation>,
+        location: Option<JournalLocation>,
     ) -> Result<(), String> {
         let (committed, end) = (self.committed, self.end());
         match entry {
             LogEntry::Batch(header) if header.base == end => {
                 let body = match payload {
-                    Some(_) => Body::Journaled(payload, spot),
+                    Some(_) => Body::Journaled(payload, location),
                     None => Body::Journaled(Batch::marker_with(header).map(|it| it.body), None),
                 };
                 self.uncommitted.push_back(Uncommitted { header, body });
@@ -202,8 +204,8 @@ impl Log {
                     segment.note(&header, placement.batch_bytes, placement.end);
                     self.history.store(segment, header.base..header.end());
                 }
-                Body::Journaled(Some(body), spot) => {
-                    self.push_unwritten(Batch { header, body }, spot)
+                Body::Journaled(Some(body), location) => {
+                    self.push_unwritten(Batch { header, body }, location)
                 }
                 Body::Journaled(None, _) => self.note_corrupt(header),
             }
@@ -221,7 +223,7 @@ impl Log {
         self.corrupt.range(range).map(|(_, &header)| header)
     }
 
-    /// The first offset from this one on that is held, or else the end of what is committed.
+    /// The first offset at or after this one that is not missing, or else `committed`.
     pub fn next_held(&self, offset: Offset) -> Offset {
         let stored = self.history.extents(offset..self.committed).next().map(|it| it.0.start);
         let mut unwritten = self.unwritten.iter().map(|it| it.batch.header);
@@ -233,7 +235,7 @@ impl Log {
         while self.uncommitted.pop_back_if(|last| last.header.end() > end).is_some() {}
     }
 
-    /// Notes that a segment holds the range, which therefore leaves memory.
+    /// Records that a segment holds the range, and drops those batches from memory.
     pub fn store(&mut self, segment: Segment, range: Range<Offset>) {
         let first = self.unwritten.partition_point(|it| it.batch.header.base < range.start);
         let after = self.unwritten.partition_point(|it| it.batch.header.end() <= range.end);
@@ -246,12 +248,14 @@ impl Log {
         self.history.store(segment, range);
     }
 
-    /// Recovery replays from the saved state, so nothing is let go beyond that.
+    /// The first offset that must be kept. Recovery replays from the saved producer state, so this
+    /// may be before the log start offset.
     pub fn retained_from(&self) -> Offset {
         self.start.min(self.saved.at)
     }
 
-    /// Forgets all before `retained_from`. Returns the files left empty, except for any that are growing.
+    /// Drops everything before `retained_from`. Returns the files that are no longer needed, except
+    /// for the `growing` ones.
     pub fn release(&mut self, retained_from: Offset, growing: &[FileId]) -> Vec<Name> {
         let replica_id = self.instance.replica_id;
         self.drop_unwritten_before(retained_from);
@@ -269,7 +273,7 @@ impl Log {
         }
     }
 
-    /// The committed parts of the range that are neither trimmed nor held.
+    /// The gaps within the range: committed offsets from the log start on that the disk lacks.
     pub fn missing(&self, range: Range<Offset>) -> Vec<Range<Offset>> {
         let range = range.start.max(self.start)..range.end.min(self.committed);
         let mut held: Vec<_> = self.history.extents(range.clone()).map(|it| it.0).collect();
@@ -288,7 +292,7 @@ impl Log {
         missing
     }
 
-    /// The range in parts, each with a time that none of its records exceeds.
+    /// Splits the range into parts, each with an upper bound on its records' timestamps.
     pub fn time_bounds(&self, range: Range<Offset>) -> Vec<(Range<Offset>, Timestamp)> {
         const UNKNOWN: Timestamp = Timestamp::new(i64::MAX);
         let mut parts = Vec::new();
@@ -303,7 +307,8 @@ impl Log {
         parts
     }
 
-    /// `None` if the offset is missing. From memory it takes little more than `max_bytes`.
+    /// Where to read `offset`, or `None` if it is missing. From memory it returns little more than
+    /// `max_bytes`.
     pub fn locate(&self, offset: Offset, max_bytes: u64) -> Option<Location> {
         if let Some((extent, &segment)) = self.history.extents(offset..offset + 1).next() {
             return Some(Location::Segment { segment, end: extent.end });

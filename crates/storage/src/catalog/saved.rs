@@ -1,8 +1,8 @@
-//! Where one replica's saved state is.
+//! Where one replica's saved producer state is.
 //!
 //! # Invariant
 //!
-//! Unless it is corrupt, the state is the pieces in its file and then those still in memory.
+//! Unless it is corrupt, the state is the pieces in its file followed by those still in memory.
 
 use bytes::Bytes;
 use hawser_model::Offset;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::name::FileId;
 use crate::state_file::StateFile;
 
-/// Up to this much stays in memory and in the checkpoint, and so costs no sync of its own.
+/// Up to this many bytes stay in memory and in the checkpoint, and so cost no fsync of their own.
 const INLINE_BYTES: u64 = 2048;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ impl Saved {
         self.unwritten_bytes = 0;
     }
 
-    /// Notes that the first `pieces` in memory were added to the file, or that it was found gone.
+    /// Records that the first `pieces` in memory were added to the file, or that the file is gone.
     pub fn note_written(&mut self, generation: u64, pieces: usize, file: Option<StateFile>) {
         if generation != self.generation {
             self.replaced.extend(file.map(|file| file.id));

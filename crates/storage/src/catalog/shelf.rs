@@ -1,4 +1,4 @@
-//! The journal files that have been left, and that segments of pointers may lead into.
+//! The *shelf*: journal files that are no longer written, but that segments may still point into.
 //!
 //! # Invariant
 //!
@@ -14,7 +14,7 @@ use crate::volume::{Generation, Volume};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Shelf {
-    /// The one being written.
+    /// The volume that is being written.
     current: Volume,
     files: BTreeMap<Volume, JournalFile>,
 }
@@ -38,7 +38,8 @@ impl Shelf {
         self.current = self.current.next();
     }
 
-    /// Gives up the files before a volume, except those of the generations that are needed.
+    /// Removes and returns the files before a volume, except those of the generations that are
+    /// needed.
     pub fn release(
         &mut self,
         before: Volume,

@@ -2,8 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A checkpoint frees the journal, so it either carries each such batch or keeps the file that has
-//! it. Under heavy load they are many megabytes, and carrying them would be writing them again.
+//! A checkpoint frees the journal, so it either contains each such batch or keeps the journal file
+//! that has it. Under heavy load these batches come to many megabytes, which would be written again
+//! if the checkpoint contained them.
 
 use bytes::Bytes;
 use hawser_model::ReplicaId;
@@ -21,33 +22,39 @@ pub struct Tails(Vec<(ReplicaId, BatchHeader, Whereabouts)>);
 
 #[derive(Serialize, Deserialize)]
 enum Whereabouts {
-    /// `None` if it has rotted.
+    /// The body is in the checkpoint. `None` if it is corrupt.
     Carried(Option<Bytes>),
     Journal {
-        spot: JournalLocation,
+        location: JournalLocation,
         bytes: u32,
     },
     Placed(Placement),
 }
 
 impl Tails {
-    /// Carries all but those that lie in this volume or a later one.
+    /// Copies the bodies, except those that lie in the volume `left_from` or a later one.
     pub fn of(catalog: &Catalog, left_from: Option<Volume>) -> Self {
-        let locate = |body: Option<&Bytes>, spot: Option<JournalLocation>| {
-            let left = spot.filter(|it| left_from.is_some_and(|from| it.volume >= from));
+        let locate = |body: Option<&Bytes>, location: Option<JournalLocation>| {
+            let left = location.filter(|it| left_from.is_some_and(|from| it.volume >= from));
             match left.zip(body) {
-                Some((spot, body)) => Whereabouts::Journal { spot, bytes: body.len() as u32 },
+                Some((location, body)) => {
+                    Whereabouts::Journal { location, bytes: body.len() as u32 }
+                }
                 None => Whereabouts::Carried(body.cloned()),
             }
         };
         let mut tails = Vec::new();
         for (&replica_id, log) in catalog.logs() {
             for it in log.unwritten() {
-                tails.push((replica_id, it.batch.header, locate(Some(&it.batch.body), it.spot)));
+                tails.push((
+                    replica_id,
+                    it.batch.header,
+                    locate(Some(&it.batch.body), it.location),
+                ));
             }
             for it in log.uncommitted_entries() {
                 let whereabouts = match &it.body {
-                    Body::Journaled(body, spot) => locate(body.as_ref(), *spot),
+                    Body::Journaled(body, location) => locate(body.as_ref(), *location),
                     Body::Placed(placement, _) => Whereabouts::Placed(*placement),
                 };
                 tails.push((replica_id, it.header, whereabouts));
@@ -59,13 +66,13 @@ impl Tails {
     /// The first volume that recovery from this checkpoint reads.
     pub fn oldest_needed(&self, catalog: &Catalog) -> Volume {
         let volumes = self.0.iter().filter_map(|(.., whereabouts)| match whereabouts {
-            Whereabouts::Journal { spot, .. } => Some(spot.volume),
+            Whereabouts::Journal { location, .. } => Some(location.volume),
             _ => None,
         });
         volumes.fold(catalog.shelf.current(), Volume::min)
     }
 
-    /// Gives the batches back to their logs. `read` yields `None` for one that has rotted.
+    /// Gives the batches back to their logs. `read` returns `None` for a body that is corrupt.
     pub fn restore<E>(
         self,
         catalog: &mut Catalog,
@@ -74,7 +81,9 @@ impl Tails {
         for (replica_id, header, whereabouts) in self.0 {
             let body = match whereabouts {
                 Whereabouts::Carried(body) => Body::Journaled(body, None),
-                Whereabouts::Journal { spot, bytes } => Body::Journaled(read(spot, bytes)?, None),
+                Whereabouts::Journal { location, bytes } => {
+                    Body::Journaled(read(location, bytes)?, None)
+                }
                 Whereabouts::Placed(placement) => Body::Placed(placement, None),
             };
             catalog.update(replica_id, |log| restore_batch(log, header, body));
@@ -86,7 +95,9 @@ impl Tails {
 fn restore_batch(log: &mut Log, header: BatchHeader, body: Body) {
     match body {
         _ if header.base >= log.committed => log.push_uncommitted(Uncommitted { header, body }),
-        Body::Journaled(Some(body), spot) => log.push_unwritten(Batch { header, body }, spot),
+        Body::Journaled(Some(body), location) => {
+            log.push_unwritten(Batch { header, body }, location)
+        }
         Body::Journaled(None, _) => log.note_corrupt(header),
         Body::Placed(..) => {}
     }

@@ -11,7 +11,7 @@ pub struct Uncommitted {
     pub body: Body,
 }
 
-/// The bytes are `None` only during recovery: they have rotted, or have yet to be read.
+/// The bytes are `None` only during recovery, if they are corrupt or have not been read yet.
 pub enum Body {
     Journaled(Option<Bytes>, Option<JournalLocation>),
     Placed(Placement, Option<Bytes>),

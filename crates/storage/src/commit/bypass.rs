@@ -1,14 +1,16 @@
-//! Lets a replica whose appends are large skip the journal, so that they are written only once.
+//! Lets a replica whose appends are large bypass the journal, so that they are written only once.
 //!
-//! Its batches go straight into a segment, which is synced, and the round then holds only their
-//! headers and places. That costs a sync for each such replica, so it pays only while appends stay
-//! large. Each change of way begins a segment, so a replica is slow to change.
+//! Its batches go straight into a segment, which is fsynced, and the group commit then holds only
+//! their headers and positions. That costs an fsync for each such replica, so it pays only while
+//! appends stay large. Each switch between journal and bypass begins a new segment, so a replica is
+//! slow to switch.
 //!
 //! # Invariant
 //!
-//! The journal says when a segment is left, and until then the catalog keeps its file. One that may
-//! hold truncated batches is left at once, so a segment is never cut or overwritten. Each write
-//! ends on a block boundary, so the next one does not touch a block that holds acknowledged data.
+//! The journal records when a segment stops receiving batches, and until then the catalog keeps its
+//! file. A segment that may hold truncated batches stops at once, so a segment is never shortened
+//! or overwritten. Each write ends on a block boundary, so the next one does not touch a block that
+//! holds acknowledged data.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -47,8 +49,8 @@ struct Watched {
 }
 
 impl Bypass {
-    /// Writes what should skip the journal, and returns the records for the round.
-    /// They must not be journaled before [`Self::sync`].
+    /// Writes what should skip the journal, and returns the records for the group commit. They must
+    /// not be journaled before [`Self::sync`].
     pub fn divert(
         &mut self,
         shared: &Shared,
@@ -92,7 +94,7 @@ impl Bypass {
         Ok(())
     }
 
-    /// Gives back the memory that busier times needed.
+    /// Frees the buffers, which may have grown under load.
     pub fn release_buffers(&mut self) {
         self.encoder = Encoder::default();
     }
@@ -123,7 +125,8 @@ impl Bypass {
         watched.skips_journal
     }
 
-    /// Leaves a segment that cannot be continued, or that should be free to go.
+    /// Stops using a segment that this entry makes impossible to continue, or that should become
+    /// deletable.
     fn notice(&mut self, entry: &Entry, out: &mut Vec<Record>) {
         let (replica_id, spoiled_before) = match *entry {
             Entry::Create(replica_id, _) | Entry::Delete(replica_id) => {
@@ -153,7 +156,7 @@ impl Bypass {
         out.extend(left.map(|_| Record::bare(Entry::Log(replica_id, LogEntry::Leave))));
     }
 
-    /// Returns how many of the batches it found room for.
+    /// Returns how many of the batches it wrote, which is fewer than all if the disk is full.
     fn place(
         &mut self,
         shared: &Shared,

@@ -12,7 +12,7 @@ pub struct AlignedBuffer {
 }
 
 impl AlignedBuffer {
-    /// Room for `size` bytes. They are zero in a new buffer, and otherwise left from earlier use.
+    /// A slice of `size` bytes. They are zero in a new buffer, and otherwise left from earlier use.
     pub fn get(&mut self, size: usize) -> &mut [u8] {
         if self.storage.len() < size + BLOCK_BYTES {
             self.storage = vec![0; size + BLOCK_BYTES];

@@ -1,9 +1,9 @@
-//! Makes any file system misbehave on demand.
+//! Injects faults into any file system.
 //!
 //! # Invariant
 //!
-//! Only [`Fault::FlipBits`] harms data whose sync has returned. The other faults do what a
-//! failing device may do while keeping its promises.
+//! Only [`Fault::FlipBits`] harms data whose fsync has returned. The other faults do what a failing
+//! device may do while keeping its promises.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -27,15 +27,15 @@ pub enum Fault {
     Heal,
     /// Every operation fails.
     Eio,
-    /// Writes work, but syncs fail.
+    /// Writes work, but fsyncs fail.
     FailFsync,
     /// The next write stops halfway and fails, and then it is as `Eio`.
     TornWrite,
-    /// Files lose what was added since their last sync. New writes vanish, and syncs fail.
+    /// Files lose what was added since their last fsync. New writes vanish, and fsyncs fail.
     LoseUnsynced,
     /// Every operation waits. Not for the simulator, which has only one thread.
     Hang,
-    /// Every read, write and sync takes this much longer. Not for the simulator either.
+    /// Every read, write and fsync takes this much longer. Not for the simulator either.
     Slow { delay_ms: u64 },
     /// No file can be created or grow.
     Full,
@@ -53,7 +53,7 @@ struct Shared {
     inner: Arc<dyn FileSystem>,
     fault: Mutex<Fault>,
     changed: Condvar,
-    /// For each file written since its last sync, its size before that.
+    /// For each file written since its last fsync, its size before those writes.
     synced_sizes: Mutex<BTreeMap<String, u64>>,
 }
 
@@ -110,7 +110,7 @@ impl FaultyFileSystem {
         Ok(())
     }
 
-    /// Waits out a hang, and returns the fault that the operation must then play.
+    /// Waits out a hang, and returns the fault that the operation must then simulate.
     fn admit(&self) -> io::Result<Fault> {
         let mut fault = self.0.fault.lock();
         while *fault == Fault::Hang {
@@ -147,7 +147,7 @@ impl FaultyFileSystem {
     }
 }
 
-/// False if the byte drawn is zero, as padding and unused room are.
+/// Returns false if the randomly chosen byte is zero, as padding and unused space are.
 fn flip_written_bit(file: &dyn File, random: &mut SmallRng) -> io::Result<bool> {
     let position = random.random_range(0..file.size()?.max(1));
     let mut byte = [0];
@@ -282,7 +282,8 @@ impl File for FaultyFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        // Forgotten first, so that whatever is lost from here on makes this sync fail.
+        // The size is removed first, so that a fault which loses data from here on also fails this
+        // fsync.
         self.fs.0.synced_sizes.lock().remove(&self.name);
         self.fs.admit_sync()?;
         self.inner.sync()

@@ -65,7 +65,7 @@ impl MemoryFileSystem {
         folder.dies_after = None;
     }
 
-    /// A crash that also loses, keeps or tears whatever was not synced, as the seed decides.
+    /// A crash that also loses, keeps or tears whatever was not fsynced, as the seed decides.
     pub fn power_loss(&self, seed: u64) {
         self.crash();
         let mut random = SmallRng::seed_from_u64(seed);
@@ -76,8 +76,8 @@ impl MemoryFileSystem {
         folder.names.values().for_each(|inode| inode.lock().lose_power(&mut random));
     }
 
-    /// As Linux does after a failed sync: buffered writes that were not synced can still be read,
-    /// but no later sync takes them to the device.
+    /// Does what Linux does after a failed fsync: dirty pages can still be read, but no later fsync
+    /// writes them to the device.
     pub fn mark_clean(&self) {
         self.folder.lock().names.values().for_each(|inode| inode.lock().mark_clean());
     }
@@ -132,14 +132,15 @@ impl MemoryFileSystem {
         folder.names.iter().map(|(name, inode)| (name.clone(), size(inode))).collect()
     }
 
-    /// Rots one bit, in the cache and on the device alike.
+    /// Flips one bit, in the page cache and on the device alike.
     pub fn flip_bit(&self, name: &str, bit: u64) {
         if let Some(inode) = self.folder.lock().names.get(name) {
             inode.lock().flip_bit(bit);
         }
     }
 
-    /// Rots a bit of some file whose name contains `pattern`, and says which.
+    /// Flips a bit of some file whose name contains `pattern`, and returns the file's name and the
+    /// bit.
     pub fn flip_random_bit(&self, pattern: &str, seed: u64) -> Option<(String, u64)> {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut files = self.files();

@@ -16,7 +16,7 @@ use super::{Access, Claim, File, FileSystem, RealFileSystem, Space};
 
 pub struct OverlayFileSystem {
     folder: PathBuf,
-    /// Of each file that has been opened or created.
+    /// The changes to each file that has been opened or created.
     edits: Mutex<BTreeMap<String, Arc<Mutex<Edits>>>>,
 }
 

@@ -1,4 +1,4 @@
-//! A folder of the operating system's.
+//! The real file system: one of the operating system's directories.
 //!
 //! Files are found by path each time, so a folder that is deleted or unmounted is noticed.
 
@@ -93,7 +93,7 @@ impl FileSystem for RealFileSystem {
         fs::File::open(&self.folder)?.sync_all().map_err(sync_failure)
     }
 
-    /// Once a sync has proved slow enough to pay for them, short-lived threads share the rest.
+    /// Once an fsync has proved slow enough to justify them, short-lived threads share the rest.
     fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
         let waiting = Mutex::new(files.iter());
         let next = || waiting.lock().next();
@@ -109,7 +109,8 @@ impl FileSystem for RealFileSystem {
         thread::scope(|scope| {
             let spawn = |_| thread::Builder::new().spawn_scoped(scope, fsync_some).ok();
             let helpers = Vec::from_iter((1..left.min(SYNCS_AT_ONCE)).map_while(spawn));
-            let outcomes = helpers.into_iter().map(|it| it.join().expect("a sync does not panic"));
+            let outcomes =
+                helpers.into_iter().map(|it| it.join().expect("an fsync does not panic"));
             outcomes.fold(fsync_some(), Result::and)
         })
     }
@@ -132,10 +133,10 @@ impl FileSystem for RealFileSystem {
     }
 }
 
-/// A failed fsync may have dropped data whatever it blames, so its error never counts as a full
-/// disk or as a shortage.
+/// A failed fsync may have dropped data whatever its error code, so it never counts as a full disk
+/// or as a shortage.
 fn sync_failure(error: io::Error) -> io::Error {
-    io::Error::other(format!("a sync failed: {error}"))
+    io::Error::other(format!("an fsync failed: {error}"))
 }
 
 /// A file system that has no direct I/O refuses the flag, and the file stays buffered.

@@ -1,9 +1,11 @@
-//! One write to the journal: a header, every entry, every payload, and padding to a block.
+//! The format of a group commit, which is one write to the journal: a header, every entry, every
+//! payload, and padding to a block.
 //!
 //! # Invariant
 //!
-//! The header's seal vouches for the entries, and each entry for its payload. So no mixture of
-//! sectors from different writes passes for a round.
+//! The header has a salted checksum and contains the checksum of the entries, and each entry
+//! contains that of its payload. So no mixture of sectors from different writes is mistaken for a
+//! group commit.
 
 use std::io;
 use std::sync::Arc;
@@ -25,12 +27,12 @@ pub const GROUP_COMMIT_HEADER_BYTES: usize = 48;
 #[derive(Clone, Copy)]
 pub struct Header {
     pub group_commit: u64,
-    /// It was written through the page cache.
+    /// Whether it was written through the page cache.
     pub was_cached: bool,
     entry_bytes: u64,
     payload_bytes: u64,
     entry_checksum: u32,
-    /// Of the entries and the payloads together. It serves only to correct a flipped bit.
+    /// Covers the entries and the payloads together. It serves only to correct a flipped bit.
     body_checksum: u64,
 }
 
@@ -38,7 +40,7 @@ pub struct Header {
 type Framed<E> = (E, u64, u32);
 
 impl Header {
-    /// With its padding.
+    /// The size of the whole group commit, padding included.
     pub fn group_commit_bytes(&self) -> u64 {
         ((GROUP_COMMIT_HEADER_BYTES + self.body_bytes()) as u64).next_multiple_of(BLOCK)
     }
@@ -67,8 +69,8 @@ impl Header {
         decode(&header).or_else(|| decode_despite_flipped_bit(&mut header, decode))
     }
 
-    /// Corrects a flipped bit in the rest of this header's round, which begins `bytes`. False if
-    /// more is wrong.
+    /// Corrects a flipped bit after the header of the group commit that begins `bytes`. Returns
+    /// false if more is wrong.
     pub fn correct(&self, bytes: &mut [u8]) -> bool {
         let body =
             bytes.get_mut(GROUP_COMMIT_HEADER_BYTES..GROUP_COMMIT_HEADER_BYTES + self.body_bytes());
@@ -90,7 +92,8 @@ impl Header {
         salt.put_checksum(position, &mut out[..GROUP_COMMIT_HEADER_BYTES]);
     }
 
-    /// The records of the round at this position of a file. `None` if its entries are corrupt.
+    /// The records of the group commit at this position of a file. `None` if its entries are
+    /// corrupt.
     pub fn records(&self, file: &[u8], position: u64) -> Option<Vec<Record>> {
         let rest = file.get(position as usize + GROUP_COMMIT_HEADER_BYTES..)?;
         let (mut entries, mut payloads) = rest.split_at_checked(self.entry_bytes as usize)?;
@@ -118,7 +121,7 @@ pub struct GroupCommitWriter {
     access: Access,
     place: Place,
     entries: Vec<u8>,
-    /// Of the last round's records.
+    /// The position and checksum of each payload of the last group commit.
     payloads: Vec<Journaled>,
     buffer: AlignedBuffer,
 }
@@ -134,12 +137,12 @@ impl GroupCommitWriter {
         self.place
     }
 
-    /// Where each payload of the last round went.
+    /// Where each payload of the last group commit went.
     pub fn payloads(&self) -> &[Journaled] {
         &self.payloads
     }
 
-    /// One write and one sync. Returns the room that the round took.
+    /// Does one write and one fsync. Returns the number of bytes written.
     pub fn write<'a>(
         &mut self,
         folder: &Folder,
@@ -174,7 +177,7 @@ impl GroupCommitWriter {
         Ok(())
     }
 
-    /// Gives back the memory that busier times needed.
+    /// Frees the buffers, which may have grown under load.
     pub fn release_buffers(&mut self) {
         (self.entries, self.payloads, self.buffer) = Default::default();
     }

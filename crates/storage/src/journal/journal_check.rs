@@ -1,9 +1,9 @@
-//! Reads a file that the journal has left, from front to back, in search of corruption.
+//! Reads a finished journal file from front to back, in search of corruption.
 //!
 //! # Invariant
 //!
-//! A sound file is an unbroken run of rounds, of which the last names its successor. Its rounds'
-//! checksums cover every body that a pointer can lead to.
+//! An intact file is an unbroken run of group commits, of which the last names the next file. Their
+//! checksums cover every batch body that a pointer can lead to.
 
 use std::io;
 
@@ -16,7 +16,7 @@ use crate::record::{Entry, Record};
 
 pub struct JournalCheck {
     file: JournalFile,
-    /// Of the next round.
+    /// Where the next group commit begins.
     pub position: u64,
 }
 
@@ -32,7 +32,7 @@ impl JournalCheck {
         Self { file, position: BLOCK }
     }
 
-    /// Checks about this much more, and at least one round.
+    /// Checks about this many more bytes, and at least one group commit.
     pub fn advance(&mut self, folder: &Folder, bytes: u64) -> io::Result<Finding> {
         let Some(file) = folder.open(self.file.name(), Access::Direct)? else {
             return Ok(Finding::Corrupt);

@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A file is spare only if neither checkpoint needs any round in it, nor any segment any batch.
+//! A file is spare only if neither checkpoint needs a group commit in it, and no segment points
+//! into it.
 
 use std::collections::VecDeque;
 
@@ -11,10 +12,11 @@ use crate::Options;
 
 /// The journal at its largest has about this many files.
 const FILES_WHEN_GROWN: u64 = 16;
-/// While the disk defers, files come back a generation at a time. It keeps this many times more of
-/// them, since to remove one and make another costs the device about as much as filling it.
+/// While the disk defers, files are freed a generation at a time. It then keeps this many times
+/// more of them, since removing one and creating another costs the device about as much as filling
+/// it.
 const DEFERRING_FACTOR: u64 = 2;
-/// It also gets through them quickly, so it has this many ready.
+/// A deferring disk also fills files quickly, so it keeps this many ready.
 const DEFERRING_SPARES: u64 = 4;
 
 #[derive(Default)]
@@ -22,7 +24,7 @@ pub struct Pool {
     /// In the order of their use. The last is being written.
     chain: VecDeque<JournalFile>,
     spare: Vec<JournalFile>,
-    /// The size of a round that is waiting for a file.
+    /// The size of a group commit that is waiting for a file.
     wanted_bytes: Option<u64>,
     /// All that has been journaled since the checkpoint that the disk was opened from.
     pub written_bytes: u64,
@@ -34,7 +36,8 @@ impl Pool {
         Self { chain: chain.into(), spare, wanted_bytes: None, written_bytes, is_deferring: false }
     }
 
-    /// A file for a round of this size. If there is none, the wish is remembered.
+    /// Takes a spare file for a group commit of this size. If there is none, the size is remembered
+    /// so that maintenance creates one.
     pub fn offer(&mut self, group_commit_bytes: u64) -> Option<JournalFile> {
         let largest = self.spare.iter().copied().max_by_key(|file| file.bytes);
         let file = largest.filter(|file| file.bytes >= group_commit_bytes + FILE_OVERHEAD_BYTES);
@@ -70,7 +73,7 @@ impl Pool {
     }
 
     /// The size of the file to create next, if one should be. The journal doubles while it is
-    /// small, and outgrows its limit only for a single round that is larger than that.
+    /// small, and outgrows its limit only for a single group commit that is larger than that.
     pub fn growth(&self, options: &Options) -> Option<u64> {
         let least = options.least_journal_file_bytes();
         let usual = self.bytes().min(options.journal_bytes / FILES_WHEN_GROWN).max(least);

@@ -1,11 +1,11 @@
-//! Reads the journal back, and tells a torn tail from corruption.
+//! Replays the journal, and tells a torn write at its end from corruption.
 //!
 //! # Invariant
 //!
-//! A round is begun only when the one before is synced. So a round that is flawed in more than one
-//! bit is a torn tail only if no later round can be found; otherwise it was durable, and has
-//! rotted. A journal that ends in a file which is gone, or is not as it was created, has lost
-//! rounds too.
+//! A group commit begins only when the one before is fsynced. So one that is wrong in more than one
+//! bit is a torn tail only if no later one can be found; otherwise it was durable, and has been
+//! corrupted since. If the journal ends in a file that is gone, or whose header or size has
+//! changed, group commits have been lost too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -23,14 +23,14 @@ use crate::record::{Entry, Record};
 pub struct Replay<'a> {
     folder: &'a Folder,
     files: BTreeMap<FileId, Found>,
-    /// Of the next round.
+    /// Where the next group commit is, and its number.
     pub place: Place,
     /// The files that it has passed through, the present one included.
     pub chain: Vec<JournalFile>,
     pub replayed_bytes: u64,
-    /// All of the present file.
+    /// The contents of the current file.
     contents: Bytes,
-    /// The last round, if it went through the page cache.
+    /// The last group commit, if it was written through the page cache.
     in_doubt: Option<(Place, Bytes)>,
 }
 
@@ -48,8 +48,8 @@ pub enum Ending {
 }
 
 impl<'a> Replay<'a> {
-    /// Syncs the journal first, so that nothing is replayed which a power loss could take back.
-    /// The files that the checkpoint has on its shelf are from before it, and are not looked at.
+    /// Fsyncs the journal first, so that nothing is replayed which a power loss could take back.
+    /// The `shelved` files are from before the checkpoint, and are not read.
     pub fn open(folder: &'a Folder, place: Place, shelved: &BTreeSet<FileId>) -> io::Result<Self> {
         let mut files = BTreeMap::new();
         for name in folder.list()? {
@@ -94,8 +94,8 @@ impl<'a> Replay<'a> {
         Ok(Some(records))
     }
 
-    /// If the last round's sync failed, the page cache may show it although the device lacks it,
-    /// and no sync would mend that. So the same bytes are written again.
+    /// If the last group commit's fsync failed, the page cache may show it although the device
+    /// lacks it, and no later fsync would write it. So the same bytes are written again.
     pub fn settle(&self) -> io::Result<()> {
         let whole = self
             .in_doubt
@@ -115,7 +115,7 @@ impl<'a> Replay<'a> {
         if is_whole { Ending::Whole } else { Ending::Lossy }
     }
 
-    /// The sound files outside the chain.
+    /// The intact files outside the chain.
     pub fn spare(&self) -> Vec<JournalFile> {
         let intact = self.files.values().filter_map(|found| found.identity);
         intact.filter(|file| !self.chain.contains(file)).collect()
@@ -127,8 +127,9 @@ impl<'a> Replay<'a> {
         Some((header, header.records(&self.contents, position)?))
     }
 
-    /// A flipped bit in the framing would cost every later round, one in an uncommitted batch the
-    /// rest of its log, and one in the last round would pass for a torn write. So it is corrected.
+    /// Corrects a single flipped bit. Otherwise one in the framing would cost every later group
+    /// commit, one in an uncommitted batch the rest of its log, and one in the last group commit
+    /// would be mistaken for a torn write.
     fn corrected_group_commit_here(&self) -> Option<(Header, Vec<Record>)> {
         let Place { file, position, group_commit } = self.place;
         let rest = self.contents.get(position as usize..)?;
@@ -136,7 +137,7 @@ impl<'a> Replay<'a> {
         let header = header.filter(|it| it.group_commit == group_commit)?;
         let mut bytes = rest.get(..header.group_commit_bytes() as usize)?.to_vec();
         let mut records = header.correct(&mut bytes).then(|| header.records(&bytes, 0))??;
-        // The file stays as it is, so nothing may point into this round.
+        // The file is not repaired, so nothing may point into this group commit.
         records.iter_mut().for_each(|record| record.journaled = None);
         let disk = self.folder.label.disk;
         tracing::warn!(%disk, file = %file.name(), position, "corrected a flipped bit in the journal");
@@ -153,7 +154,7 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// A later round would be further on in this file, or would have opened another.
+    /// A later group commit would be further on in this file, or at the start of another.
     fn has_later_group_commit(&self) -> bool {
         let positions = (self.place.position..self.place.file.bytes).step_by(BLOCK_BYTES);
         let here = positions.filter_map(|position| Some(self.header_at(position)?.group_commit));

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A checkpoint is the catalog at one moment. It is written only after every file that it refers
-//! to has been synced, and the journal before it is freed only after that.
+//! A checkpoint is the catalog at one moment. It is written only after every file that it refers to
+//! has been fsynced, and the journal before it is freed only after that.
 
 use std::io;
 
@@ -22,14 +22,15 @@ const FILES_PER_TURN: usize = 16;
 
 pub struct Checkpointer {
     checkpoint_files: CheckpointFiles,
-    /// One is due, and begins once this many flushes have finished.
+    /// Set if a checkpoint is due. It begins once this many flushes have finished.
     awaited_flush: Option<u64>,
     underway: Option<Underway>,
-    /// Set to have one taken although nothing has been journaled.
+    /// Set to request a checkpoint although nothing has been journaled.
     pub is_wanted: bool,
     /// Recovery needs no journal before this.
     pub oldest_needed: Volume,
-    /// A batch that has been in memory since before this is carried, so as to pin no journal.
+    /// The volume in which the last checkpoint began. Batches in memory that are older are copied
+    /// into the next checkpoint, so that they do not keep journal files from being freed.
     last_begun_in: Volume,
     last_ended_at: Instant,
     journaled_bytes_at_last: u64,
@@ -38,7 +39,7 @@ pub struct Checkpointer {
 struct Underway {
     encoded: Vec<u8>,
     oldest_needed: (Volume, JournalFile),
-    /// What only earlier checkpoints need.
+    /// The journal files that only earlier checkpoints need.
     released: Vec<JournalFile>,
     to_fsync: Vec<Name>,
 }
@@ -69,8 +70,8 @@ impl Checkpointer {
                 self.last_ended_at = now.instant;
             }
             Some(underway) => {
-                // A fill gets one sync in its turn. Where syncs are slow, long turns here would
-                // leave a repair almost none of them.
+                // A fill does one fsync in its turn. Where fsyncs are slow, many in each turn here
+                // would starve backfill.
                 let most = if shared.inbox.lock().fills.is_empty() { FILES_PER_TURN } else { 1 };
                 flusher.unsynced.fsync_some(shared, &mut underway.to_fsync, most)?;
             }
@@ -116,7 +117,8 @@ impl Checkpointer {
     }
 }
 
-/// A file may have been on the shelf for long, and a crash may have interrupted its removal.
+/// Returns journal files to the pool, after checking each: it may have been on the shelf for long,
+/// and a crash may have interrupted its removal.
 fn recycle(
     shared: &Shared,
     released: &[JournalFile],

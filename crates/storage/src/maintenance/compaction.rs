@@ -1,14 +1,15 @@
 //! Compacts one replica at a time, a little on each turn.
 //!
-//! A pass first notes each key's latest offset in the part that is not yet clean, as far as memory
-//! allows. It then copies the log up to there into new segments, leaving out what is dead.
+//! A pass first builds a map of each key's latest offset in the dirty range, as far as memory
+//! allows. It then copies the log up to there into new segments, leaving out superseded and aborted
+//! records.
 //!
 //! # Invariant
 //!
-//! New segments are synced, and then laid over the old through the journal, from the front. So
-//! after a crash the log is compacted up to some point and as it was beyond, and a record goes
-//! no later than the tombstone or marker that bears on it. A pass counts only while the replica's
-//! marks stay as they were when it began.
+//! New segments are fsynced, and then replace the old ones through the journal, in offset order. So
+//! after a crash the log is compacted up to some offset and unchanged beyond it, and a record is
+//! removed no later than the tombstone or marker that cancels it. A pass takes effect only while
+//! the replica's compaction marks stay as they were when it began.
 
 mod output;
 mod sieve;
@@ -27,8 +28,8 @@ use crate::walk::Walk;
 use crate::{Compacted, CompactionOrder, Completion};
 
 const BYTES_PER_TURN: u64 = 1 << 20;
-/// A batch of 2 KiB may decompress to 64 MiB, and flushes wait for the turn. So it also ends with
-/// the batch that takes its records past this size.
+/// A batch of 2 KiB may decompress to 64 MiB, and flushes wait while compaction has its turn. So a
+/// turn also ends with the batch that takes its decompressed records past this size.
 const DECODED_BYTES_PER_TURN: usize = 16 << 20;
 /// A purge looks this far back for the last record, which transaction markers may follow.
 const LAST_RECORD_LOOKBACK_OFFSETS: u64 = 1000;
@@ -43,7 +44,7 @@ struct Pass {
     sieve: Sieve,
     next: Offset,
     end: Offset,
-    /// `None` while the keys are being noted.
+    /// `None` while the map of keys is being built.
     output: Option<Output>,
 }
 
@@ -157,7 +158,7 @@ impl Pass {
         Ok(walked.ok().map(|()| batches))
     }
 
-    /// The pass ends with the batch that fills the memory.
+    /// Adds the batches' keys to the map. If that fills it, the pass ends with that batch.
     fn note_keys(&mut self, batches: &[Batch], most_keys: usize) {
         for batch in batches {
             self.sieve.note_keys(batch);

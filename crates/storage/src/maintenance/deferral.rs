@@ -1,20 +1,25 @@
-//! Decides when a disk is too busy to write everything twice.
+//! Decides when a disk is too busy to write every batch twice, to the journal and then to a
+//! segment.
 //!
-//! A disk that *defers* leaves batches where the journal put them, and gives their segments only
-//! pointers. They are sorted into segments later, when there is time, unless they expire first.
+//! A disk that *defers* leaves batches in the journal, and writes only pointers to their segments.
+//! The batches are *sorted* (copied into ordinary segments) later, when there is time, unless they
+//! expire first.
 //!
 //! # Invariant
 //!
-//! What is put off is bounded: in size, in the waste that it pins, and by the disk's room. At any
-//! of those bounds the disk writes twice again, however busy it is.
+//! Deferred work is bounded by its size, by the unneeded journal bytes that it keeps from being
+//! freed, and by the disk's free space. At any of those bounds the disk writes twice again, however
+//! busy it is.
 
 use crate::Options;
 
-/// So that a lull does not end it, since each change begins a segment for every replica.
+/// Deferring ends only after this many quiet ticks, since each switch begins a segment for every
+/// replica.
 const QUIET_TICKS: u32 = 10;
-/// How long sorting must keep up, without strain, to show that the disk can write twice.
+/// How long sorting must keep up, with no slow group commit, to show that the disk can write twice.
 const PROOF_TICKS: u32 = 60;
-/// Waste is borne up to this many times the journal's size, and beyond that up to half of all.
+/// Unneeded journal bytes are tolerated up to this multiple of the journal's size, or half of all
+/// that is kept if that is more.
 const BORNE_JOURNALS: u64 = 4;
 
 /// What happened in one tick, and how things stand after it.
@@ -30,12 +35,12 @@ pub struct Load {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum WriteMode {
-    /// Writes twice, and sorts what is old enough when that strains nothing.
+    /// Writes twice, and sorts batches that are old enough while group commits are fast.
     #[default]
     Normal,
     /// Writes pointers, and sorts in the same way.
     Deferring,
-    /// Writes twice, and sorts to win back room whatever that costs.
+    /// Writes twice, and sorts to free space whatever that costs.
     Reclaiming,
 }
 
@@ -43,7 +48,7 @@ pub enum WriteMode {
 pub struct Deferral {
     pub write_mode: WriteMode,
     quiet_ticks: u32,
-    /// These count from the last strain.
+    /// This and the next two count from the last slow group commit.
     calm_ticks: u32,
     journaled_bytes: u64,
     sorted_bytes: u64,
@@ -66,7 +71,7 @@ impl Deferral {
         let goes_on =
             self.write_mode == WriteMode::Deferring && self.quiet_ticks < QUIET_TICKS && !has_coped;
 
-        // It begins only well within the bounds, so as not to dither at one.
+        // Deferring begins only well within the bounds, so as not to flap at one.
         let margin = if self.write_mode == WriteMode::Deferring { 1 } else { 2 };
         let borne_bytes = (BORNE_JOURNALS * options.journal_bytes).max(load.kept_bytes / 2);
         let may_defer = margin * load.kept_bytes < options.defer_bytes

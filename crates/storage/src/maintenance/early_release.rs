@@ -1,10 +1,11 @@
-//! Frees what trims and deletes would, on a full disk where they are stuck behind other writes.
+//! Frees the segments of trims and deletes that are stuck behind other writes on a full disk.
 //!
 //! # Invariant
 //!
-//! After a crash what was freed is missing rather than trimmed, which is safe. Batches that a saved
-//! state still rests on go only if nothing else can, and leave their [`Remnants`] first. If even
-//! those find no room the batches go all the same: the disk could not otherwise ever recover.
+//! After a crash the freed range shows as a gap rather than as trimmed, which is safe. Batches that
+//! recovery would replay are freed only if nothing else can be, and their headers are stored as
+//! [`Remnants`] first. If there is no space even for those, the batches are freed all the same,
+//! since the disk could otherwise never recover.
 
 use std::io;
 
@@ -14,7 +15,7 @@ use crate::remnants::Remnants;
 use crate::shared::Shared;
 use crate::turn::Turn;
 
-/// All of this replica before this offset.
+/// A replica, and the offset before which its records may be freed.
 type Release = (ReplicaId, Offset);
 
 pub fn free_space(shared: &Shared) -> io::Result<()> {
@@ -35,7 +36,7 @@ pub fn free_space(shared: &Shared) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns what may go now. Any others have their turn at the next tick.
+/// Stores remnants, and returns what may be freed now. The other releases wait for the next tick.
 fn keep_remnants(shared: &Shared, releases: Vec<Release>) -> io::Result<Vec<Release>> {
     let (mut remnants, mut ready) = (Remnants::load(shared)?, Vec::new());
     let turn = Turn::begin(&shared.folder);

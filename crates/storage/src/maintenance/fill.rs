@@ -1,10 +1,10 @@
-//! Stores missing history straight into segments.
+//! Fills: stores backfilled chunks straight into segments.
 //!
 //! # Invariant
 //!
-//! The segment and its name are synced before the journal is told of it, and the catalog learns
-//! of it only from the journal. One fill is on its way at a time, so each sees the last one's work.
-//! Each ends on a block boundary, so that it can pass by the page cache.
+//! The segment and its name are fsynced before the journal records it, and the catalog learns of it
+//! only from the journal. One fill is in progress at a time, so each sees the previous one's
+//! result. Each ends on a block boundary, so that it can use direct I/O.
 
 use std::io;
 use std::ops::Range;
@@ -71,8 +71,8 @@ pub fn store_next(
     }
 }
 
-/// A range that an operator has given up comes with no batches. Its transaction markers need not be
-/// lost with it, and readers and coordinators rely on them.
+/// A range whose loss an operator has accepted comes with no batches. Its transaction markers are
+/// recreated from their headers, since readers and coordinators rely on them.
 fn corrupt_markers(shared: &Shared, fill: &Queued<Chunk>) -> Vec<Batch> {
     let catalog = shared.catalog.lock();
     let log = catalog.logs().get(&fill.replica_id).into_iter();
@@ -90,7 +90,8 @@ fn plan(shared: &Shared, maintenance: &Maintenance, fill: &Queued<Chunk>) -> Vec
     };
     let part = |range: Range<Offset>| {
         let first = batches_within(chunk, &range).first();
-        // One from before the opening may have an index that tells of a fill which was lost.
+        // A segment from before the disk was opened may have index entries for a fill that was
+        // lost.
         let segment = log.history.ending_at(range.start).copied().filter(|segment| {
             segment.origin == Origin::Fill
                 && segment.id > maintenance.first_file

@@ -1,10 +1,11 @@
-//! Moves committed batches and large saved states from memory into their replicas' files.
+//! Flushes committed batches and large saved producer states from memory into their replicas'
+//! files.
 //!
 //! # Invariant
 //!
-//! Data leaves memory only once it can be read from its file. Nothing is synced here: until the
-//! next checkpoint, it is the journal that makes the data durable. While the disk defers, the
-//! bodies stay in the journal after that too, and the files get only pointers.
+//! Data leaves memory only once it can be read from its file. Nothing is fsynced here: until the
+//! next checkpoint, the journal makes the data durable. While the disk defers, the batch bodies
+//! stay in the journal after that too, and the segments get only pointers.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -41,7 +42,7 @@ struct Run {
     instance: ReplicaInstance,
     origin: Origin,
     segment: Option<Segment>,
-    /// Those that keep their spot get a pointer.
+    /// Those that have a journal location are written as pointers.
     batches: Vec<Unwritten>,
 }
 
@@ -64,7 +65,7 @@ impl Flusher {
         !self.remaining.is_empty()
     }
 
-    /// Gives back the memory that busier times needed.
+    /// Frees the buffers, which may have grown under load.
     pub fn release_buffers(&mut self) {
         self.encoder = Encoder::default();
     }
@@ -86,7 +87,8 @@ impl Flusher {
     fn flush_batches(&mut self, shared: &Shared, replica_id: ReplicaId) -> io::Result<()> {
         let policy = shared.policy(replica_id);
         let limits = policy.limits(&shared.options);
-        // Compaction would soon have to gather them again.
+        // A compacted topic gets no pointers, since compaction would soon have to read the batches
+        // again.
         let may_point = self.is_deferring && policy.compaction.is_none();
         let mut goal: Option<Offset> = None;
         loop {
@@ -110,7 +112,7 @@ impl Flusher {
             shared.report_corruption(replica_id, segment.id, segment.range().into());
             return Ok(());
         };
-        let batches = run.batches.iter().map(|it| (&it.batch, it.spot));
+        let batches = run.batches.iter().map(|it| (&it.batch, it.location));
         let grown =
             self.encoder.append_or_point(&shared.folder, replica_id, segment, &*file, batches);
         let mut catalog = shared.catalog.lock();
@@ -154,15 +156,18 @@ impl Flusher {
 }
 
 impl Run {
-    /// Given a shelf, it points to what lies there.
+    /// The next run of batches before `goal`. Given a shelf, it points to the bodies that lie
+    /// there.
     fn next(log: &Log, goal: Offset, limits: SegmentLimits, shelf: Option<&Shelf>) -> Option<Self> {
         let first = log.unwritten().front().filter(|first| first.batch.header.base < goal)?;
-        let spot_of =
-            |it: &Unwritten| it.spot.filter(|it| shelf.is_some_and(|s| s.holds(it.volume)));
-        let origin_of = |it| spot_of(it).map(|spot| Origin::Pointers(spot.volume.generation()));
+        let location_of =
+            |it: &Unwritten| it.location.filter(|it| shelf.is_some_and(|s| s.holds(it.volume)));
+        let origin_of =
+            |it| location_of(it).map(|location| Origin::Pointers(location.volume.generation()));
         let origin = shelf.and_then(|_| log.unwritten().iter().find_map(origin_of));
         let origin = origin.unwrap_or(Origin::Journal);
-        // A segment that is partly trimmed or compacted is ended, so that it can go once all is.
+        // A segment that is partly trimmed or compacted is not continued, so that it can be deleted
+        // once the rest is too.
         let segment = log.history.ending_at(first.batch.header.base).copied().filter(|segment| {
             segment.origin == origin
                 && segment.start >= log.start.max(log.marks.clean)
@@ -178,7 +183,8 @@ impl Run {
         });
         let count = limits.count_admitted(segment.as_ref(), consecutive.map(|it| &it.batch));
         let taken = log.unwritten().range(..count);
-        let batches = taken.map(|it| Unwritten { batch: it.batch.clone(), spot: spot_of(it) });
+        let batches =
+            taken.map(|it| Unwritten { batch: it.batch.clone(), location: location_of(it) });
         Some(Self { instance: log.instance, origin, segment, batches: batches.collect() })
     }
 }

@@ -1,10 +1,11 @@
-//! Judges whether the disk is full, and frees what it can when it is.
+//! Decides whether the disk is full, and frees what it can when it is.
 //!
 //! # Invariant
 //!
-//! A lack of room is never a failure. The disk is full from when its reserve is touched, or a
-//! write is refused, until it has twice the reserve, has gone a whole tick without a refusal, and
-//! has noted what it freed.
+//! A lack of free space is never a disk failure. The disk becomes full when its free space falls
+//! below the reserve, or a write fails for lack of space. It stays full until it has twice the
+//! reserve, has gone a whole tick without such a failure, and has journaled the trims and deletes
+//! that freed the space.
 
 use std::io;
 use std::mem::take;
@@ -19,7 +20,7 @@ use crate::{Completion, WorkQueue};
 #[derive(Default)]
 pub struct FreeSpace {
     pub is_full: bool,
-    /// Nothing that takes room is tried again until the next tick.
+    /// While this is set, nothing that needs space is tried. The next tick clears it.
     is_out_of_space: bool,
     was_refused: bool,
     reported: Option<Space>,
@@ -27,7 +28,8 @@ pub struct FreeSpace {
 }
 
 impl FreeSpace {
-    /// Whether work that takes room should wait: for the next tick, or for garbage to go first.
+    /// Whether work that needs space should wait, for the next tick or for garbage to be removed
+    /// first.
     pub fn must_wait(&self, shared: &Shared) -> bool {
         self.is_out_of_space || self.is_full && !shared.catalog.lock().garbage.is_empty()
     }
@@ -46,7 +48,7 @@ impl FreeSpace {
         let mut inbox = shared.inbox.lock();
         let is_journal_out_of_space = take(&mut inbox.journal.is_out_of_space);
         let is_journal_blocked = inbox.journal.is_blocked;
-        // Until a release is noted, a crash leaves its replica with a gap, so it should not be made
+        // Until a trim is journaled, a crash leaves its replica with a gap, so it should not become
         // leader.
         let is_recovering = self.is_full && !inbox.releases.is_empty();
         drop(inbox);

@@ -1,7 +1,7 @@
 //! Removes the files that nothing refers to.
 //!
-//! Freeing blocks can be slow, and writes soon wait if this lane does. So a turn frees only a few
-//! files and a few megabytes, and a large file is first cut shorter.
+//! Freeing blocks can be slow, and writes soon wait if maintenance does. So a turn frees only a few
+//! files and a few megabytes, and a large file is first truncated step by step.
 
 use std::io;
 
@@ -31,7 +31,7 @@ fn remove_some(shared: &Shared, name: Name) -> io::Result<u64> {
     let rest = bytes.saturating_sub(BYTES_PER_TURN);
     match (rest > 0).then(|| file.resize(rest)) {
         Some(Ok(())) => shared.catalog.lock().garbage.push(name),
-        // On a replica-on-write file system even shortening may take room.
+        // On a copy-on-write file system even truncating may need free space.
         Some(Err(error)) if !is_full(&error) => return Err(error),
         _ => shared.folder.remove(name)?,
     }

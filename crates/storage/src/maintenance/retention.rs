@@ -1,11 +1,12 @@
-//! Works out when segments expire or are worth compacting. Acting on it is the leader's call.
+//! Works out when segments expire or are worth compacting. The partition's leader decides whether
+//! to act on that.
 //!
 //! # Invariant
 //!
-//! Segments expire whole and oldest first, the one being written included. Whatever is not known
-//! counts in favour of keeping records: missing history is taken to be as young as it could be, and
-//! to have no size. A replica is looked at only when it has changed or one of its segments has come
-//! of age, and every verdict is formed afresh.
+//! Segments expire whole and oldest first, the active one included. Whatever is not known counts in
+//! favour of keeping records: those in a gap are taken to be as young as they could be, and to have
+//! no size. A replica is checked only when it has changed or one of its segments has reached an age
+//! limit, and every verdict is computed from scratch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,7 +20,8 @@ use crate::policy::Policy;
 use crate::segment::{Origin, Segment};
 use crate::shared::Shared;
 
-/// A replica with a verdict is judged again, because the broker keeps none that it cannot act on.
+/// A replica with a verdict is checked again, because the broker drops a verdict that it cannot act
+/// on at once.
 const TICKS_BETWEEN_REMINDERS: usize = 3;
 const AT_ONCE: Timestamp = Timestamp::new(i64::MIN);
 const NEVER: Timestamp = Timestamp::new(i64::MAX);
@@ -34,7 +36,7 @@ pub struct Retainer {
 }
 
 impl Retainer {
-    /// Has the replica looked at on the next tick.
+    /// Schedules a check of the replica for the next tick.
     pub fn note_new_policy(&mut self, replica_id: ReplicaId) {
         self.schedule(replica_id, AT_ONCE);
     }
@@ -103,10 +105,12 @@ fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
         follows_gap |= dated.is_none();
         let segment = dated.unwrap_or(segment);
         held_end = extent.end;
-        // The records of a gap would go with this segment, and may bear later times than its own.
+        // The records of a gap would be deleted with this segment, and may have later timestamps
+        // than its own.
         let time =
             if follows_gap { segment.latest_plausible_time() } else { segment.retention_time() };
-        // An empty segment dates neither itself nor a gap. Both go with the next that has a batch.
+        // An empty segment has no time. It and any gap before it expire with the next segment that
+        // has a batch.
         let Some(time) = time else { continue };
         let expires_at = retention.age.map_or(NEVER, |age| after(time, age));
         if expires_at >= now {
@@ -139,10 +143,11 @@ fn with_unflushed(log: &Log, before: Range<Offset>, mut segment: Segment) -> Opt
     log.missing(before).is_empty().then_some(segment)
 }
 
-/// The end of the segments that may go for size. As in Kafka, at least `limit` bytes must remain.
+/// The end of the segments that exceed `retention.bytes`. As in Kafka, at least `limit` bytes must
+/// remain.
 ///
-/// Only a segment that is believed in full counts. Part of any other is corrupt, or has been
-/// replaced by a repair or by compaction, and there is no telling how many bytes the rest holds.
+/// Only a segment whose extent covers all of it counts. Part of any other is corrupt, or has been
+/// replaced by a repair or by compaction, and the size of the rest is not known.
 fn surplus_end(log: &Log, limit: u64) -> Offset {
     let mut later_bytes = 0;
     for (extent, segment) in log.history.extents(log.start..log.committed).rev() {
@@ -154,8 +159,8 @@ fn surplus_end(log: &Log, limit: u64) -> Offset {
     log.start
 }
 
-/// The segment that is being written is left alone until it is old enough to end. So is a gap,
-/// since nothing says how old its records are.
+/// Whether the log is worth compacting. The active segment is left alone until it is old enough to
+/// roll. Compaction also stops at a gap, since the age of its records is not known.
 fn judge_compaction(
     log: &Log,
     compaction: &Compaction,
@@ -170,7 +175,8 @@ fn judge_compaction(
         let is_open = !matches!(segment.origin, Origin::Fill | Origin::Compaction)
             && extents.peek().is_none();
         let ends_at = if is_open { after(segment.first_appended_at, segment_age) } else { AT_ONCE };
-        // Without a lag no time is asked for, so that a stamp from a wrong clock holds nothing up.
+        // Without `min.compaction.lag.ms` the time is ignored, so that a timestamp from a wrong
+        // clock delays nothing.
         let lag = Some(compaction.min_age).filter(|lag| !lag.is_zero());
         let may_begin_at =
             ends_at.max(lag.map_or(AT_ONCE, |it| after(segment.last_appended_at, it)));

@@ -1,14 +1,15 @@
-//! Reads everything, slowly and past the page cache, to find corruption before a reader does.
+//! The scrub: reads the whole disk, slowly and with direct I/O, to find corruption before a reader
+//! does.
 //!
 //! # Invariant
 //!
-//! A pass covers the checkpoints and all that each replica held when the pass came to it, so it
-//! ends however fast the logs grow. Indexes and checkpoints are mended here; the rest is reported.
-//! A restart resumes the pass, and the pace follows what the disk holds.
+//! A pass covers the checkpoints and all that each replica held when the pass reached it, so it
+//! ends however fast the logs grow. Corrupt indexes and checkpoints are repaired here; other
+//! corruption is reported. A restart resumes the pass, and the rate grows with the amount of data.
 //!
-//! It reads in order. So it does not follow pointers, but goes through the journal files that they
-//! lead to. Only where one of those is flawed are they followed, to learn whose batches have
-//! rotted.
+//! The scrub reads sequentially. So it does not follow a deferring disk's pointers, but reads the
+//! journal files that they lead to. Only if one of those is corrupt does it follow them, to learn
+//! which batches are affected.
 
 mod bookmark;
 
@@ -32,7 +33,7 @@ use crate::volume::Generation;
 use crate::{Completion, Options, ScrubProgress};
 
 const BYTES_PER_TURN: u64 = 1 << 20;
-/// What opening a file is reckoned to cost.
+/// The cost that is charged for opening a file, in bytes read.
 const BYTES_PER_FILE: u64 = BLOCK_BYTES as u64;
 
 /// A crash sets the pass back by at most this many ticks.
@@ -40,9 +41,9 @@ const TICKS_PER_BOOKMARK: u32 = 3;
 
 #[derive(Default)]
 pub struct Scrub {
-    /// What may still be read in this tick.
+    /// The bytes that may still be read in this tick.
     credit_bytes: u64,
-    /// What the disk held when the pass began or was resumed.
+    /// The bytes that the disk held when the pass began or was resumed.
     total_bytes: u64,
     bookmark: Bookmark,
     /// What the bookmark's file holds. `None` until that has been read.
@@ -57,10 +58,11 @@ pub struct Scrub {
     /// The journal files that were pointed into when the pass began, and are still to be checked.
     shelved: Vec<(Generation, JournalCheck)>,
     is_underway: bool,
-    /// A segment in which a reader found corruption, or in whose index. It does not wait for
-    /// credit.
+    /// A segment in which, or in whose index, a reader found corruption. It is checked at once,
+    /// ignoring the rate limit.
     urgent: Option<Check>,
-    /// Not hurried twice in one pass, since damage to the segment may leave gaps in its index.
+    /// The segments that were checked urgently in this pass. None is checked so twice, since a
+    /// corrupt segment may leave holes in its index.
     hurried: BTreeSet<FileId>,
 }
 
@@ -77,7 +79,7 @@ impl Scrub {
         Self { resting_until, ..Self::default() }
     }
 
-    /// Grants the next tick's reading, stores the bookmark and reports the progress.
+    /// Renews the read budget for the next tick, stores the bookmark and reports the progress.
     pub fn tick(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<()> {
         let has_slow_commits = shared.inbox.lock().journal.had_slow_commit;
         let rate = bytes_per_second(&shared.options, self.total_bytes, has_slow_commits);
@@ -163,7 +165,7 @@ impl Scrub {
         begun.map_or(Ok(()), |check| check.skip_to(shared, cursor))
     }
 
-    /// Returns how much it checked.
+    /// Checks part of a journal file, and returns the number of bytes checked.
     fn check_shelved(
         &mut self,
         shared: &Shared,
@@ -209,7 +211,7 @@ impl Scrub {
     }
 }
 
-/// A pass ends within `scrub_period` even if live writes are slow throughout. While they are not,
+/// A pass ends within `scrub_period` even if group commits are slow throughout. While they are not,
 /// it goes twice as fast, which also leaves time for what the logs gain meanwhile.
 fn bytes_per_second(options: &Options, total_bytes: u64, has_slow_commits: bool) -> f64 {
     if options.scrub_bytes_per_second == 0 {
@@ -241,7 +243,7 @@ fn find(shared: &Shared, replica_id: ReplicaId, segment: FileId) -> Option<Segme
     shared.catalog.lock().logs().get(&replica_id)?.history.segments().get(&segment).copied()
 }
 
-/// Returns how much it read.
+/// Checks a replica's saved producer state, and returns the number of bytes read.
 fn check_state(
     shared: &Shared,
     replica_id: ReplicaId,
@@ -297,7 +299,7 @@ impl Check {
         self.cursor.position >= self.segment.bytes
     }
 
-    /// Checks about this much more, and returns how much it was.
+    /// Checks about this many more bytes, and returns how many it did check.
     fn advance(&mut self, shared: &Shared, bytes: u64) -> io::Result<u64> {
         let (folder, from) = (&shared.folder, self.cursor.position);
         if find(shared, self.replica_id, self.segment.id).is_none() {
@@ -307,7 +309,7 @@ impl Check {
         let mut scanner = Scanner::open(folder, self.replica_id, self.segment, Access::Direct)?;
         scanner.cursor = self.cursor;
         let mut slots = Slots::new(folder, self.segment.id, from);
-        // How much of the log a byte of the file stands for.
+        // The bytes of log per byte of the file, which is more than 1 for a segment of pointers.
         let density = (self.segment.size() / self.segment.bytes.max(1)).max(1);
         let cost_per_byte = if self.follows_pointers { density } else { 1 };
         let end = from + bytes.div_ceil(cost_per_byte);

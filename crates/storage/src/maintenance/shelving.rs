@@ -1,9 +1,10 @@
-//! Looks after what a deferring disk has left in the journal: has it sorted, and frees its room.
+//! Manages the journal files that a deferring disk has kept: has their batches sorted into
+//! segments, and frees the files.
 //!
 //! # Invariant
 //!
-//! Everything is sorted in the end, once the disk has time. Age goes by our own steady clock, so
-//! that no wrong timestamp can put that off.
+//! Every batch is sorted in the end, once the disk has time. Ages are measured by the monotonic
+//! clock, so that no wrong timestamp can postpone that.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,7 +27,7 @@ pub struct Shelving {
     sorter: Sorter,
     /// As of the last tick. `None` before the first.
     journal_usage: Option<JournalUsage>,
-    /// Since when each generation in use has taken no more pointers.
+    /// When each generation in use stopped receiving pointers.
     ended_at: BTreeMap<Generation, Instant>,
 }
 
@@ -69,8 +70,9 @@ impl Shelving {
         self.journal_usage = Some(journal_usage);
     }
 
-    /// Right after a review, removes the files that nothing needs. To recycle them would take a
-    /// checkpoint, for which only a deferring disk is sure to have room and cause.
+    /// Removes the files that nothing needs. Call it right after a review. Recycling them instead
+    /// would take a checkpoint, for which only a deferring disk is sure to have the space and a
+    /// reason.
     pub fn clear(&self, shared: &Shared, oldest_needed: Volume) {
         if let Some(journal_usage) = self.journal_usage.as_ref().filter(|_| !self.is_deferring()) {
             let mut catalog = shared.catalog.lock();
@@ -79,7 +81,8 @@ impl Shelving {
         }
     }
 
-    /// Unless room is at stake, this yields to repairs, and to strain until the next tick.
+    /// Sorts a little. Unless space must be reclaimed, this yields to fills, and pauses until the
+    /// next tick after a slow group commit.
     pub fn sort(&mut self, shared: &Shared, encoder: &mut Encoder) -> io::Result<bool> {
         let inbox = shared.inbox.lock();
         let has_time = !inbox.journal.had_slow_commit && inbox.fills.is_empty();

@@ -1,10 +1,12 @@
-//! Replicas batches out of the journal into segments of their own, in place of their pointers.
+//! Sorting: copies deferred batches out of the journal into ordinary segments, which replace their
+//! pointers.
 //!
 //! # Invariant
 //!
-//! The new segment is synced, and then laid over the old through the journal, but only if the old
-//! still holds the whole range and no other note is on its way that could change that. So sorting
-//! never brings back what compaction dropped, or what was forgotten.
+//! The new segment is fsynced, and then replaces the old one through the journal, but only if the
+//! old one still holds the whole range and no other internal write is pending that could change
+//! that. So sorting never brings back records that compaction removed or that were discarded as
+//! stale.
 
 use std::io;
 use std::ops::Range;
@@ -22,14 +24,16 @@ use crate::shared::{Purpose, Shared};
 use crate::walk::Walk;
 
 const BYTES_PER_TURN: u64 = 1 << 20;
-/// A segment this small between two of pointers is copied too, so that their number stays low.
+/// A segment this small between two segments of pointers is copied too, so that the number of
+/// segments stays low.
 const ABSORBED_BYTES: u64 = 16 << 20;
 
 pub struct Sorter {
     /// Segments of pointers. The next is last.
     queue: Vec<(ReplicaId, FileId)>,
     job: Option<Job>,
-    /// Segments from before this one are not continued: their indexes may tell of lost work.
+    /// Segments with lower ids are not continued, since their indexes may have entries for writes
+    /// that a crash lost.
     first_file: FileId,
     pub sorted_bytes: u64,
 }
@@ -102,7 +106,8 @@ impl Sorter {
     }
 }
 
-/// The first extent that is left of a segment, or else a small one that parts it from the sorted.
+/// The first extent that is left of a segment, or else a small one that lies between it and a
+/// sorted segment.
 fn next_extent(log: &Log, id: FileId) -> Option<(Range<Offset>, Segment)> {
     let history = &log.history;
     let whole = history.segments().get(&id)?.range();
@@ -127,7 +132,7 @@ impl Job {
         self.next >= self.range.end
     }
 
-    /// Replicas a little, and syncs after the last of it. False if the job has been overtaken.
+    /// Copies a few batches, and fsyncs after the last. Returns false if the job must be discarded.
     fn advance(&mut self, shared: &Shared, encoder: &mut Encoder) -> io::Result<bool> {
         if !self.is_current(shared) {
             return Ok(false);

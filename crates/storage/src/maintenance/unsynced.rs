@@ -1,10 +1,10 @@
-//! The files that have been written since their last sync.
+//! The files that have been written since their last fsync.
 //!
 //! # Invariant
 //!
-//! Each stays open until it is synced, so that an error in writing it back cannot go unseen.
-//! Their number is bounded, and their data is sent to the device a little at a time, so that the
-//! journal never queues behind much of it.
+//! Each stays open until it is fsynced, so that a writeback error cannot go unseen. Their number is
+//! bounded, and their writeback is started a little at a time, so that the journal never queues
+//! behind much of it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,7 +14,7 @@ use crate::fs::{Access, BLOCK_BYTES, File};
 use crate::name::Name;
 use crate::shared::Shared;
 
-/// Writing back starts once a file has this much waiting.
+/// Writeback starts once a file has this many bytes waiting.
 const WRITE_BACK_BYTES: u64 = 1 << 20;
 const BYTES_PER_TURN: u64 = 4 << 20;
 
@@ -25,7 +25,7 @@ pub struct Unsynced {
 
 struct Dirty {
     file: Arc<dyn File>,
-    /// Writing back has been started up to here.
+    /// Writeback has been started up to this position.
     released: u64,
     end: u64,
 }
@@ -73,8 +73,8 @@ impl Unsynced {
         self.files.keys().copied().collect()
     }
 
-    /// Syncs a few of these, and takes them off the list. All of their data is sent first, so
-    /// that one commit of the file system's own journal serves for them all.
+    /// Fsyncs a few of these files, and takes them off the list. Writeback of all their data is
+    /// started first, so that one commit of the file system's own journal serves them all.
     pub fn fsync_some(
         &mut self,
         shared: &Shared,

@@ -11,7 +11,7 @@ use crate::{Recovered, RecoveredReplica, RecoveredState};
 pub fn report(shared: &Shared) -> io::Result<Recovered> {
     let replicas: Vec<ReplicaId> = shared.catalog.lock().logs().keys().copied().collect();
     let remnants = Remnants::recover(shared)?;
-    // Reading comes first, since it may find damage.
+    // Reading comes first, since it may find corruption that the report must include.
     let states = replicas.iter().map(|&replica_id| read_state(shared, &remnants, replica_id));
     let states = states.collect::<io::Result<Vec<_>>>()?;
     let catalog = shared.catalog.lock();

@@ -1,4 +1,4 @@
-//! Settles each log's uncommitted end.
+//! Recovers each log's batches that no segment's extent covers yet.
 
 use std::io;
 
@@ -17,9 +17,9 @@ use crate::shared::{Purpose, Shared};
 /// Reads the batches that a checkpoint left in the journal.
 pub fn restore(folder: &Folder, tails: Tails, catalog: &mut Catalog) -> io::Result<()> {
     let mut pointed = PointerReader::new(folder);
-    tails.restore(catalog, |spot, bytes| {
-        let body = pointed.read(spot.pointer, bytes)?;
-        Ok((body.len() == bytes as usize && checksum(&body) == spot.checksum).then_some(body))
+    tails.restore(catalog, |location, bytes| {
+        let body = pointed.read(location.pointer, bytes)?;
+        Ok((body.len() == bytes as usize && checksum(&body) == location.checksum).then_some(body))
     })
 }
 
@@ -45,7 +45,7 @@ pub fn load_placed_tails(shared: &Shared) -> io::Result<()> {
     Ok(())
 }
 
-/// `None` if it has rotted.
+/// The batch's body, or `None` if it is corrupt.
 fn read_placed(
     shared: &Shared,
     replica_id: ReplicaId,
@@ -61,8 +61,8 @@ fn read_placed(
     }
 }
 
-/// Ends each log before its first rotted uncommitted batch. The journal is told so before any
-/// write, by a round that also proves that the last one replayed was whole.
+/// Ends each log before its first corrupt uncommitted batch. That is journaled before any write, in
+/// a group commit that also proves that the last one replayed was not torn.
 pub fn cut_lost_tails(shared: &Shared) {
     let mut catalog = shared.catalog.lock();
     let mut records = vec![Record::bare(Entry::EndMarker)];

@@ -19,7 +19,7 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    /// Writes batches at the end of the file, and returns the segment that this makes.
+    /// Writes batches at the end of the file, and returns the grown segment.
     pub fn append(
         &mut self,
         folder: &Folder,
@@ -31,7 +31,8 @@ impl Encoder {
         self.append_or_point(folder, replica_id, segment, file, batches.iter().map(|it| (it, None)))
     }
 
-    /// The same, but of a batch that comes with its spot it writes only a pointer.
+    /// Like [`Self::append`], but writes only a pointer for a batch that comes with a journal
+    /// location.
     pub fn append_or_point<'a>(
         &mut self,
         folder: &Folder,
@@ -42,14 +43,15 @@ impl Encoder {
     ) -> io::Result<Segment> {
         let (salt, position) = (folder.salt(segment.id), segment.bytes);
         let mut slots = Slots::new(folder, segment.id, position);
-        let body_bytes = |(batch, spot): (&Batch, Option<_>)| spot.map_or(batch.body.len(), |_| 0);
+        let body_bytes =
+            |(batch, location): (&Batch, Option<_>)| location.map_or(batch.body.len(), |_| 0);
         let skip = self.align(batches.clone().map(|it| MOST_HEADER_BYTES + body_bytes(it)).sum());
         self.frames.clear();
-        for (left, (batch, spot)) in (0..batches.len()).rev().zip(batches) {
+        for (left, (batch, location)) in (0..batches.len()).rev().zip(batches) {
             let cursor = Cursor::at_batch(segment.bytes, &batch.header, segment.greatest_time);
             let ends_block = matches!(segment.origin, Origin::Bypass | Origin::Fill) && left == 0;
-            frame::encode(salt, segment.bytes, batch, spot, ends_block, &mut self.buffer);
-            segment.pointed_bytes += spot.map_or(0, |_| batch.body.len() as u64);
+            frame::encode(salt, segment.bytes, batch, location, ends_block, &mut self.buffer);
+            segment.pointed_bytes += location.map_or(0, |_| batch.body.len() as u64);
             let frame_end = position + (self.buffer.len() - skip) as u64;
             segment.note(&batch.header, batch.size() as u64, frame_end);
             slots.add(cursor, segment.bytes);
@@ -65,7 +67,8 @@ impl Encoder {
         &self.frames
     }
 
-    /// Makes room for this much, beginning on a block boundary in memory, and says where.
+    /// Reserves this many bytes in the buffer, from a block boundary in memory, and returns the
+    /// boundary's index.
     fn align(&mut self, bytes: usize) -> usize {
         self.buffer.clear();
         self.buffer.reserve(bytes + 2 * BLOCK_BYTES);

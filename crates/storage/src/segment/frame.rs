@@ -1,10 +1,11 @@
-//! One batch in a segment: a sealed header, the body, and perhaps padding to the end of a block.
-//! In place of the body, the header may have a pointer to it.
+//! A frame is one batch in a segment: a header with a salted checksum, the body, and perhaps
+//! padding to the end of a block. In place of the body, the header may have a pointer into the
+//! journal.
 //!
 //! # Invariant
 //!
-//! The header holds the body's size and checksum and is checked apart from it, so a rotted body
-//! costs only its own batch.
+//! The header holds the body's size and checksum and is checked separately, so a corrupt body costs
+//! only its own batch.
 
 use std::ops::Range;
 
@@ -15,9 +16,10 @@ use super::{JournalLocation, Pointer};
 use crate::checksum::{SALTED_CHECKSUM_BYTES, Salt, checksum};
 use crate::fs::BLOCK_BYTES;
 
-/// Follows the seal. Makes the search for a frame quick, and names the layout.
+/// Follows the salted checksum. It speeds up the search for a frame, and identifies the layout.
 const MARKER: [u8; 2] = [0xb5, 1];
-/// The seal, the marker, the header's size, the body's size and checksum, and the padding's size.
+/// The salted checksum, the marker, the header's size, the body's size and checksum, and the
+/// padding's size.
 const FIXED_BYTES: usize = 17;
 pub const MOST_HEADER_BYTES: usize = 160;
 
@@ -47,13 +49,13 @@ pub fn encode(
     salt: Salt,
     position: u64,
     batch: &Batch,
-    spot: Option<JournalLocation>,
+    location: Option<JournalLocation>,
     ends_block: bool,
     out: &mut Vec<u8>,
 ) {
     let mut header = [0; MOST_HEADER_BYTES];
-    let body = if spot.is_some() { &[] } else { &batch.body[..] };
-    let contents = (&batch.header, spot.map(|it| it.pointer));
+    let body = if location.is_some() { &[] } else { &batch.body[..] };
+    let contents = (&batch.header, location.map(|it| it.pointer));
     let variable = postcard::to_slice(&contents, &mut header[FIXED_BYTES..]);
     let size = FIXED_BYTES + variable.expect("a batch's header is small").len();
     let end = position + (size + body.len()) as u64;
@@ -62,7 +64,7 @@ pub fn encode(
     fields.put_slice(&MARKER);
     fields.put_u8(size as u8);
     fields.put_u32_le(batch.body.len().try_into().expect("a batch is under 4 GiB"));
-    fields.put_u32_le(spot.map_or_else(|| checksum(body), |it| it.checksum));
+    fields.put_u32_le(location.map_or_else(|| checksum(body), |it| it.checksum));
     fields.put_u16_le(padding as u16);
     salt.put_checksum(position, &mut header[..size]);
     out.extend_from_slice(&header[..size]);
@@ -70,7 +72,7 @@ pub fn encode(
     out.put_bytes(0, padding as usize);
 }
 
-/// The frame that begins these bytes, if its header is sound.
+/// The frame that begins these bytes, if its header is intact.
 pub fn decode(salt: Salt, position: u64, bytes: &[u8]) -> Option<Frame> {
     let mut fields = bytes.get(SALTED_CHECKSUM_BYTES..FIXED_BYTES)?.strip_prefix(&MARKER)?;
     let header = bytes.get(..usize::from(fields.get_u8()))?;

@@ -1,10 +1,10 @@
-//! Where to begin reading a segment, by offset or by time.
+//! A segment's index: where to begin reading, by offset or by time.
 //!
 //! # Invariant
 //!
-//! An index is only a hint, so it is never synced. Slot `n` names the frame that holds byte
-//! `n * interval` of the segment, and slot 0 is not stored. A slot that is lost or has rotted makes
-//! a search begin earlier, until the scrub writes it again.
+//! An index is only a hint, so it is never fsynced. Slot `n` names the frame that holds byte `n *
+//! interval` of the segment, and slot 0 is not stored. A slot that is lost or corrupt makes a
+//! search begin earlier, until the scrub writes it again.
 
 use std::io;
 use std::sync::Arc;
@@ -94,8 +94,9 @@ impl Index {
         Ok(Self { file, salt: folder.salt(segment.id), limit, is_corrupt: false })
     }
 
-    /// The last sound slot before which all may be skipped. `None` means the segment's start.
-    /// Asked again, it looks well before its last answer.
+    /// Finds the last intact slot that `may_skip_to` accepts. `None` means the segment's start. A
+    /// repeated call looks only well before the previous answer, for when that led to a corrupt
+    /// frame.
     pub fn search(&mut self, may_skip_to: impl Fn(&Cursor) -> bool) -> io::Result<Option<Cursor>> {
         let (mut low, mut high, mut found) = (0, self.limit, None);
         while low + 1 < high {

@@ -1,9 +1,9 @@
-//! Leads from a segment to a body that was left in the journal.
+//! A pointer leads from a segment to a batch body that a deferring disk left in the journal.
 //!
 //! # Invariant
 //!
-//! A pointer promises nothing by itself. What it leads to counts only if it passes the checksum
-//! in the pointer's frame, so a journal file that is gone or recycled is damage like any other.
+//! The bytes that a pointer leads to are used only if they match the checksum in the pointer's
+//! frame. So a journal file that is gone or recycled is corruption like any other.
 
 use std::io;
 use std::ops::Range;
@@ -42,7 +42,7 @@ impl<'a> PointerReader<'a> {
         Self { folder, open: None }
     }
 
-    /// Short, or empty, if the file is.
+    /// Reads a body. The result is short or empty if the file is short or gone.
     pub fn read(&mut self, pointer: Pointer, bytes: u32) -> io::Result<Bytes> {
         let mut body = vec![0; bytes as usize];
         let file = self.file(pointer.journal)?;

@@ -1,10 +1,10 @@
-//! Reads a segment's frames in order, and steps over damage.
+//! Reads a segment's frames in order, and skips corrupt ones.
 //!
 //! # Invariant
 //!
 //! Every offset of the segment from where the scan began is in a frame that it yields, in a range
-//! that it reports as corrupt, or in a gap that the log really has. A file that is short or gone
-//! is corrupt like any other.
+//! that it reports as corrupt, or in a gap that the log really has. A file that is short or gone is
+//! corrupt like any other.
 
 use std::io;
 use std::ops::Range;
@@ -46,7 +46,7 @@ impl Cursor {
 }
 
 pub enum Step {
-    /// Its header is sound. Its body has not been looked at.
+    /// A frame whose header is intact. Its body has not been checked.
     Frame(Frame),
     Corruption(Corruption),
     End,
@@ -56,7 +56,7 @@ pub enum Step {
 #[derive(Clone)]
 pub struct Corruption {
     pub range: Range<Offset>,
-    /// Of the first of those batches, if it is still legible.
+    /// The header of the first of those batches, if it can still be decoded.
     pub header: Option<BatchHeader>,
 }
 
@@ -80,7 +80,7 @@ pub struct Scanner<'a> {
     /// How much of the log to read at a time, at least.
     pub read_ahead_bytes: u64,
     window: Bytes,
-    /// What the window stands for. It holds less if the file is short.
+    /// The file positions that `window` was read from. It holds fewer bytes if the file is short.
     window_positions: Range<u64>,
     pointed: PointerReader<'a>,
     /// The bodies of the frames before this position have been asked for.
@@ -137,7 +137,7 @@ impl<'a> Scanner<'a> {
         Ok(Step::Frame(frame))
     }
 
-    /// `None` if it has rotted.
+    /// The frame's body, or `None` if it is corrupt.
     pub fn body(&mut self, frame: &Frame) -> io::Result<Option<Bytes>> {
         let body = match frame.pointer {
             Some(pointer) => {
@@ -189,7 +189,8 @@ impl<'a> Scanner<'a> {
         Ok(frame::decode(self.salt, position, &self.window[within]))
     }
 
-    /// Moves the window over these positions, and says where in it lies as much as exists of them.
+    /// Makes the window cover these file positions, and returns their range within it, which is
+    /// shorter if the file is.
     fn load(&mut self, positions: Range<u64>) -> io::Result<Range<usize>> {
         let end = positions.end.min(self.segment.bytes).max(positions.start);
         if positions.start < self.window_positions.start || end > self.window_positions.end {

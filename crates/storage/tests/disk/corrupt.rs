@@ -1,4 +1,4 @@
-//! Damage to segments, indexes, saved state and checkpoints.
+//! Corruption in segments, indexes, saved producer state and checkpoints.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! A strained disk leaves batches in the journal.
+//! A disk with slow group commits leaves batches in the journal.
 
 use std::time::Duration;
 

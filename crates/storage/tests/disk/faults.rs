@@ -14,7 +14,7 @@ fn take_fullness(rig: &mut Rig) -> Vec<bool> {
     rig.take(|it| if let Completion::Full(is_full) = it { Some(is_full) } else { None })
 }
 
-/// Holds 200 batches, has no room at all, and has writes waiting up to offset `end`.
+/// Holds 200 batches, has no free space at all, and has writes waiting up to offset `end`.
 fn jammed(end: u64) -> Rig {
     let mut rig = Rig::new();
     (0..20).for_each(|n| rig.append(10 * n..10 * n + 10));
@@ -75,7 +75,7 @@ fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() 
         Change::Trim { replica_id: REPLICA, start: Offset::new(190) },
         Change::Delete { replica_id: REPLICA },
     ] {
-        // The trim frees 182 batches' room, so the 150 that wait will fit.
+        // The trim frees the space of 182 batches, so the 150 that wait will fit.
         let mut rig = jammed(350);
         rig.write(change);
         rig.pass(A_MOMENT);

@@ -1,4 +1,4 @@
-//! Rounds: what they cost, and a torn tail against corruption.
+//! Group commits: what they cost, and how a torn tail is told from corruption.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use hawser_storage::{Change, Options, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition};
 
-/// Flips a bit in the header of the round that holds this record.
+/// Flips a bit in the header of the group commit that holds this record.
 fn corrupt_group_commit(rig: &Rig, offset: u64) {
     // One flipped bit would be corrected.
     let (name, at) = rig.find(".journal", offset);
@@ -28,7 +28,7 @@ fn all_that_has_arrived_takes_one_write_and_one_fsync() {
     rig.work(WorkQueue::Journal);
 
     assert!(rig.is_all_durable());
-    assert_eq!(rig.memory.operations() - before, 3, "a write, its size, and a sync");
+    assert_eq!(rig.memory.operations() - before, 3, "a write, its size, and an fsync");
     assert_eq!(rig.restart().replicas.len(), 391);
     assert_eq!(
         rig.files("").len(),
@@ -206,7 +206,7 @@ fn corrupted_framing_makes_the_disk_lossy_until_the_next_write() {
             assert_eq!(found.replicas[0].committed, Offset::new(corrupted));
         }
 
-        // The rounds beyond the damage are never replayed after a new one.
+        // The group commits beyond the corruption are never replayed after a new one.
         rig.append(corrupted..corrupted + 1);
         let found = rig.restart();
         assert!(!found.lossy);

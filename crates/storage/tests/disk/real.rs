@@ -1,4 +1,4 @@
-//! A real folder, with a thread for each lane.
+//! A real folder, with a thread for each work queue.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -21,7 +21,7 @@ struct Running<'a> {
     heard: Receiver<Completion>,
 }
 
-/// Runs the lanes for as long as the story lasts.
+/// Runs the work queues for as long as the story lasts.
 fn run(fs: impl FileSystem + 'static, story: impl FnOnce(&Running)) {
     let began = std::time::Instant::now();
     let now = || Now { instant: Instant::new(0) + began.elapsed(), ..Now::default() };

@@ -1,4 +1,4 @@
-//! What the tests have in common: batches, and a disk in memory whose lanes they run by hand.
+//! What the tests have in common: batches, and a disk in memory whose work queues they run by hand.
 
 use std::mem::take;
 use std::ops::Range;
@@ -149,7 +149,7 @@ impl Rig {
         self.run();
     }
 
-    /// In one round, and committed.
+    /// In one group commit, and committed.
     pub fn append(&mut self, range: Range<u64>) {
         let committed = Offset::new(range.end);
         self.write(Change::Append { replica_id: REPLICA, batches: batches(range), committed });

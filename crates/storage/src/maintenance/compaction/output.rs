@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! Their ranges follow one another without a gap, and each is handed to the journal as soon as it
-//! is whole, so that a pass needs room for only about one of them. A turn writes only a few,
+//! Their ranges follow one another without a gap. Each is recorded in the journal as soon as it is
+//! complete, so that a pass needs free space for only about one of them. A turn writes only a few,
 //! however small the topic's segments are.
 
 use std::io;

@@ -1,10 +1,11 @@
-//! Decides what compaction keeps. Does no I/O.
+//! Decides which records compaction keeps. Does no I/O.
 //!
 //! # Invariant
 //!
-//! A record goes only if it was aborted, if a later record that was not aborted has its key, or
-//! if it is a tombstone that the order lets go. A marker goes only if the order lets it and none of
-//! its transaction was left when the pass began. What is kept keeps its batch's header.
+//! A record is removed only if it was aborted, if a later record that was not aborted has its key,
+//! or if it is a tombstone before [`CompactionOrder::purge_before`]. A transaction marker is
+//! removed only if it is before that offset and none of its transaction's records was left when the
+//! pass began. Records that are kept keep their batch's header.
 //!
 //! The last record is never purged, even if it is a tombstone. Kafka's cleaner leaves the active
 //! segment alone, and clients such as Faust read until they are given the record at the end offset
@@ -18,7 +19,8 @@ use hawser_protocol::batch::{Batch, Kind, Record};
 
 use crate::CompactionOrder;
 
-/// Stands for a key. It is keyed at random, so that no client can make two keys collide.
+/// A hash that stands for a key. It is seeded at random, so that no client can make two keys
+/// collide.
 type Digest = [u64; 2];
 
 pub struct Sieve {
@@ -28,14 +30,15 @@ pub struct Sieve {
     aborted: BTreeMap<(ProducerId, Offset), Offset>,
     dirty_start: Offset,
     purge_before: Offset,
-    /// The last record that has been noted.
+    /// The offset of the last record that [`Self::note_keys`] has seen.
     last_record: Option<Offset>,
-    /// The producers whose present transaction had a batch in the log, and has one left in it.
+    /// The producers whose current transaction had a batch before this pass. `has_records` lists
+    /// those that still have one after it.
     had_records: BTreeSet<ProducerId>,
     has_records: BTreeSet<ProducerId>,
-    /// It has kept something that a later pass could purge.
+    /// Whether a tombstone or marker has been kept that a later pass could purge.
     pub has_tombstones: bool,
-    /// The size of the records that it has gone through, once decompressed.
+    /// The decompressed size of the records that have been processed since this was last reset.
     pub decoded_bytes: usize,
 }
 
@@ -75,8 +78,8 @@ impl Sieve {
         }
     }
 
-    /// Batches must come in order. The last is kept even if it is empty, since a consumer moves
-    /// past an offset only by being given a batch that reaches it.
+    /// Returns what is kept of a batch. Batches must come in order. The last is kept even if it is
+    /// empty, since a consumer moves past an offset only by being given a batch that reaches it.
     pub fn sift(&mut self, batch: &Batch, is_last: bool) -> Option<Batch> {
         let producer = batch.header.contents.producer.map(|stamp| stamp.id);
         match (batch.header.contents.kind, producer) {
@@ -112,7 +115,7 @@ impl Sieve {
         });
         match sifted {
             Ok(sifted) => (is_last || !is_empty).then_some(sifted),
-            // What cannot be understood cannot be judged.
+            // A batch that cannot be decoded is kept whole.
             Err(_) => Some(batch.clone()),
         }
     }
@@ -121,7 +124,7 @@ impl Sieve {
     fn keeps(&mut self, record: &Record) -> bool {
         let Some(key) = record.key else { return true };
         if self.last_record == Some(record.offset) && record.offset < self.purge_before {
-            // It asks for no further purge. The pass that cleans a later record will.
+            // This does not set `has_tombstones`. The pass that compacts a later record will.
             return true;
         }
         let is_replaced = self.latest.get(&self.digest(key)).is_some_and(|&at| at > record.offset);

@@ -11,7 +11,7 @@ use super::reference::{Log, Reference};
 use super::work_queues::WorkQueues;
 use super::{Trouble, World};
 
-/// By how much a disk that has lost rounds moves its position on.
+/// By how much a disk that has lost group commits moves its position on.
 const LEAP: u64 = 1 << 32;
 
 fn each(range: &Range<Offset>) -> impl Iterator<Item = Offset> + use<> {
@@ -179,10 +179,10 @@ impl World {
                     continue;
                 }
                 self.settle(work_queues);
-                assert!(failed_at.replace(next) != Some(next), "a fill did not mend {next:?}");
+                assert!(failed_at.replace(next) != Some(next), "a fill did not repair {next:?}");
                 let admitted = self.admitted.iter().rev();
                 let mut around = admitted.filter(|it| it.0 == log.instance && it.1.contains(&next));
-                let range = around.next().expect("damage was never reported").1.clone();
+                let range = around.next().expect("corruption was never reported").1.clone();
                 self.fill_range(work_queues, replica_id, &log, range);
                 self.settle(work_queues);
             }

@@ -1,4 +1,4 @@
-//! A file system that lets other lanes run in the middle of one lane's work.
+//! A file system that lets other work queues run in the middle of one queue's work.
 
 use std::io;
 use std::sync::{Arc, Mutex};

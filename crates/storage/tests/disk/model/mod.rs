@@ -97,13 +97,13 @@ struct World {
     position_at_opening: u64,
     writes_at_opening: usize,
     durable: usize,
-    /// By life, what fills have been reported to have stored.
+    /// The ranges that fills have been reported to have stored, by replica instance.
     filled: Vec<(u64, Range<Offset>)>,
-    /// The life that each replica's unanswered fill is for.
+    /// The replica instance that each unanswered fill is for.
     fills: BTreeMap<ReplicaId, u64>,
     /// Each unanswered question, and the log that it was put to.
     questions: BTreeMap<ReadId, (Command, Log)>,
-    /// By life, what the disk has admitted to lacking.
+    /// The ranges that the disk has reported missing, by replica instance.
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
 }

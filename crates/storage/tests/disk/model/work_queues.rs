@@ -1,4 +1,4 @@
-//! Runs an open disk's lanes in a seeded order, also within one another's I/O.
+//! Runs an open disk's work queues in a seeded order, also within one another's I/O.
 
 use std::sync::{Arc, Mutex};
 
