@@ -24,7 +24,7 @@ use hawser_protocol::peer::control::BackfillReport;
 use hawser_replication::{Backfill, Log};
 
 use crate::{Broker, DiskSlot};
-use pacer::{Pacer, Way};
+use pacer::{Direction, Pacer};
 use throttle::Meters;
 
 const CHUNKS_PER_DISK: usize = 3;
@@ -64,8 +64,8 @@ enum Stage {
         at: Instant,
     },
     /// Until the chunk before it is stored: with its reply, or not yet asked for.
-    HeldUp(Option<Box<RangeReply>>),
-    Resting {
+    AwaitingStore(Option<Box<RangeReply>>),
+    Paused {
         until: Instant,
     },
 }
@@ -138,7 +138,7 @@ impl Broker {
         let mut ready = Vec::new();
         for (&replica_id, job) in &mut self.backfills.jobs {
             match &job.stage {
-                Stage::Resting { until } if *until <= now => ready.push(replica_id),
+                Stage::Paused { until } if *until <= now => ready.push(replica_id),
                 Stage::Asked { node, request, at }
                     if now - *at > REPLY_TIMEOUT || !self.cluster.is_up(*node) =>
                 {
@@ -167,7 +167,7 @@ impl Broker {
             let Some(on_its_disk) = job.map(|job| under_way.entry(job.slot).or_default()) else {
                 continue;
             };
-            if *on_its_disk < CHUNKS_PER_DISK && self.is_turn_for(Way::Fetching) {
+            if *on_its_disk < CHUNKS_PER_DISK && self.is_turn_for(Direction::Fetching) {
                 *on_its_disk += usize::from(self.ask_for_chunk(replica_id));
             } else {
                 passed_over.push_back(replica_id);
@@ -177,8 +177,8 @@ impl Broker {
     }
 
     /// If it is not, the backfills are looked at again when it is.
-    fn is_turn_for(&mut self, way: Way) -> bool {
-        let turn = self.backfills.pacer.next_turn(way);
+    fn is_turn_for(&mut self, direction: Direction) -> bool {
+        let turn = self.backfills.pacer.next_turn(direction);
         let is_turn = turn <= self.clock.now();
         if !is_turn && !std::mem::replace(&mut self.backfills.is_pausing, true) {
             self.timers.set(turn, |broker| {
@@ -192,7 +192,7 @@ impl Broker {
         let hosted = self.replicas.get(replica_id);
         if hosted
             .and_then(|hosted| self.cluster.partition(hosted.replica.partition))
-            .is_some_and(is_short)
+            .is_some_and(is_under_replicated)
         {
             self.backfills.pacer.note_urgency(self.clock.now());
         }
@@ -200,7 +200,7 @@ impl Broker {
 }
 
 /// Whether it has fewer replicas in sync than it had before any move that is under way.
-fn is_short(partition: &Partition) -> bool {
+fn is_under_replicated(partition: &Partition) -> bool {
     let usual = partition.moving.as_ref().map_or(partition.replicas.len(), |it| it.original.len());
     partition.in_sync().count() < usual
 }

@@ -21,16 +21,16 @@ use crate::connections::Connections;
 use crate::controller_link::ControllerLink;
 use crate::coordinators::Coordinators;
 use crate::disks::Disks;
-use crate::jury::Jury;
 use crate::lifecycle::Phase;
 use crate::log_start::StartProposals;
+use crate::overload_detector::OverloadDetector;
 use crate::producer_ids::ProducerIds;
 use crate::replicas::Replicas;
-use crate::requests::{Fetches, MetadataCache, Probation};
+use crate::requests::{Fetches, MetadataCache, ResumePoints};
 use crate::stream::{Feeds, Pulls};
 use crate::tail_budget::TailBudget;
 use crate::timers::Timers;
-use crate::{Config, Effect, Event, RequestId, Tally};
+use crate::{Config, Counters, Effect, Event, RequestId};
 
 /// What to do when a wait is over. Each is called exactly once.
 pub(crate) type Then<T> = Box<dyn FnOnce(&mut Broker, T) + Send>;
@@ -42,10 +42,10 @@ pub struct Broker {
     pub(crate) timers: Timers,
     pub(crate) cluster: Cluster,
     pub(crate) controller: ControllerLink,
-    pub(crate) tally: Tally,
+    pub(crate) counters: Counters,
 
     pub(crate) disks: Disks,
-    pub(crate) jury: Jury,
+    pub(crate) overload_detector: OverloadDetector,
     pub(crate) replicas: Replicas,
     pub(crate) tails: TailBudget,
     pub(crate) feeds: Feeds,
@@ -61,7 +61,7 @@ pub struct Broker {
     /// In the Metadata answers that wait for a topic to be created.
     pub(crate) awaited_partitions: usize,
     pub(crate) producer_ids: ProducerIds,
-    pub(crate) probation: Probation,
+    pub(crate) resume_points: ResumePoints,
     pub(crate) coordinators: Coordinators,
 
     /// Messages between two replicas on this broker, as in a move from disk to disk.
@@ -77,9 +77,9 @@ impl Broker {
             timers: Timers::default(),
             cluster: Cluster::default(),
             controller: ControllerLink::default(),
-            tally: Tally::default(),
+            counters: Counters::default(),
             disks: Disks::default(),
-            jury: Jury::default(),
+            overload_detector: OverloadDetector::default(),
             replicas: Replicas::default(),
             tails: TailBudget::default(),
             feeds: Feeds::default(),
@@ -92,7 +92,7 @@ impl Broker {
             metadata_cache: MetadataCache::default(),
             creation_warnings: Every::default(),
             awaited_partitions: 0,
-            probation: Probation::default(),
+            resume_points: ResumePoints::default(),
             producer_ids: ProducerIds::new(config.producer_id_key),
             coordinators: Coordinators::default(),
             loopback: VecDeque::new(),
@@ -168,7 +168,7 @@ impl Broker {
         self.tick_asks();
         self.controller.tick(self.clock.now());
         self.coordinators.tick();
-        self.confirmations.look_again();
+        self.confirmations.recheck();
     }
 
     /// Works out what follows from the events, until nothing more does.

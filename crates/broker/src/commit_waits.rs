@@ -144,7 +144,7 @@ impl Broker {
         &mut self,
         replica_id: ReplicaId,
         last: Offset,
-        patience: Duration,
+        timeout: Duration,
         then: impl FnOnce(&mut Self, Outcome) + Send + 'static,
     ) {
         let now = self.clock.now();
@@ -155,7 +155,7 @@ impl Broker {
         }
         let epoch = hosted.replica.log.epochs().at(last);
         let then = Box::new(then);
-        hosted.waits.push(Wait { last, epoch, since: now, deadline: now + patience, then });
+        hosted.waits.push(Wait { last, epoch, since: now, deadline: now + timeout, then });
     }
 
     pub(crate) fn settle_commit_waits(&mut self, replica_id: ReplicaId) {
@@ -163,7 +163,7 @@ impl Broker {
         let Some(hosted) = self.replicas.get_mut(replica_id) else { return };
         for (wait, outcome) in hosted.waits.take_finished(&hosted.replica, now) {
             self.backfills.pacer.observe(now - wait.since);
-            self.tally.commit_waits.observe(now - wait.since);
+            self.counters.commit_waits.observe(now - wait.since);
             (wait.then)(self, outcome);
         }
     }

@@ -24,7 +24,7 @@ const WAIT_IN_ALL: Duration = Duration::from_secs(2);
 pub struct Confirmations {
     waiting: BTreeMap<u64, Waiter>,
     last_serial: u64,
-    needs_a_look: bool,
+    needs_recheck: bool,
     is_asking_controller: bool,
 }
 
@@ -35,13 +35,13 @@ struct Waiter {
     /// One to each electable replica's broker. `None` if some replica is not following.
     probes: Option<Vec<Probe>>,
     /// The controller has since shown that our metadata is up to date.
-    is_vouched_for: bool,
+    is_confirmed_by_controller: bool,
     then: Then<bool>,
 }
 
 impl Confirmations {
-    pub fn look_again(&mut self) {
-        self.needs_a_look = true;
+    pub fn recheck(&mut self) {
+        self.needs_recheck = true;
     }
 }
 
@@ -67,20 +67,20 @@ impl Broker {
             epoch: leader.epoch(),
             since: self.clock.now(),
             probes: electable(leader).map(probe).collect(),
-            is_vouched_for: false,
+            is_confirmed_by_controller: false,
             then: Box::new(then),
         };
         self.confirmations.last_serial += 1;
         self.confirmations.waiting.insert(self.confirmations.last_serial, waiter);
-        self.confirmations.look_again();
+        self.confirmations.recheck();
     }
 
     pub(crate) fn are_confirmations_settled(&self) -> bool {
-        !self.confirmations.needs_a_look
+        !self.confirmations.needs_recheck
     }
 
     pub(crate) fn settle_confirmations(&mut self) {
-        if !std::mem::take(&mut self.confirmations.needs_a_look) {
+        if !std::mem::take(&mut self.confirmations.needs_recheck) {
             return;
         }
         let waiting = self.confirmations.waiting.iter();
@@ -88,7 +88,7 @@ impl Broker {
         for (serial, confirmed) in decided.collect::<Vec<_>>() {
             let waiter = self.confirmations.waiting.remove(&serial).expect("it was just seen");
             if !confirmed {
-                self.connections.doubted(self.clock.now());
+                self.connections.note_unconfirmed_leader(self.clock.now());
             }
             (waiter.then)(self, confirmed);
         }
@@ -105,7 +105,7 @@ impl Broker {
         let all_answered = |probes: &Vec<Probe>| probes.iter().all(|&p| self.feeds.has_answered(p));
         let followers_agree = waiter.probes.as_ref().is_some_and(all_answered)
             && electable(leader).all(Peer::is_following);
-        if waiter.is_vouched_for || followers_agree {
+        if waiter.is_confirmed_by_controller || followers_agree {
             return Some(true);
         }
         (self.clock.now() - waiter.since > WAIT_IN_ALL).then_some(false)
@@ -123,9 +123,9 @@ impl Broker {
         self.ask(admin::Request::Barrier, WAIT_IN_ALL, move |broker, reply| {
             let confirmations = &mut broker.confirmations;
             confirmations.is_asking_controller = false;
-            confirmations.look_again();
+            confirmations.recheck();
             for (_, waiter) in confirmations.waiting.range_mut(asked_for) {
-                waiter.is_vouched_for |= reply.is_some();
+                waiter.is_confirmed_by_controller |= reply.is_some();
             }
         });
     }

@@ -1,6 +1,6 @@
 //! What the broker remembers of each client connection.
 
-mod setbacks;
+mod retriable_errors;
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -8,32 +8,32 @@ use std::time::Duration;
 use hawser_access::User;
 use hawser_model::{Instant, Map};
 
-use self::setbacks::Setbacks;
+use self::retriable_errors::RetriableErrors;
 use crate::ConnectionId;
 use crate::authorization::Caller;
 
 /// A connection this young has only just chosen this broker, perhaps for want of any other.
-const NEWCOMER: Duration = Duration::from_secs(1);
-const DOUBT_LASTS: Duration = Duration::from_secs(5);
+const NEW_CONNECTION_AGE: Duration = Duration::from_secs(1);
+const REDIRECT_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Connections {
     open: Map<ConnectionId, Connection>,
     /// When a client was last turned away because a leader here could not be sure of itself.
-    last_doubt: Option<Instant>,
+    last_unconfirmed_leader: Option<Instant>,
 }
 
 pub struct Connection {
     pub client: IpAddr,
     pub caller: Caller,
-    pub setbacks: Setbacks,
+    pub retriable_errors: RetriableErrors,
     since: Instant,
 }
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, now: Instant) {
-        let (caller, setbacks) = (Caller::new(user), Setbacks::default());
-        self.open.insert(id, Connection { client, caller, setbacks, since: now });
+        let (caller, retriable_errors) = (Caller::new(user), RetriableErrors::default());
+        self.open.insert(id, Connection { client, caller, retriable_errors, since: now });
     }
 
     pub fn close(&mut self, id: ConnectionId) {
@@ -48,13 +48,13 @@ impl Connections {
         self.open.get_mut(&id)
     }
 
-    pub fn doubted(&mut self, now: Instant) {
-        self.last_doubt = Some(now);
+    pub fn note_unconfirmed_leader(&mut self, now: Instant) {
+        self.last_unconfirmed_leader = Some(now);
     }
 
     /// Whether a client might do better to ask another broker who leads.
-    pub fn might_be_misled(&self, id: ConnectionId, now: Instant) -> bool {
-        self.last_doubt.is_some_and(|at| now - at < DOUBT_LASTS)
-            && self.get(id).is_some_and(|connection| now - connection.since > NEWCOMER)
+    pub fn may_have_stale_leaders(&self, id: ConnectionId, now: Instant) -> bool {
+        self.last_unconfirmed_leader.is_some_and(|at| now - at < REDIRECT_FOR)
+            && self.get(id).is_some_and(|connection| now - connection.since > NEW_CONNECTION_AGE)
     }
 }

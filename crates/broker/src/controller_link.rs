@@ -6,7 +6,7 @@
 //! metadata shows that it was heard. Nothing depends on one message arriving.
 
 mod asks;
-mod figures;
+mod replica_stats;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,13 +22,13 @@ use crate::clock::{Every, TICK};
 use crate::lifecycle::Phase;
 use crate::{Broker, Effect};
 use asks::Asks;
-use figures::{Figures, reported_gaps};
+use replica_stats::{ReplicaStats, reported_gaps};
 
 /// After this many unanswered heartbeats, all controllers are tried.
-const PATIENCE_HEARTBEATS: u32 = 2;
+const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
 
 /// After this long without a controller, the broker allows that its metadata may be stale.
-const OUT_OF_TOUCH: Duration = Duration::from_millis(1500);
+const UNREACHABLE_AFTER: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct ControllerLink {
@@ -37,7 +37,7 @@ pub struct ControllerLink {
     referrals: BTreeSet<NodeId>,
     last_heard: Instant,
     /// As the log last said.
-    was_out_of_touch: bool,
+    was_unreachable: bool,
     /// The broker epoch that the controller told us to name in our registration.
     replaces: Option<BrokerEpoch>,
     broker_epoch: Option<BrokerEpoch>,
@@ -45,10 +45,10 @@ pub struct ControllerLink {
     /// The controllers' term, as the last periodic heartbeat knew it.
     term: u64,
     periodic: Every,
-    has_news: bool,
+    wants_heartbeat: bool,
     new_proposals: Vec<Proposal>,
     asks: Asks,
-    pub figures: Figures,
+    pub replica_stats: ReplicaStats,
 }
 
 impl ControllerLink {
@@ -56,24 +56,24 @@ impl ControllerLink {
         self.broker_epoch
     }
 
-    pub fn is_out_of_touch(&self, now: Instant) -> bool {
-        now - self.last_heard > OUT_OF_TOUCH
+    pub fn is_unreachable(&self, now: Instant) -> bool {
+        now - self.last_heard > UNREACHABLE_AFTER
     }
 
     /// Has a heartbeat sent at the end of this step.
-    pub fn note_news(&mut self) {
-        self.has_news = true;
+    pub fn request_heartbeat(&mut self) {
+        self.wants_heartbeat = true;
     }
 
     pub fn propose(&mut self, proposal: Proposal) {
         self.new_proposals.push(proposal);
-        self.note_news();
+        self.request_heartbeat();
     }
 
     /// Tells the log when a silence of the controllers begins, and when it ends.
     pub fn tick(&mut self, now: Instant) {
-        let is_out_of_touch = self.is_out_of_touch(now);
-        match (std::mem::replace(&mut self.was_out_of_touch, is_out_of_touch), is_out_of_touch) {
+        let is_unreachable = self.is_unreachable(now);
+        match (std::mem::replace(&mut self.was_unreachable, is_unreachable), is_unreachable) {
             (false, true) if self.broker_epoch.is_none() => {
                 tracing::warn!("waiting for an active controller, without which no broker starts");
             }
@@ -115,7 +115,7 @@ impl Broker {
             }
             FromController::Challenge { boot, latest } if boot == self.config.boot => {
                 if self.controller.replaces.replace(latest) != Some(latest) {
-                    self.controller.note_news();
+                    self.controller.request_heartbeat();
                 }
             }
             FromController::Refused { boot, reason } if boot == self.config.boot => {
@@ -137,7 +137,7 @@ impl Broker {
     fn turn_to_controller(&mut self, active: NodeId) {
         if self.controller.active.replace(active) != Some(active) {
             self.controller.periodic = Every::default();
-            self.controller.figures.all_changed(self.replicas.ids());
+            self.controller.replica_stats.all_changed(self.replicas.ids());
             self.repeat_asks();
         }
     }
@@ -150,7 +150,7 @@ impl Broker {
                 tracing::info!(%broker_epoch, "registered with the controller");
                 self.controller.broker_epoch = shown;
                 self.controller.last_heard = self.clock.now();
-                self.controller.note_news();
+                self.controller.request_heartbeat();
             }
             (Some(_), _) if self.controller.broker_epoch != shown => {
                 let id = self.config.id;
@@ -173,8 +173,8 @@ impl Broker {
         let term = self.cluster.position.term;
         let is_new_term = std::mem::replace(&mut self.controller.term, term) != term;
         let is_periodic = self.controller.periodic.is_due(period, self.clock.now()) || is_new_term;
-        let has_news = std::mem::take(&mut self.controller.has_news);
-        if !(is_periodic || has_news) || self.phase == Phase::Stopped {
+        let wants_heartbeat = std::mem::take(&mut self.controller.wants_heartbeat);
+        if !(is_periodic || wants_heartbeat) || self.phase == Phase::Stopped {
             return;
         }
         let message = match self.controller.broker_epoch {
@@ -185,8 +185,8 @@ impl Broker {
     }
 
     fn tell_controller(&mut self, message: FromBroker) {
-        let patience = self.config.settings.heartbeat_interval * PATIENCE_HEARTBEATS + TICK;
-        let is_answering = self.clock.now() - self.controller.last_heard <= patience;
+        let timeout = self.config.settings.heartbeat_interval * MAX_UNANSWERED_HEARTBEATS + TICK;
+        let is_answering = self.clock.now() - self.controller.last_heard <= timeout;
         if let Some(active) = self.controller.active.filter(|_| is_answering) {
             return self.send(active, Message::ToController(message));
         }
@@ -236,7 +236,7 @@ impl Broker {
                 .offline()
                 .filter_map(|replica_id| self.candidate(replica_id))
                 .collect(),
-            replicas: self.take_figures(),
+            replicas: self.take_replica_reports(),
         }
     }
 

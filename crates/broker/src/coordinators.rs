@@ -11,7 +11,7 @@
 
 mod add_partitions;
 mod markers;
-mod office;
+mod shard;
 mod topics;
 
 use std::collections::BTreeMap;
@@ -28,15 +28,15 @@ use crate::broker::Then;
 use crate::gather::Part;
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
-use office::{Office, Tenure};
+use shard::{Shard, ShardId};
 
 /// How long an answer waits for a commit. Stock clients wait far longer for the answer.
-const PATIENCE: Duration = Duration::from_secs(5);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Coordinators {
-    groups: Department<Groups>,
-    transactions: Department<Transactions>,
+    groups: ShardSet<Groups>,
+    transactions: ShardSet<Transactions>,
     partition_adds: PartitionAdds,
     /// A leadership of one of their partitions may have begun or ended.
     needs_review: bool,
@@ -45,9 +45,9 @@ pub struct Coordinators {
 
 /// The coordinators of one kind.
 #[derive(Default)]
-pub struct Department<M> {
+pub struct ShardSet<M> {
     /// By partition index.
-    offices: BTreeMap<u32, Office<M>>,
+    shards: BTreeMap<u32, Shard<M>>,
     /// Not empty while the controller is being asked to create the topic.
     awaiting_topic: Vec<Then<()>>,
 }
@@ -55,13 +55,13 @@ pub struct Department<M> {
 pub trait Kind: Machine + 'static {
     const TOPIC: &str;
 
-    fn department(coordinators: &mut Coordinators) -> &mut Department<Self>;
+    fn shard_set(coordinators: &mut Coordinators) -> &mut ShardSet<Self>;
 }
 
 impl Kind for Groups {
     const TOPIC: &str = Topic::GROUPS;
 
-    fn department(coordinators: &mut Coordinators) -> &mut Department<Self> {
+    fn shard_set(coordinators: &mut Coordinators) -> &mut ShardSet<Self> {
         &mut coordinators.groups
     }
 }
@@ -69,7 +69,7 @@ impl Kind for Groups {
 impl Kind for Transactions {
     const TOPIC: &str = Topic::TRANSACTIONS;
 
-    fn department(coordinators: &mut Coordinators) -> &mut Department<Self> {
+    fn shard_set(coordinators: &mut Coordinators) -> &mut ShardSet<Self> {
         &mut coordinators.transactions
     }
 }
@@ -89,42 +89,41 @@ impl Coordinators {
 
     /// The group coordinators that have finished loading.
     pub fn groups(&self) -> impl Iterator<Item = &Groups> {
-        self.groups.offices.values().filter(|office| office.is_open).map(|office| &office.machine)
+        self.groups.shards.values().filter(|shard| shard.is_loaded).map(|shard| &shard.machine)
     }
 
     /// A leader can be deposed, or lose its disk, with no word from the controller.
     pub fn tick(&mut self) {
-        self.needs_review |=
-            !self.groups.offices.is_empty() || !self.transactions.offices.is_empty();
+        self.needs_review |= !self.groups.shards.is_empty() || !self.transactions.shards.is_empty();
     }
 }
 
 impl Broker {
     /// Puts a question to the coordinator of `key`, which answers on the spot.
-    pub(crate) fn consult<M: Kind, T: Send + 'static>(
+    pub(crate) fn call_coordinator<M: Kind, T: Send + 'static>(
         &mut self,
         key: &str,
         intent: Intent,
         act: impl FnOnce(&mut M, &mut Context) -> Result<T, ErrorCode>,
         then: impl FnOnce(&mut Self, Result<T, ErrorCode>) + Send + 'static,
     ) {
-        match self.office_for::<M>(key, intent) {
-            Ok(tenure) => self.consult_office(tenure, act, then),
+        match self.shard_for::<M>(key, intent) {
+            Ok(shard_id) => self.call_shard(shard_id, act, then),
             Err(code) => then(self, Err(code)),
         }
     }
 
     /// Puts one question to every coordinator of a kind on this broker.
-    pub(crate) fn consult_all<M: Kind, T: Send + 'static>(
+    pub(crate) fn call_all_coordinators<M: Kind, T: Send + 'static>(
         &mut self,
         mut act: impl FnMut(&mut M, &mut Context) -> Vec<T>,
         then: impl FnOnce(&mut Self, Result<Vec<T>, ErrorCode>) + Send + 'static,
     ) {
         let begin = |broker: &mut Self, index, part: Part<Result<Vec<T>, ErrorCode>>| {
             let ask = |machine: &mut M, context: &mut Context| Ok(act(machine, context));
-            match broker.open_office::<M>(index, Intent::Read) {
-                Ok(tenure) => {
-                    broker.consult_office(tenure, ask, |broker, it| part.fill(broker, it))
+            match broker.loaded_shard::<M>(index, Intent::Read) {
+                Ok(shard_id) => {
+                    broker.call_shard(shard_id, ask, |broker, it| part.fill(broker, it))
                 }
                 Err(code) => part.fill(broker, Err(code)),
             }
@@ -138,77 +137,84 @@ impl Broker {
     }
 
     /// Hands the coordinator of `key` a request that it may keep waiting.
-    pub(crate) fn petition<M: Kind>(
+    pub(crate) fn call_coordinator_deferred<M: Kind>(
         &mut self,
         key: &str,
         act: impl FnOnce(&mut M, &mut Context, Ticket),
         then: impl FnOnce(&mut Self, Reply) + Send + 'static,
     ) {
-        let tenure = match self.office_for::<M>(key, Intent::Write) {
-            Ok(tenure) => tenure,
+        let shard_id = match self.shard_for::<M>(key, Intent::Write) {
+            Ok(shard_id) => shard_id,
             Err(code) => return then(self, Reply::Refused(code)),
         };
         self.coordinators.last_ticket += 1;
         let ticket = Ticket(self.coordinators.last_ticket);
-        self.office::<M>(tenure).expect("it was just found").tickets.insert(ticket, Box::new(then));
-        self.prompt(tenure, |machine, context| act(machine, context, ticket));
+        self.shard::<M>(shard_id)
+            .expect("it was just found")
+            .tickets
+            .insert(ticket, Box::new(then));
+        self.run_and_publish(shard_id, |machine, context| act(machine, context, ticket));
     }
 
-    fn consult_office<M: Kind, T: Send + 'static>(
+    fn call_shard<M: Kind, T: Send + 'static>(
         &mut self,
-        tenure: Tenure,
+        shard_id: ShardId,
         act: impl FnOnce(&mut M, &mut Context) -> Result<T, ErrorCode>,
         then: impl FnOnce(&mut Self, Result<T, ErrorCode>) + Send + 'static,
     ) {
-        let (result, out) = self.run(tenure, act);
+        let (result, out) = self.run(shard_id, act);
         let then = move |broker: &mut Self, safety: Result<(), _>| then(broker, safety.and(result));
-        self.publish::<M>(tenure, out, Some(Box::new(then)));
+        self.publish::<M>(shard_id, out, Some(Box::new(then)));
     }
 
     /// Has an open office do something for which nobody waits here.
-    fn prompt<M: Kind>(&mut self, tenure: Tenure, act: impl FnOnce(&mut M, &mut Context)) {
-        let ((), out) = self.run(tenure, act);
-        self.publish::<M>(tenure, out, None);
+    fn run_and_publish<M: Kind>(
+        &mut self,
+        shard_id: ShardId,
+        act: impl FnOnce(&mut M, &mut Context),
+    ) {
+        let ((), out) = self.run(shard_id, act);
+        self.publish::<M>(shard_id, out, None);
     }
 
     fn run<M: Kind, T>(
         &mut self,
-        tenure: Tenure,
+        shard_id: ShardId,
         act: impl FnOnce(&mut M, &mut Context) -> T,
     ) -> (T, Output) {
         let mut out = Output::default();
         let broker_epoch = self.controller.broker_epoch().expect("only a registered broker leads");
         let mut context = Context {
             now: self.clock.cluster_now(),
-            epoch: tenure.epoch,
+            epoch: shard_id.epoch,
             settings: &self.config.settings.coordinator,
             cluster: &self.cluster,
             new_producer_id: &mut || self.producer_ids.issue(broker_epoch, &self.cluster),
             out: &mut out,
         };
-        let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);
-        let result = act(&mut office.expect("the office is open").machine, &mut context);
-        self.set_alarm::<M>(tenure);
+        let shard = M::shard_set(&mut self.coordinators).shards.get_mut(&shard_id.index);
+        let result = act(&mut shard.expect("the office is open").machine, &mut context);
+        self.set_wake_timer::<M>(shard_id);
         (result, out)
     }
 
     /// Appends the entries, and lets the rest out once it is safe to.
     fn publish<M: Kind>(
         &mut self,
-        tenure: Tenure,
+        shard_id: ShardId,
         Output { entries, replies, deliveries }: Output,
         then: Option<Then<Result<(), ErrorCode>>>,
     ) {
         for entry in &entries {
-            self.append_entry(tenure.replica_id, entry);
+            self.append_entry(shard_id.replica_id, entry);
         }
         if replies.is_empty() && deliveries.is_empty() && then.is_none() {
             return;
         }
-        let tickets = &mut self.office::<M>(tenure).expect("the office is open").tickets;
+        let tickets = &mut self.shard::<M>(shard_id).expect("the office is open").tickets;
         let claim = |(ticket, reply)| (tickets.remove(&ticket).expect("it has one reply"), reply);
         let replies: Vec<_> = replies.into_iter().map(claim).collect();
-        self.when_safe(tenure, !entries.is_empty(), move |broker, safety| {
+        self.when_safe(shard_id, !entries.is_empty(), move |broker, safety| {
             for (then, reply) in replies {
                 then(broker, safety.map_or_else(Reply::Refused, |()| reply));
             }
@@ -223,31 +229,34 @@ impl Broker {
 
     fn when_safe(
         &mut self,
-        tenure: Tenure,
+        shard_id: ShardId,
         has_written: bool,
         then: impl FnOnce(&mut Self, Result<(), ErrorCode>) + Send + 'static,
     ) {
-        let end = self.as_leading(tenure.replica_id).expect("the office is open").log.end();
+        let end = self.as_leading(shard_id.replica_id).expect("the office is open").log.end();
         let await_commit = move |broker: &mut Self, leads: bool| match end {
             _ if !leads => then(broker, Err(ErrorCode::NotCoordinator)),
             Offset::ZERO => then(broker, Ok(())),
-            _ => {
-                broker.when_committed(tenure.replica_id, last(end), PATIENCE, |broker, outcome| {
+            _ => broker.when_committed(
+                shard_id.replica_id,
+                last(end),
+                COMMIT_TIMEOUT,
+                |broker, outcome| {
                     then(broker, outcome.or(Err(ErrorCode::CoordinatorNotAvailable)));
-                })
-            }
+                },
+            ),
         };
         if has_written {
             await_commit(self, true);
         } else {
-            self.when_confirmed(tenure.replica_id, await_commit);
+            self.when_confirmed(shard_id.replica_id, await_commit);
         }
     }
 
     pub(crate) fn settle_coordinators(&mut self) {
         if std::mem::take(&mut self.coordinators.needs_review) {
-            self.review_offices::<Groups>();
-            self.review_offices::<Transactions>();
+            self.review_shards::<Groups>();
+            self.review_shards::<Transactions>();
         }
         self.send_partition_adds();
     }
@@ -259,7 +268,7 @@ impl Broker {
             }
             Message::PartitionsAdded(id, result) => self.take_partitions_added(id, result),
             Message::WriteMarker(delivery) => self.take_marker(from, delivery),
-            Message::MarkerWritten(delivery) => self.take_receipt(&delivery),
+            Message::MarkerWritten(delivery) => self.take_marker_written(&delivery),
         }
     }
 }

@@ -8,9 +8,9 @@
 
 mod completions;
 mod final_commits;
-mod found;
 mod health;
 mod reads;
+mod recovered;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -24,9 +24,9 @@ use hawser_storage::{Change, Command};
 use crate::clock::Every;
 use crate::{Broker, DiskEvent, DiskSlot};
 use final_commits::FinalCommits;
-pub use found::Found;
 use health::Health;
 use reads::Reads;
+pub use recovered::RecoveredDisk;
 use writes::Writes;
 
 /// A stall is blamed on a shortage for this long after it, which covers the time to recover.
@@ -66,7 +66,7 @@ struct Disk {
 enum Stage {
     Opening,
     /// Open, and waiting for the controller.
-    Arriving(Box<Found>),
+    Attaching(Box<RecoveredDisk>),
     Working,
     Failed {
         was_attached: bool,
@@ -74,9 +74,9 @@ enum Stage {
 }
 
 impl Disk {
-    fn found(&self) -> Option<&Found> {
+    fn found(&self) -> Option<&RecoveredDisk> {
         match &self.stage {
-            Stage::Arriving(found) => Some(found),
+            Stage::Attaching(found) => Some(found),
             _ => None,
         }
     }
@@ -86,7 +86,7 @@ impl Disk {
     }
 
     /// Waiting for room is not slowness.
-    fn is_judged(&self) -> bool {
+    fn is_monitored(&self) -> bool {
         self.is_working() && !self.is_full
     }
 
@@ -100,7 +100,7 @@ impl Disk {
 
     fn report(&self) -> Option<DiskReport> {
         let state = match self.stage {
-            Stage::Opening | Stage::Arriving(_) => return None,
+            Stage::Opening | Stage::Attaching(_) => return None,
             Stage::Failed { .. } => DiskState::Failed,
             Stage::Working if self.is_full => DiskState::Full,
             Stage::Working if self.is_starved() => DiskState::Starved,
@@ -227,7 +227,7 @@ impl Broker {
                 self.disks.begin_opening(slot, path, disk_session)
             }
             DiskEvent::Opened(found) => self.take_opened(slot, found),
-            DiskEvent::Unreadable { reason } => self.retire_disk(slot, &reason),
+            DiskEvent::Unreadable { reason } => self.take_disk_offline(slot, &reason),
             DiskEvent::Shortage => {
                 // The threads of a disk that has failed may outlive it.
                 if let Some(disk) = self.disks.disks.get_mut(&slot) {
@@ -238,9 +238,9 @@ impl Broker {
         }
     }
 
-    fn take_opened(&mut self, slot: DiskSlot, found: Box<Found>) {
+    fn take_opened(&mut self, slot: DiskSlot, found: Box<RecoveredDisk>) {
         let disk = self.disks.disk_mut(slot);
-        let Found { closed_by, lossy, ref corrupt, ref replicas, .. } = *found;
+        let RecoveredDisk { closed_by, lossy, ref corrupt, ref replicas, .. } = *found;
         let (path, replicas, corrupt) = (&disk.path, replicas.len(), corrupt.len());
         if lossy || corrupt > 0 {
             tracing::warn!(path, replicas, corrupt, "opened a disk that has lost writes");
@@ -250,8 +250,8 @@ impl Broker {
             tracing::info!(path, replicas, "opened a disk");
         }
         (disk.id, disk.position) = (Some(found.disk), found.position);
-        disk.stage = Stage::Arriving(found);
-        self.controller.note_news();
+        disk.stage = Stage::Attaching(found);
+        self.controller.request_heartbeat();
         self.attach_disks();
     }
 
@@ -277,9 +277,9 @@ impl Broker {
         }
         for &slot in &attached {
             let stage = std::mem::replace(&mut self.disks.disk_mut(slot).stage, Stage::Working);
-            let Stage::Arriving(found) = stage else { unreachable!("it was just seen") };
+            let Stage::Attaching(found) = stage else { unreachable!("it was just seen") };
             for (replica, bytes) in found.replicas {
-                self.controller.figures.changed(replica.id);
+                self.controller.replica_stats.changed(replica.id);
                 self.replicas.add(replica, slot, bytes);
             }
         }
@@ -293,24 +293,24 @@ impl Broker {
         }
     }
 
-    fn retire_disk(&mut self, slot: DiskSlot, reason: &str) {
+    fn take_disk_offline(&mut self, slot: DiskSlot, reason: &str) {
         let disk = self.disks.disk_mut(slot);
         tracing::error!(path = disk.path, reason, "a disk has failed; serving on without it");
         disk.stage = Stage::Failed { was_attached: disk.is_working() };
         disk.writes = Writes::default();
-        self.controller.note_news();
+        self.controller.request_heartbeat();
         for (_, replica_id) in self.replicas.on_disk(slot) {
             self.drop_with_final_commit(slot, replica_id);
         }
-        let words = std::mem::take(&mut self.disks.disk_mut(slot).final_commits);
-        self.disks.final_commits.keep(self.disks.session_of(slot), words);
+        let commits = std::mem::take(&mut self.disks.disk_mut(slot).final_commits);
+        self.disks.final_commits.keep(self.disks.session_of(slot), commits);
         self.abandon_reads(slot);
     }
 
     fn drop_with_final_commit(&mut self, slot: DiskSlot, replica_id: ReplicaId) {
         let committed = self.replicas.get(replica_id).map(|it| it.replica.log.committed_position());
-        let word = committed.map(|committed| FinalCommit { replica_id, committed });
-        self.disks.disk_mut(slot).final_commits.extend(word);
+        let commit = committed.map(|committed| FinalCommit { replica_id, committed });
+        self.disks.disk_mut(slot).final_commits.extend(commit);
         self.drop_replica(replica_id);
     }
 

@@ -9,7 +9,7 @@ use hawser_protocol::kafka::{Request, Response};
 use hawser_protocol::peer::{Message, admin};
 use hawser_storage::{Command, Completion};
 
-use crate::Found;
+use crate::RecoveredDisk;
 
 /// A client's connection. Never reused by one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,7 +67,7 @@ pub enum DiskEvent {
         path: String,
         disk_session: Nonce,
     },
-    Opened(Box<Found>),
+    Opened(Box<RecoveredDisk>),
     Unreadable {
         reason: String,
     },

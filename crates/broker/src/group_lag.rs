@@ -13,7 +13,7 @@ use hawser_protocol::peer::status_query::{Extent, GroupLag, TopicLag};
 use crate::Broker;
 
 /// The groups that one broker coordinates, and what they read.
-pub struct Readers {
+pub struct GroupOffsets {
     groups: Vec<Progress>,
     topics: BTreeMap<TopicId, ReadTopic>,
 }
@@ -26,15 +26,15 @@ struct ReadTopic {
 
 impl Broker {
     /// Replicas the offsets of every group here, so it is for when someone asks. All else is left
-    /// to [`Readers`], and so to another thread.
-    pub fn readers(&self) -> Readers {
+    /// to [`GroupOffsets`], and so to another thread.
+    pub fn group_offsets(&self) -> GroupOffsets {
         let groups: Vec<_> = self.coordinators.groups().flat_map(Groups::progress).collect();
         let ids: BTreeSet<_> = groups.iter().flat_map(by_topic).map(|it| it[0].0.topic).collect();
         let topics = ids.into_iter().filter_map(|id| self.cluster.topic(id)).map(|topic| {
             let leaders = topic.partitions.iter().map(|it| Some(it.leading_replica()?.node));
             (topic.id, ReadTopic { name: topic.name.clone(), leaders: leaders.collect() })
         });
-        Readers { topics: topics.collect(), groups }
+        GroupOffsets { topics: topics.collect(), groups }
     }
 
     /// Of those that this broker leads.
@@ -49,7 +49,7 @@ impl Broker {
     }
 }
 
-impl Readers {
+impl GroupOffsets {
     /// Whom to ask about which partitions.
     pub fn leaders(&self) -> BTreeMap<NodeId, BTreeSet<PartitionId>> {
         let mut led = BTreeMap::<_, BTreeSet<_>>::new();
@@ -112,12 +112,12 @@ mod tests {
         let offsets = (0..).map(partition).zip([130, 5, 900, 0]).collect();
         let group = Progress { group: "billing".into(), state: "Stable", members: 1, offsets };
         let topics = [(topic, ReadTopic { name: "scans".to_owned(), leaders: Vec::new() })].into();
-        let readers = Readers { groups: vec![group], topics };
+        let group_offsets = GroupOffsets { groups: vec![group], topics };
         let (start, end) = (Offset::new(100), Offset::new(150));
         let extents = (0..3).map(|index| Extent { partition: partition(index), start, end });
 
         let TopicLag { records, worst_records, unmeasured, .. } =
-            readers.lags(extents)[0].topics[0];
+            group_offsets.lags(extents)[0].topics[0];
         assert_eq!((records, worst_records, unmeasured), (20 + 50, 50, 1));
     }
 }

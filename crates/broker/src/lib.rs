@@ -10,10 +10,10 @@
 //! | the step | `broker`, `event`, `clock`, `lifecycle` |
 //! | clients | `requests`, `connections`, `authorization`, `lookup`, `coordinators` |
 //! | waiting | `commit_waits`, `confirmation`, `timers`, `gather` |
-//! | replicas | `replicas`, `disks`, `compaction`, `tail_budget`, `ration` |
-//! | other brokers | `stream`, `backfills`, `jury` |
+//! | replicas | `replicas`, `disks`, `compaction`, `tail_budget`, `tick_budget` |
+//! | other brokers | `stream`, `backfills`, `overload_detector` |
 //! | the controller | `controller_link`, `metadata` |
-//! | onlookers | `vitals`, `group_lag` |
+//! | onlookers | `metrics`, `group_lag` |
 
 mod authorization;
 mod backfills;
@@ -31,24 +31,24 @@ mod disks;
 mod event;
 mod gather;
 mod group_lag;
-mod jury;
 mod lifecycle;
 mod log_start;
 mod lookup;
 mod metadata;
+mod metrics;
+mod overload_detector;
 mod producer_ids;
-mod ration;
 mod replicas;
 mod requests;
 mod stream;
 mod tail_budget;
+mod tick_budget;
 mod timers;
-mod vitals;
 
 pub use broker::Broker;
 pub use config::{Config, Security, Settings};
-pub use disks::Found;
+pub use disks::RecoveredDisk;
 pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, RequestId};
-pub use group_lag::Readers;
+pub use group_lag::GroupOffsets;
+pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram};
 pub use producer_ids::ProducerIdKey;
-pub use vitals::{DiskVitals, Tally, Vitals, Waits};

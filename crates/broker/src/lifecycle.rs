@@ -49,7 +49,7 @@ impl Broker {
         if !self.phase.is_stopping() {
             tracing::info!("handing over before stopping");
             self.phase = Phase::HandingOver { until: self.clock.now() + WAIT_FOR_HANDOVER };
-            self.controller.note_news();
+            self.controller.request_heartbeat();
         }
     }
 
@@ -69,7 +69,7 @@ impl Broker {
                 self.phase = Phase::Closing { until: now + WAIT_FOR_DISKS };
                 self.close_disks();
             }
-            Phase::Closing { until } if self.disks.are_synced() || now >= until => {
+            Phase::Closing { until } if self.disks.are_fsynced() || now >= until => {
                 self.exit(Ok(()));
             }
             _ => {}

@@ -96,11 +96,11 @@ impl Broker {
     /// Where a client that was refused with `code` should go instead.
     pub(crate) fn hint(&self, partition: &Partition, code: ErrorCode) -> Option<Box<LeaderHint>> {
         let leader = self.cluster.broker(partition.leading_replica()?.node)?;
-        let is_news = match code {
+        let is_useful = match code {
             ErrorCode::NotLeaderOrFollower => leader.id != self.config.id,
             code => code == ErrorCode::FencedLeaderEpoch,
         };
-        is_news.then(|| {
+        is_useful.then(|| {
             let (address, rack) = (leader.kafka.clone(), leader.rack.clone());
             Box::new(LeaderHint { node: leader.id, epoch: partition.epoch, address, rack })
         })

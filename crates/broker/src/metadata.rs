@@ -62,7 +62,7 @@ impl Broker {
     pub(crate) fn take_changes(&mut self, after: u64, changes: &[Arc<Change>]) {
         let applied = self.cluster.position.index;
         if after > applied {
-            return self.controller.note_news();
+            return self.controller.request_heartbeat();
         }
         let mut affected = Affected::default();
         for change in changes.iter().filter(|change| change.position.index > applied) {
@@ -124,7 +124,7 @@ impl Broker {
             self.reconcile(partition, replica_id);
         }
         self.retry_parked_follows();
-        self.confirmations.look_again();
+        self.confirmations.recheck();
         self.release_answers();
     }
 

@@ -50,7 +50,7 @@ impl ProducerIds {
         )
     }
 
-    pub fn has_free_space(&self) -> bool {
+    pub fn has_ids_left(&self) -> bool {
         self.issued < u32::MAX - RESERVED_IDS
     }
 

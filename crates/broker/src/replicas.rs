@@ -21,7 +21,7 @@ use crate::DiskSlot;
 use crate::clock::Every;
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
-use crate::ration::Ration;
+use crate::tick_budget::TickBudget;
 
 /// Replicas with many producers tend to come due together. This takes about a twentieth of the
 /// thread.
@@ -55,7 +55,7 @@ pub struct Replicas {
     offline: BTreeSet<ReplicaId>,
     unnoted: Set<ReplicaId>,
     note_commits: Every,
-    saving: Ration<SAVED_BYTES_PER_TICK>,
+    saving: TickBudget<SAVED_BYTES_PER_TICK>,
 }
 
 impl Replicas {

@@ -33,7 +33,7 @@ use self::admin::{
 use crate::{Broker, RequestId};
 pub use fetch::Fetches;
 pub use metadata::MetadataCache;
-pub use produce::Probation;
+pub use produce::ResumePoints;
 
 impl Broker {
     pub(crate) fn serve(&mut self, id: RequestId, Request { header, body }: Request) {

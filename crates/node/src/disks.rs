@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Result, ensure};
-use hawser_broker::{DiskEvent, DiskSlot, Event, Found, Settings};
+use hawser_broker::{DiskEvent, DiskSlot, Event, RecoveredDisk, Settings};
 use hawser_model::{DiskId, Nonce};
 use hawser_storage::fs::RetryingFileSystem;
 use hawser_storage::{Command, Completion, Disk, OpenError, Options, Owner, WorkQueue};
@@ -133,7 +133,7 @@ impl Disks {
         let (disk, recovered) =
             Disk::open(folder, &self.owner, fresh_id, self.options.clone(), now)?;
 
-        let found = Box::new(Found::new(recovered, &self.settings));
+        let found = Box::new(RecoveredDisk::new(recovered, &self.settings));
         let disk = Arc::new(disk);
         let opening =
             Opening { path: path.into(), phase: DiskPhase::Open, disk: Arc::downgrade(&disk) };

@@ -10,7 +10,7 @@ mod vitals;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use hawser_broker::Vitals;
+use hawser_broker::BrokerMetrics;
 use hawser_model::text::escape_lines;
 use hawser_protocol::peer::status_query::{GroupLag, Overview};
 use prometheus_client::metrics::counter::Counter;
@@ -118,7 +118,7 @@ impl Metrics {
     /// broker, group coordinators and active controller reported, if it has them.
     pub fn text(
         &self,
-        vitals: Option<Vitals>,
+        vitals: Option<BrokerMetrics>,
         lags: Option<Vec<GroupLag>>,
         overview: Option<Arc<Overview>>,
     ) -> String {

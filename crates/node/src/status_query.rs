@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use hawser_broker::{Broker, Vitals};
+use hawser_broker::{Broker, BrokerMetrics};
 use hawser_controller::Controller;
 use hawser_model::{Map, NodeId};
 use hawser_protocol::peer;
@@ -110,8 +110,8 @@ impl StatusCollector {
     }
 
     /// `None` unless this node has a broker that is stepping.
-    pub async fn own_vitals(&self) -> Option<Vitals> {
-        self.machines.broker.as_ref()?.inspect(Broker::vitals).await
+    pub async fn own_vitals(&self) -> Option<BrokerMetrics> {
+        self.machines.broker.as_ref()?.inspect(Broker::metrics).await
     }
 
     /// `None` unless this node is the active controller.
@@ -125,7 +125,7 @@ impl StatusCollector {
     /// Of the groups that this node coordinates.
     pub async fn own_lags(self: &Arc<Self>) -> Option<Vec<GroupLag>> {
         let measure = async {
-            let readers = self.machines.broker.as_ref()?.inspect(Broker::readers).await?;
+            let readers = self.machines.broker.as_ref()?.inspect(Broker::group_offsets).await?;
             let questions = readers.leaders().into_iter();
             let questions = questions.map(|(id, led)| (id, Question::Extents(Vec::from_iter(led))));
             let answers = self.ask(questions).join_all().await.into_iter();

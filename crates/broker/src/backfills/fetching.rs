@@ -9,7 +9,7 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
 use hawser_storage::Command;
 
-use super::pacer::Way;
+use super::pacer::Direction;
 use super::{Backfills, Stage, throttle};
 use crate::Broker;
 
@@ -38,9 +38,9 @@ impl Broker {
         let Some(range) = range else {
             // The last chunk of a window, or else the jump that left the gap, is not on disk yet.
             job.stage = if job.storing.is_some() {
-                Stage::HeldUp(None)
+                Stage::AwaitingStore(None)
             } else {
-                Stage::Resting { until: now }
+                Stage::Paused { until: now }
             };
             return false;
         };
@@ -48,7 +48,7 @@ impl Broker {
             job.plan.next_source(replica_id, &topic.partitions[id.index as usize], &self.cluster);
         job.lacks_source |= source.is_none();
         let Some(source) = source.filter(|_| !self.disks.is_full(hosted.slot)) else {
-            job.stage = Stage::Resting { until: now + RETRY_AFTER };
+            job.stage = Stage::Paused { until: now + RETRY_AFTER };
             return false;
         };
         self.ask_within_caps(id, replica_id, source, range)
@@ -69,7 +69,7 @@ impl Broker {
         let log = &mut self.replicas.edit(replica_id).expect("it was just found").replica.log;
         let Some(chunk) = log.write_off(&given_up.gaps) else { return false };
         tracing::warn!(%replica_id, range = ?chunk.range, "giving up records after an unclean election");
-        (job.storing, job.stage) = (Some(self.clock.now()), Stage::HeldUp(None));
+        (job.storing, job.stage) = (Some(self.clock.now()), Stage::AwaitingStore(None));
         job.lacks_source = false;
         self.disks.command(job.slot, Command::Fill { replica_id, chunk });
         true
@@ -88,7 +88,7 @@ impl Broker {
         let job = jobs.get_mut(&replica_id).expect("it was just found");
         let caps = throttle::caps(&self.cluster, id, source.node, (own, replica_id));
         if let Some(until) = meters.blocked_until(&caps, own).filter(|&at| at > now) {
-            job.stage = Stage::Resting { until };
+            job.stage = Stage::Paused { until };
             return false;
         }
         let paced_bytes = pacer.chunk_bytes(self.config.settings.backfill_chunk_bytes);
@@ -107,9 +107,9 @@ impl Broker {
             _ => return,
         };
         let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
-        self.backfills.pacer.charge(Way::Fetching, bytes, asked_at);
+        self.backfills.pacer.charge(Direction::Fetching, bytes, asked_at);
         if job.storing.is_some() {
-            job.stage = Stage::HeldUp(Some(Box::new(reply)));
+            job.stage = Stage::AwaitingStore(Some(Box::new(reply)));
         } else {
             self.store_chunk(reply);
         }
@@ -142,7 +142,7 @@ impl Broker {
         }
         self.backfills.may_proceed = true;
         if !stored {
-            job.stage = Stage::Resting { until: self.clock.now() + RETRY_AFTER };
+            job.stage = Stage::Paused { until: self.clock.now() + RETRY_AFTER };
             return;
         }
         self.replicas
@@ -151,7 +151,7 @@ impl Broker {
             .replica
             .log
             .filled(range);
-        if let Stage::HeldUp(reply) = &mut job.stage {
+        if let Stage::AwaitingStore(reply) = &mut job.stage {
             match reply.take() {
                 Some(reply) => self.store_chunk(*reply),
                 None => self.backfills.enqueue(replica_id),

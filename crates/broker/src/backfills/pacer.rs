@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use hawser_model::Instant;
 
-const FLOOR_BYTES_PER_S: f64 = 2e6;
+const MIN_BYTES_PER_S: f64 = 2e6;
 /// The floor while some partition is short of replicas, and not merely being moved.
-const URGENT_FLOOR_BYTES_PER_S: f64 = 16e6;
+const URGENT_MIN_BYTES_PER_S: f64 = 16e6;
 const FIRST_BYTES_PER_S: f64 = 32e6;
 const WARM_UP: f64 = 2.0;
 const SPEED_UP: f64 = 1.06;
@@ -26,7 +26,7 @@ const SLOW_DOWN: f64 = 0.7;
 const HEADROOM: f64 = 3.0;
 
 /// The rate is reconsidered this often.
-const SPELL: Duration = Duration::from_millis(100);
+const INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without copying, it starts slowly again.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// A chunk is as much as the rate allows in this time, or in the time that storing one takes.
@@ -34,17 +34,17 @@ const CHUNK_TIME: Duration = Duration::from_millis(20);
 
 /// Live writes may wait this much longer than when nothing is copied, besides their usual swings.
 const TOLERANCE: f64 = 0.15;
-const SWINGS: f64 = 2.0;
+const TOLERATED_DEVIATIONS: f64 = 2.0;
 const SLACK_S: f64 = 0.002;
 /// Beyond this rate a move is in no hurry, and that allowance dwindles.
 const AMPLE_BYTES_PER_S: f64 = 250e6;
 /// The share of a spell that goes into the calm wait: with no copying, and at the floor, where a
 /// long wait must be due to something else.
-const CALM_WEIGHT: f64 = 0.05;
-const FLOOR_WEIGHT: f64 = 0.02;
+const BASELINE_WEIGHT: f64 = 0.05;
+const BASELINE_WEIGHT_AT_MIN_RATE: f64 = 0.02;
 
 #[derive(Clone, Copy)]
-pub enum Way {
+pub enum Direction {
     Fetching,
     Serving,
 }
@@ -53,18 +53,18 @@ pub struct Pacer {
     bytes_per_s: f64,
     /// Up to here it doubles.
     safe_bytes_per_s: f64,
-    is_hurting: bool,
+    is_delaying_writes: bool,
     /// For each way, when all that was copied will have been paid for.
     paid_until: [Instant; 2],
     copied_per_s: f64,
     store_time: Duration,
     urgent_until: Instant,
-    spell: Spell,
-    calm: Option<Calm>,
+    interval: Interval,
+    baseline: Option<Baseline>,
 }
 
 #[derive(Default)]
-struct Spell {
+struct Interval {
     start: Instant,
     total_wait: Duration,
     waits: u32,
@@ -72,9 +72,9 @@ struct Spell {
 }
 
 /// How long live writes wait when nothing is copied, in seconds.
-struct Calm {
+struct Baseline {
     mean: f64,
-    swing: f64,
+    deviation: f64,
 }
 
 impl Default for Pacer {
@@ -82,13 +82,13 @@ impl Default for Pacer {
         Self {
             bytes_per_s: FIRST_BYTES_PER_S,
             safe_bytes_per_s: f64::INFINITY,
-            is_hurting: false,
+            is_delaying_writes: false,
             paid_until: Default::default(),
             copied_per_s: 0.0,
             store_time: Duration::ZERO,
             urgent_until: Instant::default(),
-            spell: Spell::default(),
-            calm: None,
+            interval: Interval::default(),
+            baseline: None,
         }
     }
 }
@@ -96,8 +96,8 @@ impl Default for Pacer {
 impl Pacer {
     /// A live write waited this long for its disk, or for its commit.
     pub fn observe(&mut self, wait: Duration) {
-        self.spell.total_wait += wait;
-        self.spell.waits += 1;
+        self.interval.total_wait += wait;
+        self.interval.waits += 1;
     }
 
     /// On a disk that is slow to sync, small chunks would fall far short of even the floor.
@@ -107,7 +107,7 @@ impl Pacer {
 
     pub fn note_urgency(&mut self, now: Instant) {
         self.urgent_until = now + FORGET_AFTER;
-        self.bytes_per_s = self.bytes_per_s.max(URGENT_FLOOR_BYTES_PER_S);
+        self.bytes_per_s = self.bytes_per_s.max(URGENT_MIN_BYTES_PER_S);
     }
 
     pub fn chunk_bytes(&self, most: u32) -> u32 {
@@ -115,27 +115,28 @@ impl Pacer {
     }
 
     /// When the next chunk may set out.
-    pub fn next_turn(&self, way: Way) -> Instant {
-        self.paid_until[way as usize]
+    pub fn next_turn(&self, direction: Direction) -> Instant {
+        self.paid_until[direction as usize]
     }
 
-    pub fn charge(&mut self, way: Way, bytes: usize, since: Instant) {
+    pub fn charge(&mut self, direction: Direction, bytes: usize, since: Instant) {
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
-        self.paid_until[way as usize] = self.next_turn(way).max(since) + cost;
-        self.spell.copied_bytes += bytes;
+        self.paid_until[direction as usize] = self.next_turn(direction).max(since) + cost;
+        self.interval.copied_bytes += bytes;
     }
 
     pub fn tick(&mut self, now: Instant) {
-        let length = now - self.spell.start;
-        if length < SPELL {
+        let length = now - self.interval.start;
+        if length < INTERVAL {
             return;
         }
-        let spell = std::mem::replace(&mut self.spell, Spell { start: now, ..Spell::default() });
-        let wait = spell.total_wait.checked_div(spell.waits).map(|wait| wait.as_secs_f64());
-        let copied_per_s = spell.copied_bytes as f64 / length.as_secs_f64();
+        let interval =
+            std::mem::replace(&mut self.interval, Interval { start: now, ..Interval::default() });
+        let wait = interval.total_wait.checked_div(interval.waits).map(|wait| wait.as_secs_f64());
+        let copied_per_s = interval.copied_bytes as f64 / length.as_secs_f64();
         self.copied_per_s = copied_per_s.max(self.copied_per_s * SLOW_DOWN);
         let idle_for = now - self.paid_until[0].max(self.paid_until[1]);
-        if spell.copied_bytes > 0 || idle_for < SPELL {
+        if interval.copied_bytes > 0 || idle_for < INTERVAL {
             return self.adjust(wait, now);
         }
         if idle_for > FORGET_AFTER {
@@ -143,18 +144,18 @@ impl Pacer {
             self.store_time = Duration::ZERO;
         }
         if let Some(wait) = wait {
-            self.learn(wait, CALM_WEIGHT);
+            self.learn(wait, BASELINE_WEIGHT);
         }
     }
 
     fn adjust(&mut self, wait: Option<f64>, now: Instant) {
         let is_urgent = now < self.urgent_until;
-        let floor = if is_urgent { URGENT_FLOOR_BYTES_PER_S } else { FLOOR_BYTES_PER_S };
+        let min_rate = if is_urgent { URGENT_MIN_BYTES_PER_S } else { MIN_BYTES_PER_S };
         let wanted = self.wanted_after(wait);
         let useful = (self.copied_per_s * HEADROOM).max(FIRST_BYTES_PER_S);
-        self.set_rate(wanted.min(useful).max(floor), now);
-        if let Some(wait) = wait.filter(|_| wanted < floor || self.calm.is_none()) {
-            self.learn(wait, FLOOR_WEIGHT);
+        self.set_rate(wanted.min(useful).max(min_rate), now);
+        if let Some(wait) = wait.filter(|_| wanted < min_rate || self.baseline.is_none()) {
+            self.learn(wait, BASELINE_WEIGHT_AT_MIN_RATE);
         }
     }
 
@@ -169,16 +170,19 @@ impl Pacer {
 
     fn wanted_after(&mut self, wait: Option<f64>) -> f64 {
         let rate = self.bytes_per_s;
-        let haste = (AMPLE_BYTES_PER_S / rate).min(1.0).powi(2);
-        let limit = |calm: &Calm| {
-            calm.mean + calm.swing * SWINGS + (calm.mean * TOLERANCE + SLACK_S) * haste
+        let tolerance_scale = (AMPLE_BYTES_PER_S / rate).min(1.0).powi(2);
+        let limit = |baseline: &Baseline| {
+            baseline.mean
+                + baseline.deviation * TOLERATED_DEVIATIONS
+                + (baseline.mean * TOLERANCE + SLACK_S) * tolerance_scale
         };
-        let excess = wait.zip(self.calm.as_ref()).map_or(0.0, |(wait, calm)| wait / limit(calm));
-        let was_hurting = std::mem::replace(&mut self.is_hurting, excess > 1.0);
-        if !self.is_hurting {
+        let excess =
+            wait.zip(self.baseline.as_ref()).map_or(0.0, |(wait, baseline)| wait / limit(baseline));
+        let was_delaying_writes = std::mem::replace(&mut self.is_delaying_writes, excess > 1.0);
+        if !self.is_delaying_writes {
             return (rate * WARM_UP).min(self.safe_bytes_per_s).max(rate * SPEED_UP);
         }
-        if was_hurting {
+        if was_delaying_writes {
             return rate * SLOW_DOWN;
         }
         self.safe_bytes_per_s = rate.min(self.copied_per_s) * SLOW_DOWN;
@@ -186,9 +190,9 @@ impl Pacer {
     }
 
     fn learn(&mut self, wait: f64, weight: f64) {
-        let calm = self.calm.get_or_insert(Calm { mean: wait, swing: 0.0 });
-        calm.swing += ((wait - calm.mean).abs() - calm.swing) * weight;
-        calm.mean += (wait - calm.mean) * weight;
+        let baseline = self.baseline.get_or_insert(Baseline { mean: wait, deviation: 0.0 });
+        baseline.deviation += ((wait - baseline.mean).abs() - baseline.deviation) * weight;
+        baseline.mean += (wait - baseline.mean) * weight;
     }
 }
 
@@ -196,29 +200,32 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    const CALM: Duration = Duration::from_millis(5);
+    const BASELINE: Duration = Duration::from_millis(5);
     const STEP: Duration = Duration::from_millis(1);
 
     /// After a calm second, replicas flat out over a link with this much to spare, on which live
     /// writes queue behind the history. Returns the rate reached and their mean wait.
-    fn replica_with(spare_bytes_per_s: f64) -> (f64, Duration) {
-        replica_amid(spare_bytes_per_s, |_| Duration::ZERO)
+    fn backfill_with_spare(spare_bytes_per_s: f64) -> (f64, Duration) {
+        backfill_with_noise(spare_bytes_per_s, |_| Duration::ZERO)
     }
 
     /// `noise` is how much longer writes wait at a given millisecond, for other reasons.
-    fn replica_amid(spare_bytes_per_s: f64, noise: impl Fn(u32) -> Duration) -> (f64, Duration) {
+    fn backfill_with_noise(
+        spare_bytes_per_s: f64,
+        noise: impl Fn(u32) -> Duration,
+    ) -> (f64, Duration) {
         let (mut pacer, mut now) = (Pacer::default(), Instant::default());
         let (mut queued, mut copied, mut waited) = (0.0, 0.0, Duration::ZERO);
         let capacity = spare_bytes_per_s + 80e6;
         for step in 0..21_000 {
             now = now + STEP;
-            if step >= 1000 && pacer.next_turn(Way::Fetching) <= now {
+            if step >= 1000 && pacer.next_turn(Direction::Fetching) <= now {
                 let bytes = pacer.chunk_bytes(8 << 20);
-                pacer.charge(Way::Fetching, bytes as usize, now);
+                pacer.charge(Direction::Fetching, bytes as usize, now);
                 (queued, copied) = (queued + f64::from(bytes), copied + f64::from(bytes));
             }
             queued = (queued - spare_bytes_per_s * STEP.as_secs_f64()).max(0.0);
-            let wait = CALM + noise(step) + Duration::from_secs_f64(queued / capacity);
+            let wait = BASELINE + noise(step) + Duration::from_secs_f64(queued / capacity);
             waited += wait;
             pacer.observe(wait);
             pacer.tick(now);
@@ -228,30 +235,30 @@ mod tests {
 
     #[test]
     fn backfill_takes_what_is_spare() {
-        assert!(replica_with(5e9).0 > 500e6);
+        assert!(backfill_with_spare(5e9).0 > 500e6);
     }
 
     #[test]
-    fn trouble_that_is_not_of_its_making_costs_backfill_little_more_than_its_length() {
+    fn backfill_recovers_quickly_from_latency_that_it_did_not_cause() {
         let noise = |ms| match ms {
             3000..5000 => Duration::from_millis(100),
             1000.. if ms % 500 < 100 => Duration::from_millis(6),
             _ => Duration::ZERO,
         };
-        let (rate, _) = replica_amid(400e6, noise);
+        let (rate, _) = backfill_with_noise(400e6, noise);
         assert!(rate > 200e6, "{rate}");
     }
 
     #[test]
     fn backfill_yields_to_live_writes() {
-        let (rate, wait) = replica_with(16e6);
-        assert!((FLOOR_BYTES_PER_S..16e6).contains(&rate), "{rate}");
-        assert!(wait < CALM * 3 / 2, "{wait:?}");
+        let (rate, wait) = backfill_with_spare(16e6);
+        assert!((MIN_BYTES_PER_S..16e6).contains(&rate), "{rate}");
+        assert!(wait < BASELINE * 3 / 2, "{wait:?}");
     }
 
     #[test]
-    fn with_nothing_to_spare_backfill_falls_to_its_floor_and_never_stops() {
-        let (rate, _) = replica_with(0.0);
-        assert!((FLOOR_BYTES_PER_S..1.5 * FLOOR_BYTES_PER_S).contains(&rate), "{rate}");
+    fn with_nothing_to_spare_backfill_falls_to_its_minimum_rate_and_never_stops() {
+        let (rate, _) = backfill_with_spare(0.0);
+        assert!((MIN_BYTES_PER_S..1.5 * MIN_BYTES_PER_S).contains(&rate), "{rate}");
     }
 }

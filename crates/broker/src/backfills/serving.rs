@@ -7,7 +7,7 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
 use hawser_storage::Priority;
 
-use super::pacer::Way;
+use super::pacer::Direction;
 use super::{Backfills, throttle};
 use crate::Broker;
 
@@ -30,7 +30,7 @@ impl Broker {
         }
         while self.backfills.reading < READS_AT_ONCE
             && !self.backfills.requests.is_empty()
-            && self.is_turn_for(Way::Serving)
+            && self.is_turn_for(Direction::Serving)
             && let Some((node, request)) = self.next_to_serve()
         {
             self.serve_range(node, request);
@@ -51,7 +51,7 @@ impl Broker {
             broker.backfills.reading -= 1;
             broker.backfills.may_proceed = true;
             let bytes = read.as_ref().map_or(0, Chunk::size);
-            broker.backfills.pacer.charge(Way::Serving, bytes, began);
+            broker.backfills.pacer.charge(Direction::Serving, bytes, began);
             let provenance =
                 broker.replicas.get(source).map(|it| it.replica.log.provenance(earlier));
             broker.reply_with_range(to, request, read.ok().zip(provenance));

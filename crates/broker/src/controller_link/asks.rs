@@ -18,7 +18,7 @@ use crate::broker::Then;
 use crate::{Broker, Effect};
 
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
-const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
+const OPERATOR_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Asks {
@@ -39,14 +39,14 @@ impl Broker {
     pub(crate) fn ask(
         &mut self,
         request: Request,
-        patience: Duration,
+        timeout: Duration,
         then: impl FnOnce(&mut Self, Option<Reply>) + Send + 'static,
     ) {
         let now = self.clock.now();
         let asks = &mut self.controller.asks;
         asks.last_serial += 1;
         let (serial, then) = (asks.last_serial, Box::new(then));
-        let ask = Ask { request, asked_at: now, deadline: now + patience, answer: None, then };
+        let ask = Ask { request, asked_at: now, deadline: now + timeout, answer: None, then };
         asks.open.insert(serial, ask);
         self.send_ask(serial);
     }
@@ -56,7 +56,7 @@ impl Broker {
             let reply = Some(Reply::Forbidden(rejection));
             return self.effects.push(Effect::Answer { id, reply });
         }
-        self.ask(request, OPERATOR_PATIENCE, move |broker, reply| {
+        self.ask(request, OPERATOR_TIMEOUT, move |broker, reply| {
             broker.effects.push(Effect::Answer { id, reply });
         });
     }

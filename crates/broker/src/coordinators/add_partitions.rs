@@ -24,7 +24,7 @@ use crate::broker::Then;
 use crate::timers::Timer;
 
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
-const PATIENCE: Duration = Duration::from_secs(2);
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Whoever writes in a transaction.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,7 +79,7 @@ impl Broker {
         &self,
         writer: ProducerIdentity,
         partition: PartitionId,
-        vouched: Option<TransactionSerial>,
+        granted_serial: Option<TransactionSerial>,
     ) -> Option<Admission> {
         let partition = self.cluster.partition(partition).ok_or(ErrorCode::UnknownTopicOrPartition);
         let log = match partition.and_then(|partition| self.leading(partition)) {
@@ -90,7 +90,7 @@ impl Broker {
         let is_open = epoch == Some(writer.epoch) && log.in_transaction(writer.id);
         if epoch > Some(writer.epoch) {
             Some(Err(ErrorCode::ProducerFenced))
-        } else if is_open || log.awaits_marker(writer.id, vouched?) {
+        } else if is_open || log.awaits_marker(writer.id, granted_serial?) {
             Some(Ok(()))
         } else {
             // The answer is about a transaction that has since ended. A retry will ask afresh.
@@ -109,7 +109,11 @@ impl Broker {
                 let transactional_id = transactional_id.clone();
                 let add_partitions =
                     AddPartitions { transactional_id, producer, protocol, partitions };
-                self.send_add_partitions(serial, add_partitions, self.clock.now() + PATIENCE);
+                self.send_add_partitions(
+                    serial,
+                    add_partitions,
+                    self.clock.now() + COORDINATOR_TIMEOUT,
+                );
             }
         }
     }
@@ -153,9 +157,9 @@ impl Broker {
             Protocol::V2 => Call::Add { producer, partitions },
         };
         self.call_transactions(&transactional_id, call, move |broker, result| {
-            let is_passing =
+            let is_transient =
                 |code: ErrorCode| code.is_retriable() || code == ErrorCode::ConcurrentTransactions;
-            if !result.is_err_and(is_passing) {
+            if !result.is_err_and(is_transient) {
                 let result = result.map(|granted| granted.serial).map_err(|code| code.code());
                 broker.send(from, Message::PartitionsAdded(id, result).into());
             }
@@ -168,7 +172,7 @@ impl Broker {
         call: Call,
         then: impl FnOnce(&mut Self, Result<Granted, ErrorCode>) + Send + 'static,
     ) {
-        self.petition(
+        self.call_coordinator_deferred(
             id,
             |transactions: &mut Transactions, context, ticket| {
                 transactions.call(context, id, ticket, call)

@@ -20,7 +20,7 @@ use crate::gather::Part;
 use crate::lookup::Leading;
 
 /// The coordinator sends the marker again long before this.
-const PATIENCE: Duration = Duration::from_secs(1);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Broker {
     pub(super) fn deliver(&mut self, Delivery { transactional_id, marker, partitions }: Delivery) {
@@ -42,7 +42,7 @@ impl Broker {
     pub(super) fn take_marker(&mut self, from: NodeId, delivery: Delivery) {
         let Delivery { transactional_id, marker, partitions } = delivery;
         let begin = |broker: &mut Self, partition, part: Part<_>| {
-            broker.mark(partition, marker, move |broker, done| {
+            broker.write_marker(partition, marker, move |broker, done| {
                 part.fill(broker, done.then_some(partition));
             });
         };
@@ -53,17 +53,18 @@ impl Broker {
         });
     }
 
-    pub(super) fn take_receipt(&mut self, receipt: &Delivery) {
-        if let Ok(tenure) = self.office_for::<Transactions>(&receipt.transactional_id, Intent::Read)
+    pub(super) fn take_marker_written(&mut self, receipt: &Delivery) {
+        if let Ok(shard_id) =
+            self.shard_for::<Transactions>(&receipt.transactional_id, Intent::Read)
         {
-            self.prompt(tenure, |transactions: &mut Transactions, context| {
+            self.run_and_publish(shard_id, |transactions: &mut Transactions, context| {
                 transactions.delivered(context, receipt);
             });
         }
     }
 
     /// `then` learns whether the marker is committed.
-    fn mark(
+    fn write_marker(
         &mut self,
         partition: PartitionId,
         marker: Marker,
@@ -92,11 +93,11 @@ impl Broker {
         };
         let entry = Entry::Marker(marker);
         if self.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
-            let Ok(tenure) = self.open_office::<Groups>(partition.index, Intent::Write) else {
+            let Ok(shard_id) = self.loaded_shard::<Groups>(partition.index, Intent::Write) else {
                 return then(self, false);
             };
-            let office = self.office::<Groups>(tenure).expect("it was just found");
-            office.machine.replay(&entry).expect("groups understand markers");
+            let shard = self.shard::<Groups>(shard_id).expect("it was just found");
+            shard.machine.replay(&entry).expect("groups understand markers");
         }
         self.append_entry(replica_id, &entry);
         self.when_marked(replica_id, then);
@@ -108,7 +109,7 @@ impl Broker {
         then: impl FnOnce(&mut Self, bool) + Send + 'static,
     ) {
         let end = self.as_leading(replica_id).expect("it was just found").log.end();
-        self.when_committed(replica_id, last(end), PATIENCE, |broker, outcome| {
+        self.when_committed(replica_id, last(end), COMMIT_TIMEOUT, |broker, outcome| {
             then(broker, outcome.is_ok())
         });
     }

@@ -23,7 +23,7 @@ impl Broker {
         if self.cluster.topic_named(M::TOPIC).is_some() {
             return then(self);
         }
-        let waiting = &mut M::department(&mut self.coordinators).awaiting_topic;
+        let waiting = &mut M::shard_set(&mut self.coordinators).awaiting_topic;
         waiting.push(Box::new(|broker, ()| then(broker)));
         if waiting.len() > 1 {
             return;
@@ -42,7 +42,7 @@ impl Broker {
             {
                 tracing::warn!("cannot create {} yet: {}", M::TOPIC, rejection.message);
             }
-            let waiting = &mut M::department(&mut broker.coordinators).awaiting_topic;
+            let waiting = &mut M::shard_set(&mut broker.coordinators).awaiting_topic;
             std::mem::take(waiting).into_iter().for_each(|then| then(broker, ()));
         });
     }

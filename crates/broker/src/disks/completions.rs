@@ -20,13 +20,15 @@ impl Broker {
                 self.take_durable(slot, ticket);
             }
             Completion::CatchingUp => {
-                let allowance = self.jury.allowance(self.config.settings.disk_timeout);
+                let allowance = self.overload_detector.allowance(self.config.settings.disk_timeout);
                 let now = self.clock.now();
                 disk.health.finished(0, disk.writes.backlog(now), allowance, now);
             }
             Completion::Read { id, result } => self.finish_read(slot, id, result),
             Completion::FoundTime { id, result } => self.finish_search(slot, id, result),
-            Completion::Searching => self.disks.reads.note_progress(slot, self.jury.time()),
+            Completion::Searching => {
+                self.disks.reads.note_progress(slot, self.overload_detector.time())
+            }
             Completion::ReadHeaders { id, result } => self.finish_headers(slot, id, result),
             Completion::Filled { replica_id, range, stored } => {
                 self.finish_fill(replica_id, range, stored)
@@ -64,21 +66,21 @@ impl Broker {
             }
             Completion::Scrubbing(progress) => disk.scrub = progress,
             Completion::Full(is_full) => {
-                let news = if is_full { "a disk is full" } else { "a disk has room again" };
-                tracing::warn!(path = disk.path, "{news}");
+                let status = if is_full { "a disk is full" } else { "a disk has room again" };
+                tracing::warn!(path = disk.path, "{status}");
                 disk.is_full = is_full;
                 disk.writes.restart_clock(self.clock.now());
-                self.controller.note_news();
+                self.controller.request_heartbeat();
                 self.reconcile_disk(slot);
             }
-            Completion::Failed { reason } => self.retire_disk(slot, &reason),
+            Completion::Failed { reason } => self.take_disk_offline(slot, &reason),
         }
     }
 
     /// A replica's log, even while its disk is still arriving.
     fn log_on(&mut self, slot: DiskSlot, replica_id: ReplicaId) -> Option<&mut Log> {
         let replica = match &mut self.disks.disk_mut(slot).stage {
-            Stage::Arriving(found) => {
+            Stage::Attaching(found) => {
                 &mut found.replicas.iter_mut().find(|it| it.0.id == replica_id)?.0
             }
             _ => &mut self.replicas.edit(replica_id)?.replica,
@@ -89,7 +91,7 @@ impl Broker {
     fn take_size(&mut self, replica_id: ReplicaId, bytes: u64) {
         if let Some(hosted) = self.replicas.get_mut(replica_id) {
             hosted.bytes = bytes;
-            self.controller.figures.changed(replica_id);
+            self.controller.replica_stats.changed(replica_id);
         }
     }
 }

@@ -16,8 +16,8 @@ pub struct FinalCommits {
 }
 
 impl FinalCommits {
-    pub fn keep(&mut self, disk_session: Nonce, words: Vec<FinalCommit>) {
-        self.by_disk_session.insert(disk_session, words);
+    pub fn keep(&mut self, disk_session: Nonce, commits: Vec<FinalCommit>) {
+        self.by_disk_session.insert(disk_session, commits);
     }
 
     /// Forgets those of the openings that the metadata no longer has in use.

@@ -17,14 +17,14 @@ use crate::Broker;
 
 /// A sync also pays off the time that a disk this slow takes for its bytes.
 const SLOW_BYTES_PER_S: f64 = 8e6;
-const CALM_SPELL: Duration = Duration::from_secs(3);
+const STALL_CLEARS_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Health {
     debt: Duration,
     last_finish: Instant,
     /// How long a sync has taken lately, without the wait for those before it.
-    usual_round: Duration,
+    usual_commit_time: Duration,
     /// When it last looked bad, if it is stalled.
     stalled: Option<Instant>,
 }
@@ -41,8 +41,8 @@ impl Health {
     /// It has synced `bytes`, or done a piece of the maintenance that its writes are waiting for.
     pub fn finished(&mut self, bytes: usize, backlog: Duration, allowance: Duration, now: Instant) {
         // It rises at once, so that peers hear of an overload as it begins.
-        let round = self.silence(backlog, now);
-        self.usual_round = round.max((self.usual_round * 3 + round) / 4);
+        let commit_time = self.silence(backlog, now);
+        self.usual_commit_time = commit_time.max((self.usual_commit_time * 3 + commit_time) / 4);
         self.last_finish = now;
         let for_bytes = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S);
         self.debt = self.debt.saturating_sub(allowance + for_bytes);
@@ -54,8 +54,8 @@ impl Health {
     }
 
     /// How long a sync takes just now, as far as can be told.
-    fn round(&self, backlog: Duration, now: Instant) -> Duration {
-        self.silence(backlog, now).max(self.usual_round.min(backlog))
+    fn commit_time(&self, backlog: Duration, now: Instant) -> Duration {
+        self.silence(backlog, now).max(self.usual_commit_time.min(backlog))
     }
 
     /// True if it owes a whole timeout.
@@ -71,7 +71,7 @@ impl Health {
     fn update(&mut self, looks_bad: bool, now: Instant) -> bool {
         let was_stalled = self.is_stalled();
         self.stalled =
-            looks_bad.then_some(now).or(self.stalled.filter(|&at| now - at < CALM_SPELL));
+            looks_bad.then_some(now).or(self.stalled.filter(|&at| now - at < STALL_CLEARS_AFTER));
         self.is_stalled() != was_stalled
     }
 }
@@ -80,10 +80,11 @@ impl Disks {
     /// Of the disks that are still trusted to keep up.
     pub fn backlog_report(&self, now: Instant) -> BacklogReport {
         let mut worst = BacklogReport::default();
-        for disk in self.disks.values().filter(|it| it.is_judged() && !it.health.is_stalled()) {
+        for disk in self.disks.values().filter(|it| it.is_monitored() && !it.health.is_stalled()) {
             let backlog = disk.writes.backlog(now);
             worst.backlog = worst.backlog.max(backlog);
-            worst.group_commit_time = worst.group_commit_time.max(disk.health.round(backlog, now));
+            worst.group_commit_time =
+                worst.group_commit_time.max(disk.health.commit_time(backlog, now));
         }
         worst
     }
@@ -92,24 +93,24 @@ impl Disks {
 impl Broker {
     pub(crate) fn tick_disks(&mut self) {
         let (now, timeout) = (self.clock.now(), self.config.settings.disk_timeout);
-        let time = self.advance_jury_clock();
+        let time = self.advance_disk_clock();
         self.disks.tell_time(self.clock.cluster_now());
-        let judged = self.disks.disks.iter().filter(|(_, disk)| disk.is_judged());
-        for slot in judged.map(|(&slot, _)| slot).collect::<Vec<_>>() {
+        let monitored = self.disks.disks.iter().filter(|(_, disk)| disk.is_monitored());
+        for slot in monitored.map(|(&slot, _)| slot).collect::<Vec<_>>() {
             let reads_hang = self.are_reads_hung(slot);
             let disk = self.disks.disk_mut(slot);
             disk.forget_old_shortage(now);
             let backlog = disk.writes.backlog(now);
             let writes_hang = disk.health.spend(time, backlog, timeout);
             if disk.health.update(writes_hang || reads_hang, now) {
-                let news = match disk.health.is_stalled() {
+                let status = match disk.health.is_stalled() {
                     true if disk.is_starved() => "is waiting for file descriptors or memory",
                     true => "has stalled",
                     false => "is well again",
                 };
                 let silence = disk.health.silence(backlog, now);
-                tracing::warn!(path = disk.path, ?silence, ?backlog, reads_hang, "a disk {news}");
-                self.controller.note_news();
+                tracing::warn!(path = disk.path, ?silence, ?backlog, reads_hang, "a disk {status}");
+                self.controller.request_heartbeat();
             }
             if reads_hang {
                 self.abandon_reads(slot);
@@ -127,11 +128,11 @@ mod tests {
     const LONG_QUEUE: Duration = Duration::from_secs(60);
 
     /// When a disk that is never idle, and syncs `bytes` in each round, is found stalled.
-    fn stalls_after(round_ms: u64, bytes: usize) -> Option<Duration> {
+    fn stalls_after(commit_ms: u64, bytes: usize) -> Option<Duration> {
         let mut health = Health::default();
         (1..1000).map(|ticks| TICK * ticks).find(|&time| {
             let now = Instant::default() + time;
-            if now - health.last_finish > Duration::from_millis(round_ms) {
+            if now - health.last_finish > Duration::from_millis(commit_ms) {
                 health.finished(bytes, LONG_QUEUE, TIMEOUT / 4, now);
             }
             health.spend(TICK, LONG_QUEUE, TIMEOUT)

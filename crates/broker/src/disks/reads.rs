@@ -118,7 +118,7 @@ impl Broker {
             .get(replica_id)
             .filter(|hosted| range.start >= hosted.replica.log.start());
         let Some(hosted) = hosted else { return reader.fail(self, ReadError::Gone) };
-        let (slot, now) = (hosted.slot, self.jury.time());
+        let (slot, now) = (hosted.slot, self.overload_detector.time());
         let range = range.start..range.end.min(hosted.replica.log.stored_end());
         if range.is_empty() || self.are_reads_hung(slot) {
             return reader.fail(self, ReadError::Missing);
@@ -132,19 +132,25 @@ impl Broker {
     }
 
     pub(super) fn finish_read(&mut self, slot: DiskSlot, id: ReadId, result: ReadResult) {
-        if let Some(Reader::Range(then)) = self.disks.reads.answered(slot, id, self.jury.time()) {
+        if let Some(Reader::Range(then)) =
+            self.disks.reads.answered(slot, id, self.overload_detector.time())
+        {
             then(self, result);
         }
     }
 
     pub(super) fn finish_headers(&mut self, slot: DiskSlot, id: ReadId, result: HeadersResult) {
-        if let Some(Reader::Headers(then)) = self.disks.reads.answered(slot, id, self.jury.time()) {
+        if let Some(Reader::Headers(then)) =
+            self.disks.reads.answered(slot, id, self.overload_detector.time())
+        {
             then(self, result);
         }
     }
 
     pub(super) fn finish_search(&mut self, slot: DiskSlot, id: ReadId, result: SearchResult) {
-        if let Some(Reader::Time(then)) = self.disks.reads.answered(slot, id, self.jury.time()) {
+        if let Some(Reader::Time(then)) =
+            self.disks.reads.answered(slot, id, self.overload_detector.time())
+        {
             then(self, result);
         }
     }
@@ -155,12 +161,13 @@ impl Broker {
         let is_writing = (self.disks.disks.get(&slot))
             .is_some_and(|disk| disk.health.has_written_within(long, self.clock.now()));
         let allowed = if is_writing { long } else { TIMEOUTS_PER_READ * timeout };
-        self.disks.reads.silence(slot, self.jury.time()) > allowed
+        self.disks.reads.silence(slot, self.overload_detector.time()) > allowed
     }
 
     pub(super) fn abandon_reads(&mut self, slot: DiskSlot) {
         let on_disk = (slot, ReadId(0))..=(slot, ReadId(u64::MAX));
-        let readers: Vec<_> = self.disks.reads.waiting.extract_if(on_disk, |_, _| true).collect();
-        readers.into_iter().for_each(|(_, reader)| reader.fail(self, ReadError::Missing));
+        let group_offsets: Vec<_> =
+            self.disks.reads.waiting.extract_if(on_disk, |_, _| true).collect();
+        group_offsets.into_iter().for_each(|(_, reader)| reader.fail(self, ReadError::Missing));
     }
 }

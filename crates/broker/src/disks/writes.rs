@@ -14,15 +14,15 @@ use hawser_replication::Log;
 use hawser_storage::{Change, Command, Ticket};
 
 use super::Disks;
-use crate::{Broker, DiskSlot, DiskVitals, Effect, Waits};
+use crate::{Broker, DiskMetrics, DiskSlot, Effect, WaitHistogram};
 
 #[derive(Default)]
 pub struct Writes {
     last_ticket: Ticket,
     staged: Vec<Change>,
     staged_replicas: Vec<ReplicaId>,
-    unsynced: VecDeque<Write>,
-    sync_waits: Waits,
+    awaiting_fsync: VecDeque<Write>,
+    fsync_waits: WaitHistogram,
 }
 
 struct Write {
@@ -35,12 +35,12 @@ struct Write {
 impl Writes {
     /// How long the oldest unsynced write has waited.
     pub fn backlog(&self, now: Instant) -> Duration {
-        self.unsynced.front().map_or(Duration::ZERO, |oldest| now - oldest.since)
+        self.awaiting_fsync.front().map_or(Duration::ZERO, |oldest| now - oldest.since)
     }
 
     /// Waiting for room was not the disk's slowness.
     pub fn restart_clock(&mut self, now: Instant) {
-        self.unsynced.iter_mut().for_each(|write| write.since = now);
+        self.awaiting_fsync.iter_mut().for_each(|write| write.since = now);
     }
 
     fn next_ticket(&self) -> Ticket {
@@ -49,20 +49,20 @@ impl Writes {
 }
 
 impl Disks {
-    pub fn vitals(&self, now: Instant) -> Vec<DiskVitals> {
-        let vitals = self.disks.values().map(|disk| DiskVitals {
+    pub fn metrics(&self, now: Instant) -> Vec<DiskMetrics> {
+        let metrics = self.disks.values().map(|disk| DiskMetrics {
             path: disk.path.clone(),
             report: disk.report(),
             backlog: disk.writes.backlog(now),
             deferred_bytes: disk.deferred_bytes,
             scrub: disk.scrub,
-            sync_waits: disk.writes.sync_waits.clone(),
+            fsync_waits: disk.writes.fsync_waits.clone(),
         });
-        vitals.collect()
+        metrics.collect()
     }
 
-    pub fn are_synced(&self) -> bool {
-        self.disks.values().all(|disk| disk.writes.unsynced.is_empty())
+    pub fn are_fsynced(&self) -> bool {
+        self.disks.values().all(|disk| disk.writes.awaiting_fsync.is_empty())
     }
 
     pub fn stage(&mut self, slot: DiskSlot, change: Change) {
@@ -88,7 +88,7 @@ impl Broker {
             writes.last_ticket = ticket;
             let replicas = std::mem::take(&mut writes.staged_replicas);
             let record_bytes = writes.staged.iter().map(record_bytes).sum();
-            writes.unsynced.push_back(Write {
+            writes.awaiting_fsync.push_back(Write {
                 ticket,
                 since: self.clock.now(),
                 record_bytes,
@@ -107,9 +107,11 @@ impl Broker {
         let disk = self.disks.disk_mut(slot);
         let waited = disk.writes.backlog(self.clock.now());
         let mut bytes = 0;
-        disk.writes.sync_waits.observe(waited);
+        disk.writes.fsync_waits.observe(waited);
         self.backfills.pacer.observe(waited);
-        while let Some(write) = disk.writes.unsynced.pop_front_if(|write| write.ticket <= ticket) {
+        while let Some(write) =
+            disk.writes.awaiting_fsync.pop_front_if(|write| write.ticket <= ticket)
+        {
             bytes += write.record_bytes;
             for replica_id in write.replicas {
                 if let Some(hosted) = self.replicas.edit(replica_id) {
@@ -117,7 +119,7 @@ impl Broker {
                 }
             }
         }
-        let allowance = self.jury.allowance(self.config.settings.disk_timeout);
+        let allowance = self.overload_detector.allowance(self.config.settings.disk_timeout);
         disk.health.finished(bytes, waited, allowance, self.clock.now());
     }
 }

@@ -38,7 +38,7 @@ impl Broker {
             self.replicas.offline.remove(&replica_id);
         } else {
             self.replicas.offline.insert(replica_id);
-            self.controller.note_news();
+            self.controller.request_heartbeat();
         }
 
         let hosted = self.replicas.edit(replica_id).expect("it is held");

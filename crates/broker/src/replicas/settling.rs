@@ -64,7 +64,7 @@ impl Broker {
         let hosted = self.replicas.hosted.get_mut(&replica_id).expect("it is being settled");
         let partition = hosted.replica.partition;
         let (leader, log) = hosted.replica.as_leader().expect("it was just seen to lead");
-        leader.excuse_followers(|node| self.jury.excused_at(node));
+        leader.excuse_followers(|node| self.overload_detector.excused_at(node));
         leader.advance_commit(log);
         if let Some(proposal) = leader.review(partition, log, &self.cluster, timeout, now) {
             self.controller.propose(proposal.clone());
@@ -92,10 +92,10 @@ impl Broker {
         let hosted = self.replicas.hosted.get_mut(&replica_id).expect("it is being settled");
         let log = &mut hosted.replica.log;
         let now = self.clock.cluster_now();
-        if self.replicas.saving.is_left() {
+        if self.replicas.saving.has_remaining() {
             self.replicas.saving.spend(log.expire_producers(now));
         }
-        if log.is_save_due() && self.replicas.saving.is_left() {
+        if log.is_save_due() && self.replicas.saving.has_remaining() {
             self.replicas.saving.spend(log.save());
         }
         self.disks.stage_changes_of(hosted.slot, replica_id, log);
@@ -110,7 +110,7 @@ impl Broker {
             }
         }
         if !log.gaps().is_empty() && self.backfills.want(replica_id, hosted.slot) {
-            self.controller.figures.changed(replica_id);
+            self.controller.replica_stats.changed(replica_id);
         }
         log.is_save_due()
     }

@@ -25,9 +25,10 @@ const TOO_MANY: &str = "one answer lists at most 250,000 producers; ask about fe
 pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeProducersRequest) {
     let topics = distinct(request.topics, |topic| topic.name.clone());
     let rights = broker.rights(id);
-    let mut room = MOST_PRODUCERS;
-    let begin =
-        |broker: &mut Broker, topic, part| describe_topic(broker, &rights, &mut room, topic, part);
+    let mut remaining = MOST_PRODUCERS;
+    let begin = |broker: &mut Broker, topic, part| {
+        describe_topic(broker, &rights, &mut remaining, topic, part)
+    };
     broker.gather(topics, begin, move |broker, topics| {
         broker.respond(id, DescribeProducersResponse::default().with_topics(topics));
     });
@@ -36,13 +37,13 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeProducersRequ
 fn describe_topic(
     broker: &mut Broker,
     rights: &Rights,
-    room: &mut usize,
+    remaining: &mut usize,
     asked: TopicRequest,
     part: Part<TopicResponse>,
 ) {
     let topic = TopicRef::Name(asked.name.0.clone());
     let begin = |broker: &mut Broker, index, part| {
-        describe_partition(broker, rights, room, &topic, index, part)
+        describe_partition(broker, rights, remaining, &topic, index, part)
     };
     broker.gather(distinct(asked.partition_indexes, i32::clone), begin, |broker, partitions| {
         part.fill(
@@ -55,7 +56,7 @@ fn describe_topic(
 fn describe_partition(
     broker: &mut Broker,
     rights: &Rights,
-    room: &mut usize,
+    remaining: &mut usize,
     topic: &TopicRef,
     index: i32,
     part: Part<PartitionResponse>,
@@ -76,7 +77,7 @@ fn describe_partition(
         Some(it) if !it.leader.knows_high_watermark(it.log) => Err(ErrorCode::NotLeaderOrFollower),
         _ => producers(
             &broker.replicas.get(replica_id).ok_or(ErrorCode::KafkaStorageError)?.replica.log,
-            room,
+            remaining,
         ),
     });
     match replica_id {
@@ -98,9 +99,11 @@ fn own_replica(broker: &Broker, topic: &TopicRef, index: i32) -> Result<ReplicaI
 }
 
 /// As of the replica's high watermark.
-fn producers(log: &Log, room: &mut usize) -> Result<Vec<ProducerState>, ErrorCode> {
+fn producers(log: &Log, remaining: &mut usize) -> Result<Vec<ProducerState>, ErrorCode> {
     let producer_state = log.producer_state();
-    *room = room.checked_sub(producer_state.producers.count()).ok_or(ErrorCode::PolicyViolation)?;
+    *remaining = remaining
+        .checked_sub(producer_state.producers.count())
+        .ok_or(ErrorCode::PolicyViolation)?;
     let describe = |producer: &Producer| {
         let open_since = producer_state.transactions.open_since(producer.id);
         ProducerState::default()

@@ -24,7 +24,7 @@ use session::{SessionKey, Wanted};
 /// From this version on, topics are named by id.
 const TOPIC_ID_VERSION: i16 = 13;
 /// Kafka's "debugging replica".
-const INSPECTOR: BrokerId = BrokerId(-2);
+const DEBUGGING_REPLICA: BrokerId = BrokerId(-2);
 /// Bounds the memory that one answer takes, whatever the client would accept.
 const MOST_BYTES: usize = 16 << 20;
 /// A waiting fetch counts its batches again at every commit. So this many are enough to answer
@@ -49,7 +49,7 @@ struct Reader {
     committed_only: bool,
     rack: StrBytes,
     /// Wants this broker's replica, whether it leads or not, so as to compare it with the others.
-    is_inspector: bool,
+    is_debugging_replica: bool,
 }
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRequest) {
@@ -72,8 +72,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
             rights,
             committed_only: request.isolation_level == READ_COMMITTED,
             rack: request.rack_id,
-            is_inspector: [request.replica_id, request.replica_state.replica_id]
-                .contains(&INSPECTOR),
+            is_debugging_replica: [request.replica_id, request.replica_state.replica_id]
+                .contains(&DEBUGGING_REPLICA),
         },
         timer: None,
     });
@@ -85,7 +85,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
     let due = broker.clock.now() + wait.min(LONGEST_WAIT);
     let timer = broker.timers.set(due, move |broker| {
         // A leader that has been cut off would otherwise keep its readers waiting for ever.
-        let in_doubt = broker.controller.is_out_of_touch(broker.clock.now());
+        let in_doubt = broker.controller.is_unreachable(broker.clock.now());
         answer::answer(broker, key, in_doubt);
     });
     broker.fetches.session(key).open.as_mut().expect("it was just opened").timer = Some(timer);

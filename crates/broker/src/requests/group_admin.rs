@@ -33,7 +33,7 @@ pub fn list(broker: &mut Broker, id: RequestId, request: ListGroupsRequest) {
     };
     let rights = broker.rights(id);
     let sees_all = rights.allows(Describe, Resource::Cluster);
-    broker.consult_all(
+    broker.call_all_coordinators(
         |groups: &mut Groups, _| {
             let wanted = groups.list().filter(|group| {
                 passes(&request.states_filter, &group.group_state)
@@ -151,7 +151,7 @@ fn for_each_group<T: Send + 'static>(
             return part.fill(broker, (group, Err(code)));
         }
         let name = group.clone();
-        broker.consult(
+        broker.call_coordinator(
             &name,
             intent,
             |groups, context| act(groups, context, &name),
@@ -178,7 +178,7 @@ pub fn delete_offsets(broker: &mut Broker, id: RequestId, request: OffsetDeleteR
     let delete = |groups: &mut Groups, context: &mut Context| {
         groups.delete_offsets(context, &group_id, &known)
     };
-    broker.consult(&group_id, Intent::Write, delete, move |broker, results| {
+    broker.call_coordinator(&group_id, Intent::Write, delete, move |broker, results| {
         let response = OffsetDeleteResponse::default().with_error_code(code_of(&results));
         let Ok(mut results) = results.map(Vec::into_iter) else {
             return broker.respond(id, response);

@@ -8,7 +8,7 @@ use hawser_model::{ProducerEpoch, ProducerIdentity};
 use hawser_protocol::kafka::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use hawser_protocol::kafka::{self, ErrorCode};
 
-use super::transactions::in_older_words;
+use super::transactions::downgrade_error;
 use crate::{Broker, RequestId};
 
 /// From this version on, clients know of PRODUCER_FENCED.
@@ -19,7 +19,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitPro
         return respond(broker, id, Err(code));
     }
     let Some(broker_epoch) =
-        broker.controller.broker_epoch().filter(|_| broker.producer_ids.has_free_space())
+        broker.controller.broker_epoch().filter(|_| broker.producer_ids.has_ids_left())
     else {
         return respond(broker, id, Err(ErrorCode::CoordinatorNotAvailable));
     };
@@ -36,7 +36,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: InitPro
         former: ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch),
     };
     broker.call_transactions(transactional_id, init, move |broker, result| {
-        let result = result.map_err(|code| in_older_words(code, version < FENCED_VERSION));
+        let result = result.map_err(|code| downgrade_error(code, version < FENCED_VERSION));
         respond(broker, id, result.map(|granted| granted.producer));
     });
 }

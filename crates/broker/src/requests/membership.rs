@@ -24,15 +24,15 @@ use crate::{Broker, RequestId};
 const LEAVE_BATCH_VERSION: i16 = 3;
 /// Far shorter than any session.
 const WAIT_FOR_LOAD: Duration = Duration::from_secs(1);
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const RECHECK_AFTER: Duration = Duration::from_millis(50);
 
 pub fn join(broker: &mut Broker, id: RequestId, header: &Header, request: JoinGroupRequest) {
     let (client, member) = (client(broker, id, header), request.member_id.clone());
     let refusal = |code| JoinGroupResponse::default().with_member_id(member).with_error_code(code);
-    if let Err(code) = may_belong(broker, id, &request.group_id) {
+    if let Err(code) = authorize_member(broker, id, &request.group_id) {
         return broker.respond(id, refusal(code.code()));
     }
-    broker.petition(
+    broker.call_coordinator_deferred(
         &request.group_id,
         |groups: &mut Groups, context, ticket| {
             groups.join(context, ticket, client, header.version, &request);
@@ -43,10 +43,10 @@ pub fn join(broker: &mut Broker, id: RequestId, header: &Header, request: JoinGr
 
 pub fn sync(broker: &mut Broker, id: RequestId, request: SyncGroupRequest) {
     let refusal = |code| SyncGroupResponse::default().with_error_code(code);
-    if let Err(code) = may_belong(broker, id, &request.group_id) {
+    if let Err(code) = authorize_member(broker, id, &request.group_id) {
         return broker.respond(id, refusal(code.code()));
     }
-    broker.petition(
+    broker.call_coordinator_deferred(
         &request.group_id,
         |groups: &mut Groups, context, ticket| groups.sync(context, ticket, &request),
         move |broker, reply| broker.respond(id, response(fit_for_sync(reply), refusal)),
@@ -64,7 +64,7 @@ fn fit_for_sync(reply: Reply) -> Reply {
     }
 }
 
-fn may_belong(broker: &Broker, id: RequestId, group: &str) -> Result<(), ErrorCode> {
+fn authorize_member(broker: &Broker, id: RequestId, group: &str) -> Result<(), ErrorCode> {
     broker.rights(id).check(Read, Resource::Group(group))
 }
 
@@ -78,7 +78,7 @@ fn response<R: Into<Response>>(reply: Reply, refusal: impl FnOnce(i16) -> R) -> 
 }
 
 pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) {
-    if let Err(code) = may_belong(broker, id, &request.group_id) {
+    if let Err(code) = authorize_member(broker, id, &request.group_id) {
         return broker.respond(id, HeartbeatResponse::default().with_error_code(code.code()));
     }
     let until = broker.clock.now() + WAIT_FOR_LOAD;
@@ -94,13 +94,13 @@ fn heartbeat_once_loaded(
     until: Instant,
 ) {
     let now = broker.clock.now();
-    let office = broker.office_for::<Groups>(&request.group_id, Intent::Read);
-    if office == Err(ErrorCode::CoordinatorLoadInProgress) && now < until {
+    let shard = broker.shard_for::<Groups>(&request.group_id, Intent::Read);
+    if shard == Err(ErrorCode::CoordinatorLoadInProgress) && now < until {
         let again = move |broker: &mut Broker| heartbeat_once_loaded(broker, id, request, until);
-        broker.timers.set(now + LOOK_AGAIN_AFTER, again);
+        broker.timers.set(now + RECHECK_AFTER, again);
         return;
     }
-    broker.consult(
+    broker.call_coordinator(
         &request.group_id,
         Intent::Read,
         |groups: &mut Groups, context| groups.heartbeat(context, &request),
@@ -115,7 +115,7 @@ fn heartbeat_once_loaded(
 }
 
 pub fn leave(broker: &mut Broker, id: RequestId, version: i16, request: LeaveGroupRequest) {
-    if let Err(code) = may_belong(broker, id, &request.group_id) {
+    if let Err(code) = authorize_member(broker, id, &request.group_id) {
         return broker.respond(id, LeaveGroupResponse::default().with_error_code(code.code()));
     }
     let listed = request.members.iter();
@@ -125,7 +125,7 @@ pub fn leave(broker: &mut Broker, id: RequestId, version: i16, request: LeaveGro
         leavers.push((&request.member_id, None));
     }
     let listed = request.members.clone();
-    broker.consult(
+    broker.call_coordinator(
         &request.group_id,
         Intent::Write,
         |groups: &mut Groups, context| groups.leave(context, &request.group_id, &leavers),
@@ -167,7 +167,7 @@ pub fn consumer_heartbeat(
     }
     let client = client(broker, id, header);
     let joins_or_leaves = request.member_epoch <= 0;
-    broker.consult(
+    broker.call_coordinator(
         &request.group_id,
         if joins_or_leaves { Intent::Write } else { Intent::Read },
         |groups: &mut Groups, context| {

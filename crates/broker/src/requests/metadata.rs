@@ -31,7 +31,8 @@ impl Broker {
     /// closed connection does.
     pub(super) fn should_send_elsewhere(&self, connection: ConnectionId) -> bool {
         let now = self.clock.now();
-        self.controller.is_out_of_touch(now) && self.connections.might_be_misled(connection, now)
+        self.controller.is_unreachable(now)
+            && self.connections.may_have_stale_leaders(connection, now)
     }
 }
 
@@ -41,7 +42,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: Metadat
     }
     let rights = broker.rights(id);
     let may_create = request.allow_auto_topic_creation && broker.config.settings.auto_create_topics;
-    let (question, denied) = sift(broker, &rights, question(version, request.topics), may_create);
+    let (question, denied) =
+        remove_denied(broker, &rights, question(version, request.topics), may_create);
     let missing = if may_create { missing_topics(broker, &question) } else { Vec::new() };
     let extras = Extras {
         rights,
@@ -71,7 +73,7 @@ fn question(version: i16, topics: Option<Vec<MetadataRequestTopic>>) -> Question
 }
 
 /// Takes out of the question what the client may not see, or would create and may not.
-fn sift(
+fn remove_denied(
     broker: &Broker,
     rights: &Rights,
     question: Question,
@@ -155,7 +157,7 @@ fn create_then_answer(
     let may_wait = broker.awaited_partitions < MOST_AWAITED_PARTITIONS;
     let answer = move |broker: &mut Broker, reply| {
         let results = if let Some(Reply::Created(results)) = reply { results } else { Vec::new() };
-        let excuses = names.into_iter().enumerate().map(|(place, name)| {
+        let creation_errors = names.into_iter().enumerate().map(|(place, name)| {
             let rejection = results.get(place).and_then(|it| it.as_ref().err());
             let refused = rejection.map(|it| it.code);
             // The client is only told to try again, so the reason must be found here.
@@ -165,11 +167,11 @@ fn create_then_answer(
                 tracing::warn!("cannot create the topic {name} yet: {}", why.message);
             }
             let lasting = [ErrorCode::InvalidTopicException, ErrorCode::PolicyViolation];
-            let excuse = lasting.into_iter().find(|code| Some(code.code()) == refused);
-            (name, excuse.unwrap_or(ErrorCode::LeaderNotAvailable))
+            let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
+            (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
-        let excuses = excuses.collect();
-        let response = extras.add_to(describe(broker, &question, &excuses));
+        let creation_errors = creation_errors.collect();
+        let response = extras.add_to(describe(broker, &question, &creation_errors));
         broker.respond(id, response);
     };
     if !may_wait {

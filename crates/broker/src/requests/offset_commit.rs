@@ -32,7 +32,7 @@ const TOPIC_ID_VERSION: i16 = 10;
 /// The TxnOffsetCommit versions that first know of TRANSACTION_ABORTABLE, and that first leave
 /// it to the broker to list the partition in the transaction.
 const ABORTABLE_VERSION: i16 = 4;
-const SECOND_PROTOCOL_VERSION: i16 = 5;
+const TRANSACTIONS_V2_VERSION: i16 = 5;
 
 /// A request's offsets, sorted into those to store and a verdict on each.
 struct Offsets {
@@ -169,7 +169,7 @@ fn store(
     then: impl FnOnce(&mut Broker, Result<(), ErrorCode>) + Send + 'static,
 ) {
     let group = commit.group;
-    broker.consult(
+    broker.call_coordinator(
         group,
         Intent::Write,
         |groups: &mut Groups, context| groups.commit(context, commit),
@@ -191,7 +191,7 @@ fn store_in_transaction(
     let Some(partition) = broker.coordinating_partition::<Groups>(&request.group_id) else {
         return then(broker, Err(ErrorCode::NotCoordinator));
     };
-    let protocol = Protocol::at(version, SECOND_PROTOCOL_VERSION);
+    let protocol = Protocol::at(version, TRANSACTIONS_V2_VERSION);
     let writer =
         Writer { transactional_id: request.transactional_id.as_str().into(), producer, protocol };
     broker.when_added_to_transaction(writer, partition, move |broker, admission| {

@@ -41,7 +41,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetF
         if let Err(code) = rights.check(Describe, Resource::Group(&asked.group_id)) {
             return part.fill(broker, refusal(code));
         }
-        broker.consult(
+        broker.call_coordinator(
             &asked.group_id,
             Intent::Read,
             |groups: &mut Groups, context| reader.read(groups, context.cluster, &asked),

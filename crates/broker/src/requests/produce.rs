@@ -4,8 +4,8 @@
 //! that a client takes as final is given only once the leader is confirmed.
 
 mod decision;
-mod probation;
 mod reply;
+mod resume_points;
 
 use std::time::Duration;
 
@@ -18,22 +18,22 @@ use hawser_protocol::kafka::{ErrorCode, Response, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
 
 use self::decision::{Decision, check_against_topic, decide};
-pub use self::probation::Probation;
 use self::reply::Reply;
+pub use self::resume_points::ResumePoints;
 use crate::coordinators::Writer;
 use crate::{Broker, RequestId};
 
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The versions that first know of TRANSACTION_ABORTABLE, and that first leave it to the leader to
 /// list its partition in a transaction.
 const ABORTABLE_VERSION: i16 = 11;
-const SECOND_PROTOCOL_VERSION: i16 = 12;
+const TRANSACTIONS_V2_VERSION: i16 = 12;
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: produce::Request) {
     let produce::Request { acks, timeout, partitions, transactional_id } = request;
-    let patience = timeout.max(LEAST_PATIENCE);
+    let timeout = timeout.max(MIN_TIMEOUT);
     let rights = broker.rights(id);
     let begin = |broker: &mut Broker, data: PartitionData, part| {
         let PartitionData { topic, index, batch } = data;
@@ -45,12 +45,10 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: produce
         match batch {
             _ if let Err(code) = permitted => reply.send(broker, Err(code.into())),
             _ if !(-1..=1).contains(&acks) => reply.refuse(broker, ErrorCode::InvalidRequiredAcks),
-            Ok(batch) if batch.contents.kind == Kind::Plain => {
-                write(broker, batch, patience, reply)
-            }
+            Ok(batch) if batch.contents.kind == Kind::Plain => write(broker, batch, timeout, reply),
             Ok(batch) => {
                 let name = transactional_id.as_ref();
-                write_in_transaction(broker, name, version, batch, patience, reply);
+                write_in_transaction(broker, name, version, batch, timeout, reply);
             }
             Err(refusal) => reply.send(broker, Err(refusal)),
         }
@@ -71,7 +69,7 @@ fn write_in_transaction(
     transactional_id: Option<&StrBytes>,
     version: i16,
     batch: Submitted,
-    patience: Duration,
+    timeout: Duration,
     reply: Reply,
 ) {
     let (Some(transactional_id), Some(Stamp { id, epoch, .. })) = (transactional_id, reply.stamp)
@@ -87,12 +85,12 @@ fn write_in_transaction(
     let writer = Writer {
         transactional_id: transactional_id.as_str().into(),
         producer: ProducerIdentity { id, epoch },
-        protocol: Protocol::at(version, SECOND_PROTOCOL_VERSION),
+        protocol: Protocol::at(version, TRANSACTIONS_V2_VERSION),
     };
     broker.when_added_to_transaction(writer, partition, move |broker, admission| {
         use ErrorCode::*;
         let code = match admission {
-            Ok(()) => return write(broker, batch, patience, reply),
+            Ok(()) => return write(broker, batch, timeout, reply),
             Err(ProducerFenced) => InvalidProducerEpoch,
             Err(InvalidTxnState) if version >= ABORTABLE_VERSION => TransactionAbortable,
             // A producer expects no word of coordinators here. This one it simply retries.
@@ -103,24 +101,24 @@ fn write_in_transaction(
     });
 }
 
-fn write(broker: &mut Broker, batch: Submitted, patience: Duration, reply: Reply) {
+fn write(broker: &mut Broker, batch: Submitted, timeout: Duration, reply: Reply) {
     let span = batch.contents.span;
     let (replica_id, base, log_append_time) = match decide(broker, &batch, &reply) {
         Ok(Decision::Append { replica_id, timestamps }) => {
             let now = broker.clock.cluster_now().latest;
             let time = (timestamps == TimestampKind::LogAppendTime).then_some(now);
             let batch = if time.is_some() { batch.with_log_append_time(now) } else { batch };
-            broker.tally.records_appended += u64::from(span);
-            broker.tally.bytes_appended += batch.size() as u64;
+            broker.counters.records_appended += u64::from(span);
+            broker.counters.bytes_appended += batch.size() as u64;
             let (leader, log) = broker.replicas.edit_leader(replica_id).expect("it was just found");
             (replica_id, leader.append(log, batch, now), time)
         }
         Ok(Decision::AlreadyThere { replica_id, base }) => {
-            broker.tally.batches_duplicate += 1;
+            broker.counters.batches_duplicate += 1;
             (replica_id, base, None)
         }
         Ok(Decision::Reject { replica_id, code }) => {
-            broker.tally.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);
+            broker.counters.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);
             return broker.when_confirmed(replica_id, move |broker, confirmed| {
                 reply.refuse(broker, if confirmed { code } else { ErrorCode::NotLeaderOrFollower });
             });
@@ -131,7 +129,7 @@ fn write(broker: &mut Broker, batch: Submitted, patience: Duration, reply: Reply
     broker.when_committed(
         replica_id,
         base + u64::from(span - 1),
-        patience,
+        timeout,
         move |broker, outcome| match outcome {
             Ok(()) => reply.acknowledge(broker, replica_id, base, log_append_time),
             Err(doubt) => reply.refuse(broker, doubt.code()),

@@ -24,7 +24,7 @@ pub fn list(broker: &mut Broker, id: RequestId, request: ListTransactionsRequest
     };
     let response = response.with_unknown_state_filters(filter.unknown_states());
     let rights = broker.rights(id);
-    broker.consult_all(
+    broker.call_all_coordinators(
         |transactions: &mut Transactions, context| transactions.list(&filter, context.now.latest),
         move |broker, listed| {
             let response = response.with_error_code(code_of(&listed));
@@ -53,7 +53,7 @@ pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeTransaction
             Ok(state)
         };
         match rights.check(Describe, Resource::TransactionalId(&name)) {
-            Ok(()) => broker.consult(&name, Intent::Read, describe, answer),
+            Ok(()) => broker.call_coordinator(&name, Intent::Read, describe, answer),
             Err(code) => answer(broker, Err(code)),
         }
     };

@@ -23,7 +23,7 @@ use crate::{Broker, RequestId};
 const FENCED_VERSION: i16 = 2;
 
 /// From this version on, EndTxn gives the producer a new epoch.
-const SECOND_PROTOCOL_VERSION: i16 = 5;
+const TRANSACTIONS_V2_VERSION: i16 = 5;
 
 pub fn add_partitions(
     broker: &mut Broker,
@@ -104,7 +104,7 @@ pub fn add_offsets(
 /// Answered once the outcome is committed. The markers follow.
 pub fn end(broker: &mut Broker, id: RequestId, version: i16, request: EndTxnRequest) {
     let outcome = if request.committed { Outcome::Commit } else { Outcome::Abort };
-    let protocol = Protocol::at(version, SECOND_PROTOCOL_VERSION);
+    let protocol = Protocol::at(version, TRANSACTIONS_V2_VERSION);
     let producer = may_transact(&broker.rights(id), &request.transactional_id)
         .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
@@ -132,12 +132,12 @@ fn call(
 ) {
     match call {
         Ok(call) => broker.call_transactions(transactional_id, call, move |broker, result| {
-            then(broker, result.map_err(|code| in_older_words(code, version < FENCED_VERSION)));
+            then(broker, result.map_err(|code| downgrade_error(code, version < FENCED_VERSION)));
         }),
         Err(code) => then(broker, Err(code)),
     }
 }
 
-pub fn in_older_words(code: ErrorCode, is_old: bool) -> ErrorCode {
+pub fn downgrade_error(code: ErrorCode, is_old: bool) -> ErrorCode {
     if is_old && code == ErrorCode::ProducerFenced { ErrorCode::InvalidProducerEpoch } else { code }
 }

@@ -45,9 +45,9 @@ pub fn broker_id(node: NodeId) -> BrokerId {
 }
 
 /// Kafka's clients know of one replica to a broker, so two on one are shown as one.
-pub fn broker_ids<'a>(members: impl Iterator<Item = &'a Replica>) -> Vec<BrokerId> {
+pub fn broker_ids<'a>(replicas: impl Iterator<Item = &'a Replica>) -> Vec<BrokerId> {
     let mut ids = Vec::new();
-    for id in members.map(|member| broker_id(member.node)) {
+    for id in replicas.map(|replica| broker_id(replica.node)) {
         if !ids.contains(&id) {
             ids.push(id);
         }

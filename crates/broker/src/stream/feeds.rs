@@ -17,8 +17,8 @@ use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, St
 use hawser_replication::{Exchange, Peer, Pending};
 
 use crate::Broker;
-use crate::ration::Ration;
 use crate::replicas::Replicas;
+use crate::tick_budget::TickBudget;
 
 /// A feed is sent once it is this large, so that the follower's disk can start on it.
 const FEED_BYTES: usize = 512 << 10;
@@ -26,7 +26,7 @@ const FEED_BYTES: usize = 512 << 10;
 /// A broker that returns needs all its replicas to jump. Serving them in one step would stall it.
 const JUMP_BYTES_PER_TICK: usize = 1 << 20;
 
-type Jumping = Ration<JUMP_BYTES_PER_TICK>;
+type Jumping = TickBudget<JUMP_BYTES_PER_TICK>;
 
 #[derive(Default)]
 pub struct Feeds {
@@ -172,7 +172,7 @@ impl Stream {
         let attempt = subscriber.attempt;
         let (leader, log) = replicas.get_mut(subscriber.leader)?.replica.as_leader()?;
         // It may have fallen out of memory while it waited in another queue.
-        if !jumping.is_left()
+        if !jumping.has_remaining()
             && let Some((peer, pending @ Pending::Jump)) = leader.pending_for(log, replica_id)
         {
             self.offer(peer, pending);
@@ -203,7 +203,7 @@ impl Stream {
     ) -> Option<Feed> {
         let (mut items, mut bytes) = (Vec::new(), 0);
         while bytes < FEED_BYTES
-            && let Some(replica_id) = self.next_due(jumping.is_left())
+            && let Some(replica_id) = self.next_due(jumping.has_remaining())
         {
             if let Some((item, size)) = self.item_for(replica_id, replicas, jumping) {
                 items.push(item);
@@ -240,7 +240,7 @@ impl Broker {
         updates
             .into_iter()
             .for_each(|(replica_id, update)| self.take_update(from, replica_id, update));
-        self.confirmations.look_again();
+        self.confirmations.recheck();
     }
 
     fn end_session(&mut self, node: NodeId, next: Stream) {

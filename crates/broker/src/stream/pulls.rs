@@ -116,7 +116,7 @@ impl Broker {
                 "the leader lacks records that this replica knows to be committed; it has stopped \
                  following and keeps them"
             );
-            self.controller.figures.changed(replica_id);
+            self.controller.replica_stats.changed(replica_id);
         }
     }
 

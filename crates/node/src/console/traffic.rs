@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_broker::Waits;
+use hawser_broker::WaitHistogram;
 use hawser_model::{Map, NodeId, Timestamp};
 use hawser_protocol::peer::status_query::{
     BrokerStats, ClusterEvent, DiskStats, Question, SecondStats,
@@ -137,7 +137,7 @@ impl Point {
 fn quantile(counts: &[u32], share: f64) -> Option<u64> {
     let mut rank = share * counts.iter().map(|&count| f64::from(count)).sum::<f64>();
     let mut lower = 0.0;
-    for ((upper, _), &count) in Waits::default().buckets().zip(counts) {
+    for ((upper, _), &count) in WaitHistogram::default().buckets().zip(counts) {
         let (upper, count) = (upper.map_or(lower, |it| it.as_micros() as f64), f64::from(count));
         if count > 0.0 && rank <= count {
             return Some((lower + (upper - lower) * rank / count).round() as u64);

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use hawser_broker::{DiskVitals, Vitals, Waits};
+use hawser_broker::{BrokerMetrics, DiskMetrics, WaitHistogram};
 use hawser_model::metadata::DiskState;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 
 #[derive(Debug)]
-pub struct Reading(pub Vitals);
+pub struct Reading(pub BrokerMetrics);
 
 impl Collector for Reading {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
@@ -22,7 +22,7 @@ impl Collector for Reading {
 
 impl Reading {
     fn encode_writes(&self, out: &mut DescriptorEncoder) -> fmt::Result {
-        let tally = &self.0.tally;
+        let tally = &self.0.counters;
         for (name, help, count) in [
             (
                 "records_appended",
@@ -68,8 +68,8 @@ impl Reading {
     }
 
     fn encode_replicas(&self, out: &mut DescriptorEncoder) -> fmt::Result {
-        let Vitals { replicas, backfilling, offline, .. } = self.0;
-        let Vitals { leading, under_replicated, under_min_isr, moving, .. } = self.0;
+        let BrokerMetrics { replicas, backfilling, offline, .. } = self.0;
+        let BrokerMetrics { leading, under_replicated, under_min_isr, moving, .. } = self.0;
         for (name, help, count) in [
             (
                 "replicas",
@@ -117,7 +117,7 @@ impl Reading {
     }
 
     fn encode_disks(&self, out: &mut DescriptorEncoder) -> fmt::Result {
-        type Value = fn(&DiskVitals) -> Option<f64>;
+        type Value = fn(&DiskMetrics) -> Option<f64>;
         let gauges: [(_, _, Value); _] = [
             (
                 "disk_online",
@@ -181,9 +181,9 @@ impl Reading {
                     queueing included. A disk that stands out here slows every partition that has \
                     a replica on it.";
         let mut family = out.encode_descriptor(name, help, None, MetricType::Histogram)?;
-        disks
-            .iter()
-            .try_for_each(|(label, disk)| histogram(family.encode_family(label)?, &disk.sync_waits))
+        disks.iter().try_for_each(|(label, disk)| {
+            histogram(family.encode_family(label)?, &disk.fsync_waits)
+        })
     }
 }
 
@@ -191,7 +191,7 @@ fn label(path: &str) -> [(&'static str, String); 1] {
     [("disk", super::escape(path))]
 }
 
-fn histogram(mut metric: MetricEncoder, waits: &Waits) -> fmt::Result {
+fn histogram(mut metric: MetricEncoder, waits: &WaitHistogram) -> fmt::Result {
     let buckets =
         waits.buckets().map(|(bound, n)| (bound.map_or(f64::MAX, |it| it.as_secs_f64()), n));
     let buckets: Vec<_> = buckets.collect();

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_broker::{Broker, DiskVitals, Vitals, Waits};
+use hawser_broker::{Broker, BrokerMetrics, DiskMetrics, WaitHistogram};
 use hawser_model::Now;
 use hawser_protocol::peer::status_query::{BrokerStats, DiskStats, SecondStats};
 use parking_lot::Mutex;
@@ -33,7 +33,7 @@ struct Record {
 
 struct Reading {
     at: Now,
-    vitals: Vitals,
+    vitals: BrokerMetrics,
     bytes_out: u64,
 }
 
@@ -82,7 +82,7 @@ impl Record {
     fn add(&mut self, before: &Reading, after: &Reading) {
         let elapsed = (after.at.instant - before.at.instant).as_secs_f64();
         let rate = |count: u64| (count as f64 / elapsed).round() as u64;
-        let (old, new) = (&before.vitals.tally, &after.vitals.tally);
+        let (old, new) = (&before.vitals.counters, &after.vitals.counters);
         let waits = new.commit_waits.since(&old.commit_waits);
         if self.seconds.len() == RECORDED_SECONDS as usize {
             self.seconds.pop_front();
@@ -99,11 +99,11 @@ impl Record {
     }
 }
 
-fn disk_stats(before: &Vitals, disk: &DiskVitals) -> Option<DiskStats> {
+fn disk_stats(before: &BrokerMetrics, disk: &DiskMetrics) -> Option<DiskStats> {
     let report = disk.report?;
     let is_same =
-        |old: &&DiskVitals| old.report.is_some_and(|it| it.disk_session == report.disk_session);
-    let old = before.disks.iter().find(is_same).map(|old| &old.sync_waits);
-    let mean = disk.sync_waits.since(old.unwrap_or(&Waits::default())).mean();
+        |old: &&DiskMetrics| old.report.is_some_and(|it| it.disk_session == report.disk_session);
+    let old = before.disks.iter().find(is_same).map(|old| &old.fsync_waits);
+    let mean = disk.fsync_waits.since(old.unwrap_or(&WaitHistogram::default())).mean();
     Some(DiskStats { disk: report.disk, sync_micros: mean.max(disk.backlog).as_micros() as u64 })
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_access::{Rights, User};
-use hawser_broker::{Broker, ConnectionId, DiskEvent, DiskSlot, Effect, Event, Found, RequestId};
+use hawser_broker::{
+    Broker, ConnectionId, DiskEvent, DiskSlot, Effect, Event, RecoveredDisk, RequestId,
+};
 use hawser_controller::{Controller, Store};
 use hawser_model::metadata::Cluster;
 use hawser_model::{DiskId, Instant, Map, NodeId, Nonce, Now, PartitionId, Timestamp};
@@ -161,7 +163,7 @@ impl Rig {
         let disk = DiskId::new(node.get().into());
         let recovered =
             Recovered { disk, position: 0, closed_by: None, witness: None, lossy: false, replicas };
-        let found = Box::new(Found::new(recovered, &self.setup.broker));
+        let found = Box::new(RecoveredDisk::new(recovered, &self.setup.broker));
         for event in [DiskEvent::Opening { path, disk_session }, DiskEvent::Opened(found)] {
             self.step_broker(node, Some(Event::Disk { slot: SLOT, event }));
         }

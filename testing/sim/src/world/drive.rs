@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_broker::{DiskEvent, DiskSlot, Event, Found};
+use hawser_broker::{DiskEvent, DiskSlot, Event, RecoveredDisk};
 use hawser_model::{DiskId, NodeId, Nonce};
 use hawser_storage::fs::{
     Fault, FaultyFileSystem, FileSystem, MemoryFileSystem, RetryingFileSystem,
@@ -227,7 +227,7 @@ impl Sim {
                 self.drive(bay).id = Some(id);
                 self.checks.disk_opened(node, disk_session, &recovered);
                 self.broker(node).disks.insert(slot, OpenDisk { id, disk, bay, busy: Vec::new() });
-                let found = Found::new(recovered, &self.setup.broker);
+                let found = RecoveredDisk::new(recovered, &self.setup.broker);
                 self.report(node, slot, DiskEvent::Opened(Box::new(found)));
                 self.poll(node, slot);
             }

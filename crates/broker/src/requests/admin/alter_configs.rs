@@ -25,7 +25,7 @@ const SUBTRACT: i8 = 3;
 const MOST_RESOURCES: usize = 10_000;
 
 /// One resource's part of either request.
-struct Wish {
+struct ResourceEdit {
     kind: i8,
     name: StrBytes,
     replace_all: bool,
@@ -53,16 +53,16 @@ macro_rules! rows {
 }
 
 pub fn replace(broker: &mut Broker, id: RequestId, request: AlterConfigsRequest) {
-    let wishes = request.resources.iter().map(|resource| Wish {
+    let resource_edits = request.resources.iter().map(|resource| ResourceEdit {
         kind: resource.resource_type,
         name: resource.resource_name.clone(),
         replace_all: true,
         edits: resource.configs.iter().map(|it| parse(&it.name, SET, &it.value)).collect(),
     });
-    grant_all(
+    alter_all(
         broker,
         broker.rights(id),
-        wishes.collect(),
+        resource_edits.collect(),
         request.validate_only,
         move |broker, results| {
             let rows = rows!(alter_configs_response, request, results);
@@ -72,17 +72,17 @@ pub fn replace(broker: &mut Broker, id: RequestId, request: AlterConfigsRequest)
 }
 
 pub fn edit(broker: &mut Broker, id: RequestId, request: IncrementalAlterConfigsRequest) {
-    let wishes = request.resources.iter().map(|resource| Wish {
+    let resource_edits = request.resources.iter().map(|resource| ResourceEdit {
         kind: resource.resource_type,
         name: resource.resource_name.clone(),
         replace_all: false,
         edits: (resource.configs.iter().map(|it| parse(&it.name, it.config_operation, &it.value)))
             .collect(),
     });
-    grant_all(
+    alter_all(
         broker,
         broker.rights(id),
-        wishes.collect(),
+        resource_edits.collect(),
         request.validate_only,
         move |broker, results| {
             let rows = rows!(incremental_alter_configs_response, request, results);
@@ -105,26 +105,30 @@ fn parse(name: &str, operation: i8, value: &Option<StrBytes>) -> Checked<(String
     Ok((name.to_owned(), edit))
 }
 
-fn grant_all(
+fn alter_all(
     broker: &mut Broker,
     rights: Rights,
-    wishes: Vec<Wish>,
+    resource_edits: Vec<ResourceEdit>,
     validate_only: bool,
     then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
 ) {
     controller::with_fresh_metadata(broker, move |broker, freshness| {
-        let repeated = repeated(wishes.iter().map(|wish| (wish.kind, wish.name.clone())));
+        let repeated = repeated(
+            resource_edits
+                .iter()
+                .map(|resource_edit| (resource_edit.kind, resource_edit.name.clone())),
+        );
         let (mut count, mut topics, mut topic_parts) = (0, Vec::new(), Vec::new());
-        let begin = |broker: &mut Broker, wish: Wish, part: Part<_>| {
+        let begin = |broker: &mut Broker, resource_edit: ResourceEdit, part: Part<_>| {
             count += 1;
-            let change = if repeated.contains(&(wish.kind, wish.name.clone())) {
+            let change = if repeated.contains(&(resource_edit.kind, resource_edit.name.clone())) {
                 Err(Rejection::new(ErrorCode::InvalidRequest, "name each resource only once"))
             } else if count > MOST_RESOURCES {
                 let advice =
                     format!("one request may name {MOST_RESOURCES} resources; use several");
                 Err(Rejection::new(ErrorCode::PolicyViolation, advice))
             } else {
-                freshness.qualify(change_for(broker, &rights, wish))
+                freshness.qualify(change_for(broker, &rights, resource_edit))
             };
             match change {
                 Ok(Change::Topic(change)) => {
@@ -136,7 +140,7 @@ fn grant_all(
                 Err(rejection) => part.fill(broker, Err(rejection)),
             }
         };
-        broker.gather(wishes, begin, then);
+        broker.gather(resource_edits, begin, then);
         // The controller paces changes to topics by the request, so they all go in one.
         let request = |topics| Request::AlterTopics { topics, validate_only };
         controller::forward(broker, topics, NO_TIMEOUT, request, |broker, results| {
@@ -152,8 +156,8 @@ fn set_throttles(broker: &mut Broker, throttles: Vec<Throttle>, part: Part<Check
     });
 }
 
-fn change_for(broker: &Broker, rights: &Rights, wish: Wish) -> Checked<Change> {
-    let Wish { kind, name, replace_all, edits } = wish;
+fn change_for(broker: &Broker, rights: &Rights, resource_edit: ResourceEdit) -> Checked<Change> {
+    let ResourceEdit { kind, name, replace_all, edits } = resource_edit;
     rights.demand(AlterConfigs, owner(kind, &name))?;
     match kind {
         TOPIC => {

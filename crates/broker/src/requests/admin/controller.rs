@@ -15,7 +15,7 @@ use crate::Broker;
 use crate::requests::wire::text;
 
 /// Some clients send a timeout of zero to mean "do not wait", which is no reason to fail.
-const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+const MIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// For requests that have no timeout of their own, and so get the least patience.
 pub const NO_TIMEOUT: i32 = 0;
@@ -75,8 +75,8 @@ pub fn forward<Item, T: Outcome>(
         return then(broker, items.into_iter().filter_map(Result::err).map(Err).collect());
     }
     let refused: Vec<_> = items.iter().map(|item| item.as_ref().err().cloned()).collect();
-    let patience = kafka::timeout(timeout_ms).max(LEAST_PATIENCE);
-    broker.ask(request(items.into_iter().flatten().collect()), patience, |broker, reply| {
+    let timeout = kafka::timeout(timeout_ms).max(MIN_TIMEOUT);
+    broker.ask(request(items.into_iter().flatten().collect()), timeout, |broker, reply| {
         let mut decided = reply.and_then(T::list_in).unwrap_or_default().into_iter();
         let results = refused.into_iter().map(|refusal| match refusal {
             Some(refusal) => Err(refusal),
@@ -140,7 +140,7 @@ pub fn if_up_to_date(
     if permitted.is_err() {
         return then(broker, permitted);
     }
-    broker.ask(Request::Barrier, LEAST_PATIENCE, |broker, reply| {
+    broker.ask(Request::Barrier, MIN_TIMEOUT, |broker, reply| {
         then(broker, reply.map(drop).ok_or_else(silence));
     });
 }

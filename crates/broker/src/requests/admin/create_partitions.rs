@@ -15,7 +15,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsReque
     let CreatePartitionsRequest { topics: asked, timeout_ms, validate_only, .. } = request;
     let rights = broker.rights(id);
     controller::with_fresh_metadata(broker, move |broker, freshness| {
-        let topics = asked.iter().map(|topic| growth(broker, &rights, topic));
+        let topics = asked.iter().map(|topic| new_partitions(broker, &rights, topic));
         let topics = topics.map(|it| freshness.qualify(it)).collect();
         let request = |topics| Request::CreatePartitions { topics, validate_only };
         controller::forward(broker, topics, timeout_ms, request, move |broker, results| {
@@ -25,7 +25,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsReque
     });
 }
 
-fn growth(
+fn new_partitions(
     broker: &Broker,
     rights: &Rights,
     asked: &CreatePartitionsTopic,

@@ -23,7 +23,7 @@ use crate::{Broker, RequestId};
 
 /// Asks to delete all that is committed.
 const HIGH_WATERMARK: i64 = -1;
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Deletion {
     topic: StrBytes,
@@ -34,8 +34,8 @@ struct Deletion {
 }
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteRecordsRequest) {
-    let patience = kafka::timeout(request.timeout_ms);
-    let deadline = broker.clock.now() + patience.max(LEAST_PATIENCE);
+    let timeout = kafka::timeout(request.timeout_ms);
+    let deadline = broker.clock.now() + timeout.max(MIN_TIMEOUT);
     let asked = request.topics.iter().flat_map(|topic| {
         topic.partitions.iter().map(|it| (topic.name.0.clone(), it.partition_index, it.offset))
     });

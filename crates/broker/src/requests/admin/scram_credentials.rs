@@ -52,10 +52,10 @@ fn row(access: &Access, name: StrBytes) -> Described {
 }
 
 /// By Kafka's number for the mechanism, each with its new credential or with none.
-type Wishes = Vec<(i8, Option<ScramCredentialUpsertion>)>;
+type CredentialChanges = Vec<(i8, Option<ScramCredentialUpsertion>)>;
 
 pub fn alter(broker: &mut Broker, id: RequestId, request: AlterUserScramCredentialsRequest) {
-    let mut users = BTreeMap::<StrBytes, Wishes>::new();
+    let mut users = BTreeMap::<StrBytes, CredentialChanges>::new();
     for asked in request.deletions {
         users.entry(asked.name).or_default().push((asked.mechanism, None));
     }
@@ -76,7 +76,11 @@ pub fn alter(broker: &mut Broker, id: RequestId, request: AlterUserScramCredenti
     });
 }
 
-fn changes(broker: &Broker, user: &str, wishes: &Wishes) -> Checked<Vec<AccessChange>> {
+fn changes(
+    broker: &Broker,
+    user: &str,
+    requested: &CredentialChanges,
+) -> Checked<Vec<AccessChange>> {
     if user.is_empty() || user == Acl::WILDCARD {
         return Err(unacceptable("that cannot be a user's name"));
     }
@@ -84,7 +88,7 @@ fn changes(broker: &Broker, user: &str, wishes: &Wishes) -> Checked<Vec<AccessCh
         return Err(unacceptable("this user's password is in security.admin_password_file"));
     }
     let mut changes = BTreeMap::new();
-    for (mechanism, upsertion) in wishes {
+    for (mechanism, upsertion) in requested {
         let unknown = || Rejection::new(ErrorCode::UnsupportedSaslMechanism, "unknown mechanism");
         let hash = ScramHash::from_wire(*mechanism).ok_or_else(unknown)?;
         let credential = upsertion.as_ref().map(|asked| credential(hash, asked)).transpose()?;

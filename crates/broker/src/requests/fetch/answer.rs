@@ -72,17 +72,18 @@ fn choose_sources(
     open: &Open,
     in_doubt: bool,
 ) -> Vec<(Wanted, Source)> {
-    let (mut room, mut last_served) = (open.max_bytes, None);
+    let (mut remaining_bytes, mut last_served) = (open.max_bytes, None);
     let (mut sources, mut idle) = (Vec::new(), Vec::new());
     for (place, wanted, look) in look_over(broker, key, &open.reader, open.is_full || in_doubt) {
-        let share = Share { bytes: room.min(wanted.max_bytes), is_first: last_served.is_none() };
+        let share =
+            Share { bytes: remaining_bytes.min(wanted.max_bytes), is_first: last_served.is_none() };
         if let Look::Nothing { partition, bounds, .. } = look {
             idle.push((place, partition, Some(bounds)));
         }
         let source = source_for(broker, look, share, in_doubt);
         let has_new_bounds = broker.fetches.session(key).tell(place, source.bounds());
         if let bytes @ 1.. = source.bytes() {
-            (room, last_served) = (room.saturating_sub(bytes), Some(place));
+            (remaining_bytes, last_served) = (remaining_bytes.saturating_sub(bytes), Some(place));
         }
         if open.is_full || has_new_bounds || !source.has_only_bounds() {
             sources.push((wanted, source));
@@ -185,7 +186,11 @@ impl Reply {
         let then = move |broker: &mut Broker, read: Result<Chunk, _>| match read {
             Ok(mut chunk) => {
                 if chunk.batches.is_empty() {
-                    chunk.batches.extend(way_past_write_off(broker, &records, chunk.range.end));
+                    chunk.batches.extend(empty_batch_for_write_off(
+                        broker,
+                        &records,
+                        chunk.range.end,
+                    ));
                 }
                 self.send_batches(broker, &records, share.of(chunk.batches));
             }
@@ -221,7 +226,7 @@ impl Reply {
 
 /// A consumer moves past an offset only by being given a batch that reaches it. So where a read has
 /// found nothing but offsets that an unclean election gave up, an empty batch stands for them.
-fn way_past_write_off(broker: &Broker, records: &Records, end: Offset) -> Option<Batch> {
+fn empty_batch_for_write_off(broker: &Broker, records: &Records, end: Offset) -> Option<Batch> {
     let last = Offset::new(end.get().checked_sub(1)?);
     broker.cluster.partition(records.partition).filter(|it| it.has_written_off(last))?;
     let epoch = broker.replicas.get(records.replica_id)?.replica.log.epochs().at(last);

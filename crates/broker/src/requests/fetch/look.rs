@@ -133,6 +133,6 @@ fn readable_follower<'a>(
     let is_nearby = replica.state == ReplicaState::InSync
         && local.follower().is_some_and(Follower::is_accepted)
         && is_in_readers_rack(broker, own, reader)
-        && !broker.controller.is_out_of_touch(broker.clock.now());
-    (is_nearby || reader.is_inspector).then_some((replica.id, &local.log))
+        && !broker.controller.is_unreachable(broker.clock.now());
+    (is_nearby || reader.is_debugging_replica).then_some((replica.id, &local.log))
 }

@@ -15,16 +15,18 @@ use crate::requests::wire::{broker_id, broker_ids, text};
 /// `None` asks for all topics.
 pub type Question = Option<BTreeSet<TopicRef>>;
 
-/// `excuses` says why a topic that was to be created is still missing.
+/// `creation_errors` says why a topic that was to be created is still missing.
 pub fn describe(
     broker: &Broker,
     question: &Question,
-    excuses: &BTreeMap<String, ErrorCode>,
+    creation_errors: &BTreeMap<String, ErrorCode>,
 ) -> MetadataResponse {
     let cluster = &broker.cluster;
     let describe_named = |named: &TopicRef| match (broker.find_topic(named), named) {
         (Ok(topic), _) => describe_topic(cluster, topic),
-        (Err(code), TopicRef::Name(name)) => refusal(named, *excuses.get(&**name).unwrap_or(&code)),
+        (Err(code), TopicRef::Name(name)) => {
+            refusal(named, *creation_errors.get(&**name).unwrap_or(&code))
+        }
         (Err(code), TopicRef::Id(_)) => refusal(named, code),
     };
     let topics = match question {

@@ -48,12 +48,12 @@ pub fn decide(
     let (replica_id, partition, timestamps) =
         (leading.replica_id, named.id, named.topic.settings.timestamps);
     let verdict = match leading.log.judge(batch) {
-        Verdict::UnknownProducer if may_have_lost_past(reply, named) => Verdict::Unverifiable,
+        Verdict::UnknownProducer if may_have_lost_state(reply, named) => Verdict::Unverifiable,
         Verdict::Duplicate(base) if named.partition.has_written_off(base) => Verdict::SequenceUsed,
         verdict => verdict,
     };
     if matches!(verdict, Verdict::OutOfOrder | Verdict::UnknownProducer)
-        && let Some(code) = reply.inherited_setback(broker)
+        && let Some(code) = reply.inherited_retriable_error(broker)
     {
         return Ok(Decision::TryAgain(code));
     }
@@ -61,7 +61,7 @@ pub fn decide(
         Verdict::Duplicate(base) => Decision::AlreadyThere { replica_id, base },
         Verdict::Fenced => Decision::Reject { replica_id, code: ErrorCode::InvalidProducerEpoch },
         _ if leading.leader.is_cut_off() => {
-            broker.connections.doubted(now);
+            broker.connections.note_unconfirmed_leader(now);
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         _ if !leading.leader.meets_min_isr() => return Err(ErrorCode::NotEnoughReplicas),
@@ -79,7 +79,7 @@ pub fn decide(
         }
         Verdict::Unverifiable
             if let Some(stamp) = reply.stamp
-                && !broker.probation.admit(partition, stamp, reply.connection) =>
+                && !broker.resume_points.admit(partition, stamp, reply.connection) =>
         {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
@@ -89,7 +89,7 @@ pub fn decide(
 
 /// Whether the producer may have begun its sequence in records that are gone with their producer
 /// state: in a deleted topic of the same name, or among those that an unclean election gave up.
-fn may_have_lost_past(reply: &Reply, Named { topic, partition, .. }: Named) -> bool {
+fn may_have_lost_state(reply: &Reply, Named { topic, partition, .. }: Named) -> bool {
     partition.written_off.is_some()
         || topic.recreation.zip(reply.stamp).is_some_and(|(it, stamp)| stamp.id.may_predate(it))
 }

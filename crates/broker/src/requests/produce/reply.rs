@@ -18,9 +18,9 @@ pub struct Reply {
 }
 
 impl Reply {
-    pub fn inherited_setback(&self, broker: &Broker) -> Option<ErrorCode> {
-        let setbacks = &broker.connections.get(self.connection)?.setbacks;
-        setbacks.inherited(self.index, self.stamp?, broker.clock.now())
+    pub fn inherited_retriable_error(&self, broker: &Broker) -> Option<ErrorCode> {
+        let retriable_errors = &broker.connections.get(self.connection)?.retriable_errors;
+        retriable_errors.inherited(self.index, self.stamp?, broker.clock.now())
     }
 
     pub fn acknowledge(
@@ -41,17 +41,17 @@ impl Reply {
         let partition = named.map(|named| named.id);
         if let Some(stamp) = self.stamp.filter(|_| code.is_retriable()) {
             if let Some(connection) = broker.connections.get_mut(self.connection) {
-                connection.setbacks.record(self.index, stamp, code, broker.clock.now());
+                connection.retriable_errors.record(self.index, stamp, code, broker.clock.now());
             }
             if let Some(partition) = partition {
-                broker.probation.refused(partition, stamp, self.connection);
+                broker.resume_points.refused(partition, stamp, self.connection);
             }
         }
         self.send(broker, Err(Refusal { code, message: None, leader }));
     }
 
     pub fn send(self, broker: &mut Broker, result: Result<Written, Refusal>) {
-        broker.tally.batches_refused += u64::from(result.is_err());
+        broker.counters.batches_refused += u64::from(result.is_err());
         self.part.fill(broker, PartitionResult { topic: self.topic, index: self.index, result });
     }
 }

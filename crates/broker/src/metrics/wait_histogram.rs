@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 #[derive(Clone, Debug, Default)]
-pub struct Waits {
+pub struct WaitHistogram {
     counts: [u64; Self::BOUNDS_MICROS.len() + 1],
     pub total: Duration,
 }
 
-impl Waits {
+impl WaitHistogram {
     const BOUNDS_MICROS: [u64; 18] = [
         250, 500, 1_000, 2_500, 5_000, 7_500, 10_000, 15_000, 25_000, 35_000, 50_000, 75_000,
         100_000, 250_000, 500_000, 1_000_000, 2_500_000, 10_000_000,
@@ -46,8 +46,8 @@ mod tests {
 
     #[test]
     fn a_count_that_has_started_again_shows_no_waits() {
-        let mut before = Waits::default();
+        let mut before = WaitHistogram::default();
         before.observe(Duration::from_millis(3));
-        assert_eq!(Waits::default().since(&before).mean(), Duration::ZERO);
+        assert_eq!(WaitHistogram::default().since(&before).mean(), Duration::ZERO);
     }
 }

@@ -19,31 +19,31 @@ use crate::Broker;
 use crate::clock::Every;
 
 /// A disk is always given as long as this many of its peers' syncs take.
-const ROUNDS_PER_TIMEOUT: f64 = 6.0;
+const GROUP_COMMITS_PER_TIMEOUT: f64 = 6.0;
 /// Among fast peers, a disk that finishes things less often than this is crawling.
 const FINISHES_PER_TIMEOUT: f64 = 4.0;
 /// Overload comes in waves, so the peers' slowness is remembered, with this half-life.
 const HALF_LIFE: Duration = Duration::from_secs(1);
 
 /// A shorter backlog is not worth telling of.
-const LEAST_BACKLOG: Duration = Duration::from_millis(100);
-const TELL_EVERY: Duration = Duration::from_millis(100);
-const BELIEVED_FOR: Duration = Duration::from_millis(300);
+const MIN_REPORTED_BACKLOG: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_VALID_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
-pub struct Jury {
+pub struct OverloadDetector {
     /// The clock that disks are judged by.
     time: Instant,
     advanced_at: Instant,
     /// By how many times it runs slow.
     slowness: f64,
     /// How long each strained peer's syncs take, and when it said so.
-    rounds: BTreeMap<NodeId, (Duration, Instant)>,
+    commit_times: BTreeMap<NodeId, (Duration, Instant)>,
     excused_at: BTreeMap<NodeId, Instant>,
-    telling: Every,
+    reporting: Every,
 }
 
-impl Jury {
+impl OverloadDetector {
     pub fn time(&self) -> Instant {
         self.time
     }
@@ -60,13 +60,14 @@ impl Jury {
     }
 
     fn advance(&mut self, peers: &BTreeSet<NodeId>, timeout: Duration, now: Instant) -> Duration {
-        self.rounds.retain(|_, (_, at)| now - *at < BELIEVED_FOR);
-        let round_of = |peer| self.rounds.get(peer).map_or(Duration::ZERO, |it| it.0);
-        let mut rounds: Vec<_> = peers.iter().map(round_of).collect();
-        rounds.sort_unstable_by_key(|&round| Reverse(round));
+        self.commit_times.retain(|_, (_, at)| now - *at < REPORT_VALID_FOR);
+        let commit_time_of = |peer| self.commit_times.get(peer).map_or(Duration::ZERO, |it| it.0);
+        let mut commit_times: Vec<_> = peers.iter().map(commit_time_of).collect();
+        commit_times.sort_unstable_by_key(|&commit_time| Reverse(commit_time));
         // One slow peer may be a second fault. Two, and a third of them, share a cause.
-        let witness = rounds.get((rounds.len() / 3).max(1)).or(rounds.last());
-        let slowness = witness.map_or(0.0, |it| it.div_duration_f64(timeout) * ROUNDS_PER_TIMEOUT);
+        let shared = commit_times.get((commit_times.len() / 3).max(1)).or(commit_times.last());
+        let slowness =
+            shared.map_or(0.0, |it| it.div_duration_f64(timeout) * GROUP_COMMITS_PER_TIMEOUT);
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
         let remembered = self.slowness * 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
         self.slowness = slowness.max(remembered).max(1.0);
@@ -78,29 +79,35 @@ impl Jury {
 
 impl Broker {
     /// Returns by how much.
-    pub(crate) fn advance_jury_clock(&mut self) -> Duration {
-        let peers = if self.jury.rounds.is_empty() { BTreeSet::new() } else { self.peers() };
-        self.jury.advance(&peers, self.config.settings.disk_timeout, self.clock.now())
+    pub(crate) fn advance_disk_clock(&mut self) -> Duration {
+        let peers = if self.overload_detector.commit_times.is_empty() {
+            BTreeSet::new()
+        } else {
+            self.peers()
+        };
+        self.overload_detector.advance(&peers, self.config.settings.disk_timeout, self.clock.now())
     }
 
     pub(crate) fn report_backlog(&mut self) {
         let now = self.clock.now();
         let backlog_report = self.disks.backlog_report(now);
-        if backlog_report.backlog >= LEAST_BACKLOG && self.jury.telling.is_due(TELL_EVERY, now) {
+        if backlog_report.backlog >= MIN_REPORTED_BACKLOG
+            && self.overload_detector.reporting.is_due(REPORT_INTERVAL, now)
+        {
             self.peers()
                 .into_iter()
                 .for_each(|peer| self.send(peer, Message::BacklogReport(backlog_report)));
             // A move between two disks here has a follower here.
-            self.jury.excused_at.insert(self.config.id, now);
+            self.overload_detector.excused_at.insert(self.config.id, now);
         }
     }
 
     pub(crate) fn take_backlog_report(&mut self, from: NodeId, backlog_report: BacklogReport) {
         let now = self.clock.now();
-        self.jury.rounds.insert(from, (backlog_report.group_commit_time, now));
+        self.overload_detector.commit_times.insert(from, (backlog_report.group_commit_time, now));
         // A backlog does not explain why it has not even received what it was sent.
         if self.feeds.unanswered_for(from, now) < self.config.settings.replica_lag_time / 4 {
-            self.jury.excused_at.insert(from, now);
+            self.overload_detector.excused_at.insert(from, now);
         }
     }
 

@@ -24,7 +24,7 @@ const GENERATION: usize = 100_000;
 type Writer = (PartitionId, ProducerId, ProducerEpoch);
 
 #[derive(Default)]
-pub struct Probation {
+pub struct ResumePoints {
     recent: BTreeMap<Writer, Refused>,
     older: BTreeMap<Writer, Refused>,
 }
@@ -35,7 +35,7 @@ struct Refused {
     connection: ConnectionId,
 }
 
-impl Probation {
+impl ResumePoints {
     /// Whether this batch begins a retry. If not, the caller must refuse it.
     pub fn admit(
         &mut self,
@@ -85,30 +85,30 @@ mod tests {
         Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) }
     }
 
-    fn send(probation: &mut Probation, sequence: u32, connection: u64) -> bool {
-        let is_admitted = probation.admit(SCANS, stamp(sequence), ConnectionId(connection));
+    fn send(resume_points: &mut ResumePoints, sequence: u32, connection: u64) -> bool {
+        let is_admitted = resume_points.admit(SCANS, stamp(sequence), ConnectionId(connection));
         if !is_admitted {
-            probation.refused(SCANS, stamp(sequence), ConnectionId(connection));
+            resume_points.refused(SCANS, stamp(sequence), ConnectionId(connection));
         }
         is_admitted
     }
 
     #[test]
     fn a_retry_whose_first_batch_is_refused_for_another_reason_must_start_again() {
-        let mut probation = Probation::default();
-        assert_eq!([11, 12].map(|sequence| send(&mut probation, sequence, 1)), [false; 2]);
+        let mut resume_points = ResumePoints::default();
+        assert_eq!([11, 12].map(|sequence| send(&mut resume_points, sequence, 1)), [false; 2]);
 
-        probation.refused(SCANS, stamp(10), ConnectionId(1));
-        assert_eq!([11, 12].map(|sequence| send(&mut probation, sequence, 1)), [false; 2]);
-        assert!(send(&mut probation, 10, 1));
+        resume_points.refused(SCANS, stamp(10), ConnectionId(1));
+        assert_eq!([11, 12].map(|sequence| send(&mut resume_points, sequence, 1)), [false; 2]);
+        assert!(send(&mut resume_points, 10, 1));
     }
 
     #[test]
     fn a_late_batch_on_an_abandoned_connection_is_not_the_start_of_a_retry() {
-        let mut probation = Probation::default();
-        assert_eq!([10, 11].map(|sequence| send(&mut probation, sequence, 2)), [false; 2]);
+        let mut resume_points = ResumePoints::default();
+        assert_eq!([10, 11].map(|sequence| send(&mut resume_points, sequence, 2)), [false; 2]);
 
-        assert!(!send(&mut probation, 11, 1));
-        assert!(send(&mut probation, 10, 3));
+        assert!(!send(&mut resume_points, 11, 1));
+        assert!(send(&mut resume_points, 10, 3));
     }
 }

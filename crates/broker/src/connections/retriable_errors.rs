@@ -17,43 +17,46 @@ use hawser_protocol::kafka::ErrorCode;
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub struct Setbacks {
+pub struct RetriableErrors {
     /// By partition index and producer. The topic may be one that this broker has not heard of yet,
     /// and mistaking one for another costs only a retry.
-    by_writer: BTreeMap<(i32, ProducerId), Setback>,
+    by_writer: BTreeMap<(i32, ProducerId), RetriableError>,
     size_to_sweep: usize,
 }
 
-struct Setback {
+struct RetriableError {
     earliest: Sequence,
     code: ErrorCode,
     at: Instant,
 }
 
-impl Setbacks {
+impl RetriableErrors {
     pub fn record(&mut self, index: i32, stamp: Stamp, code: ErrorCode, now: Instant) {
         let Some(sequence) = stamp.sequence else { return };
         if self.by_writer.len() >= self.size_to_sweep {
-            self.by_writer.retain(|_, setback| setback.is_fresh(now));
+            self.by_writer.retain(|_, retriable_error| retriable_error.is_fresh(now));
             self.size_to_sweep = 2 * self.by_writer.len();
         }
-        let earlier = self.behind(index, stamp, now).map(|setback| setback.earliest);
-        let setback = Setback { earliest: earlier.unwrap_or(sequence), code, at: now };
-        self.by_writer.insert((index, stamp.id), setback);
+        let earlier =
+            self.behind(index, stamp, now).map(|retriable_error| retriable_error.earliest);
+        let retriable_error =
+            RetriableError { earliest: earlier.unwrap_or(sequence), code, at: now };
+        self.by_writer.insert((index, stamp.id), retriable_error);
     }
 
     /// What was said to a batch that this one follows.
     pub fn inherited(&self, index: i32, stamp: Stamp, now: Instant) -> Option<ErrorCode> {
-        self.behind(index, stamp, now).map(|setback| setback.code)
+        self.behind(index, stamp, now).map(|retriable_error| retriable_error.code)
     }
 
-    fn behind(&self, index: i32, stamp: Stamp, now: Instant) -> Option<&Setback> {
-        let setback = self.by_writer.get(&(index, stamp.id))?;
-        (setback.is_fresh(now) && stamp.sequence?.is_after(setback.earliest)).then_some(setback)
+    fn behind(&self, index: i32, stamp: Stamp, now: Instant) -> Option<&RetriableError> {
+        let retriable_error = self.by_writer.get(&(index, stamp.id))?;
+        (retriable_error.is_fresh(now) && stamp.sequence?.is_after(retriable_error.earliest))
+            .then_some(retriable_error)
     }
 }
 
-impl Setback {
+impl RetriableError {
     fn is_fresh(&self, now: Instant) -> bool {
         now - self.at < REMEMBERED_FOR
     }

@@ -6,12 +6,12 @@
 //! that is too large for one tick is done all the same, and paid for by the following ones.
 
 #[derive(Default)]
-pub struct Ration<const PER_TICK: usize> {
+pub struct TickBudget<const PER_TICK: usize> {
     spent: usize,
 }
 
-impl<const PER_TICK: usize> Ration<PER_TICK> {
-    pub fn is_left(&self) -> bool {
+impl<const PER_TICK: usize> TickBudget<PER_TICK> {
+    pub fn has_remaining(&self) -> bool {
         self.spent < PER_TICK
     }
 

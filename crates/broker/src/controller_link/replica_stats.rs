@@ -17,12 +17,12 @@ use crate::Broker;
 const PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Figures {
+pub struct ReplicaStats {
     changed: BTreeSet<ReplicaId>,
     last_taken: Instant,
 }
 
-impl Figures {
+impl ReplicaStats {
     pub fn changed(&mut self, replica_id: ReplicaId) {
         self.changed.insert(replica_id);
     }
@@ -37,14 +37,14 @@ pub fn reported_gaps(log: &Log) -> Vec<Range<Offset>> {
 }
 
 impl Broker {
-    pub(super) fn take_figures(&mut self) -> Vec<ReplicaReport> {
-        let figures = &mut self.controller.figures;
-        let elapsed = self.clock.now() - figures.last_taken;
+    pub(super) fn take_replica_reports(&mut self) -> Vec<ReplicaReport> {
+        let replica_stats = &mut self.controller.replica_stats;
+        let elapsed = self.clock.now() - replica_stats.last_taken;
         if elapsed < PERIOD {
             return Vec::new();
         }
-        figures.last_taken = self.clock.now();
-        let changed = std::mem::take(&mut figures.changed);
+        replica_stats.last_taken = self.clock.now();
+        let changed = std::mem::take(&mut replica_stats.changed);
         changed.into_iter().filter_map(|replica_id| self.report_on(replica_id, elapsed)).collect()
     }
 
@@ -55,7 +55,7 @@ impl Broker {
         let backfill = self.backfills.report(replica_id, &hosted.replica.log, elapsed);
         // A rate must be reported once more after it has fallen to nothing.
         if traffic > 0 || backfill.is_some() {
-            self.controller.figures.changed(replica_id);
+            self.controller.replica_stats.changed(replica_id);
         }
         Some(ReplicaReport {
             partition: hosted.replica.partition,

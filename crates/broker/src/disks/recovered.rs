@@ -9,7 +9,7 @@ use hawser_storage::Recovered;
 use crate::Settings;
 
 #[derive(Debug)]
-pub struct Found {
+pub struct RecoveredDisk {
     pub(super) disk: DiskId,
     pub(super) position: u64,
     pub(super) closed_by: Option<BrokerEpoch>,
@@ -21,7 +21,7 @@ pub struct Found {
     pub(super) replicas: Vec<(LocalReplica, u64)>,
 }
 
-impl Found {
+impl RecoveredDisk {
     /// With millions of producers this takes seconds, so the disk's own thread should do it.
     pub fn new(recovered: Recovered, settings: &Settings) -> Self {
         let Recovered { disk, position, closed_by, witness, lossy, replicas: all_found } =

@@ -25,24 +25,24 @@ use crate::timers::Timer;
 
 const LOAD_CHUNK_BYTES: u32 = 1 << 20;
 /// Ends the step, so that a long load holds nothing else up.
-const BREATHER: Duration = Duration::from_millis(1);
+const PAUSE_BETWEEN_CHUNKS: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// One leadership of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Tenure {
+pub struct ShardId {
     pub index: u32,
     pub replica_id: ReplicaId,
     pub epoch: LeaderEpoch,
 }
 
-pub struct Office<M> {
-    tenure: Tenure,
-    pub is_open: bool,
+pub struct Shard<M> {
+    shard_id: ShardId,
+    pub is_loaded: bool,
     pub machine: M,
     /// The requests that the machine is keeping waiting.
     pub tickets: BTreeMap<Ticket, Then<Reply>>,
-    alarm: Option<(Instant, Timer)>,
+    wake_timer: Option<(Instant, Timer)>,
 }
 
 impl Broker {
@@ -55,42 +55,42 @@ impl Broker {
         led.map(|(id, _)| id.index).collect()
     }
 
-    fn current_tenure<M: Kind>(&self, index: u32) -> Option<Tenure> {
+    fn current_shard_id<M: Kind>(&self, index: u32) -> Option<ShardId> {
         let partition = self.cluster.topic_named(M::TOPIC)?.partitions.get(index as usize)?;
         let leading = self.leading(partition).ok()?;
-        Some(Tenure { index, replica_id: leading.replica_id, epoch: leading.leader.epoch() })
+        Some(ShardId { index, replica_id: leading.replica_id, epoch: leading.leader.epoch() })
     }
 
     /// `None` once the tenure is over.
-    pub(super) fn office<M: Kind>(&mut self, tenure: Tenure) -> Option<&mut Office<M>> {
-        self.as_leading(tenure.replica_id)
-            .filter(|leading| leading.leader.epoch() == tenure.epoch)?;
-        let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);
-        office.filter(|office| office.tenure == tenure)
+    pub(super) fn shard<M: Kind>(&mut self, shard_id: ShardId) -> Option<&mut Shard<M>> {
+        self.as_leading(shard_id.replica_id)
+            .filter(|leading| leading.leader.epoch() == shard_id.epoch)?;
+        let shard = M::shard_set(&mut self.coordinators).shards.get_mut(&shard_id.index);
+        shard.filter(|shard| shard.shard_id == shard_id)
     }
 
-    pub(crate) fn office_for<M: Kind>(
+    pub(crate) fn shard_for<M: Kind>(
         &mut self,
         key: &str,
         intent: Intent,
-    ) -> Result<Tenure, ErrorCode> {
+    ) -> Result<ShardId, ErrorCode> {
         let partition = self.coordinating_partition::<M>(key).ok_or(ErrorCode::NotCoordinator)?;
-        self.open_office::<M>(partition.index, intent)
+        self.loaded_shard::<M>(partition.index, intent)
     }
 
-    pub(super) fn open_office<M: Kind>(
+    pub(super) fn loaded_shard<M: Kind>(
         &mut self,
         index: u32,
         intent: Intent,
-    ) -> Result<Tenure, ErrorCode> {
-        let tenure = self.current_tenure::<M>(index).ok_or(ErrorCode::NotCoordinator)?;
-        if !self.office::<M>(tenure).is_some_and(|office| office.is_open) {
+    ) -> Result<ShardId, ErrorCode> {
+        let shard_id = self.current_shard_id::<M>(index).ok_or(ErrorCode::NotCoordinator)?;
+        if !self.shard::<M>(shard_id).is_some_and(|shard| shard.is_loaded) {
             return Err(ErrorCode::CoordinatorLoadInProgress);
         }
-        if intent == Intent::Write && !self.can_commit(tenure.replica_id) {
+        if intent == Intent::Write && !self.can_commit(shard_id.replica_id) {
             return Err(ErrorCode::CoordinatorNotAvailable);
         }
-        Ok(tenure)
+        Ok(shard_id)
     }
 
     /// Whether what is appended now stands a chance.
@@ -109,60 +109,61 @@ impl Broker {
         leader.append(log, entry.to_batch(now), now);
     }
 
-    pub(super) fn review_offices<M: Kind>(&mut self) {
-        let offices = M::department(&mut self.coordinators).offices.values();
-        for tenure in offices.map(|office| office.tenure).collect::<Vec<_>>() {
-            if self.office::<M>(tenure).is_none() {
-                self.dismiss::<M>(tenure);
+    pub(super) fn review_shards<M: Kind>(&mut self) {
+        let shards = M::shard_set(&mut self.coordinators).shards.values();
+        for shard_id in shards.map(|shard| shard.shard_id).collect::<Vec<_>>() {
+            if self.shard::<M>(shard_id).is_none() {
+                self.unload::<M>(shard_id);
             }
         }
         for index in self.partitions_led::<M>() {
-            if let Some(tenure) = self.current_tenure::<M>(index)
-                && self.office::<M>(tenure).is_none()
+            if let Some(shard_id) = self.current_shard_id::<M>(index)
+                && self.shard::<M>(shard_id).is_none()
             {
                 let (machine, tickets) = Default::default();
-                let office = Office::<M> { tenure, is_open: false, machine, tickets, alarm: None };
-                M::department(&mut self.coordinators).offices.insert(index, office);
-                self.load::<M>(tenure, Offset::ZERO);
+                let shard =
+                    Shard::<M> { shard_id, is_loaded: false, machine, tickets, wake_timer: None };
+                M::shard_set(&mut self.coordinators).shards.insert(index, shard);
+                self.load::<M>(shard_id, Offset::ZERO);
             }
         }
     }
 
-    fn dismiss<M: Kind>(&mut self, tenure: Tenure) {
-        let offices = &mut M::department(&mut self.coordinators).offices;
-        let office = offices.remove(&tenure.index).expect("it was just listed");
-        if let Some((_, timer)) = office.alarm {
+    fn unload<M: Kind>(&mut self, shard_id: ShardId) {
+        let shards = &mut M::shard_set(&mut self.coordinators).shards;
+        let shard = shards.remove(&shard_id.index).expect("it was just listed");
+        if let Some((_, timer)) = shard.wake_timer {
             self.timers.cancel(timer);
         }
-        for then in office.tickets.into_values() {
+        for then in shard.tickets.into_values() {
             then(self, Reply::Refused(ErrorCode::NotCoordinator));
         }
     }
 
     /// Replays the log from `next` on, a chunk at a time, and then opens the office.
-    fn load<M: Kind>(&mut self, tenure: Tenure, next: Offset) {
-        let cut = self.truncated_at::<M>(tenure.index);
-        let Some(office) = self.office::<M>(tenure) else { return };
+    fn load<M: Kind>(&mut self, shard_id: ShardId, next: Offset) {
+        let cut = self.truncated_at::<M>(shard_id.index);
+        let Some(shard) = self.shard::<M>(shard_id) else { return };
         if cut == Some(next) {
-            office.machine.replay_truncation();
+            shard.machine.replay_truncation();
         }
         let Leading { leader, log, .. } =
-            self.as_leading(tenure.replica_id).expect("an office has one");
+            self.as_leading(shard_id.replica_id).expect("an office has one");
         let next = next.max(log.start());
         let rest = next..cut.filter(|&cut| cut > next).map_or(log.end(), |cut| cut.min(log.end()));
         let first_chunk = |batches| up_to_bytes(batches, LOAD_CHUNK_BYTES as usize);
         if !leader.has_taken_over(log) {
-            self.load_after::<M>(RETRY_PAUSE, tenure, next);
+            self.load_after::<M>(RETRY_PAUSE, shard_id, next);
         } else if rest.is_empty() {
-            self.office::<M>(tenure).expect("it was just found").is_open = true;
-            self.prompt(tenure, M::resume);
+            self.shard::<M>(shard_id).expect("it was just found").is_loaded = true;
+            self.run_and_publish(shard_id, M::resume);
         } else if let Some(chunk) = log.in_memory(rest.clone()).map(first_chunk) {
             let end = chunk.last().expect("the range is not empty").header.end();
-            if self.replay::<M>(tenure, &chunk) {
-                self.load_after::<M>(BREATHER, tenure, end);
+            if self.replay::<M>(shard_id, &chunk) {
+                self.load_after::<M>(PAUSE_BETWEEN_CHUNKS, shard_id, end);
             }
         } else {
-            self.load_from_disk::<M>(tenure, rest);
+            self.load_from_disk::<M>(shard_id, rest);
         }
     }
 
@@ -171,28 +172,30 @@ impl Broker {
         Some(partition.truncation()?.at)
     }
 
-    fn load_from_disk<M: Kind>(&mut self, tenure: Tenure, rest: Range<Offset>) {
+    fn load_from_disk<M: Kind>(&mut self, shard_id: ShardId, rest: Range<Offset>) {
         let next = rest.start;
         let then = move |broker: &mut Self, read: Result<Chunk, _>| {
             // What is missing, backfill is fetching.
-            let Ok(chunk) = read else { return broker.load_after::<M>(RETRY_PAUSE, tenure, next) };
-            if broker.replay::<M>(tenure, &chunk.batches) {
-                broker.load::<M>(tenure, chunk.range.end);
+            let Ok(chunk) = read else {
+                return broker.load_after::<M>(RETRY_PAUSE, shard_id, next);
+            };
+            if broker.replay::<M>(shard_id, &chunk.batches) {
+                broker.load::<M>(shard_id, chunk.range.end);
             }
         };
-        self.read_from_disk(tenure.replica_id, rest, LOAD_CHUNK_BYTES, Priority::Client, then);
+        self.read_from_disk(shard_id.replica_id, rest, LOAD_CHUNK_BYTES, Priority::Client, then);
     }
 
-    fn load_after<M: Kind>(&mut self, pause: Duration, tenure: Tenure, next: Offset) {
-        self.timers.set(self.clock.now() + pause, move |broker| broker.load::<M>(tenure, next));
+    fn load_after<M: Kind>(&mut self, pause: Duration, shard_id: ShardId, next: Offset) {
+        self.timers.set(self.clock.now() + pause, move |broker| broker.load::<M>(shard_id, next));
     }
 
     /// False if the load cannot go on.
-    fn replay<M: Kind>(&mut self, tenure: Tenure, batches: &[Batch]) -> bool {
-        let Some(_) = self.office::<M>(tenure) else { return false };
-        let log = &self.replicas.get(tenure.replica_id).expect("an office has one").replica.log;
-        let office = M::department(&mut self.coordinators).offices.get_mut(&tenure.index);
-        let machine = &mut office.expect("it was just found").machine;
+    fn replay<M: Kind>(&mut self, shard_id: ShardId, batches: &[Batch]) -> bool {
+        let Some(_) = self.shard::<M>(shard_id) else { return false };
+        let log = &self.replicas.get(shard_id.replica_id).expect("an office has one").replica.log;
+        let shard = M::shard_set(&mut self.coordinators).shards.get_mut(&shard_id.index);
+        let machine = &mut shard.expect("it was just found").machine;
         let mut replay = |batch: &Batch| -> Result<(), Unreadable> {
             // The producer state knows how a transaction ended even if its marker was given up.
             match Entry::from_batch(batch)? {
@@ -211,27 +214,27 @@ impl Broker {
             }
         };
         batches.iter().all(|batch| {
-            let (topic, index, offset) = (M::TOPIC, tenure.index, batch.header.base);
+            let (topic, index, offset) = (M::TOPIC, shard_id.index, batch.header.base);
             let complain =
                 |error: &_| tracing::error!(topic, index, %offset, "cannot load: {error}");
             replay(batch).inspect_err(complain).is_ok()
         })
     }
 
-    pub(super) fn set_alarm<M: Kind>(&mut self, tenure: Tenure) {
-        let offices = &mut M::department(&mut self.coordinators).offices;
-        let office = offices.get_mut(&tenure.index).expect("the office is open");
-        let Some(due) = office.machine.next_wake() else { return };
-        if office.alarm.is_some_and(|(set, _)| set <= due) {
+    pub(super) fn set_wake_timer<M: Kind>(&mut self, shard_id: ShardId) {
+        let shards = &mut M::shard_set(&mut self.coordinators).shards;
+        let shard = shards.get_mut(&shard_id.index).expect("the office is open");
+        let Some(due) = shard.machine.next_wake() else { return };
+        if shard.wake_timer.is_some_and(|(set, _)| set <= due) {
             return;
         }
         let timer = self.timers.set(due, move |broker| {
-            if let Some(office) = broker.office::<M>(tenure) {
-                office.alarm = None;
-                broker.prompt(tenure, M::wake);
+            if let Some(shard) = broker.shard::<M>(shard_id) {
+                shard.wake_timer = None;
+                broker.run_and_publish(shard_id, M::wake);
             }
         });
-        if let Some((_, later)) = office.alarm.replace((due, timer)) {
+        if let Some((_, later)) = shard.wake_timer.replace((due, timer)) {
             self.timers.cancel(later);
         }
     }

@@ -1,6 +1,6 @@
 //! What a broker can say of its own health. Nothing here bears on what it does.
 
-mod waits;
+mod wait_histogram;
 
 use std::time::Duration;
 
@@ -8,13 +8,13 @@ use hawser_model::metadata::Partition;
 use hawser_protocol::peer::control::DiskReport;
 use hawser_storage::ScrubProgress;
 
-pub use self::waits::Waits;
+pub use self::wait_histogram::WaitHistogram;
 use crate::Broker;
 
 /// One reading.
 #[derive(Clone, Debug, Default)]
-pub struct Vitals {
-    pub tally: Tally,
+pub struct BrokerMetrics {
+    pub counters: Counters,
     pub replicas: u64,
     /// Replicas that lack some of their history, and are fetching it.
     pub backfilling: u64,
@@ -27,11 +27,11 @@ pub struct Vitals {
     pub under_min_isr: u64,
     /// Of those that it leads: being moved.
     pub moving: u64,
-    pub disks: Vec<DiskVitals>,
+    pub disks: Vec<DiskMetrics>,
 }
 
 #[derive(Clone, Debug)]
-pub struct DiskVitals {
+pub struct DiskMetrics {
     pub path: String,
     /// `None` until it is attached.
     pub report: Option<DiskReport>,
@@ -39,22 +39,22 @@ pub struct DiskVitals {
     pub backlog: Duration,
     pub deferred_bytes: u64,
     pub scrub: ScrubProgress,
-    pub sync_waits: Waits,
+    pub fsync_waits: WaitHistogram,
 }
 
 /// What has happened since the broker started.
 #[derive(Clone, Debug, Default)]
-pub struct Tally {
+pub struct Counters {
     pub records_appended: u64,
     pub bytes_appended: u64,
     pub batches_duplicate: u64,
     pub batches_fenced: u64,
     /// Answered with any error, also one that leaves the write in doubt.
     pub batches_refused: u64,
-    pub commit_waits: Waits,
+    pub commit_waits: WaitHistogram,
 }
 
-impl Vitals {
+impl BrokerMetrics {
     fn count_led(&mut self, partition: &Partition) {
         self.leading += 1;
         self.under_replicated +=
@@ -66,23 +66,23 @@ impl Vitals {
 
 impl Broker {
     /// Leaves out the counts of replicas and partitions, and so costs next to nothing.
-    pub fn traffic(&self) -> Vitals {
-        let disks = self.disks.vitals(self.clock.now());
-        Vitals { tally: self.tally.clone(), disks, ..Vitals::default() }
+    pub fn traffic(&self) -> BrokerMetrics {
+        let disks = self.disks.metrics(self.clock.now());
+        BrokerMetrics { counters: self.counters.clone(), disks, ..BrokerMetrics::default() }
     }
 
     /// Walks this broker's replicas, so it is for when someone asks.
-    pub fn vitals(&self) -> Vitals {
-        let mut vitals = self.traffic();
+    pub fn metrics(&self) -> BrokerMetrics {
+        let mut metrics = self.traffic();
         for replica in self.replicas.ids().filter_map(|id| Some(&self.replicas.get(id)?.replica)) {
-            vitals.replicas += 1;
-            vitals.backfilling += u64::from(!replica.log.is_complete());
+            metrics.replicas += 1;
+            metrics.backfilling += u64::from(!replica.log.is_complete());
             match self.cluster.partition(replica.partition) {
-                Some(partition) if replica.leader().is_some() => vitals.count_led(partition),
-                Some(partition) if partition.leader.is_none() => vitals.offline += 1,
+                Some(partition) if replica.leader().is_some() => metrics.count_led(partition),
+                Some(partition) if partition.leader.is_none() => metrics.offline += 1,
                 _ => {}
             }
         }
-        vitals
+        metrics
     }
 }
