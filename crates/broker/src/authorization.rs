@@ -1,9 +1,9 @@
-//! The rights of whoever sent a request.
+//! Checks each request against the ACLs of the user who sent it.
 //!
 //! # Invariant
 //!
-//! A request is judged by the ACLs that this broker has when it arrives. A connection keeps its
-//! rights until any user or ACL changes, so a request costs no search through the users.
+//! A request is authorized by the ACLs that this broker has when the request arrives. A connection
+//! caches its rights until any user or ACL changes, so a request costs no search through the users.
 
 use std::sync::Arc;
 
@@ -29,12 +29,13 @@ impl Caller {
 }
 
 impl Broker {
-    /// The users and ACLs, for the shell to let clients in by.
+    /// The users and ACLs, with which the I/O layer authenticates clients.
     pub fn access(&self) -> &Access {
         self.cluster.access()
     }
 
-    /// Brings a connection's rights up to date. False if it may make no more requests.
+    /// Brings a connection's cached rights up to date. Returns false if the connection has closed
+    /// or its user has been deleted, in which case it may make no more requests.
     pub(crate) fn review_rights(&mut self, connection: ConnectionId) -> bool {
         let Some(connection) = self.connections.get_mut(connection) else { return false };
         let (Caller { user, rights }, access) = (&mut connection.caller, self.cluster.access());
@@ -45,19 +46,21 @@ impl Broker {
         rights.is_some()
     }
 
-    /// To be taken before the request waits for anything, since its connection may close.
+    /// The rights of the user who sent a request. Call this before the request waits for anything,
+    /// since its connection may close in the meantime.
     pub(crate) fn rights(&self, id: RequestId) -> Rights {
         let reviewed = self.connections.get(id.connection).and_then(|it| it.caller.rights.as_ref());
         reviewed.expect("they were reviewed when the request arrived").1.clone()
     }
 
-    /// Like [`Self::rights`], to be taken at once.
+    /// The name of the user who sent a request. Like [`Self::rights`], call this before waiting.
     pub(crate) fn author(&self, id: RequestId) -> Arc<str> {
         let connection = self.connections.get(id.connection).expect("its request has just come");
         Arc::clone(&connection.caller.user.name)
     }
 
-    /// An id that names no topic has no ACLs, and is refused as unknown.
+    /// Checks the right to an operation on a topic. A topic id that names no topic has no ACLs, and
+    /// is refused as unknown.
     #[inline]
     pub(crate) fn check_topic(
         &self,
@@ -79,7 +82,8 @@ impl Broker {
         }
     }
 
-    /// What comes over HTTP takes the same rights as the Kafka request that does the same.
+    /// Authorizes a request from the HTTP interface, which needs the same rights as the equivalent
+    /// Kafka request.
     pub(crate) fn authorize_ask(
         &self,
         rights: &Rights,
@@ -87,7 +91,7 @@ impl Broker {
     ) -> Result<(), Rejection> {
         let name = |id: TopicId| match self.cluster.topic(id) {
             Some(topic) => Ok(topic.name.as_str()),
-            // It may be newer than this broker's metadata, which only ACLs care about.
+            // The topic may be newer than this broker's metadata. Only ACLs need its name.
             None if rights.are_unlimited() => Ok(""),
             None => Err(Rejection::new(ErrorCode::UnknownTopicId, "there is no such topic")),
         };

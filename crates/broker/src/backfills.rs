@@ -1,13 +1,14 @@
-//! Fetches the history that replicas here lack.
+//! Backfill: fetches from other replicas the gaps (ranges of committed offsets) that this broker's
+//! replicas lack.
 //!
-//! A new replica, one that was away, and one with corruption all come by their missing ranges this
-//! way.
+//! A new replica, one that has been offline, and one with corrupt batches all fill their gaps this
+//! way. There is one job for each replica that has a gap, and it copies a chunk at a time.
 //!
 //! # Invariant
 //!
-//! Each replica has at most one chunk being stored and one being fetched, and each disk a few, so
-//! memory does not grow with what is missing. The disk's own list of gaps is the only state that
-//! must survive a crash.
+//! Each replica has at most one chunk being stored and one being fetched, and each disk has only a
+//! few, so memory use does not grow with the size of the gaps. The disk's own list of gaps is the
+//! only state that must survive a crash.
 
 mod fetching;
 mod pacer;
@@ -35,22 +36,22 @@ pub struct Backfills {
     pub pacer: Pacer,
     meters: Meters,
     jobs: BTreeMap<ReplicaId, Job>,
-    /// The jobs that are ready for their next chunk, in turn.
+    /// The jobs that are ready to request their next chunk, served round robin.
     queue: VecDeque<ReplicaId>,
-    /// What other replicas have asked of us.
+    /// Requests from other replicas that wait to be served, each with its sender and arrival time.
     requests: VecDeque<(NodeId, RangeRequest, Instant)>,
     reading: usize,
     may_proceed: bool,
-    /// A timer is set for the pacer's next turn.
+    /// Whether a timer is set for when the pacer next allows a chunk.
     is_pausing: bool,
 }
 
 struct Job {
     slot: DiskSlot,
     plan: Backfill,
-    /// Of the next chunk.
+    /// The progress of the next chunk.
     stage: Stage,
-    /// Since when the one before it has been on its way to the disk.
+    /// When the previous chunk was handed to the disk, if it is not yet stored.
     storing: Option<Instant>,
     lacks_source: bool,
     reported_bytes: u64,
@@ -63,7 +64,8 @@ enum Stage {
         request: RangeRequest,
         at: Instant,
     },
-    /// Until the chunk before it is stored: with its reply, or not yet asked for.
+    /// Waits until the previous chunk is stored. Holds the reply with the next chunk, or `None` if
+    /// the next chunk has not been requested yet.
     AwaitingStore(Option<Box<RangeReply>>),
     Paused {
         until: Instant,
@@ -71,7 +73,7 @@ enum Stage {
 }
 
 impl Backfills {
-    /// True if the job is a new one.
+    /// Starts a job for the replica. Returns false if it already has one.
     pub fn want(&mut self, replica_id: ReplicaId, slot: DiskSlot) -> bool {
         if self.jobs.contains_key(&replica_id) {
             return false;
@@ -176,7 +178,7 @@ impl Broker {
         self.backfills.queue = passed_over;
     }
 
-    /// If it is not, the backfills are looked at again when it is.
+    /// Whether the pacer allows another chunk now. If not, sets a timer to try again when it does.
     fn is_turn_for(&mut self, direction: Direction) -> bool {
         let turn = self.backfills.pacer.next_turn(direction);
         let is_turn = turn <= self.clock.now();
@@ -199,7 +201,8 @@ impl Broker {
     }
 }
 
-/// Whether it has fewer replicas in sync than it had before any move that is under way.
+/// Whether the ISR is smaller than the replication factor. Replicas that a move is adding do not
+/// count toward that factor.
 fn is_under_replicated(partition: &Partition) -> bool {
     let usual = partition.moving.as_ref().map_or(partition.replicas.len(), |it| it.original.len());
     partition.in_sync().count() < usual

@@ -1,11 +1,12 @@
-//! The broker's state, and the step that moves it on.
+//! The broker's state, and the step function that advances it.
 //!
 //! # Invariant
 //!
-//! A step has two halves. First the events are taken in; each only edits state and *touches* the
-//! replicas that it concerns. Then everything touched is *settled*, and what that produced leaves
-//! as one write for each disk and one message for each peer. So a step costs in proportion to what
-//! changed, and batches grow by themselves as the load does.
+//! A step has two halves. First it handles the events. Each event only edits state, and *touches*
+//! (marks as dirty) the replicas that it affects. Then each touched replica is *settled*: the
+//! broker works out what the edits imply for its disk, its followers and its clients. The results
+//! leave as one write for each disk and one message for each peer. So the cost of a step is
+//! proportional to what changed, and batches grow by themselves as the load does.
 
 use std::collections::VecDeque;
 
@@ -32,7 +33,7 @@ use crate::tail_budget::TailBudget;
 use crate::timers::Timers;
 use crate::{Config, Counters, Effect, Event, RequestId};
 
-/// What to do when a wait is over. Each is called exactly once.
+/// A callback that runs when a wait is over. Each is called exactly once.
 pub(crate) type Then<T> = Box<dyn FnOnce(&mut Broker, T) + Send>;
 
 pub struct Broker {
@@ -58,13 +59,13 @@ pub struct Broker {
     pub(crate) fetches: Fetches,
     pub(crate) metadata_cache: MetadataCache,
     pub(crate) creation_warnings: Every,
-    /// In the Metadata answers that wait for a topic to be created.
+    /// The number of partitions in the Metadata responses that wait for a topic to be created.
     pub(crate) awaited_partitions: usize,
     pub(crate) producer_ids: ProducerIds,
     pub(crate) resume_points: ResumePoints,
     pub(crate) coordinators: Coordinators,
 
-    /// Messages between two replicas on this broker, as in a move from disk to disk.
+    /// Messages between two replicas on this broker, as in a move from one disk to another.
     loopback: VecDeque<Message>,
     pub(crate) effects: Vec<Effect>,
 }
@@ -101,7 +102,8 @@ impl Broker {
         }
     }
 
-    /// Takes all the events that have arrived, perhaps none. Returns when to call again at latest.
+    /// Handles all the events that have arrived, if any, and appends the resulting effects to
+    /// `out`. Returns the latest time by which it must be called again.
     pub fn step(
         &mut self,
         now: Now,
@@ -171,7 +173,7 @@ impl Broker {
         self.confirmations.recheck();
     }
 
-    /// Works out what follows from the events, until nothing more does.
+    /// Works out the consequences of the step's events, and repeats until there are no more.
     fn settle(&mut self) {
         loop {
             self.settle_replicas();

@@ -1,10 +1,10 @@
-//! The broker's own sense of time.
+//! The broker's clock for timeouts.
 //!
 //! # Invariant
 //!
-//! It stands still while the process does. A broker that was paused for a minute wakes up to find
-//! that a moment has passed, and so does not blame its peers or its disks for the silence.
-//! The machine's wall clock leaves here only as a vote on the cluster time.
+//! The clock stands still while the process is paused. A broker that was paused for a minute wakes
+//! to find that only a moment has passed, and so does not time out its peers or its disks. The
+//! machine's wall clock is used only as an input to the cluster time.
 
 use std::time::Duration;
 
@@ -13,15 +13,15 @@ use hawser_protocol::peer::control::{ClockReading, TimeReply};
 
 use crate::cluster_time::ClusterTime;
 
-/// How often the broker looks for what is overdue.
+/// How often the broker checks for timeouts and does its periodic work.
 pub const TICK: Duration = Duration::from_millis(50);
 
-/// No more than this passes between two steps.
+/// The most that the clock advances between two steps. Anything longer is taken for a pause.
 const LONGEST_STEP: Duration = Duration::from_millis(150);
 
 pub struct Clock {
     outside: Now,
-    /// Starts at zero.
+    /// The time for which the process has been running and not paused.
     steady: Instant,
     next_tick: Instant,
     cluster_time: ClusterTime,
@@ -66,14 +66,14 @@ impl Clock {
         is_due
     }
 
-    /// When, by the shell's clock, the next tick or `timer` is due.
+    /// When the next tick or `timer` is due, on the I/O layer's clock.
     pub fn next_wake(&self, timer: Option<Instant>) -> Instant {
         let due = timer.map_or(self.next_tick, |timer| timer.min(self.next_tick));
         self.outside.instant + (due - self.steady)
     }
 }
 
-/// Says yes once in each period.
+/// Limits an action to once in each period.
 #[derive(Default)]
 pub struct Every {
     next: Instant,

@@ -1,14 +1,16 @@
-//! Writes that are in a log and wait to be committed.
+//! Writes that have been appended to a log and wait to be committed, as in Kafka's produce
+//! purgatory.
 //!
 //! # Invariant
 //!
-//! A wait succeeds only when the high watermark has passed its batch, and the batch there is
-//! still of the same epoch. That holds whoever leads by then, so a leader that has handed over can
-//! still acknowledge its last writes. Any other end is "in doubt", never "not written".
+//! A wait succeeds only when the high watermark has passed its batch, and the batch at that offset
+//! still has the same leader epoch. That holds whoever leads by then, so a leader that has handed
+//! over can still acknowledge its last writes. Every other outcome is reported as "in doubt", never
+//! as "not written".
 //!
-//! What waits is bounded by the memory that the shell allows requests. A request that times out
-//! gives that back while its batch stays, so its replica then takes no more until the batch is
-//! gone.
+//! The I/O layer's budget for request memory bounds how much can wait. A request that times out
+//! releases its share of that budget while its batch stays in memory, so the replica then refuses
+//! new batches until that one is committed or truncated.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,10 +22,11 @@ use hawser_replication::{LocalReplica, Log, Role};
 use crate::Broker;
 use crate::broker::Then;
 
-/// How long waits go on once their replica takes no more writes.
+/// How long waits continue after their replica has lost its leadership, or become unable to commit.
 const GRACE: Duration = Duration::from_millis(250);
 
-/// The write may or may not commit. These are the two codes that every client reads that way.
+/// The write may or may not commit. The variants map to the two error codes that every client
+/// understands that way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InDoubt {
     UnderMinIsr,
@@ -42,7 +45,7 @@ impl InDoubt {
 type Outcome = Result<(), InDoubt>;
 
 struct Wait {
-    /// The last offset of the batch, and the epoch that it was written in.
+    /// The last offset of the batch. `epoch` is the leader epoch that the batch was written in.
     last: Offset,
     epoch: Option<LeaderEpoch>,
     since: Instant,
@@ -52,12 +55,13 @@ struct Wait {
 
 #[derive(Default)]
 pub struct CommitWaits {
-    /// By offset.
+    /// Sorted by offset.
     waits: VecDeque<Wait>,
-    /// No wait's deadline is earlier.
+    /// A lower bound on the deadlines of all the waits.
     first_deadline: Option<Instant>,
+    /// Since when the replica has been unable to commit: under min ISR, cut off, or not the leader.
     under_min_isr_since: Option<Instant>,
-    /// The last offset of the latest batch that outlasted its wait.
+    /// The last offset and the leader epoch of the latest batch whose wait timed out.
     overdue: Option<(Offset, Option<LeaderEpoch>)>,
 }
 
@@ -126,20 +130,22 @@ impl CommitWaits {
 }
 
 impl Broker {
-    /// Whether a leader's replica has the room and the time for another batch.
+    /// Whether a leader can take another batch: its disk must not be full, and no batch whose
+    /// request has timed out may still be waiting to commit.
     pub(crate) fn takes_records(&self, replica_id: ReplicaId) -> Result<(), ErrorCode> {
         let hosted = self.replicas.get(replica_id).expect("it was just seen to lead");
         if self.disks.is_full(hosted.slot) {
             Err(ErrorCode::KafkaStorageError)
         } else if hosted.waits.has_overdue_batch(&hosted.replica.log) {
-            // Clients retry this one after a pause, and take it for "not written".
+            // Clients take this error to mean "not written", and retry after a pause.
             Err(ErrorCode::NotEnoughReplicas)
         } else {
             Ok(())
         }
     }
 
-    /// Waits for the batch that ends with offset `last`, which `replica` must hold.
+    /// Calls `then` when the batch that ends at offset `last` is committed, or is in doubt. The
+    /// replica's log must contain that batch.
     pub(crate) fn when_committed(
         &mut self,
         replica_id: ReplicaId,

@@ -1,4 +1,5 @@
-//! Carries a replica's compaction between its log, its leader and its disk.
+//! Drives a replica's compaction: passes the leader's targets to the log, the log's orders to the
+//! disk, and the disk's results back.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use hawser_storage::{Command, Compacted};
 use crate::Broker;
 use crate::timers::Timers;
 
-/// A wake-up that would come within this much of one already set is not worth another timer.
+/// No new timer is set if the existing one would fire at most this much later.
 const CLOSE_ENOUGH: Duration = Duration::from_millis(100);
 const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(5);
 
@@ -20,12 +21,14 @@ pub struct Compacting {
     pub settings: Option<Compaction>,
     wakes_at: Instant,
     is_confirming_settings: bool,
-    /// Holds only until the replica is next settled, which is in the same step.
+    /// Whether the controller has just confirmed the topic's settings. It is reset when the replica
+    /// is next settled, which happens in the same step.
     are_settings_confirmed: bool,
 }
 
 impl Compacting {
-    /// What the replica's disk should be told, after the changes that this queues in its log.
+    /// Advances the replica's compaction. Returns a command for the disk, which must be submitted
+    /// after the changes that this call queues in the log.
     pub fn settle(
         &mut self,
         replica: &mut LocalReplica,
@@ -59,8 +62,9 @@ impl Compacting {
 }
 
 impl Broker {
-    /// The disk finds it worth compacting up to `before`, under `settings`. That is acted on now or
-    /// not at all, and only by a confirmed leader: a deposed one may have outdated settings.
+    /// Handles a disk's report that the log is worth compacting up to `before`, under `settings`.
+    /// Only a confirmed leader acts on it, since a deposed one may have outdated settings. A report
+    /// that cannot be acted on now is dropped.
     pub(crate) fn suggest_compaction(
         &mut self,
         replica_id: ReplicaId,
@@ -81,7 +85,8 @@ impl Broker {
         });
     }
 
-    /// Brings the metadata up to date with the controller's, and has the replica settled again.
+    /// Catches up with the controller's metadata, so that the topic's settings are known to be
+    /// current, and then settles the replica again.
     fn confirm_settings(&mut self, replica_id: ReplicaId) {
         self.ask(Request::Barrier, WAIT_FOR_CONTROLLER, move |broker, reply| {
             if let Some(hosted) = broker.replicas.edit(replica_id) {

@@ -1,4 +1,4 @@
-//! Who a broker is, and what an operator may set on it.
+//! A broker's identity, and the settings that an operator may give it.
 
 use std::time::Duration;
 
@@ -10,17 +10,17 @@ use crate::ProducerIdKey;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The cluster's name, which clients see as its id.
+    /// The cluster's name, which clients see as the cluster id.
     pub cluster: String,
     pub id: NodeId,
     pub boot: Nonce,
     pub producer_id_key: ProducerIdKey,
     pub rack: Option<String>,
-    /// As advertised to clients.
+    /// The address that is advertised to clients.
     pub kafka: Address,
-    /// As advertised to other nodes.
+    /// The address that is advertised to other nodes.
     pub peer: Address,
-    /// Where the command line finds the HTTP interface.
+    /// The port of the HTTP interface, which the command line looks up with DescribeConfigs.
     pub http_port: u16,
     /// Whom to ask until the metadata lists the controllers.
     pub controllers: Vec<NodeId>,
@@ -28,10 +28,10 @@ pub struct Config {
     pub settings: Settings,
 }
 
-/// What a broker must know of how its clients are let in.
+/// What the broker needs to know about how its clients are authenticated.
 #[derive(Clone, Debug, Default)]
 pub struct Security {
-    /// Without authentication there are no ACLs.
+    /// Whether clients are authenticated at all. If they are not, there are no ACLs.
     pub authenticates: bool,
     /// The user whose password is in the configuration.
     pub admin: Option<String>,
@@ -40,7 +40,7 @@ pub struct Security {
 }
 
 impl Security {
-    /// In Kafka's words.
+    /// Kafka's name for the security protocol.
     pub(crate) fn protocol(&self) -> &'static str {
         match (self.sasl, self.tls) {
             (false, false) => "PLAINTEXT",
@@ -55,19 +55,21 @@ impl Security {
 pub struct Settings {
     pub auto_create_topics: bool,
     pub heartbeat_interval: Duration,
-    /// The least time by which a follower must trail its leader's own disk to be dropped.
+    /// The minimum time by which a follower must trail its leader's own disk before it is removed
+    /// from the ISR.
     pub replica_lag_time: Duration,
-    /// The least time for which a disk must finish nothing to count as stalled.
+    /// The minimum time for which a disk must complete no work before it counts as stalled.
     pub disk_timeout: Duration,
     /// How much committed data is kept in memory for followers and consumers.
     pub tail_bytes: usize,
-    /// How long a silent producer's sequence is remembered.
+    /// How long the state of an idle producer is kept.
     pub producer_expiry: Duration,
-    /// How much a replica may log before its state is saved again. This bounds recovery.
+    /// How many bytes a replica may append before its producer state is saved again. This bounds
+    /// the replay during recovery.
     pub replay_bytes: u64,
-    /// The most that one backfill request fetches.
+    /// The most bytes that one backfill request fetches.
     pub backfill_chunk_bytes: u32,
-    /// How many producers go into one piece of a jump. Only tests change it.
+    /// How many producers' states go into one message of a jump. Only tests change it.
     pub piece_entries: usize,
     pub coordinator: hawser_coordinator::Settings,
 }

@@ -1,10 +1,12 @@
-//! Makes sure that a leader still leads, before it says what a deposed one would get wrong.
+//! Confirms that a leader still leads, before it gives an answer that a deposed leader would get
+//! wrong. This serves the same purpose as Raft's ReadIndex.
 //!
 //! # Invariant
 //!
-//! A confirmation means that no later epoch had a leader when it was asked for. Any successor
-//! would be one of the electable replicas, so it is enough that each of those is still following
-//! *afterwards*. If one of them is silent, the controller is asked instead. No clock is trusted.
+//! A confirmation means that no later leader epoch had a leader at the time when the confirmation
+//! was requested. Any successor would be one of the electable replicas, so it is enough that each
+//! of those is still following *after* the request. If one of them does not answer, the controller
+//! is asked instead. No clock is trusted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,9 +34,10 @@ struct Waiter {
     replica_id: ReplicaId,
     epoch: LeaderEpoch,
     since: Instant,
-    /// One to each electable replica's broker. `None` if some replica is not following.
+    /// One probe to the broker of each electable replica. `None` if one of those replicas is not
+    /// following.
     probes: Option<Vec<Probe>>,
-    /// The controller has since shown that our metadata is up to date.
+    /// Whether the controller has shown, since the request, that this broker's metadata is current.
     is_confirmed_by_controller: bool,
     then: Then<bool>,
 }
@@ -50,7 +53,7 @@ fn electable(leader: &Leader) -> impl Iterator<Item = &Peer> {
 }
 
 impl Broker {
-    /// `then` gets true only if `replica` leads, and has done so since before this call.
+    /// Calls `then` with true only if the replica leads, and has done so since before this call.
     pub(crate) fn when_confirmed(
         &mut self,
         replica_id: ReplicaId,

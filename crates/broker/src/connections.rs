@@ -12,14 +12,16 @@ use self::retriable_errors::RetriableErrors;
 use crate::ConnectionId;
 use crate::authorization::Caller;
 
-/// A connection this young has only just chosen this broker, perhaps for want of any other.
+/// A client whose connection is younger than this has only just chosen this broker, perhaps because
+/// it can reach no other. It is not sent elsewhere.
 const NEW_CONNECTION_AGE: Duration = Duration::from_secs(1);
 const REDIRECT_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Connections {
     open: Map<ConnectionId, Connection>,
-    /// When a client was last turned away because a leader here could not be sure of itself.
+    /// When a request was last refused because a leader on this broker could not confirm that it
+    /// leads.
     last_unconfirmed_leader: Option<Instant>,
 }
 
@@ -52,7 +54,8 @@ impl Connections {
         self.last_unconfirmed_leader = Some(now);
     }
 
-    /// Whether a client might do better to ask another broker who leads.
+    /// Whether this broker may be giving the client outdated leaders, so that the client would do
+    /// better to get its metadata from another broker.
     pub fn may_have_stale_leaders(&self, id: ConnectionId, now: Instant) -> bool {
         self.last_unconfirmed_leader.is_some_and(|at| now - at < REDIRECT_FOR)
             && self.get(id).is_some_and(|connection| now - connection.since > NEW_CONNECTION_AGE)

@@ -1,9 +1,9 @@
-//! Finds the active controller, registers with it, and keeps it informed.
+//! Finds the active controller, registers with it, and sends it heartbeats.
 //!
 //! # Invariant
 //!
-//! All that the controller must hear is said again with every periodic heartbeat until the
-//! metadata shows that it was heard. Nothing depends on one message arriving.
+//! Everything that the controller must learn is repeated in every periodic heartbeat until the
+//! metadata reflects it. So nothing depends on any one message arriving.
 
 mod asks;
 mod replica_stats;
@@ -24,10 +24,11 @@ use crate::{Broker, Effect};
 use asks::Asks;
 use replica_stats::{ReplicaStats, reported_gaps};
 
-/// After this many unanswered heartbeats, all controllers are tried.
+/// After this many unanswered heartbeats, the broker sends them to all the controllers.
 const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
 
-/// After this long without a controller, the broker allows that its metadata may be stale.
+/// After this long without an answer from a controller, the broker assumes that its metadata may be
+/// stale.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
@@ -36,13 +37,14 @@ pub struct ControllerLink {
     /// The controllers that standbys have named since the metadata's list last changed.
     referrals: BTreeSet<NodeId>,
     last_heard: Instant,
-    /// As the log last said.
+    /// The state that was last logged.
     was_unreachable: bool,
-    /// The broker epoch that the controller told us to name in our registration.
+    /// The previous broker epoch, which the controller told this broker to name in its
+    /// registration.
     replaces: Option<BrokerEpoch>,
     broker_epoch: Option<BrokerEpoch>,
     serial: u64,
-    /// The controllers' term, as the last periodic heartbeat knew it.
+    /// The controllers' Raft term at the time of the last periodic heartbeat.
     term: u64,
     periodic: Every,
     wants_heartbeat: bool,
@@ -60,7 +62,8 @@ impl ControllerLink {
         now - self.last_heard > UNREACHABLE_AFTER
     }
 
-    /// Has a heartbeat sent at the end of this step.
+    /// Makes the broker send a heartbeat at the end of this step, without waiting for the next
+    /// period.
     pub fn request_heartbeat(&mut self) {
         self.wants_heartbeat = true;
     }
@@ -70,7 +73,7 @@ impl ControllerLink {
         self.request_heartbeat();
     }
 
-    /// Tells the log when a silence of the controllers begins, and when it ends.
+    /// Logs when the controllers become unreachable, and when one answers again.
     pub fn tick(&mut self, now: Instant) {
         let is_unreachable = self.is_unreachable(now);
         match (std::mem::replace(&mut self.was_unreachable, is_unreachable), is_unreachable) {
@@ -102,7 +105,8 @@ impl Broker {
                 self.controller.last_heard = self.clock.now();
                 self.turn_to_controller(from);
             }
-            // Changes travel ahead of the answers to heartbeats, so this is a deposed controller.
+            // The active controller sends metadata changes before it answers a heartbeat. So a
+            // controller that has committed less than this broker has applied is a deposed one.
             FromController::Alive { .. } => {}
             FromController::Standby => self.controller.lose(from),
             FromController::Referral(controllers) => {
@@ -122,7 +126,8 @@ impl Broker {
                 self.exit(Err(reason));
             }
             FromController::Challenge { .. } | FromController::Refused { .. } => {}
-            // With metadata it could lead, and would have no time to stamp on what it appends.
+            // With metadata the broker could become a leader, and it would have no cluster time
+            // with which to stamp what it appends.
             FromController::Snapshot(_) if !self.clock.knows_cluster_time() => {}
             FromController::Snapshot(cluster) => self.take_snapshot(cluster),
             FromController::Changes { after, changes } => self.take_changes(after, &changes),
@@ -142,7 +147,8 @@ impl Broker {
         }
     }
 
-    /// Whether the metadata shows this process as registered. Exits if it has been displaced.
+    /// Whether the metadata shows this process as registered. Exits if the broker has been removed,
+    /// or another process has registered with its id.
     pub(crate) fn check_registration(&mut self) -> bool {
         let shown = self.registered().map(|own| own.broker_epoch);
         match (self.controller.broker_epoch, shown) {
@@ -169,7 +175,8 @@ impl Broker {
             Some(_) => self.config.settings.heartbeat_interval,
             None => TICK,
         };
-        // A new controller acts on nothing that was said before the metadata showed its term.
+        // A new controller ignores what a broker reported before that broker's metadata showed the
+        // new term, so everything is reported again at once.
         let term = self.cluster.position.term;
         let is_new_term = std::mem::replace(&mut self.controller.term, term) != term;
         let is_periodic = self.controller.periodic.is_due(period, self.clock.now()) || is_new_term;
@@ -241,7 +248,8 @@ impl Broker {
     }
 
     fn witness_report(&self) -> WitnessReport {
-        // Once registered, the broker has metadata that is later than any on its disks.
+        // An unregistered broker must first learn what metadata its disks have seen. A registered
+        // one has later metadata than any of its disks.
         if self.controller.broker_epoch.is_none() && self.disks.any_opening() {
             return WitnessReport::NotYet;
         }

@@ -1,13 +1,16 @@
-//! Runs a coordinator for each partition of the two internal topics that this broker leads.
+//! Runs a group or transaction coordinator for each partition of the two internal topics that this
+//! broker leads.
 //!
-//! The coordinator of one partition has an *office* for one *tenure*: one leader epoch. A request
-//! either *consults* it, and is answered on the spot, or *petitions* it, and may be kept waiting.
+//! A *shard* is the coordinator of one partition during one leader epoch. Most requests get their
+//! result from the shard at once. Others, such as JoinGroup, are *deferred*: the shard keeps a
+//! ticket for them and replies later.
 //!
 //! # Invariant
 //!
-//! Nothing that a coordinator says leaves this broker until all that it had written by then is
-//! committed, and it is known to have still led the partition when it spoke. A write that commits
-//! proves both. If either fails, the client is told to find its coordinator again.
+//! No reply or marker leaves this broker until everything that its shard had written by then is
+//! committed, and the shard is known to have still led its partition when it produced that output.
+//! A write that commits proves both. If either fails, the client is told to find its coordinator
+//! again.
 
 mod add_partitions;
 mod markers;
@@ -30,7 +33,7 @@ use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
 use shard::{Shard, ShardId};
 
-/// How long an answer waits for a commit. Stock clients wait far longer for the answer.
+/// How long a response waits for a commit. Stock clients wait far longer for the response.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -38,20 +41,21 @@ pub struct Coordinators {
     groups: ShardSet<Groups>,
     transactions: ShardSet<Transactions>,
     partition_adds: PartitionAdds,
-    /// A leadership of one of their partitions may have begun or ended.
+    /// Whether this broker may have gained or lost the leadership of an internal topic's partition.
     needs_review: bool,
     last_ticket: u64,
 }
 
-/// The coordinators of one kind.
+/// This broker's shards of one kind: those for groups, or those for transactions.
 #[derive(Default)]
 pub struct ShardSet<M> {
     /// By partition index.
     shards: BTreeMap<u32, Shard<M>>,
-    /// Not empty while the controller is being asked to create the topic.
+    /// The requests that wait for the controller to create the internal topic.
     awaiting_topic: Vec<Then<()>>,
 }
 
+/// A kind of coordinator (for groups or for transactions), with its internal topic.
 pub trait Kind: Machine + 'static {
     const TOPIC: &str;
 
@@ -74,10 +78,10 @@ impl Kind for Transactions {
     }
 }
 
-/// What a request needs of its coordinator's partition.
+/// Whether a request needs to write to its coordinator's partition.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Intent {
-    /// It seldom writes, if ever, so it is served even while nothing can be committed.
+    /// The request seldom or never writes, so it is served even while nothing can be committed.
     Read,
     Write,
 }
@@ -92,14 +96,16 @@ impl Coordinators {
         self.groups.shards.values().filter(|shard| shard.is_loaded).map(|shard| &shard.machine)
     }
 
-    /// A leader can be deposed, or lose its disk, with no word from the controller.
+    /// Has the shards reviewed on every tick, because a leader can be deposed, or lose its disk,
+    /// without any change in the metadata.
     pub fn tick(&mut self) {
         self.needs_review |= !self.groups.shards.is_empty() || !self.transactions.shards.is_empty();
     }
 }
 
 impl Broker {
-    /// Puts a question to the coordinator of `key`, which answers on the spot.
+    /// Runs `act` on the coordinator of `key`, a group id or a transactional id. `then` gets the
+    /// result once it is safe to send.
     pub(crate) fn call_coordinator<M: Kind, T: Send + 'static>(
         &mut self,
         key: &str,
@@ -113,7 +119,7 @@ impl Broker {
         }
     }
 
-    /// Puts one question to every coordinator of a kind on this broker.
+    /// Runs `act` on each of this broker's shards of one kind, and joins the results.
     pub(crate) fn call_all_coordinators<M: Kind, T: Send + 'static>(
         &mut self,
         mut act: impl FnMut(&mut M, &mut Context) -> Vec<T>,
@@ -130,13 +136,13 @@ impl Broker {
         };
         self.gather(self.partitions_led::<M>(), begin, |broker, parts| {
             let all = parts.into_iter().collect::<Result<Vec<_>, _>>();
-            // The one error after which every client asks this same broker again.
+            // This is the only error after which every client retries on the same broker.
             let all = all.or(Err(ErrorCode::CoordinatorLoadInProgress));
             then(broker, all.map(|parts| parts.into_iter().flatten().collect()));
         });
     }
 
-    /// Hands the coordinator of `key` a request that it may keep waiting.
+    /// Gives the coordinator of `key` a request that it may reply to later, by its ticket.
     pub(crate) fn call_coordinator_deferred<M: Kind>(
         &mut self,
         key: &str,
@@ -167,7 +173,7 @@ impl Broker {
         self.publish::<M>(shard_id, out, Some(Box::new(then)));
     }
 
-    /// Has an open office do something for which nobody waits here.
+    /// Runs `act` on a loaded shard and publishes its output, when no request waits for a result.
     fn run_and_publish<M: Kind>(
         &mut self,
         shard_id: ShardId,
@@ -198,7 +204,7 @@ impl Broker {
         (result, out)
     }
 
-    /// Appends the entries, and lets the rest out once it is safe to.
+    /// Appends a shard's entries to its log, and sends its replies and markers once they are safe.
     fn publish<M: Kind>(
         &mut self,
         shard_id: ShardId,
@@ -227,6 +233,8 @@ impl Broker {
         });
     }
 
+    /// Calls `then` once the shard's whole log is committed. If the shard has not just written, its
+    /// leadership is confirmed first.
     fn when_safe(
         &mut self,
         shard_id: ShardId,
@@ -273,7 +281,7 @@ impl Broker {
     }
 }
 
-/// The last offset of a log that is not empty.
+/// The last offset of a non-empty log whose end offset is `end`.
 fn last(end: Offset) -> Offset {
     Offset::new(end.get() - 1)
 }

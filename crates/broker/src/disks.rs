@@ -1,10 +1,12 @@
-//! The broker's disks, from opening to failure.
+//! The state of each of the broker's disks (Kafka's log directories), from opening to failure.
+//!
+//! A *disk session* lasts from one opening of a disk until that disk fails or is closed.
 //!
 //! # Invariant
 //!
-//! Nothing is written to a disk, and none of its replicas is used, until the metadata shows this
-//! very opening of it as attached: by then the controller has weighed how far it can be trusted.
-//! A failed disk takes its own replicas with it, and nothing else.
+//! Nothing is written to a disk, and none of its replicas is used, until the metadata shows its
+//! current session as attached. By then the controller has decided how far the disk's contents can
+//! be trusted. A failed disk takes its own replicas offline, and nothing else.
 
 mod completions;
 mod final_commits;
@@ -29,14 +31,15 @@ use reads::Reads;
 pub use recovered::RecoveredDisk;
 use writes::Writes;
 
-/// A stall is blamed on a shortage for this long after it, which covers the time to recover.
+/// For this long after a shortage of file descriptors or memory, a stall is attributed to the
+/// shortage. This covers the time that the disk takes to recover.
 const SHORTAGE_AFTERMATH: Duration = Duration::from_secs(10);
 const TELL_TIME_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Disks {
     disks: BTreeMap<DiskSlot, Disk>,
-    /// To be submitted after this step's writes.
+    /// Commands that are submitted after this step's writes.
     commands: Vec<(DiskSlot, Command)>,
     reads: Reads,
     time_telling: Every,
@@ -46,14 +49,15 @@ pub struct Disks {
 struct Disk {
     path: String,
     disk_session: Nonce,
-    /// Known once it is open.
+    /// `None` until the disk is open.
     id: Option<DiskId>,
     stage: Stage,
     writes: Writes,
     health: Health,
-    /// When it last had to wait for a file descriptor or for memory, if that was lately.
+    /// When the disk last had to wait for a file descriptor or for memory, if that was recent.
     last_shortage: Option<Instant>,
-    /// What its replicas knew to be committed when they were let go, in case it fails.
+    /// The committed position of each replica that was dropped from this disk, which is reported to
+    /// the controller if the disk fails.
     final_commits: Vec<FinalCommit>,
     is_full: bool,
     position: u64,
@@ -65,7 +69,7 @@ struct Disk {
 
 enum Stage {
     Opening,
-    /// Open, and waiting for the controller.
+    /// The disk is open, and waits for the controller to attach it.
     Attaching(Box<RecoveredDisk>),
     Working,
     Failed {
@@ -85,11 +89,12 @@ impl Disk {
         matches!(self.stage, Stage::Working)
     }
 
-    /// Waiting for room is not slowness.
+    /// Whether the disk is watched for stalls. A full disk is not, since it waits for free space.
     fn is_monitored(&self) -> bool {
         self.is_working() && !self.is_full
     }
 
+    /// Whether the disk is stalled for lack of file descriptors or memory.
     fn is_starved(&self) -> bool {
         self.health.is_stalled() && self.last_shortage.is_some()
     }
@@ -126,7 +131,7 @@ impl Disks {
         self.disks[&slot].is_full
     }
 
-    /// A full disk counts, since it still serves reads.
+    /// Whether any disk works and is not stalled. A full disk counts, since it still serves reads.
     pub fn any_serving(&self) -> bool {
         self.disks.values().any(|disk| disk.is_working() && !disk.health.is_stalled())
     }
@@ -135,7 +140,7 @@ impl Disks {
         self.disks.values().any(|disk| matches!(disk.stage, Stage::Opening))
     }
 
-    /// Whether each disk is either working or known not to.
+    /// Whether every disk is either working or has failed.
     pub fn are_settled(&self) -> bool {
         self.disks.values().all(|disk| matches!(disk.stage, Stage::Working | Stage::Failed { .. }))
     }
@@ -152,8 +157,9 @@ impl Disks {
         self.disks.values().filter_map(arrival).collect()
     }
 
-    /// An opening that failed and was given up for a new one is reported for as long as the
-    /// metadata has it in use, since the first report may have been lost.
+    /// The state of each disk, for a heartbeat. A failed session that a new one has replaced is
+    /// still reported for as long as the metadata shows it in use, since the first report may have
+    /// been lost.
     pub fn reports(&self, own: Option<&metadata::Broker>) -> Vec<DiskReport> {
         let given_up = own.into_iter().flat_map(|own| &own.disks).filter(|(_, known)| {
             known.state.is_in_use()
@@ -170,7 +176,8 @@ impl Disks {
         self.disks.values().filter_map(Disk::report).chain(failed).collect()
     }
 
-    /// Each disk's path, and its report if it was ever opened.
+    /// Each disk's path, and its report. The report is `None` until the disk is attached or has
+    /// failed, and for a disk that could not be opened.
     pub fn by_path(&self) -> impl Iterator<Item = (&str, Option<DiskReport>)> {
         self.disks.values().map(|disk| (disk.path.as_str(), disk.report()))
     }
@@ -184,7 +191,7 @@ impl Disks {
         self.commands.push((slot, command));
     }
 
-    /// Gives the disks the time that they judge the age of segments by.
+    /// Periodically sends the disks the cluster time, by which they measure the age of segments.
     fn tell_time(&mut self, now: ClusterNow) {
         if self.time_telling.is_due(TELL_TIME_EVERY, now.instant) {
             let open = self.disks.iter().filter(|(_, disk)| disk.is_working());
@@ -229,7 +236,8 @@ impl Broker {
             DiskEvent::Opened(found) => self.take_opened(slot, found),
             DiskEvent::Unreadable { reason } => self.take_disk_offline(slot, &reason),
             DiskEvent::Shortage => {
-                // The threads of a disk that has failed may outlive it.
+                // A failed disk's threads may still send events after the broker has forgotten the
+                // disk.
                 if let Some(disk) = self.disks.disks.get_mut(&slot) {
                     disk.last_shortage = Some(self.clock.now());
                 }
@@ -255,7 +263,7 @@ impl Broker {
         self.attach_disks();
     }
 
-    /// Puts to work the disks that the metadata now shows as attached.
+    /// Starts to use the disks that the metadata now shows as attached.
     pub(crate) fn attach_disks(&mut self) {
         let Some(own) = self.registered().filter(|_| self.phase.holds_replicas()) else { return };
         let mut attached = Vec::new();
@@ -314,7 +322,7 @@ impl Broker {
         self.drop_replica(replica_id);
     }
 
-    /// Lets go of every replica, and marks each working disk as cleanly closed.
+    /// Drops every replica, and marks each working disk as cleanly closed.
     pub(crate) fn close_disks(&mut self) {
         let Some(broker_epoch) = self.controller.broker_epoch() else { return };
         let working = self.disks.disks.iter().filter(|(_, disk)| disk.is_working());

@@ -1,4 +1,5 @@
-//! All that passes between a broker and the shell that runs it.
+//! The events and effects that pass between a broker and the I/O layer (the node crate, or the
+//! simulator).
 
 use std::net::IpAddr;
 
@@ -11,36 +12,36 @@ use hawser_storage::{Command, Completion};
 
 use crate::RecoveredDisk;
 
-/// A client's connection. Never reused by one process.
+/// Identifies a client's connection. A process never reuses an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId {
     pub connection: ConnectionId,
-    /// Counts the connection's requests.
+    /// The request's number among those of its connection.
     pub serial: u64,
 }
 
-/// One opening of one disk. Never reused by one process.
+/// Identifies one disk session within this process. A disk that is reopened gets a new slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DiskSlot(pub u32);
 
 #[derive(Debug)]
 pub enum Event {
-    /// Precedes the connection's requests. Clients are let in only after [`Effect::Ready`].
+    /// Comes before the connection's requests. Clients are accepted only after [`Effect::Ready`].
     Connected {
         connection: ConnectionId,
         client: IpAddr,
         user: User,
     },
-    /// A connection's requests come in order, without waiting for earlier answers.
+    /// A connection's requests come in order, without waiting for earlier responses.
     Request {
         id: RequestId,
         request: Request,
     },
     Disconnected(ConnectionId),
-    /// A question for the controller from the HTTP interface, answered by [`Effect::Answer`].
+    /// A request to the controller from the HTTP interface, answered by [`Effect::Answer`].
     Ask {
         id: u64,
         rights: Rights,
@@ -50,19 +51,21 @@ pub enum Event {
         from: NodeId,
         message: Message,
     },
-    /// The node's connection was reset and a new one refused: its process is dead.
+    /// The connection to the node was reset and a new one was refused, so its process is dead.
     PeerDown(NodeId),
     Disk {
         slot: DiskSlot,
         event: DiskEvent,
     },
-    /// Hand over, close the disks, then [`Effect::Exit`].
+    /// Begins a controlled shutdown: the broker hands over its leaderships, closes its disks, and
+    /// then emits [`Effect::Exit`].
     Stop,
 }
 
 #[derive(Debug)]
 pub enum DiskEvent {
-    /// The shell has begun to open it. Those of the configuration come in the broker's first step.
+    /// The I/O layer has begun to open the disk. For the configured disks, this comes in the
+    /// broker's first step.
     Opening {
         path: String,
         disk_session: Nonce,
@@ -71,30 +74,31 @@ pub enum DiskEvent {
     Unreadable {
         reason: String,
     },
-    /// One of its threads is waiting for a file descriptor or for memory. Repeated while it waits.
+    /// One of the disk's threads is waiting for a file descriptor or for memory. The event repeats
+    /// for as long as it waits.
     Shortage,
     Completed(Completion),
 }
 
 #[derive(Debug)]
 pub enum Effect {
-    /// Each request gets exactly one, even if its connection has closed. They come in any order;
-    /// the shell sends them in the order of their requests.
+    /// Each request gets exactly one response, even if its connection has closed. Responses are
+    /// emitted in any order, and the I/O layer sends them in the order of their requests.
     Respond {
         id: RequestId,
         response: Response,
     },
-    /// `None` if no controller answered in time.
+    /// Answers an [`Event::Ask`]. The reply is `None` if no controller answered in time.
     Answer {
         id: u64,
         reply: Option<admin::Reply>,
     },
-    /// Never to this broker itself, but perhaps to the controller on the same node.
+    /// A message to another node, or to the controller on this node. Never to this broker itself.
     Send {
         to: NodeId,
         message: Message,
     },
-    /// Where a broker can be reached from now on.
+    /// The address at which a broker can be reached from now on.
     Locate {
         node: NodeId,
         address: Address,
@@ -105,10 +109,10 @@ pub enum Effect {
         slot: DiskSlot,
         command: Command,
     },
-    /// What the shell is to hold clients to from now on.
+    /// The client quotas that the I/O layer must enforce from now on.
     Limit(Quotas),
-    /// The broker is registered and its disks are attached. Comes once.
+    /// The broker is registered and its disks are attached, or have had time to be. Emitted once.
     Ready,
-    /// The broker has stopped, cleanly or for this reason.
+    /// The broker has stopped, either cleanly or for the given reason.
     Exit(Result<(), String>),
 }

@@ -1,16 +1,17 @@
-//! Joins the parts of a request, each of which may have to wait for something else.
+//! Scatter and gather: joins the parts of a request, each of which may wait for something
+//! different.
 //!
 //! # Invariant
 //!
-//! The request is finished exactly once, by whichever part is filled last, with the parts in
-//! their first order.
+//! The request is finished exactly once, by whichever part is filled last, and the results keep the
+//! order of the items.
 
 use std::sync::{Arc, Mutex};
 
 use crate::Broker;
 use crate::broker::Then;
 
-/// One part's place in the result. It must be filled.
+/// The slot for one item's result. It must be filled, or the request panics when it finishes.
 #[must_use]
 pub struct Part<T> {
     // Only the broker's thread ever takes the lock. It is here so that the broker is `Send`.
@@ -39,7 +40,7 @@ fn finish_if_last<T>(broker: &mut Broker, whole: Arc<Mutex<Whole<T>>>) {
 }
 
 impl Broker {
-    /// Begins work on each item in turn, and calls `finish` when all have their results.
+    /// Calls `begin` on each item in turn, and calls `finish` once every item has its result.
     pub(crate) fn gather<Item, T>(
         &mut self,
         items: Vec<Item>,

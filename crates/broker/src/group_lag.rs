@@ -1,7 +1,8 @@
-//! How far consumer groups are behind. Nothing here bears on what a broker does.
+//! Computes consumer group lag for the metrics and the console. Nothing here affects the broker's
+//! behaviour.
 //!
-//! A group's coordinator knows its offsets, and other brokers know where the partitions end. The
-//! shell carries the question between them.
+//! A group's coordinator knows its committed offsets, and the partitions' leaders know the high
+//! watermarks. The I/O layer queries the leaders and brings the two together.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +13,7 @@ use hawser_protocol::peer::status_query::{Extent, GroupLag, TopicLag};
 
 use crate::Broker;
 
-/// The groups that one broker coordinates, and what they read.
+/// A snapshot of the committed offsets of the groups that one broker coordinates.
 pub struct GroupOffsets {
     groups: Vec<Progress>,
     topics: BTreeMap<TopicId, ReadTopic>,
@@ -20,13 +21,13 @@ pub struct GroupOffsets {
 
 struct ReadTopic {
     name: String,
-    /// Of each partition.
+    /// The leader of each partition, by index.
     leaders: Vec<Option<NodeId>>,
 }
 
 impl Broker {
-    /// Replicas the offsets of every group here, so it is for when someone asks. All else is left
-    /// to [`GroupOffsets`], and so to another thread.
+    /// Copies the offsets of every group on this broker, so call it only on demand. The rest of the
+    /// work is left to [`GroupOffsets`], so that it can run on another thread.
     pub fn group_offsets(&self) -> GroupOffsets {
         let groups: Vec<_> = self.coordinators.groups().flat_map(Groups::progress).collect();
         let ids: BTreeSet<_> = groups.iter().flat_map(by_topic).map(|it| it[0].0.topic).collect();
@@ -37,7 +38,7 @@ impl Broker {
         GroupOffsets { topics: topics.collect(), groups }
     }
 
-    /// Of those that this broker leads.
+    /// The log start offset and high watermark of each of these partitions that this broker leads.
     pub fn extents(&self, partitions: &[PartitionId]) -> Vec<Extent> {
         let extent = |&partition: &PartitionId| {
             let leading = self.leading(self.cluster.partition(partition)?).ok()?;
@@ -50,7 +51,7 @@ impl Broker {
 }
 
 impl GroupOffsets {
-    /// Whom to ask about which partitions.
+    /// The partitions that the groups read, by the broker that leads them.
     pub fn leaders(&self) -> BTreeMap<NodeId, BTreeSet<PartitionId>> {
         let mut led = BTreeMap::<_, BTreeSet<_>>::new();
         for &(id, _) in self.groups.iter().flat_map(|group| &group.offsets) {
@@ -82,7 +83,7 @@ impl GroupOffsets {
         extents: &Map<PartitionId, Extent>,
     ) -> Option<TopicLag> {
         let behind = offsets.iter().filter_map(|(partition, offset)| {
-            // What retention has deleted will never be read.
+            // Records that retention has deleted will never be read, so they do not count as lag.
             let Extent { start, end, .. } = *extents.get(partition)?;
             Some(end - Offset::from_wire(*offset).unwrap_or(start).max(start).min(end))
         });
@@ -108,7 +109,7 @@ mod tests {
     fn lag_counts_only_records_that_exist_and_owns_up_to_partitions_not_measured() {
         let topic = TopicId::new(1);
         let partition = |index| PartitionId { topic, index };
-        // Behind; behind retention; beyond the end; without a leader.
+        // The four offsets are: lagging, below the log start, past the end, and without a leader.
         let offsets = (0..).map(partition).zip([130, 5, 900, 0]).collect();
         let group = Progress { group: "billing".into(), state: "Stable", members: 1, offsets };
         let topics = [(topic, ReadTopic { name: "scans".to_owned(), leaders: Vec::new() })].into();

@@ -1,9 +1,8 @@
-//! A broker: serves Kafka clients from the replicas that it holds, and keeps those replicas in
-//! step.
+//! A broker: serves Kafka clients from the replicas that it hosts, and replicates their logs.
 //!
-//! It is one state machine, [`Broker::step`], and does no I/O. Each module here keeps one piece
-//! of its state, and adds the methods that work on that piece. A request that has to wait leaves
-//! a closure behind: for a commit, a confirmation, a read, a timer or the controller.
+//! The broker is one state machine, [`Broker::step`], and does no I/O. Each module keeps one piece
+//! of its state, and adds the methods that work on that piece. A request that has to wait for a
+//! commit, a confirmation, a read, a timer or the controller leaves a callback, named `then`.
 //!
 //! | for | see |
 //! |---|---|
@@ -13,7 +12,7 @@
 //! | replicas | `replicas`, `disks`, `compaction`, `tail_budget`, `tick_budget` |
 //! | other brokers | `stream`, `backfills`, `overload_detector` |
 //! | the controller | `controller_link`, `metadata` |
-//! | onlookers | `metrics`, `group_lag` |
+//! | monitoring | `metrics`, `group_lag` |
 
 mod authorization;
 mod backfills;

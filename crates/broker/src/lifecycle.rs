@@ -1,9 +1,10 @@
-//! Starting and stopping.
+//! The phases of the broker's startup and controlled shutdown.
 //!
 //! # Invariant
 //!
-//! A disk is marked as cleanly closed only by its very last write. A stop waits for the
-//! controller and the disks, but never for long: unmarked disks cost a comparison, not data.
+//! A disk is marked as cleanly closed only by its very last write. A shutdown waits for the
+//! controller and the disks, but never for long. A disk that is left unmarked loses no data: its
+//! replicas only become doubtful, and are compared with the other holders before they may lead.
 
 use std::time::Duration;
 
@@ -12,10 +13,12 @@ use hawser_model::metadata::BrokerState;
 
 use crate::{Broker, Effect};
 
-/// A disk that takes longer than this to open joins a broker that is already serving.
+/// How long the broker waits for its disks to open, or to close. A disk that takes longer to open
+/// is added after the broker has begun to serve.
 const WAIT_FOR_DISKS: Duration = Duration::from_secs(2);
 const WAIT_FOR_HANDOVER: Duration = Duration::from_secs(2);
-/// Lets the last writes commit under their new leaders, and tells clients who those are.
+/// How long the broker keeps serving after the handover, so that its last writes can commit under
+/// the new leaders, and clients can learn who those are.
 const LINGER: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,8 +42,8 @@ impl Phase {
 }
 
 impl Broker {
-    /// Whether it has a disk that works, and has not been fenced as far as it knows. It goes on
-    /// serving while the controllers are down, so their silence does not count against it.
+    /// Whether the broker has a working disk, and is not fenced as far as it knows. A broker keeps
+    /// serving while the controllers are down, so this does not depend on reaching one.
     pub fn can_serve(&self) -> bool {
         self.disks.any_serving() && self.registered().is_some_and(|own| own.is_up())
     }

@@ -2,10 +2,10 @@
 //!
 //! # Invariant
 //!
-//! Nothing is deleted here. A proposal names its leader epoch and its reason, and the controller
-//! refuses it if either is out of date. A refused or unanswered proposal is forgotten: retention
-//! judges the log afresh, and a client asks again. Records go when the metadata shows the new
-//! start.
+//! This module deletes nothing. A proposal names its leader epoch and its reason, and the
+//! controller refuses it if either is out of date. A refused or unanswered proposal is dropped,
+//! since retention checks the log again later, and DeleteRecords is retried. Records are deleted
+//! only when the metadata shows the new log start offset.
 
 use std::time::Duration;
 
@@ -18,7 +18,8 @@ use crate::broker::Then;
 
 const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(2);
 
-/// One request is open at a time, and the next takes all that have been proposed meanwhile.
+/// One request to the controller is in flight at a time. The next carries all the proposals that
+/// have been queued in the meantime.
 #[derive(Default)]
 pub struct StartProposals {
     queued: Vec<(StartProposal, Then<()>)>,
@@ -26,8 +27,8 @@ pub struct StartProposals {
 }
 
 impl Broker {
-    /// Proposes to delete the committed records before `offset`, if `replica` leads. When `then` is
-    /// called, the log's start shows whether that has been granted.
+    /// Proposes to delete the committed records before `offset`, if the replica leads. When `then`
+    /// is called, the log start offset shows whether the controller agreed.
     pub(crate) fn propose_log_start(
         &mut self,
         replica_id: ReplicaId,

@@ -1,4 +1,4 @@
-//! From the way a client names a partition to the replica that may answer for it.
+//! Resolves the topic and partition that a client names to the local replica that may serve it.
 
 use hawser_access::{Operation, Rights};
 use hawser_model::metadata::{Partition, Topic};
@@ -8,7 +8,7 @@ use hawser_replication::{Leader, Log};
 
 use crate::Broker;
 
-/// A partition that a client has named.
+/// A partition that a client has named, as found in the metadata.
 #[derive(Clone, Copy)]
 pub struct Named<'a> {
     pub id: PartitionId,
@@ -24,7 +24,7 @@ pub struct Leading<'a> {
 }
 
 impl Named<'_> {
-    /// Admits only a client that agrees on the current epoch, or claims none.
+    /// Accepts only a client that names the current leader epoch, or none.
     pub fn admit(&self, claimed: Option<LeaderEpoch>) -> Result<(), ErrorCode> {
         match claimed {
             Some(epoch) if epoch < self.partition.epoch => Err(ErrorCode::FencedLeaderEpoch),
@@ -55,7 +55,8 @@ impl Broker {
         found.ok_or(ErrorCode::UnknownTopicOrPartition)
     }
 
-    /// A client that lacks the right is not told whether the partition exists.
+    /// Finds a partition after authorizing the operation, so that an unauthorized client does not
+    /// learn whether the partition exists.
     pub(crate) fn find_for(
         &self,
         rights: &Rights,
@@ -80,7 +81,8 @@ impl Broker {
         Some(Leading { replica_id, leader, log: &hosted.replica.log })
     }
 
-    /// The leader of a partition, for a client that may see it and agrees on its epoch.
+    /// The local leader of a partition, if the client may describe the topic and names the right
+    /// leader epoch.
     pub(crate) fn find_leader(
         &self,
         rights: &Rights,
@@ -93,7 +95,7 @@ impl Broker {
         self.leading(named.partition)
     }
 
-    /// Where a client that was refused with `code` should go instead.
+    /// The current leader, for a client that was refused with `code` and should go there (KIP-951).
     pub(crate) fn hint(&self, partition: &Partition, code: ErrorCode) -> Option<Box<LeaderHint>> {
         let leader = self.cluster.broker(partition.leading_replica()?.node)?;
         let is_useful = match code {

@@ -1,9 +1,10 @@
-//! Takes in the controller's decisions, and finds the replicas here that they concern.
+//! Applies the controller's metadata changes, and updates the local replicas that they affect.
 //!
 //! # Invariant
 //!
-//! The broker's metadata never goes backwards, and it acts on none until that shows this very
-//! process as registered. So a restarted broker never resumes an epoch of its former self.
+//! The broker's metadata never goes backwards, and the broker acts on none of it until it shows
+//! this process as registered. So a restarted broker never resumes a leader epoch from before its
+//! restart.
 
 use std::sync::Arc;
 
@@ -12,14 +13,15 @@ use hawser_model::{NodeId, PartitionId, ReplicaId};
 
 use crate::{Broker, Effect};
 
-/// What some metadata has changed for this broker.
+/// The parts of this broker that a metadata update affects.
 #[derive(Default)]
 struct Affected {
     replicas: Vec<(PartitionId, ReplicaId)>,
     brokers: Vec<NodeId>,
     controllers: bool,
     quotas: bool,
-    /// Log start offsets change often, and are no part of the answer to a Metadata request.
+    /// Whether cached Metadata responses are out of date. Log start offsets change often, but do
+    /// not appear in those responses.
     metadata_answers: bool,
 }
 

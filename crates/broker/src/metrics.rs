@@ -1,4 +1,4 @@
-//! What a broker can say of its own health. Nothing here bears on what it does.
+//! The broker's metrics. Nothing here affects the broker's behaviour.
 
 mod wait_histogram;
 
@@ -11,21 +11,21 @@ use hawser_storage::ScrubProgress;
 pub use self::wait_histogram::WaitHistogram;
 use crate::Broker;
 
-/// One reading.
+/// A snapshot of the broker's metrics.
 #[derive(Clone, Debug, Default)]
 pub struct BrokerMetrics {
     pub counters: Counters,
     pub replicas: u64,
-    /// Replicas that lack some of their history, and are fetching it.
+    /// Replicas that have gaps, and are backfilling them.
     pub backfilling: u64,
     /// Replicas whose partition has no leader.
     pub offline: u64,
     pub leading: u64,
-    /// Of those that it leads: with fewer in sync than they are meant to have replicas.
+    /// Partitions led by this broker whose ISR is smaller than their replication factor.
     pub under_replicated: u64,
-    /// Of those that it leads: with too few in sync to take writes.
+    /// Partitions led by this broker whose ISR is too small to accept writes.
     pub under_min_isr: u64,
-    /// Of those that it leads: being moved.
+    /// Partitions led by this broker that are being moved.
     pub moving: u64,
     pub disks: Vec<DiskMetrics>,
 }
@@ -33,7 +33,7 @@ pub struct BrokerMetrics {
 #[derive(Clone, Debug)]
 pub struct DiskMetrics {
     pub path: String,
-    /// `None` until it is attached.
+    /// `None` until the disk is attached.
     pub report: Option<DiskReport>,
     /// How long the oldest write that is not durable has waited.
     pub backlog: Duration,
@@ -42,14 +42,14 @@ pub struct DiskMetrics {
     pub fsync_waits: WaitHistogram,
 }
 
-/// What has happened since the broker started.
+/// Totals since the broker started.
 #[derive(Clone, Debug, Default)]
 pub struct Counters {
     pub records_appended: u64,
     pub bytes_appended: u64,
     pub batches_duplicate: u64,
     pub batches_fenced: u64,
-    /// Answered with any error, also one that leaves the write in doubt.
+    /// Batches that were answered with any error, including one that leaves the write in doubt.
     pub batches_refused: u64,
     pub commit_waits: WaitHistogram,
 }
@@ -65,13 +65,13 @@ impl BrokerMetrics {
 }
 
 impl Broker {
-    /// Leaves out the counts of replicas and partitions, and so costs next to nothing.
+    /// The metrics without the counts of replicas and partitions, which makes this call cheap.
     pub fn traffic(&self) -> BrokerMetrics {
         let disks = self.disks.metrics(self.clock.now());
         BrokerMetrics { counters: self.counters.clone(), disks, ..BrokerMetrics::default() }
     }
 
-    /// Walks this broker's replicas, so it is for when someone asks.
+    /// All the metrics. This walks every replica on the broker, so call it only on demand.
     pub fn metrics(&self) -> BrokerMetrics {
         let mut metrics = self.traffic();
         for replica in self.replicas.ids().filter_map(|id| Some(&self.replicas.get(id)?.replica)) {

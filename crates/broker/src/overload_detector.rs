@@ -1,11 +1,15 @@
-//! Tells overload from failure, by what the brokers that share partitions say of their disks.
+//! Tells overload from failure, using the backlog reports of the brokers that share partitions with
+//! this one.
 //!
 //! # Invariant
 //!
-//! Giving up on a replica helps only if the others are doing better, and under overload it adds
-//! work. So a disk is judged by a clock that slows as the disks of other brokers do. And it is
-//! judged only by its own broker, which sees each sync: a leader excuses a follower for as long as
-//! that broker says that it is working through a backlog. A broker that keeps up says nothing.
+//! Removing a replica from the ISR helps only if the other replicas are doing better, and under
+//! overload it adds work. So disk timeouts are measured on a clock that slows down when other
+//! brokers' disks do.
+//!
+//! Only a disk's own broker, which sees each fsync, decides that the disk has stalled. A leader
+//! keeps a lagging follower in the ISR for as long as the follower's broker reports that it is
+//! working through a backlog. A broker that has no backlog sends no reports.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,26 +22,27 @@ use hawser_protocol::peer::pull::BacklogReport;
 use crate::Broker;
 use crate::clock::Every;
 
-/// A disk is always given as long as this many of its peers' syncs take.
+/// A disk's timeout is always at least as long as this many of its peers' group commits.
 const GROUP_COMMITS_PER_TIMEOUT: f64 = 6.0;
-/// Among fast peers, a disk that finishes things less often than this is crawling.
+/// While its peers are fast, a disk that completes work less often than this builds up debt.
 const FINISHES_PER_TIMEOUT: f64 = 4.0;
-/// Overload comes in waves, so the peers' slowness is remembered, with this half-life.
+/// Overload comes in waves, so the peers' slowness decays with this half-life instead of at once.
 const HALF_LIFE: Duration = Duration::from_secs(1);
 
-/// A shorter backlog is not worth telling of.
+/// A shorter backlog is not reported to peers.
 const MIN_REPORTED_BACKLOG: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A peer that has sent no report for this long is taken to have no backlog.
 const REPORT_VALID_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct OverloadDetector {
-    /// The clock that disks are judged by.
+    /// The clock on which disk timeouts are measured.
     time: Instant,
     advanced_at: Instant,
-    /// By how many times it runs slow.
+    /// The factor by which that clock runs slow.
     slowness: f64,
-    /// How long each strained peer's syncs take, and when it said so.
+    /// For each peer with a backlog: how long its group commits take, and when it reported that.
     commit_times: BTreeMap<NodeId, (Duration, Instant)>,
     excused_at: BTreeMap<NodeId, Instant>,
     reporting: Every,
@@ -48,13 +53,14 @@ impl OverloadDetector {
         self.time
     }
 
-    /// How much of its time a disk is forgiven for each thing that it finishes. A crowded device
-    /// serves its disks unevenly, so the slower they all are, the less a crawl counts.
+    /// How much of its debt a disk pays off for each piece of work that it completes. An overloaded
+    /// device that several disks share serves them unevenly, so the allowance grows with the peers'
+    /// slowness.
     pub fn allowance(&self, timeout: Duration) -> Duration {
         timeout.mul_f64(self.slowness.max(1.0) / FINISHES_PER_TIMEOUT)
     }
 
-    /// When a broker last gave a good reason for its replicas to be late.
+    /// When a broker last reported a backlog that explains why its followers lag.
     pub fn excused_at(&self, node: NodeId) -> Instant {
         self.excused_at.get(&node).copied().unwrap_or_default()
     }
@@ -64,7 +70,8 @@ impl OverloadDetector {
         let commit_time_of = |peer| self.commit_times.get(peer).map_or(Duration::ZERO, |it| it.0);
         let mut commit_times: Vec<_> = peers.iter().map(commit_time_of).collect();
         commit_times.sort_unstable_by_key(|&commit_time| Reverse(commit_time));
-        // One slow peer may be a second fault. Two, and a third of them, share a cause.
+        // One slow peer may be an independent failure. If at least two are slow, and a third of all
+        // the peers, they share a cause.
         let shared = commit_times.get((commit_times.len() / 3).max(1)).or(commit_times.last());
         let slowness =
             shared.map_or(0.0, |it| it.div_duration_f64(timeout) * GROUP_COMMITS_PER_TIMEOUT);
@@ -78,7 +85,7 @@ impl OverloadDetector {
 }
 
 impl Broker {
-    /// Returns by how much.
+    /// Advances the clock on which disk timeouts are measured, and returns by how much.
     pub(crate) fn advance_disk_clock(&mut self) -> Duration {
         let peers = if self.overload_detector.commit_times.is_empty() {
             BTreeSet::new()
@@ -97,7 +104,7 @@ impl Broker {
             self.peers()
                 .into_iter()
                 .for_each(|peer| self.send(peer, Message::BacklogReport(backlog_report)));
-            // A move between two disks here has a follower here.
+            // In a move between two disks of this broker, the follower is on this broker too.
             self.overload_detector.excused_at.insert(self.config.id, now);
         }
     }
@@ -105,7 +112,7 @@ impl Broker {
     pub(crate) fn take_backlog_report(&mut self, from: NodeId, backlog_report: BacklogReport) {
         let now = self.clock.now();
         self.overload_detector.commit_times.insert(from, (backlog_report.group_commit_time, now));
-        // A backlog does not explain why it has not even received what it was sent.
+        // A disk backlog does not excuse a broker that has not even received what it was sent.
         if self.feeds.unanswered_for(from, now) < self.config.settings.replica_lag_time / 4 {
             self.overload_detector.excused_at.insert(from, now);
         }

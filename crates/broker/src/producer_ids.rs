@@ -1,11 +1,12 @@
 //! Issues producer ids that are unique, and that no client can guess.
 //!
-//! Whoever knows an id before its producer writes can write in that producer's name, or fence it.
+//! A client that knew an id before its producer used it could write in that producer's name, or
+//! fence it.
 //!
 //! # Invariant
 //!
 //! An id's serial number is a keyed permutation of a counter. So one process never issues the same
-//! id twice, and its ids say nothing of the next. The key never leaves the process. Another
+//! id twice, and its ids reveal nothing about the next. The key never leaves the process. Another
 //! process has another broker epoch, and so another range of ids.
 
 use std::fmt;
@@ -14,14 +15,14 @@ use hawser_model::metadata::Cluster;
 use hawser_model::{BrokerEpoch, ProducerId};
 use siphasher::sip::SipHasher;
 
-/// The end of a run's range is kept for transactional ids whose epochs run out, which cannot be
-/// told to go to another broker.
+/// The last ids of a broker epoch's range are reserved for transactional ids whose producer epochs
+/// run out, because their producers cannot be sent to another broker.
 const RESERVED_IDS: u32 = 1 << 24;
 
-/// As many as FF1, the standard Feistel cipher for small domains, has.
+/// The number of Feistel rounds, as in FF1, the standard cipher for small domains.
 const ROUNDS: u8 = 10;
 
-/// Drawn at random at each start of a process.
+/// The secret key of the permutation, drawn at random each time that a process starts.
 #[derive(Clone, Copy)]
 pub struct ProducerIdKey(pub [u8; 16]);
 
@@ -71,7 +72,7 @@ mod tests {
 
     use super::*;
 
-    /// As many random numbers of 32 bits would hold about ten pairs.
+    /// This many random 32-bit numbers would contain about ten collisions.
     #[test]
     fn no_id_comes_twice_and_none_is_as_small_as_kafkas() {
         let (mut ids, cluster) = (ProducerIds::new(ProducerIdKey([7; 16])), Cluster::default());

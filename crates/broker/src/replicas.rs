@@ -1,10 +1,10 @@
-//! The replicas that this broker holds, and what follows when one of them changes.
+//! The replicas that this broker hosts, and the tracking of which ones have changed.
 //!
 //! # Invariant
 //!
-//! The broker holds exactly the replicas that its metadata places on its working disks, each in the
-//! role given there. Whoever edits a replica does so through [`Replicas::edit`], which touches it;
-//! by the end of the step, [`settling`] has drawn every consequence.
+//! The broker hosts exactly the replicas that its metadata places on its working disks, each in the
+//! role that the metadata gives it. Edits go through [`Replicas::edit`], which marks the replica as
+//! touched. By the end of the step, [`settling`] has acted on every touched replica.
 
 mod assigning;
 mod scanning;
@@ -23,8 +23,8 @@ use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
 use crate::tick_budget::TickBudget;
 
-/// Replicas with many producers tend to come due together. This takes about a twentieth of the
-/// thread.
+/// Limits how fast producer state is saved, since replicas with many producers tend to be due at
+/// the same time. Saving this much takes about a twentieth of the broker thread's time.
 const SAVED_BYTES_PER_TICK: usize = 512 << 10;
 
 pub struct Hosted {
@@ -32,15 +32,16 @@ pub struct Hosted {
     pub slot: DiskSlot,
     pub waits: CommitWaits,
     pub leading_since: Instant,
-    /// Its size on disk.
+    /// The replica's size on disk.
     pub bytes: u64,
     pub compacting: Compacting,
     pub reported_weight: u64,
     retention: Option<Retention>,
-    /// What fetches were last woken for, and the tail budget last charged for.
+    /// The log's bounds and committed weight when the replica was last settled. A change wakes the
+    /// waiting fetches, and is charged to the tail budget.
     settled_bounds: Bounds,
     settled_weight: u64,
-    /// A read for [`scanning`] is under way, or is waiting to be tried again.
+    /// Whether a read for [`scanning`] is in flight, or waits to be retried.
     is_scanning: bool,
     is_touched: bool,
 }
@@ -49,10 +50,11 @@ pub struct Hosted {
 pub struct Replicas {
     hosted: Map<ReplicaId, Box<Hosted>>,
     touched: Vec<ReplicaId>,
-    /// To be touched at the next tick, since time alone may change them.
+    /// The replicas to touch at the next tick, since the passing of time alone may change them.
     watched: Set<ReplicaId>,
     proposing: BTreeSet<ReplicaId>,
     offline: BTreeSet<ReplicaId>,
+    /// The replicas whose latest high watermark has not been written to disk yet.
     unnoted: Set<ReplicaId>,
     note_commits: Every,
     saving: TickBudget<SAVED_BYTES_PER_TICK>,
@@ -72,11 +74,12 @@ impl Replicas {
         self.hosted.get(&replica_id).map(Box::as_ref)
     }
 
-    /// For a change that has no consequences.
+    /// Does not touch the replica, so it is only for changes that need no settling.
     pub fn get_mut(&mut self, replica_id: ReplicaId) -> Option<&mut Hosted> {
         self.hosted.get_mut(&replica_id).map(Box::as_mut)
     }
 
+    /// Returns a replica for editing, and touches it so that this step settles it.
     pub fn edit(&mut self, replica_id: ReplicaId) -> Option<&mut Hosted> {
         let hosted = self.hosted.get_mut(&replica_id)?;
         if !std::mem::replace(&mut hosted.is_touched, true) {

@@ -1,7 +1,7 @@
-//! Kafka's requests, a file to each or to a close family. They translate; the replicas, the
-//! coordinators and the controller decide.
+//! The handlers of Kafka's requests, with a file for each request or close family. Handlers only
+//! translate; the replicas, the coordinators and the controller make the decisions.
 //!
-//! Each checks the rights of whoever sent it, before it looks at anything else.
+//! Each handler authorizes its request before it looks at anything else.
 
 mod admin;
 mod describe_producers;

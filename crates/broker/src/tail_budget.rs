@@ -1,9 +1,10 @@
-//! Bounds the memory that committed batches take, over all replicas.
+//! Bounds the memory that all replicas together use for their tails: the recently committed batches
+//! that are kept for followers and consumers.
 //!
 //! # Invariant
 //!
-//! Batches leave memory in the order in which they committed, so a busy partition's tail and a
-//! quiet one's reach equally far back in time.
+//! Batches are evicted in the order in which they committed, so the tails of busy and quiet
+//! partitions reach equally far back in time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +13,8 @@ use hawser_model::{Instant, Offset, ReplicaId};
 
 use crate::Broker;
 
-/// A broker that falls idle gives the memory back.
+/// A batch is evicted after this long even within the budget, so that an idle broker frees the
+/// memory.
 const LONGEST_STAY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]

@@ -1,9 +1,10 @@
-//! Spreads out work that comes due for all replicas at once, and would stall the broker if done so.
+//! A budget that spreads work over several ticks, for work that comes due on all replicas at once
+//! and would stall the broker if it were done in one step.
 //!
 //! # Invariant
 //!
-//! Over any number of ticks, no more is spent than their rations and one piece of work. A piece
-//! that is too large for one tick is done all the same, and paid for by the following ones.
+//! Over any number of ticks, no more is spent than their budgets plus one piece of work. A piece
+//! that exceeds one tick's budget is done anyway, and the excess is taken from the following ticks.
 
 #[derive(Default)]
 pub struct TickBudget<const PER_TICK: usize> {

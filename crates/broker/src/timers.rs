@@ -1,4 +1,4 @@
-//! Things to do at a given time, unless they are cancelled first.
+//! Callbacks that run at a given time, unless they are cancelled first.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! One chunk's way: it is asked for, judged when it comes, and stored.
+//! The receiving side of backfill: requests a chunk, validates it when it arrives, and stores it.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -16,7 +16,8 @@ use crate::Broker;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 impl Broker {
-    /// False if there was nothing to ask for just now, or nobody to ask.
+    /// Requests a replica's next chunk. Returns false if there is nothing to request just now, or
+    /// no replica to request it from.
     pub(super) fn ask_for_chunk(&mut self, replica_id: ReplicaId) -> bool {
         if self.write_off_gap(replica_id) {
             return true;
@@ -36,7 +37,8 @@ impl Broker {
             false => job.plan.next_range(log, topic.settings.retention.segment_bytes),
         };
         let Some(range) = range else {
-            // The last chunk of a window, or else the jump that left the gap, is not on disk yet.
+            // The job waits for the disk, which has yet to store either the last chunk of the
+            // current window or the jump that left the gap.
             job.stage = if job.storing.is_some() {
                 Stage::AwaitingStore(None)
             } else {
@@ -54,7 +56,8 @@ impl Broker {
         self.ask_within_caps(id, replica_id, source, range)
     }
 
-    /// After an unclean election nobody has what the leader lacks. False if there is no such gap.
+    /// After an unclean election no replica has the records that the leader lacks, so the leader
+    /// fills such a gap with an empty chunk. Returns false if there is no such gap.
     fn write_off_gap(&mut self, replica_id: ReplicaId) -> bool {
         let hosted = self.replicas.get(replica_id).expect("a job ends with its replica");
         let job = self.backfills.jobs.get_mut(&replica_id).expect("it was just found");
@@ -75,7 +78,7 @@ impl Broker {
         true
     }
 
-    /// False if an operator's throttle makes it wait.
+    /// Sends the request for a chunk. Returns false if an operator's throttle makes the job wait.
     fn ask_within_caps(
         &mut self,
         id: PartitionId,

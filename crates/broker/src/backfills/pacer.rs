@@ -1,45 +1,49 @@
-//! Decides how fast history may be copied, from how long live writes are waiting.
+//! Sets the rate of backfill from the latency of live writes, much like TCP's congestion control.
 //!
 //! # Invariant
 //!
-//! The rate never falls below a floor, and live traffic is no part of it. So every backfill ends,
-//! however busy its partition is.
+//! The rate never falls below a minimum, and live traffic does not count toward it. So every
+//! backfill finishes, however busy its partition is.
 //!
-//! It starts slowly and doubles until live writes feel it. From then on it creeps up, and backs
-//! off while they wait too long, gently at first. When that passes it doubles again, to a little
-//! less than it had: most trouble is not of its making. Chunks shrink with the rate, since on a
-//! narrow link one large chunk is a stall.
+//! The rate starts low and doubles until the latency of live writes rises above its baseline. From
+//! then on it grows slowly, and is cut while latency is too high, gently at first. When latency
+//! recovers, the rate doubles again up to a little less than it was, because most spikes in latency
+//! are not caused by backfill. Chunks shrink with the rate, since on a slow link one large chunk
+//! would stall the live writes behind it.
 
 use std::time::Duration;
 
 use hawser_model::Instant;
 
 const MIN_BYTES_PER_S: f64 = 2e6;
-/// The floor while some partition is short of replicas, and not merely being moved.
+/// The minimum rate while some partition is under-replicated, and not merely being moved.
 const URGENT_MIN_BYTES_PER_S: f64 = 16e6;
 const FIRST_BYTES_PER_S: f64 = 32e6;
 const WARM_UP: f64 = 2.0;
 const SPEED_UP: f64 = 1.06;
-/// The most that one spell cuts the rate, and what it returns to after several.
+/// The deepest cut in one interval, as a factor of the rate. After a cut, the rate also returns
+/// quickly only to this fraction of what it was.
 const SLOW_DOWN: f64 = 0.7;
-/// The rate is kept within this many times what is really being copied, so a cut takes effect.
+/// The rate is kept within this multiple of the measured throughput, so that a cut takes effect.
 const HEADROOM: f64 = 3.0;
 
-/// The rate is reconsidered this often.
+/// How often the rate is adjusted.
 const INTERVAL: Duration = Duration::from_millis(100);
-/// After this long without copying, it starts slowly again.
+/// After this long with no backfill, the rate returns to its initial value.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
-/// A chunk is as much as the rate allows in this time, or in the time that storing one takes.
+/// A chunk holds what the rate allows in this time, or in the time that the disk takes to store a
+/// chunk if that is longer.
 const CHUNK_TIME: Duration = Duration::from_millis(20);
 
-/// Live writes may wait this much longer than when nothing is copied, besides their usual swings.
+/// The fraction by which backfill may raise the latency of live writes above the baseline, in
+/// addition to the baseline's usual deviation.
 const TOLERANCE: f64 = 0.15;
 const TOLERATED_DEVIATIONS: f64 = 2.0;
 const SLACK_S: f64 = 0.002;
-/// Beyond this rate a move is in no hurry, and that allowance dwindles.
+/// Above this rate, more speed is worth little, so the tolerated extra latency shrinks.
 const AMPLE_BYTES_PER_S: f64 = 250e6;
-/// The share of a spell that goes into the calm wait: with no copying, and at the floor, where a
-/// long wait must be due to something else.
+/// The weight of one interval in the moving average of the baseline. The baseline is sampled while
+/// there is no backfill, and also at the minimum rate, where high latency must have another cause.
 const BASELINE_WEIGHT: f64 = 0.05;
 const BASELINE_WEIGHT_AT_MIN_RATE: f64 = 0.02;
 
@@ -51,10 +55,10 @@ pub enum Direction {
 
 pub struct Pacer {
     bytes_per_s: f64,
-    /// Up to here it doubles.
+    /// The rate doubles up to this value, and grows slowly beyond it.
     safe_bytes_per_s: f64,
     is_delaying_writes: bool,
-    /// For each way, when all that was copied will have been paid for.
+    /// For each direction, the time by which the rate allows all that has been copied so far.
     paid_until: [Instant; 2],
     copied_per_s: f64,
     store_time: Duration,
@@ -71,7 +75,7 @@ struct Interval {
     copied_bytes: usize,
 }
 
-/// How long live writes wait when nothing is copied, in seconds.
+/// The latency of live writes without backfill: its mean and mean deviation, in seconds.
 struct Baseline {
     mean: f64,
     deviation: f64,
@@ -94,13 +98,14 @@ impl Default for Pacer {
 }
 
 impl Pacer {
-    /// A live write waited this long for its disk, or for its commit.
+    /// Records how long a live write waited for its fsync, or for its commit.
     pub fn observe(&mut self, wait: Duration) {
         self.interval.total_wait += wait;
         self.interval.waits += 1;
     }
 
-    /// On a disk that is slow to sync, small chunks would fall far short of even the floor.
+    /// Records how long the disk took to store a chunk. Chunks grow with this time, because on a
+    /// disk with slow fsyncs small chunks would not reach even the minimum rate.
     pub fn stored_after(&mut self, time: Duration) {
         self.store_time = (self.store_time * 3 + time) / 4;
     }
@@ -114,7 +119,7 @@ impl Pacer {
         most.min((self.bytes_per_s * CHUNK_TIME.max(self.store_time).as_secs_f64()) as u32)
     }
 
-    /// When the next chunk may set out.
+    /// The earliest time at which the next chunk may be requested or served.
     pub fn next_turn(&self, direction: Direction) -> Instant {
         self.paid_until[direction as usize]
     }
@@ -159,8 +164,8 @@ impl Pacer {
         }
     }
 
-    /// What is still owed is paid at the new rate, or one large chunk at the floor would be a
-    /// stall.
+    /// Changes the rate, and rescales the pause that is still due for earlier chunks. Otherwise one
+    /// large chunk that was charged at the minimum rate would hold backfill up for a long time.
     fn set_rate(&mut self, bytes_per_s: f64, now: Instant) {
         let change = std::mem::replace(&mut self.bytes_per_s, bytes_per_s) / bytes_per_s;
         for paid_until in self.paid_until.iter_mut().filter(|until| **until > now) {
@@ -203,13 +208,14 @@ mod tests {
     const BASELINE: Duration = Duration::from_millis(5);
     const STEP: Duration = Duration::from_millis(1);
 
-    /// After a calm second, replicas flat out over a link with this much to spare, on which live
-    /// writes queue behind the history. Returns the rate reached and their mean wait.
+    /// After one second without backfill, backfills as fast as the pacer allows over a link with
+    /// this much spare bandwidth, on which live writes queue behind the chunks. Returns the rate
+    /// reached and the mean latency of the live writes.
     fn backfill_with_spare(spare_bytes_per_s: f64) -> (f64, Duration) {
         backfill_with_noise(spare_bytes_per_s, |_| Duration::ZERO)
     }
 
-    /// `noise` is how much longer writes wait at a given millisecond, for other reasons.
+    /// `noise` gives the extra latency that writes have at each millisecond, for unrelated reasons.
     fn backfill_with_noise(
         spare_bytes_per_s: f64,
         noise: impl Fn(u32) -> Duration,

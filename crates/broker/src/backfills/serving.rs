@@ -1,4 +1,5 @@
-//! Serves the history that replicas elsewhere lack, as fast as this broker's own live writes allow.
+//! The sending side of backfill: serves chunks to other replicas, as fast as the latency of this
+//! broker's own live writes allows.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use super::{Backfills, throttle};
 use crate::Broker;
 
 const READS_AT_ONCE: usize = 8;
-/// A request that has queued this long is turned away, and will be tried on another source.
+/// A request that has been queued for this long is refused, and its sender tries another replica.
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 
 impl Broker {
@@ -43,7 +44,8 @@ impl Broker {
             return self.reply_with_range(to, request, None);
         };
         let (range, earlier) = (log.up_to_gap(range), log.marks());
-        // The size is the fetcher's choice, since it knows what its disk needs. We choose the pace.
+        // The requester chooses the chunk's size, since it knows what its disk needs. This broker
+        // chooses the pace.
         self.note_urgency_of(source);
         let began = self.clock.now();
         self.backfills.reading += 1;
@@ -58,12 +60,12 @@ impl Broker {
         });
     }
 
-    /// The oldest request that no throttle holds back.
+    /// Takes the oldest queued request that no throttle holds back.
     fn next_to_serve(&mut self) -> Option<(NodeId, RangeRequest)> {
         let (own, now) = (self.config.id, self.clock.now());
         let Backfills { requests, meters, .. } = &mut self.backfills;
         let place = requests.iter().position(|(node, request, _)| {
-            // A move between two disks here has been metered already, as it was fetched.
+            // A move between two disks of this broker was already throttled on the requesting side.
             let hosted = self.replicas.get(request.source).filter(|_| *node != own);
             let Some(partition) = hosted.map(|hosted| hosted.replica.partition) else {
                 return true;

@@ -1,8 +1,9 @@
-//! Holds the backfill of a requested move to the caps that an operator has set.
+//! Applies an operator's replication throttles to the backfill of the moves that an operator
+//! requested.
 //!
 //! # Invariant
 //!
-//! Repairs, and replicas that are catching up after an absence, are never throttled.
+//! Repairs, and replicas that are catching up after being offline, are never throttled.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -13,21 +14,21 @@ use hawser_model::{Instant, NodeId, PartitionId, ReplicaId};
 
 use crate::clock::TICK;
 
-/// Under a cap, chunks are small enough for this many to pass in a second.
+/// Under a throttle, chunks are small enough for this many to pass in a second.
 const CHUNKS_PER_SECOND: u64 = 4;
 
 pub struct Cap {
-    /// The broker that it was set on, which is the one to enforce it.
+    /// The broker that the throttle was set on, and that enforces it.
     on: NodeId,
     flow: Flow,
     bytes_per_second: NonZeroU64,
 }
 
-/// When each of this broker's flows has paid for what it last passed.
+/// For each throttled flow of this broker, the time until which its next chunk must wait.
 #[derive(Default)]
 pub struct Meters(BTreeMap<Flow, Instant>);
 
-/// The caps on copying a partition's history from `source` to a replica on `target`.
+/// The throttles that apply to a backfill from the broker `source` to a replica on `target`.
 pub fn caps(
     cluster: &Cluster,
     partition: PartitionId,
@@ -73,7 +74,8 @@ impl Meters {
             let cost =
                 Duration::from_secs_f64(f64::from(bytes) / cap.bytes_per_second.get() as f64);
             let paid = self.0.entry(cap.flow).or_insert(now);
-            // Waiting for the next tick is not held against the flow; being idle earns it nothing.
+            // The wait for the next tick does not lower the flow's rate, but an idle flow saves up
+            // no credit.
             *paid = if now - *paid > 2 * TICK { now } else { *paid } + cost;
         }
     }

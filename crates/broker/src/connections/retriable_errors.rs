@@ -1,10 +1,11 @@
-//! Remembers which producers a connection has lately been told to try again.
+//! Remembers which producers have recently been given a retriable error on a connection.
 //!
 //! # Invariant
 //!
-//! When a batch is refused for a passing reason, the batches already pipelined behind it get the
-//! same answer. Calling them out of order would make stock clients start a new epoch and send
-//! again what may already be in the log; accepting one would leave the first behind for good.
+//! When a batch is refused with a retriable error, the batches already pipelined behind it get the
+//! same error. OUT_OF_ORDER_SEQUENCE_NUMBER would make stock clients bump their epoch and resend
+//! batches that may already be in the log. Accepting a later batch would leave the first one
+//! unwritable for good.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,13 +14,13 @@ use hawser_model::{Instant, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::ErrorCode;
 
-/// Under overload a pipelined batch may be held back for as long as its client will wait.
+/// Long, because under overload a pipelined batch may be delayed for as long as its client waits.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct RetriableErrors {
-    /// By partition index and producer. The topic may be one that this broker has not heard of yet,
-    /// and mistaking one for another costs only a retry.
+    /// Keyed by partition index and producer. The topic is left out because this broker may not
+    /// have heard of it yet, and confusing two topics costs only a retry.
     by_writer: BTreeMap<(i32, ProducerId), RetriableError>,
     size_to_sweep: usize,
 }
@@ -44,7 +45,8 @@ impl RetriableErrors {
         self.by_writer.insert((index, stamp.id), retriable_error);
     }
 
-    /// What was said to a batch that this one follows.
+    /// The error that an earlier batch of the same producer was given, if this batch comes after
+    /// it.
     pub fn inherited(&self, index: i32, stamp: Stamp, now: Instant) -> Option<ErrorCode> {
         self.behind(index, stamp, now).map(|retriable_error| retriable_error.code)
     }

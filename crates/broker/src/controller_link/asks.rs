@@ -1,9 +1,9 @@
-//! Questions put to the controller.
+//! Requests to the controller, which are repeated until they are answered or time out.
 //!
 //! # Invariant
 //!
-//! An answer is passed on only when this broker's metadata has caught up with it. A client that
-//! is told here that its topic exists will find it here.
+//! An answer is passed on only when this broker's metadata has caught up with it. So a client that
+//! this broker tells that its topic was created will find the topic in this broker's metadata.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,7 +35,8 @@ struct Ask {
 }
 
 impl Broker {
-    /// `then` gets `None` if no answer comes in time. The request may still take effect.
+    /// Sends a request to the controller. `then` gets `None` if no answer comes within `timeout`,
+    /// in which case the request may still take effect.
     pub(crate) fn ask(
         &mut self,
         request: Request,

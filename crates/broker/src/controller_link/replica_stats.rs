@@ -1,8 +1,9 @@
-//! Each replica's size, traffic and backfill, for the controller's placement and status.
+//! Reports each replica's size, throughput and backfill progress in heartbeats. The controller uses
+//! them to place replicas and to report the cluster's status.
 //!
 //! # Invariant
 //!
-//! Only replicas whose figures have changed are reported, so an idle broker reports none.
+//! Only replicas whose stats have changed are reported, so an idle broker reports none.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -53,7 +54,7 @@ impl Broker {
         let weight = hosted.replica.log.committed_weight();
         let traffic = weight - std::mem::replace(&mut hosted.reported_weight, weight);
         let backfill = self.backfills.report(replica_id, &hosted.replica.log, elapsed);
-        // A rate must be reported once more after it has fallen to nothing.
+        // A rate must be reported once more after it has fallen to zero.
         if traffic > 0 || backfill.is_some() {
             self.controller.replica_stats.changed(replica_id);
         }

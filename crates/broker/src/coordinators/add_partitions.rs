@@ -1,10 +1,12 @@
-//! Holds a transaction's first write to a partition until its coordinator has listed the partition.
+//! Holds a transaction's first write to a partition until the transaction coordinator has added the
+//! partition to the transaction (transactions v2), or verified that the producer did so (v1).
 //!
 //! # Invariant
 //!
-//! A transaction is open in a partition only if its marker is still to come there. The coordinator
-//! names the transaction that it vouches for, and the write is let in only if the log lacks that
-//! one's marker at the moment of the append. However long either message took, nothing can hang.
+//! A transaction is open in a partition only if its marker is still to come there. The
+//! coordinator's answer names the transaction by its serial, and the write is admitted only if the
+//! log lacks that transaction's marker at the moment of the append. So no transaction can be left
+//! hanging, however long either message was delayed.
 //!
 //! A producer's later writes to the partition wait behind the first, so they keep their order.
 
@@ -26,7 +28,7 @@ use crate::timers::Timer;
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Whoever writes in a transaction.
+/// A transactional producer that wants to write.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Writer {
     pub transactional_id: Arc<str>,
@@ -40,14 +42,17 @@ type Queued = (Writer, Then<Admission>);
 #[derive(Default)]
 pub struct PartitionAdds {
     queues: BTreeMap<(PartitionId, ProducerId), Vec<Queued>>,
-    /// Sent at the end of the step, so that a request's partitions share one message.
+    /// The partitions to add. They are sent at the end of the step, so that all the partitions of
+    /// one Produce request share one message.
     unsent: BTreeMap<Writer, Vec<PartitionId>>,
     asked: BTreeMap<u64, (AddPartitions, Timer)>,
     last_serial: u64,
 }
 
 impl Broker {
-    /// If `then` gets leave to write, it must do so at once.
+    /// Calls `then` once the partition is part of the writer's transaction, or with an error. On
+    /// success `then` must append at once, since the transaction's marker could arrive at any later
+    /// time.
     pub(crate) fn when_added_to_transaction(
         &mut self,
         writer: Writer,
@@ -74,7 +79,8 @@ impl Broker {
             .push((writer, Box::new(then)));
     }
 
-    /// `None` if only the coordinator can tell.
+    /// Decides from the partition's producer state whether the write may be appended. Returns
+    /// `None` if the coordinator must be asked first.
     fn admit(
         &self,
         writer: ProducerIdentity,
@@ -93,7 +99,8 @@ impl Broker {
         } else if is_open || log.awaits_marker(writer.id, granted_serial?) {
             Some(Ok(()))
         } else {
-            // The answer is about a transaction that has since ended. A retry will ask afresh.
+            // The coordinator's answer is about a transaction that has since ended. The client's
+            // retry will ask the coordinator again.
             Some(Err(ErrorCode::CoordinatorNotAvailable))
         }
     }
@@ -101,7 +108,8 @@ impl Broker {
     pub(super) fn send_partition_adds(&mut self) {
         for (writer, partitions) in std::mem::take(&mut self.coordinators.partition_adds.unsent) {
             let Writer { transactional_id, producer, protocol } = writer;
-            // In the first protocol one partition may be refused and another not.
+            // In transactions v1 one partition may be refused and another not, so each is sent
+            // alone.
             let together = if protocol == Protocol::V1 { 1 } else { partitions.len() };
             for partitions in partitions.chunks(together).map(Vec::from) {
                 self.coordinators.partition_adds.last_serial += 1;
@@ -144,7 +152,8 @@ impl Broker {
         self.coordinators.partition_adds.asked.insert(serial, (add_partitions, timer));
     }
 
-    /// On the coordinator's side. A passing failure gets no answer: the question will come again.
+    /// Handles a leader's request on the coordinator's broker. A transient failure gets no answer,
+    /// since the leader repeats its request.
     pub(super) fn take_add_partitions(
         &mut self,
         from: NodeId,
@@ -200,8 +209,10 @@ impl Broker {
         }
     }
 
-    /// A final refusal holds only for the write that asked. Those behind it may have come after
-    /// the coordinator spoke, and belong to a transaction that had not yet begun.
+    /// Passes the coordinator's answer to the writes that wait for it. A non-retriable error
+    /// applies only to the first write of each queue. Later writes may have arrived after the
+    /// coordinator answered, and belong to a transaction that had not yet begun, so the coordinator
+    /// is asked again.
     fn release(
         &mut self,
         add_partitions: &AddPartitions,

@@ -1,10 +1,10 @@
-//! Carries a transaction's marker from its coordinator to the leaders of its partitions.
+//! Delivers a transaction's marker from its coordinator to the leaders of its partitions.
 //!
 //! # Invariant
 //!
-//! A partition takes each transaction's marker once. One that comes again, even after the
-//! producer's next transaction has begun, is acknowledged and not appended, so it ends nothing.
-//! A receipt means that the marker is committed, and that any offsets it commits are visible.
+//! A partition appends each transaction's marker once. A repeated marker is acknowledged but not
+//! appended, so it cannot end the producer's next transaction. An acknowledgement means that the
+//! marker is committed, and that any group offsets that it commits are visible.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use crate::Broker;
 use crate::gather::Part;
 use crate::lookup::Leading;
 
-/// The coordinator sends the marker again long before this.
+/// How long a marker waits to commit. The coordinator resends the marker long before this.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Broker {
@@ -63,7 +63,7 @@ impl Broker {
         }
     }
 
-    /// `then` learns whether the marker is committed.
+    /// Appends the marker unless the log already has it. `then` learns whether it is committed.
     fn write_marker(
         &mut self,
         partition: PartitionId,
@@ -80,7 +80,7 @@ impl Broker {
         }
     }
 
-    /// `then` learns whether the marker is committed.
+    /// Appends the marker without checking for a duplicate. `then` learns whether it is committed.
     pub(crate) fn append_marker(
         &mut self,
         partition: PartitionId,

@@ -1,10 +1,11 @@
-//! One coordinator's time in office: it loads its partition, serves, and is dismissed.
+//! The life of a coordinator shard: it loads its partition, serves requests, and is unloaded when
+//! its leader epoch ends.
 //!
 //! # Invariant
 //!
-//! An office lasts for one leader epoch, and opens only when it has replayed the whole log, all of
-//! it committed, and no predecessor's writes can come back. From then on nobody else appends to
-//! that log, so its machine is always the replay of the log's end.
+//! A shard lasts for one leader epoch. It serves only once it has replayed the whole log, all of
+//! that is committed, and no write of an earlier leader can reappear. From then on nobody else
+//! appends to the log, so the shard's state always equals a replay of the log up to its end.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,11 +25,11 @@ use crate::lookup::Leading;
 use crate::timers::Timer;
 
 const LOAD_CHUNK_BYTES: u32 = 1 << 20;
-/// Ends the step, so that a long load holds nothing else up.
+/// Ends the step between two chunks, so that a long load does not delay the broker's other work.
 const PAUSE_BETWEEN_CHUNKS: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
-/// One leadership of one partition.
+/// Identifies a shard: one leader epoch of one partition of an internal topic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ShardId {
     pub index: u32,
@@ -40,13 +41,14 @@ pub struct Shard<M> {
     shard_id: ShardId,
     pub is_loaded: bool,
     pub machine: M,
-    /// The requests that the machine is keeping waiting.
+    /// The deferred requests that the coordinator has yet to reply to.
     pub tickets: BTreeMap<Ticket, Then<Reply>>,
     wake_timer: Option<(Instant, Timer)>,
 }
 
 impl Broker {
-    /// The partitions that this broker's metadata says it leads.
+    /// The indexes of the internal topic's partitions that this broker leads, according to its
+    /// metadata.
     pub(super) fn partitions_led<M: Kind>(&self) -> Vec<u32> {
         let all = self.cluster.topic_named(M::TOPIC).into_iter().flat_map(|it| it.partitions());
         let led = all.filter(|(_, partition)| {
@@ -61,7 +63,7 @@ impl Broker {
         Some(ShardId { index, replica_id: leading.replica_id, epoch: leading.leader.epoch() })
     }
 
-    /// `None` once the tenure is over.
+    /// The shard with this id, loaded or not. `None` once its leader epoch has ended.
     pub(super) fn shard<M: Kind>(&mut self, shard_id: ShardId) -> Option<&mut Shard<M>> {
         self.as_leading(shard_id.replica_id)
             .filter(|leading| leading.leader.epoch() == shard_id.epoch)?;
@@ -78,6 +80,7 @@ impl Broker {
         self.loaded_shard::<M>(partition.index, intent)
     }
 
+    /// The shard of a partition if it can serve the request now, or else the error for the client.
     pub(super) fn loaded_shard<M: Kind>(
         &mut self,
         index: u32,
@@ -93,7 +96,7 @@ impl Broker {
         Ok(shard_id)
     }
 
-    /// Whether what is appended now stands a chance.
+    /// Whether the replica leads, and a batch that is appended now can be expected to commit.
     pub(super) fn can_commit(&self, replica_id: ReplicaId) -> bool {
         self.as_leading(replica_id).is_some_and(|leading| {
             !leading.leader.is_cut_off()
@@ -109,6 +112,7 @@ impl Broker {
         leader.append(log, entry.to_batch(now), now);
     }
 
+    /// Unloads the shards whose leader epoch has ended, and starts to load the new ones.
     pub(super) fn review_shards<M: Kind>(&mut self) {
         let shards = M::shard_set(&mut self.coordinators).shards.values();
         for shard_id in shards.map(|shard| shard.shard_id).collect::<Vec<_>>() {
@@ -140,7 +144,7 @@ impl Broker {
         }
     }
 
-    /// Replays the log from `next` on, a chunk at a time, and then opens the office.
+    /// Replays the log from offset `next`, a chunk at a time, and then marks the shard as loaded.
     fn load<M: Kind>(&mut self, shard_id: ShardId, next: Offset) {
         let cut = self.truncated_at::<M>(shard_id.index);
         let Some(shard) = self.shard::<M>(shard_id) else { return };
@@ -175,7 +179,7 @@ impl Broker {
     fn load_from_disk<M: Kind>(&mut self, shard_id: ShardId, rest: Range<Offset>) {
         let next = rest.start;
         let then = move |broker: &mut Self, read: Result<Chunk, _>| {
-            // What is missing, backfill is fetching.
+            // The range may be in a gap, which backfill is filling.
             let Ok(chunk) = read else {
                 return broker.load_after::<M>(RETRY_PAUSE, shard_id, next);
             };
@@ -190,14 +194,16 @@ impl Broker {
         self.timers.set(self.clock.now() + pause, move |broker| broker.load::<M>(shard_id, next));
     }
 
-    /// False if the load cannot go on.
+    /// Applies batches to the shard's state. Returns false if the load must stop, because the
+    /// leader epoch has ended or a batch cannot be decoded.
     fn replay<M: Kind>(&mut self, shard_id: ShardId, batches: &[Batch]) -> bool {
         let Some(_) = self.shard::<M>(shard_id) else { return false };
         let log = &self.replicas.get(shard_id.replica_id).expect("an office has one").replica.log;
         let shard = M::shard_set(&mut self.coordinators).shards.get_mut(&shard_id.index);
         let machine = &mut shard.expect("it was just found").machine;
         let mut replay = |batch: &Batch| -> Result<(), Unreadable> {
-            // The producer state knows how a transaction ended even if its marker was given up.
+            // The producer state knows how a transaction ended, even if an unclean election lost
+            // its marker.
             match Entry::from_batch(batch)? {
                 Entry::Transactional(producer, records) => {
                     match log

@@ -1,4 +1,5 @@
-//! The two internal topics: creating them on first use, and finding a key's place in them.
+//! Creates the two internal topics on first use, and maps a group id or a transactional id to its
+//! partition.
 
 use std::time::Duration;
 
@@ -11,11 +12,11 @@ use crate::Broker;
 
 const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
 
-/// Small segments are compacted soon, which keeps the next coordinator's load short.
+/// Small segments are compacted sooner, which shortens the next coordinator's load.
 const SETTINGS: [(&str, &str); 2] = [("cleanup.policy", "compact"), ("segment.bytes", "8388608")];
 
 impl Broker {
-    /// Goes on once the topic exists, or an attempt to create it has failed.
+    /// Calls `then` once the internal topic exists, or an attempt to create it has failed.
     pub(crate) fn with_internal_topic<M: Kind>(
         &mut self,
         then: impl FnOnce(&mut Self) + Send + 'static,

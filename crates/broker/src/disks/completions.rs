@@ -1,4 +1,4 @@
-//! Hands each thing that a disk has finished or found to the part of the broker that it concerns.
+//! Dispatches each completion from a disk to the part of the broker that it concerns.
 
 use hawser_model::ReplicaId;
 use hawser_protocol::peer::admin::DeletionReason;
@@ -77,7 +77,7 @@ impl Broker {
         }
     }
 
-    /// A replica's log, even while its disk is still arriving.
+    /// A replica's log, even if its disk is not attached yet.
     fn log_on(&mut self, slot: DiskSlot, replica_id: ReplicaId) -> Option<&mut Log> {
         let replica = match &mut self.disks.disk_mut(slot).stage {
             Stage::Attaching(found) => {

@@ -1,8 +1,11 @@
-//! What the replicas on a failed disk knew to be committed. It can show up another replica as old.
+//! The final commit reports of failed disks: how far each replica on such a disk knew its partition
+//! to be committed. The controller uses this to detect that another replica was restored from an
+//! older image.
 //!
 //! # Invariant
 //!
-//! Every heartbeat from which the controller could learn that a disk is gone has its last words.
+//! Every heartbeat from which the controller could learn that a disk has failed also carries that
+//! disk's final commits.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +23,8 @@ impl FinalCommits {
         self.by_disk_session.insert(disk_session, commits);
     }
 
-    /// Forgets those of the openings that the metadata no longer has in use.
+    /// The reports to send in the next heartbeat. Forgets those of the disk sessions that the
+    /// metadata no longer shows in use.
     pub fn still_due(&mut self, own: Option<&Broker>) -> Vec<FinalCommit> {
         self.by_disk_session.retain(|&disk_session, _| {
             let mut disks = own.into_iter().flat_map(|own| own.disks.values());

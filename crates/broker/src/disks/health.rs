@@ -1,11 +1,13 @@
-//! Finds a disk that hangs or crawls, from outside its threads.
+//! Detects a disk that hangs or is very slow, without relying on the disk's own threads.
 //!
 //! # Invariant
 //!
-//! A disk is judged by what it finishes, never by how much is waiting for it. Time spent on a write
-//! runs up a debt, each sync pays some of it off, and a disk that owes a whole timeout is stalled.
-//! That time is the [jury's](crate::jury), so slowness that other brokers share is not held against
-//! it. Being stalled ends after a calm spell, so a wrong guess never costs a disk.
+//! A disk is measured by the work that it completes, never by the length of its queue. While it has
+//! writes to do, time adds to its *debt*, and each fsync pays some of that off. A disk whose debt
+//! reaches the disk timeout is stalled. The time is taken from the [overload
+//! detector's](crate::overload_detector) clock, so slowness that other brokers share does not
+//! count. A disk stops being stalled once it has been healthy for a few seconds, so a false alarm
+//! never takes it offline for good.
 
 use std::time::Duration;
 
@@ -15,7 +17,7 @@ use hawser_protocol::peer::pull::BacklogReport;
 use super::Disks;
 use crate::Broker;
 
-/// A sync also pays off the time that a disk this slow takes for its bytes.
+/// An fsync also pays off the time that its bytes would take at this rate.
 const SLOW_BYTES_PER_S: f64 = 8e6;
 const STALL_CLEARS_AFTER: Duration = Duration::from_secs(3);
 
@@ -23,9 +25,9 @@ const STALL_CLEARS_AFTER: Duration = Duration::from_secs(3);
 pub struct Health {
     debt: Duration,
     last_finish: Instant,
-    /// How long a sync has taken lately, without the wait for those before it.
+    /// How long a group commit has taken recently, not counting the wait for earlier ones.
     usual_commit_time: Duration,
-    /// When it last looked bad, if it is stalled.
+    /// While the disk is stalled, when it last looked unhealthy.
     stalled: Option<Instant>,
 }
 
@@ -38,9 +40,11 @@ impl Health {
         now - self.last_finish < time
     }
 
-    /// It has synced `bytes`, or done a piece of the maintenance that its writes are waiting for.
+    /// Records that the disk has fsynced `bytes`, or has done a piece of the maintenance that its
+    /// writes are waiting for.
     pub fn finished(&mut self, bytes: usize, backlog: Duration, allowance: Duration, now: Instant) {
-        // It rises at once, so that peers hear of an overload as it begins.
+        // The estimate rises at once and falls slowly, so that peers learn of an overload as it
+        // begins.
         let commit_time = self.silence(backlog, now);
         self.usual_commit_time = commit_time.max((self.usual_commit_time * 3 + commit_time) / 4);
         self.last_finish = now;
@@ -48,17 +52,18 @@ impl Health {
         self.debt = self.debt.saturating_sub(allowance + for_bytes);
     }
 
-    /// How long it has had writes to sync, and finished nothing.
+    /// How long the disk has had writes to fsync without completing anything.
     fn silence(&self, backlog: Duration, now: Instant) -> Duration {
         backlog.min(now - self.last_finish)
     }
 
-    /// How long a sync takes just now, as far as can be told.
+    /// An estimate of how long a group commit takes just now.
     fn commit_time(&self, backlog: Duration, now: Instant) -> Duration {
         self.silence(backlog, now).max(self.usual_commit_time.min(backlog))
     }
 
-    /// True if it owes a whole timeout.
+    /// Adds elapsed time to the debt, or subtracts it if the disk is idle. Returns true if the debt
+    /// has reached `timeout`.
     fn spend(&mut self, time: Duration, backlog: Duration, timeout: Duration) -> bool {
         self.debt = match backlog {
             Duration::ZERO => self.debt.saturating_sub(time),
@@ -67,7 +72,7 @@ impl Health {
         self.debt == timeout
     }
 
-    /// True if its state has changed.
+    /// Returns true if the disk has become stalled, or has stopped being stalled.
     fn update(&mut self, looks_bad: bool, now: Instant) -> bool {
         let was_stalled = self.is_stalled();
         self.stalled =
@@ -77,7 +82,8 @@ impl Health {
 }
 
 impl Disks {
-    /// Of the disks that are still trusted to keep up.
+    /// The worst backlog and group commit time among the working disks that are neither stalled nor
+    /// full.
     pub fn backlog_report(&self, now: Instant) -> BacklogReport {
         let mut worst = BacklogReport::default();
         for disk in self.disks.values().filter(|it| it.is_monitored() && !it.health.is_stalled()) {
@@ -127,7 +133,8 @@ mod tests {
     const TIMEOUT: Duration = Duration::from_secs(1);
     const LONG_QUEUE: Duration = Duration::from_secs(60);
 
-    /// When a disk that is never idle, and syncs `bytes` in each round, is found stalled.
+    /// How long it takes to detect a stall on a disk that is never idle, and fsyncs `bytes` every
+    /// `commit_ms`.
     fn stalls_after(commit_ms: u64, bytes: usize) -> Option<Duration> {
         let mut health = Health::default();
         (1..1000).map(|ticks| TICK * ticks).find(|&time| {

@@ -1,8 +1,9 @@
-//! Reads of committed history that are under way.
+//! Tracks the reads of committed batches that have been sent to the disks.
 //!
 //! # Invariant
 //!
-//! Each read is answered once: by its disk, or as missing if the disk fails or hangs.
+//! Each read is answered exactly once: by its disk, or with `ReadError::Missing` if the disk fails
+//! or hangs.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,10 +16,11 @@ use hawser_storage::{Command, Headers, Priority, ReadError, ReadId, TimeMatch, T
 use crate::broker::Then;
 use crate::{Broker, DiskSlot};
 
-/// Reads come in bursts and queue behind one another, so they get twice a write's time.
+/// Reads come in bursts and queue behind one another, so they are given twice the disk timeout.
 const TIMEOUTS_PER_READ: u32 = 2;
-/// A read takes a few dozen operations where a write takes two. So on a disk that is quick enough
-/// for its writes, a read that has not ended in this many timeouts is not slow: it hangs.
+/// A read takes a few dozen I/O operations, where a write takes two. So a disk that is still
+/// completing writes is given this many timeouts, after which the read must be hung and not merely
+/// slow.
 const TIMEOUTS_PER_READ_WHILE_WRITING: u32 = 10;
 
 type ReadResult = Result<Chunk, ReadError>;
@@ -29,7 +31,8 @@ type SearchResult = Result<Option<TimeMatch>, ReadError>;
 pub struct Reads {
     last_id: u64,
     waiting: BTreeMap<(DiskSlot, ReadId), Reader>,
-    /// For each disk that owes answers: how many, and when, by the jury's clock, it last gave one.
+    /// For each disk with outstanding reads: how many there are, and when the disk last made
+    /// progress, on the overload detector's clock.
     owed: BTreeMap<DiskSlot, (usize, Instant)>,
 }
 
@@ -50,7 +53,8 @@ impl Reader {
 }
 
 impl Reads {
-    /// How long a disk has owed answers, and neither given one nor finished a piece of a search.
+    /// How long a disk with outstanding reads has neither answered one nor made progress on a
+    /// search.
     pub fn silence(&self, slot: DiskSlot, now: Instant) -> Duration {
         self.owed.get(&slot).map_or(Duration::ZERO, |&(_, since)| now - since)
     }
@@ -68,7 +72,7 @@ impl Reads {
 }
 
 impl Broker {
-    /// Reads from the batch that holds `range.start`, which must be committed.
+    /// Reads batches, starting with the one that contains `range.start`, which must be committed.
     pub(crate) fn read_from_disk(
         &mut self,
         replica_id: ReplicaId,
@@ -164,6 +168,7 @@ impl Broker {
         self.disks.reads.silence(slot, self.overload_detector.time()) > allowed
     }
 
+    /// Fails every read that waits for the disk.
     pub(super) fn abandon_reads(&mut self, slot: DiskSlot) {
         let on_disk = (slot, ReadId(0))..=(slot, ReadId(u64::MAX));
         let group_offsets: Vec<_> =

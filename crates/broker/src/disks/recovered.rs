@@ -1,4 +1,4 @@
-//! What a disk held when it was opened, ready for the broker to use.
+//! What recovery found on a disk, converted into the replicas that the broker will use.
 
 use hawser_model::metadata::{Cluster, Witness};
 use hawser_model::{BrokerEpoch, DiskId, Nonce, ReplicaId};
@@ -17,12 +17,13 @@ pub struct RecoveredDisk {
     pub(super) lossy: bool,
     pub(super) corrupt: Vec<ReplicaId>,
     pub(super) without_state: Vec<ReplicaId>,
-    /// Each with its size.
+    /// Each replica with its size in bytes.
     pub(super) replicas: Vec<(LocalReplica, u64)>,
 }
 
 impl RecoveredDisk {
-    /// With millions of producers this takes seconds, so the disk's own thread should do it.
+    /// Rebuilds each replica's log and producer state. With millions of producers this takes
+    /// seconds, so call it on the disk's own thread.
     pub fn new(recovered: Recovered, settings: &Settings) -> Self {
         let Recovered { disk, position, closed_by, witness, lossy, replicas: all_found } =
             recovered;
@@ -44,7 +45,7 @@ impl RecoveredDisk {
         OpenedDisk { disk, path, disk_session, position, closed_by, lossy, corrupt, without_state }
     }
 
-    /// Whether the disk has seen metadata that `cluster` knows nothing of.
+    /// Whether the disk has seen later metadata than `cluster`, or that of another metadata log.
     pub(super) fn is_ahead_of(&self, cluster: &Cluster) -> bool {
         self.witness.is_some_and(|seen| {
             Some(seen.metadata_log_id) != cluster.metadata_log_id()

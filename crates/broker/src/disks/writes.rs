@@ -1,9 +1,9 @@
-//! The writes to one disk: this step's, and those not yet durable.
+//! Tracks the writes to one disk: those staged in this step, and those not yet durable.
 //!
 //! # Invariant
 //!
-//! All that a step changes on a disk goes to it as one write. Each replica in a write is told when
-//! that write is durable.
+//! All the changes that a step makes on a disk are submitted as one write. Each replica in a write
+//! is told when that write is durable.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,12 +33,12 @@ struct Write {
 }
 
 impl Writes {
-    /// How long the oldest unsynced write has waited.
+    /// How long the oldest write that is not yet fsynced has waited.
     pub fn backlog(&self, now: Instant) -> Duration {
         self.awaiting_fsync.front().map_or(Duration::ZERO, |oldest| now - oldest.since)
     }
 
-    /// Waiting for room was not the disk's slowness.
+    /// Restarts the wait of every write, since time spent waiting for free space is not slowness.
     pub fn restart_clock(&mut self, now: Instant) {
         self.awaiting_fsync.iter_mut().for_each(|write| write.since = now);
     }

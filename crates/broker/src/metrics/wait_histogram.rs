@@ -1,4 +1,4 @@
-//! A histogram of how long things have waited.
+//! A histogram of latencies, with fixed buckets.
 
 use std::time::Duration;
 
@@ -20,8 +20,8 @@ impl WaitHistogram {
         self.total += wait;
     }
 
-    /// Those that have been observed since `earlier` was copied from this. A disk that fails
-    /// starts its count again, which shows as none.
+    /// The waits that have been observed since the snapshot `earlier`. A disk that is reopened
+    /// starts a new histogram, so the differences saturate at zero.
     pub fn since(&self, earlier: &Self) -> Self {
         let counts = std::array::from_fn(|bucket| {
             self.counts[bucket].saturating_sub(earlier.counts[bucket])
@@ -33,7 +33,8 @@ impl WaitHistogram {
         self.total.div_f64(self.counts.iter().sum::<u64>().max(1) as f64)
     }
 
-    /// Each bucket's upper bound, which the last lacks, and how many waits fell in it alone.
+    /// Each bucket's upper bound (`None` for the last), and its count. The counts are not
+    /// cumulative.
     pub fn buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
         let bounds = Self::BOUNDS_MICROS.into_iter().map(Duration::from_micros);
         bounds.map(Some).chain([None]).zip(self.counts)

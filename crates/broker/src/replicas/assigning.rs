@@ -1,4 +1,4 @@
-//! Makes the replicas here, and their roles, what the metadata says.
+//! Creates and deletes local replicas, and sets their roles, to match the metadata.
 
 use hawser_model::{PartitionId, ReplicaId};
 use hawser_replication::{LocalReplica, Log};
@@ -11,7 +11,8 @@ impl Broker {
     pub(crate) fn reconcile(&mut self, id: PartitionId, replica_id: ReplicaId) {
         self.fetches.wake(id);
         let Some(replica) = self.cluster.partition(id).and_then(|p| p.replica(replica_id)) else {
-            // It may have been created in this very step, and its disk not told yet.
+            // The replica may have been created in this same step, and the disk must see the
+            // creation before the deletion.
             if let Some(hosted) = self.replicas.get_mut(replica_id) {
                 self.disks.stage_changes_of(hosted.slot, replica_id, &mut hosted.replica.log);
             }
@@ -53,8 +54,8 @@ impl Broker {
             hosted.leading_since = self.clock.now();
         }
 
-        // The stream must hear of a new role at once, or it could deliver to it what was meant
-        // for the old one.
+        // The replication stream must learn of a new role at once, or it could give the replica
+        // messages that were meant for the old role.
         let followed = hosted.replica.following();
         hosted.replica.assign(partition, !self.disks.is_full(hosted.slot));
         if let Some((leader, log)) = hosted.replica.as_leader() {
@@ -68,7 +69,7 @@ impl Broker {
         }
     }
 
-    /// Lets go of a replica, leaving its disk as it is. Returns that disk.
+    /// Forgets a replica without deleting its files. Returns the disk that it was on.
     pub(crate) fn drop_replica(&mut self, replica_id: ReplicaId) -> Option<DiskSlot> {
         let hosted = self.replicas.hosted.remove(&replica_id)?;
         self.replicas.offline.remove(&replica_id);

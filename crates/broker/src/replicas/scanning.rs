@@ -1,9 +1,10 @@
-//! Reads back the log of a replica that may be all that is left of its partition.
+//! Scans the log of a replica that may be all that is left of its partition, to prepare it for an
+//! unclean election.
 //!
 //! # Invariant
 //!
-//! Only a replica that is not a holder is read, only while its partition has no leader, and with
-//! one read at a time. So no election but an unclean one ever waits for this.
+//! A replica is scanned only if it is not a holder, only while its partition has no leader, and
+//! with one read at a time. So only an unclean election ever waits for a scan.
 
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ impl Broker {
         }
         hosted.is_scanning = true;
         self.read_headers(replica_id, range.clone(), move |broker, found| {
-            // The disk may have been reopened meanwhile, and the replica with it.
+            // The disk may have been reopened during the read, and the replica recovered afresh.
             let is_awaited =
                 |hosted: &&mut super::Hosted| hosted.replica.log.unscanned().start == range.start;
             match (broker.replicas.get_mut(replica_id).filter(is_awaited), found) {

@@ -1,9 +1,11 @@
-//! Draws the consequences of whatever a step has done to a replica.
+//! Settles each replica that a step has touched: advances its high watermark, and passes its
+//! changes to its disk, its peers and its clients.
 //!
 //! # Invariant
 //!
-//! A settled replica has nothing left to tell its disk, its peers, its readers or its writers. If
-//! time alone could change that, it is watched, and so is settled again at the next tick.
+//! A settled replica has nothing left to tell its disk, its peers, or waiting Fetch and Produce
+//! requests. If the passing of time alone could change that, the replica is *watched*, and so is
+//! settled again at the next tick.
 
 use std::time::Duration;
 
@@ -11,7 +13,8 @@ use hawser_model::ReplicaId;
 
 use crate::Broker;
 
-/// How long the disk may go without knowing of the last commit of a burst.
+/// How often the high watermark is written to disk for a replica that has no other write to carry
+/// it.
 const NOTE_COMMITS_EVERY: Duration = Duration::from_secs(1);
 
 impl Broker {
@@ -58,7 +61,8 @@ impl Broker {
         }
     }
 
-    /// Commits, weighs the followers and offers them what is new. True if it needs watching.
+    /// Advances the high watermark, reviews the ISR, and queues new batches for the followers.
+    /// Returns true if the replica must be settled again at the next tick.
     fn settle_leader(&mut self, replica_id: ReplicaId) -> bool {
         let (now, timeout) = (self.clock.now(), self.config.settings.replica_lag_time);
         let hosted = self.replicas.hosted.get_mut(&replica_id).expect("it is being settled");
@@ -70,7 +74,8 @@ impl Broker {
             self.controller.propose(proposal.clone());
             self.replicas.proposing.insert(replica_id);
         }
-        // The review may have given up on a joiner that commit was waiting for.
+        // The review may have dropped a follower that was joining the ISR, and that commits waited
+        // for.
         leader.advance_commit(log);
         for (peer, pending) in leader.pending(log) {
             self.feeds.offer(peer, pending);
@@ -87,7 +92,8 @@ impl Broker {
         }
     }
 
-    /// Tells the disk, the readers and the backfills. True if a save has had to wait its turn.
+    /// Passes the log's changes to the disk, to waiting fetches and to backfill. Returns true if a
+    /// save of producer state was put off for lack of budget.
     fn settle_log(&mut self, replica_id: ReplicaId) -> bool {
         let hosted = self.replicas.hosted.get_mut(&replica_id).expect("it is being settled");
         let log = &mut hosted.replica.log;

@@ -1,5 +1,5 @@
-//! The requests with which operators see and change the cluster: topics, settings, moves and
-//! access.
+//! The admin requests, with which operators inspect and change topics, configs, reassignments,
+//! ACLs, users and quotas.
 
 pub mod acls;
 pub mod alter_configs;

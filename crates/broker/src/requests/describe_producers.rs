@@ -1,6 +1,7 @@
-//! DescribeProducers: whom a partition remembers, and which of them have a transaction open.
+//! DescribeProducers: a partition's producer state, including which producers have an open
+//! transaction.
 //!
-//! A follower answers too, with what it knows: `kafka-transactions find-hanging` asks every
+//! Followers answer too, from what they know, because `kafka-transactions find-hanging` asks every
 //! replica.
 
 use hawser_access::Operation::Read;
@@ -18,7 +19,7 @@ use super::wire::{code_of, distinct};
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
-/// A partition whose producers no longer fit the answer is refused.
+/// The most producers in one response. A partition whose producers no longer fit is refused.
 const MOST_PRODUCERS: usize = 250_000;
 const TOO_MANY: &str = "one answer lists at most 250,000 producers; ask about fewer partitions";
 
@@ -72,7 +73,8 @@ fn describe_partition(
     };
     let replica_id =
         broker.check_topic(rights, Read, topic).and_then(|()| own_replica(broker, topic, index));
-    // They are listed now and not once the leader is confirmed, when many answers may be due.
+    // The producers are listed now and not after the leader is confirmed, because many requests may
+    // be confirmed in the same step.
     let found = replica_id.and_then(|replica_id| match broker.as_leading(replica_id) {
         Some(it) if !it.leader.knows_high_watermark(it.log) => Err(ErrorCode::NotLeaderOrFollower),
         _ => producers(
@@ -90,7 +92,7 @@ fn describe_partition(
     }
 }
 
-/// The leading one, if this broker has two.
+/// This broker's replica of the partition. If it has two, the leader is preferred.
 fn own_replica(broker: &Broker, topic: &TopicRef, index: i32) -> Result<ReplicaId, ErrorCode> {
     let partition = broker.find(topic, index)?.partition;
     let mut replicas = partition.leading_replica().into_iter().chain(&partition.replicas);
@@ -98,7 +100,7 @@ fn own_replica(broker: &Broker, topic: &TopicRef, index: i32) -> Result<ReplicaI
     own.map(|replica| replica.id).ok_or(ErrorCode::NotLeaderOrFollower)
 }
 
-/// As of the replica's high watermark.
+/// The producer state as of the replica's high watermark.
 fn producers(log: &Log, remaining: &mut usize) -> Result<Vec<ProducerState>, ErrorCode> {
     let producer_state = log.producer_state();
     *remaining = remaining

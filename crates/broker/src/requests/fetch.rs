@@ -1,6 +1,7 @@
-//! Fetch: committed batches from given offsets, waiting for them if need be.
+//! Fetch, for consumers: returns committed batches from the given offsets, and waits for them if
+//! need be. Followers do not use it; see `stream`.
 //!
-//! Only the partitions that have changed are looked at, however many a session holds.
+//! Only the partitions that have changed are examined, however many a fetch session holds.
 
 mod answer;
 mod look;
@@ -23,19 +24,20 @@ use session::{SessionKey, Wanted};
 
 /// From this version on, topics are named by id.
 const TOPIC_ID_VERSION: i16 = 13;
-/// Kafka's "debugging replica".
+/// The replica id with which Kafka's tools read from any replica.
 const DEBUGGING_REPLICA: BrokerId = BrokerId(-2);
-/// Bounds the memory that one answer takes, whatever the client would accept.
+/// Bounds the memory that one response takes, whatever the client would accept.
 const MOST_BYTES: usize = 16 << 20;
-/// A waiting fetch counts its batches again at every commit. So this many are enough to answer
-/// with, whatever its `min_bytes`.
+/// A waiting fetch counts its batches again at every commit. To bound that work, it is answered
+/// once it has this many batches, whatever its `min_bytes`.
 const ENOUGH_BATCHES: usize = 1000;
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 /// A request that has not been answered yet.
 pub struct Open {
     id: RequestId,
-    /// Every partition is answered, not only those that have news.
+    /// Whether this is a full fetch, whose response lists every partition and not only those that
+    /// changed.
     is_full: bool,
     min_bytes: usize,
     max_bytes: usize,
@@ -43,12 +45,13 @@ pub struct Open {
     timer: Option<Timer>,
 }
 
-/// What a client may see.
+/// The client's properties that decide what it may read, and from which replica.
 struct Reader {
     rights: Rights,
     committed_only: bool,
     rack: StrBytes,
-    /// Wants this broker's replica, whether it leads or not, so as to compare it with the others.
+    /// Whether the client wants this broker's replica, leader or not, to compare it with the
+    /// others.
     is_debugging_replica: bool,
 }
 
@@ -84,7 +87,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
     }
     let due = broker.clock.now() + wait.min(LONGEST_WAIT);
     let timer = broker.timers.set(due, move |broker| {
-        // A leader that has been cut off would otherwise keep its readers waiting for ever.
+        // A deposed leader that is cut off from the controller would otherwise return empty
+        // responses for ever, and its consumers would never look for the new leader.
         let in_doubt = broker.controller.is_unreachable(broker.clock.now());
         answer::answer(broker, key, in_doubt);
     });
@@ -95,7 +99,8 @@ fn bytes(claimed: i32) -> usize {
     claimed.try_into().unwrap_or(0)
 }
 
-/// A request without a session gets one that lasts until it is answered.
+/// Finds or creates the request's fetch session. A sessionless request gets a temporary session,
+/// which ends when the request is answered.
 fn open_session(
     broker: &mut Broker,
     connection: ConnectionId,
@@ -124,7 +129,8 @@ fn update(
     request: &FetchRequest,
 ) -> Result<SessionKey, ErrorCode> {
     edit(fetches, key, version, request);
-    // A full request can be answered without a session. Any other must be made again in full.
+    // If there is no memory for the session, a full fetch can be answered without one. An
+    // incremental fetch must be sent again as a full one.
     if !fetches.grant_memory(key) && request.session_epoch > 0 {
         fetches.close(key);
         return Err(ErrorCode::FetchSessionIdNotFound);
@@ -135,7 +141,7 @@ fn update(
 fn edit(fetches: &mut Fetches, key: SessionKey, version: i16, request: &FetchRequest) {
     let topic_ref = |name: &StrBytes, id: Uuid| match version {
         TOPIC_ID_VERSION.. => TopicRef::Id(id),
-        // A replica, so that the session does not keep the whole request alive.
+        // The name is copied, so that the session does not keep the whole request's buffer alive.
         _ => TopicRef::Name(text(name.as_str())),
     };
     for topic in &request.forgotten_topics_data {
@@ -157,7 +163,8 @@ fn edit(fetches: &mut Fetches, key: SessionKey, version: i16, request: &FetchReq
     }
 }
 
-/// Whether there is enough to answer with. If not, the session is woken when there may be.
+/// Whether the open request can be answered now. If not, its session is woken when one of its
+/// partitions changes.
 fn is_ready(broker: &mut Broker, key: SessionKey) -> bool {
     let session = broker.fetches.get(key);
     let Some(open) = &session.open else { return false };

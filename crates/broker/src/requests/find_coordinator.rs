@@ -1,4 +1,5 @@
-//! FindCoordinator: the leader of the partition that a group or a transactional id falls in.
+//! FindCoordinator: finds the leader of the partition that a group id or a transactional id maps
+//! to.
 
 use hawser_access::Operation::Describe;
 use hawser_access::Resource;

@@ -24,7 +24,8 @@ use crate::{Broker, RequestId};
 
 /// Before this version, DescribeGroups shows a group that does not exist as dead.
 const NOT_FOUND_VERSION: i16 = 6;
-/// A DeleteGroups deletes no further group once it has written this many batches' worth.
+/// A DeleteGroups request deletes no more groups once it has written this many full batches of
+/// tombstones.
 const TOMBSTONE_BATCHES: usize = 16;
 
 pub fn list(broker: &mut Broker, id: RequestId, request: ListGroupsRequest) {
@@ -119,7 +120,7 @@ pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteGroupsRequest) 
     let written_bytes = Cell::new(0);
     let delete = |groups: &mut Groups, context: &mut Context, group: &str| {
         if written_bytes.get() >= TOMBSTONE_BATCHES * context.settings.tombstone_batch_bytes {
-            // Clients ask again for the groups that get this answer.
+            // Clients retry the groups that get this error.
             return Err(ErrorCode::CoordinatorLoadInProgress);
         }
         let deleted = groups.delete(context, group);
@@ -135,7 +136,8 @@ pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteGroupsRequest) 
     });
 }
 
-/// To read a group takes the right to describe it, and to write it the right to delete it.
+/// Runs `act` on each group's coordinator. A read needs the Describe right on the group, and a
+/// write needs the Delete right.
 fn for_each_group<T: Send + 'static>(
     broker: &mut Broker,
     id: RequestId,

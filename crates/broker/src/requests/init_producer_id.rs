@@ -1,5 +1,5 @@
-//! InitProducerId: a new id for an idempotent producer, which needs no controller, or the next
-//! epoch of a transactional id, from its coordinator.
+//! InitProducerId. Any broker issues an idempotent producer's id, without asking the controller. A
+//! transactional producer gets its id and next epoch from its coordinator.
 
 use hawser_access::Operation::{IdempotentWrite, Write};
 use hawser_access::{Resource, Rights};

@@ -1,7 +1,7 @@
-//! ListOffsets: a partition's first offset, its last, or the first at a given time.
+//! ListOffsets: a partition's earliest offset, its latest, or the first at or after a timestamp.
 //!
-//! Answered only by a confirmed leader that knows its high watermark, so an end offset is never
-//! lower than one that was acknowledged or reported before.
+//! Only a confirmed leader answers, and it reports the latest offset only once it knows its high
+//! watermark. So that offset is never lower than one that was acknowledged or reported before.
 
 use hawser_model::{LeaderEpoch, Offset, ReplicaId, Timestamp};
 use hawser_protocol::kafka::messages::list_offsets_request::ListOffsetsPartition;
@@ -20,7 +20,7 @@ const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const GREATEST_TIMESTAMP: i64 = -3;
 const EARLIEST_LOCAL: i64 = -4;
-/// The versions that first give an epoch, and that first know of OFFSET_NOT_AVAILABLE.
+/// The first version that returns a leader epoch, and the first that knows OFFSET_NOT_AVAILABLE.
 const EPOCH_VERSION: i16 = 4;
 const NOT_AVAILABLE_VERSION: i16 = 5;
 
@@ -42,7 +42,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: ListOff
     let begin =
         |broker: &mut Broker, (topic, query): (TopicRef, ListOffsetsPartition), part: Part<_>| {
             let (index, epoch) = (query.partition_index, query.current_leader_epoch);
-            // As in Kafka. It keeps one request from ordering many searches of one partition.
+            // Kafka refuses a repeated partition too. This keeps one request from starting many
+            // searches of the same log.
             if repeated.contains(&(topic.clone(), index)) {
                 return part.fill(broker, Err(ErrorCode::InvalidRequest));
             }
@@ -85,7 +86,7 @@ fn search(
         LATEST => return part.fill(broker, at(end, epoch)),
         GREATEST_TIMESTAMP => TimeQuery::Greatest,
         0.. => TimeQuery::AtOrAfter(Timestamp::new(what)),
-        // The rest ask about tiered storage, which holds nothing here.
+        // The remaining special timestamps ask about tiered storage, which Hawser does not have.
         _ => return part.fill(broker, Ok(None)),
     };
     broker.search_by_time(replica_id, bounds.start..end, query, |broker, result| {

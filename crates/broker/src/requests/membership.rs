@@ -22,7 +22,7 @@ use crate::{Broker, RequestId};
 
 /// From this version on, LeaveGroup has a list of members.
 const LEAVE_BATCH_VERSION: i16 = 3;
-/// Far shorter than any session.
+/// How long a Heartbeat waits for its coordinator to load. Far shorter than any session timeout.
 const WAIT_FOR_LOAD: Duration = Duration::from_secs(1);
 const RECHECK_AFTER: Duration = Duration::from_millis(50);
 
@@ -53,8 +53,8 @@ pub fn sync(broker: &mut Broker, id: RequestId, request: SyncGroupRequest) {
     );
 }
 
-/// Java's consumer throws if a SyncGroup is told that the coordinator is loading. So it is told to
-/// join again, and waits there.
+/// The Java consumer throws if SyncGroup returns COORDINATOR_LOAD_IN_PROGRESS. So it is told to
+/// rejoin instead, and waits for the load in JoinGroup.
 fn fit_for_sync(reply: Reply) -> Reply {
     match reply {
         Reply::Refused(ErrorCode::CoordinatorLoadInProgress) => {
@@ -85,8 +85,9 @@ pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) 
     heartbeat_once_loaded(broker, id, request, until);
 }
 
-/// Clients do not expect a Heartbeat to hear that the coordinator is loading: Kafka tells them that
-/// all is well, which it cannot know. We keep it waiting, and at last send it to look again.
+/// Clients do not expect COORDINATOR_LOAD_IN_PROGRESS from a Heartbeat. Kafka answers with success,
+/// although it cannot know that the member is still in the group. We hold the request until the
+/// load has finished, and after `until` tell the client to find its coordinator again.
 fn heartbeat_once_loaded(
     broker: &mut Broker,
     id: RequestId,

@@ -20,15 +20,16 @@ use super::wire::text;
 use crate::{Broker, ConnectionId, RequestId};
 
 const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
-/// The answers that wait for a creation may all be due in one step. Once they would describe this
-/// many partitions, further ones do not wait, and their clients ask again.
+/// All the responses that wait for a topic's creation may have to be built in one step. Once they
+/// would describe this many partitions, further requests are answered at once, and their clients
+/// retry.
 const MOST_AWAITED_PARTITIONS: usize = 20_000;
 const TOO_FEW_BROKERS: ErrorCode = ErrorCode::InvalidReplicationFactor;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Broker {
-    /// Whether a client should ask another broker who leads. No error makes it do that, but a
-    /// closed connection does.
+    /// Whether the client should get its metadata from another broker. No error code makes a client
+    /// do that, but closing its connection does.
     pub(super) fn should_send_elsewhere(&self, connection: ConnectionId) -> bool {
         let now = self.clock.now();
         self.controller.is_unreachable(now)
@@ -62,7 +63,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: Metadat
     broker.respond(id, response);
 }
 
-/// The first version has no null, and asks for all topics with an empty list.
+/// The topics that a request asks for. Version 0 has no null list, and asks for all topics with an
+/// empty one.
 fn question(version: i16, topics: Option<Vec<MetadataRequestTopic>>) -> Question {
     let topics = topics.filter(|topics| version > 0 || !topics.is_empty())?;
     let named = topics.into_iter().map(|topic| match topic.name {
@@ -72,7 +74,8 @@ fn question(version: i16, topics: Option<Vec<MetadataRequestTopic>>) -> Question
     Some(named.collect())
 }
 
-/// Takes out of the question what the client may not see, or would create and may not.
+/// Removes the topics that the client may not describe, or would create without the right to.
+/// Returns the remaining topics, and the named ones that were denied.
 fn remove_denied(
     broker: &Broker,
     rights: &Rights,
@@ -99,7 +102,7 @@ fn remove_denied(
     }
 }
 
-/// The part of an answer that depends on who asks.
+/// The parts of a response that depend on who asks, and so cannot be cached.
 struct Extras {
     rights: Rights,
     denied: Vec<TopicRef>,
@@ -160,7 +163,8 @@ fn create_then_answer(
         let creation_errors = names.into_iter().enumerate().map(|(place, name)| {
             let rejection = results.get(place).and_then(|it| it.as_ref().err());
             let refused = rejection.map(|it| it.code);
-            // The client is only told to try again, so the reason must be found here.
+            // The client is only told to retry, so an operator needs the reason in the broker's
+            // log.
             if let Some(why) = rejection.filter(|it| it.code == TOO_FEW_BROKERS.code())
                 && broker.creation_warnings.is_due(WARNING_INTERVAL, broker.clock.now())
             {

@@ -1,5 +1,5 @@
-//! OffsetCommit and TxnOffsetCommit: each request's offsets are stored together or not at all,
-//! apart from those that are refused for a fault of their own.
+//! OffsetCommit and TxnOffsetCommit. An invalid offset is refused by itself, and the rest of a
+//! request's offsets are stored atomically.
 
 use std::time::Duration;
 
@@ -29,15 +29,16 @@ const MAX_METADATA_BYTES: usize = 4096;
 /// From this version on, OffsetCommit names topics by id.
 const TOPIC_ID_VERSION: i16 = 10;
 
-/// The TxnOffsetCommit versions that first know of TRANSACTION_ABORTABLE, and that first leave
-/// it to the broker to list the partition in the transaction.
+/// The first TxnOffsetCommit version that knows TRANSACTION_ABORTABLE, and the first that leaves it
+/// to the broker to add the partition to the transaction.
 const ABORTABLE_VERSION: i16 = 4;
 const TRANSACTIONS_V2_VERSION: i16 = 5;
 
-/// A request's offsets, sorted into those to store and a verdict on each.
+/// A request's offsets: the valid ones, which are to be stored, and a result for each one.
 struct Offsets {
     rights: Rights,
-    /// Whether the group, and the transaction if there is one, are open to this client.
+    /// Whether the client is authorized for the group, and for the transactional id if there is
+    /// one.
     permitted: Result<(), ErrorCode>,
     valid: Vec<(PartitionId, Committed)>,
     verdicts: Vec<Result<(), ErrorCode>>,

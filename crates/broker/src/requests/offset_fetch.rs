@@ -1,6 +1,6 @@
-//! OffsetFetch: where groups have got to.
+//! OffsetFetch: the committed offsets of groups.
 //!
-//! Each group is answered in the form of the newest versions, which the older ones are made from.
+//! Each group's response is built in the newest format, and converted for older versions.
 
 use std::collections::BTreeSet;
 
@@ -26,7 +26,8 @@ use crate::coordinators::Intent;
 use crate::gather::Part;
 use crate::{Broker, RequestId};
 
-/// The versions that first have an error code for the whole group, a list of groups, and topic ids.
+/// The first versions that have, in turn, an error code for the whole group, a list of groups, and
+/// topic ids.
 const GROUP_ERROR_VERSION: i16 = 2;
 const BATCH_VERSION: i16 = 8;
 const TOPIC_ID_VERSION: i16 = 10;
@@ -62,7 +63,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetF
 struct Reader<'a> {
     rights: &'a Rights,
     version: i16,
-    /// It would rather ask again than get an offset that a transaction is about to replace.
+    /// Kafka's `require_stable`: the client would rather retry than get an offset that an open
+    /// transaction may replace.
     stable_only: bool,
 }
 
@@ -125,7 +127,7 @@ impl Reader<'_> {
         }
     }
 
-    /// The oldest version has room for an error only in each partition.
+    /// Builds a group's error response. The oldest version has error codes only on its partitions.
     fn refusal(self, asked: &AskedGroup) -> impl FnOnce(ErrorCode) -> Group + use<> {
         let group = Group::default().with_group_id(asked.group_id.clone());
         let topics = asked.topics.as_ref().filter(|_| self.version < GROUP_ERROR_VERSION).cloned();
@@ -136,7 +138,7 @@ impl Reader<'_> {
     }
 }
 
-/// Each offset may carry kilobytes of its committer's notes, so none is told twice.
+/// Each offset may carry kilobytes of metadata, so no partition is returned twice.
 fn without_repeats(mut topics: Vec<AskedTopic>) -> Vec<AskedTopic> {
     let mut seen = BTreeSet::new();
     for AskedTopic { name, topic_id, partition_indexes, .. } in &mut topics {

@@ -1,5 +1,6 @@
-//! OffsetForLeaderEpoch: lets a consumer check, after a change of leader, that what it read is
-//! still in the log. A deposed leader would give too low an end, so this waits for confirmation.
+//! OffsetForLeaderEpoch: lets a consumer check, after a change of leader, that what it has read is
+//! still in the log. A deposed leader would report too low an end offset, so the leader is
+//! confirmed first.
 
 use hawser_access::Rights;
 use hawser_model::LeaderEpoch;

@@ -1,7 +1,8 @@
-//! Produce: appends each partition's batch, and answers when it is committed.
+//! Produce: appends each partition's batch, and responds when the batch is committed.
 //!
-//! Every `acks` is served as `all`. After an append the answer is success or "in doubt". A refusal
-//! that a client takes as final is given only once the leader is confirmed.
+//! Every `acks` setting is served as `acks=all`. Once a batch is appended, the response is either
+//! success or an error that means "in doubt". An error that clients treat as final is returned only
+//! after the leader is confirmed.
 
 mod decision;
 mod reply;
@@ -26,8 +27,8 @@ use crate::{Broker, RequestId};
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The versions that first know of TRANSACTION_ABORTABLE, and that first leave it to the leader to
-/// list its partition in a transaction.
+/// The first version that knows TRANSACTION_ABORTABLE, and the first that leaves it to the leader
+/// to add its partition to the transaction.
 const ABORTABLE_VERSION: i16 = 11;
 const TRANSACTIONS_V2_VERSION: i16 = 12;
 
@@ -56,7 +57,8 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: produce
     broker.gather(partitions, begin, move |broker, partitions: Vec<PartitionResult>| {
         let response = match acks {
             0 if partitions.iter().all(|partition| partition.result.is_ok()) => Response::Silence,
-            // The only way to tell a client that listens for no answer to look again.
+            // With `acks=0` the client reads no response. Closing the connection is the only way to
+            // make it refresh its metadata.
             0 => Response::HangUp,
             _ => produce::Response { partitions, ..Default::default() }.into(),
         };
@@ -93,7 +95,7 @@ fn write_in_transaction(
             Ok(()) => return write(broker, batch, timeout, reply),
             Err(ProducerFenced) => InvalidProducerEpoch,
             Err(InvalidTxnState) if version >= ABORTABLE_VERSION => TransactionAbortable,
-            // A producer expects no word of coordinators here. This one it simply retries.
+            // Producers do not expect coordinator errors from Produce, but they retry this one.
             Err(CoordinatorNotAvailable) => NotEnoughReplicas,
             Err(code) => code,
         };

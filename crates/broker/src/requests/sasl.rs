@@ -1,7 +1,7 @@
-//! SaslHandshake and SaslAuthenticate, out of place.
+//! Refuses SaslHandshake and SaslAuthenticate requests that are not part of a login.
 //!
-//! The shell answers those of a login itself. One that gets here comes from a client that is
-//! already let in.
+//! The I/O layer handles logins itself. So a request that reaches the broker comes from a client
+//! that is already authenticated, or that does not need to be.
 
 use hawser_protocol::kafka::ErrorCode::IllegalSaslState;
 use hawser_protocol::kafka::messages::{SaslAuthenticateResponse, SaslHandshakeResponse};

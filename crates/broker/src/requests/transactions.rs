@@ -1,4 +1,5 @@
-//! AddPartitionsToTxn, AddOffsetsToTxn and EndTxn: what a producer tells its coordinator.
+//! AddPartitionsToTxn, AddOffsetsToTxn and EndTxn: a producer's requests to its transaction
+//! coordinator.
 
 use hawser_access::Operation::{Read, Write};
 use hawser_access::{Resource, Rights};
@@ -76,7 +77,8 @@ fn writable(
     if named.topic.is_internal() { Err(ErrorCode::InvalidTopicException) } else { Ok(named.id) }
 }
 
-/// A client sends this before it has looked for the group's coordinator, so it may be a first use.
+/// A client sends AddOffsetsToTxn before it has looked for the group's coordinator, so
+/// `__consumer_offsets` may have to be created first.
 pub fn add_offsets(
     broker: &mut Broker,
     id: RequestId,
@@ -101,7 +103,8 @@ pub fn add_offsets(
     });
 }
 
-/// Answered once the outcome is committed. The markers follow.
+/// EndTxn is answered once the outcome is committed in the coordinator's log. The markers are
+/// written afterwards.
 pub fn end(broker: &mut Broker, id: RequestId, version: i16, request: EndTxnRequest) {
     let outcome = if request.committed { Outcome::Commit } else { Outcome::Abort };
     let protocol = Protocol::at(version, TRANSACTIONS_V2_VERSION);
@@ -138,6 +141,7 @@ fn call(
     }
 }
 
+/// Replaces PRODUCER_FENCED with the error that older clients know.
 pub fn downgrade_error(code: ErrorCode, is_old: bool) -> ErrorCode {
     if is_old && code == ErrorCode::ProducerFenced { ErrorCode::InvalidProducerEpoch } else { code }
 }

@@ -7,7 +7,7 @@ use hawser_model::metadata::Replica;
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
-/// The isolation level of a reader that is shown nothing of open or aborted transactions.
+/// The isolation level that hides open and aborted transactions from a consumer.
 pub const READ_COMMITTED: i8 = 1;
 
 pub fn text(value: impl Into<String>) -> StrBytes {
@@ -27,7 +27,8 @@ pub fn code_of<T>(result: &Result<T, ErrorCode>) -> i16 {
     result.as_ref().err().map_or(0, ErrorCode::code)
 }
 
-/// Keeps the first of each key, so that a small request cannot earn one large answer many times.
+/// Keeps the first item with each key, so that a small request cannot get one large result many
+/// times over.
 pub fn distinct<T, K: Ord>(mut items: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
     let mut seen = BTreeSet::new();
     items.retain(|item| seen.insert(key(item)));
@@ -44,7 +45,8 @@ pub fn broker_id(node: NodeId) -> BrokerId {
     BrokerId(node.to_wire())
 }
 
-/// Kafka's clients know of one replica to a broker, so two on one are shown as one.
+/// The brokers of these replicas. Kafka's clients expect one replica per broker, so two replicas on
+/// the same broker are listed once.
 pub fn broker_ids<'a>(replicas: impl Iterator<Item = &'a Replica>) -> Vec<BrokerId> {
     let mut ids = Vec::new();
     for id in replicas.map(|replica| broker_id(replica.node)) {

@@ -1,7 +1,9 @@
-//! WriteTxnMarkers: an operator aborts a transaction that its coordinator has forgotten.
+//! WriteTxnMarkers: lets an operator abort a hanging transaction, which its coordinator has
+//! forgotten.
 //!
-//! Only an unclean election in `__transaction_state` can bring that about. Aborting any other would
-//! tear it, so its producer must have been silent for longer than a transaction may last.
+//! Only an unclean election in `__transaction_state` can leave a transaction hanging. Aborting a
+//! live transaction in one partition would break its atomicity, so the producer must have been idle
+//! for longer than the maximum transaction timeout.
 
 use hawser_access::Operation::{Alter, ClusterAction};
 use hawser_access::Resource;
@@ -91,7 +93,8 @@ fn plan(
     if broker.clock.cluster_now().age_of(known.last_seen) <= longest {
         return Err(ErrorCode::ConcurrentTransactions);
     }
-    // It takes no serial of its own, so every marker that a coordinator may yet send is still due.
+    // The marker reuses the last serial, so any marker that a coordinator may yet send is still
+    // accepted.
     let serial = known.last_marker().unwrap_or_default();
     Ok((named.id, Marker { producer, serial, outcome: Outcome::Abort }))
 }

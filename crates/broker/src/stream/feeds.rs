@@ -1,11 +1,12 @@
-//! The leader's end of the live stream: one session with each broker that follows it.
+//! The leader's end of the replication stream: one session with each broker that follows this one,
+//! on which it sends feeds (replica fetch responses).
 //!
 //! # Invariant
 //!
-//! No more is in flight than the follower's credit allows. Replicas that commit waits for are
-//! served first, and the others may use only half of the credit, so a move cannot starve them.
-//! Jumps come last and at a pace, so a replica that has jumped keeps up while the rest wait their
-//! turn.
+//! No more bytes are in flight than the follower's credit allows. Replicas that commits wait for
+//! are served first. The others, called learners, may use only half of the credit, so a move cannot
+//! delay commits. Jumps come last and are rate-limited, so a replica that has jumped can keep up
+//! while the others wait for their jumps.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,10 +21,11 @@ use crate::Broker;
 use crate::replicas::Replicas;
 use crate::tick_budget::TickBudget;
 
-/// A feed is sent once it is this large, so that the follower's disk can start on it.
+/// A feed is sent once it is this large, so that the follower can start to write it.
 const FEED_BYTES: usize = 512 << 10;
 
-/// A broker that returns needs all its replicas to jump. Serving them in one step would stall it.
+/// When a broker comes back, all its replicas need to jump. Serving them in one step would stall
+/// this broker.
 const JUMP_BYTES_PER_TICK: usize = 1 << 20;
 
 type Jumping = TickBudget<JUMP_BYTES_PER_TICK>;
@@ -34,7 +36,8 @@ pub struct Feeds {
     jumping: Jumping,
 }
 
-/// A feed whose acknowledgement shows that the follower was still there after it was sent.
+/// Identifies a feed. Its acknowledgement shows that the follower was still following after the
+/// feed was sent.
 #[derive(Clone, Copy)]
 pub struct Probe {
     node: NodeId,
@@ -42,19 +45,21 @@ pub struct Probe {
     number: u64,
 }
 
-/// Throughout, a replica's id is that of the follower's replica unless it says otherwise.
+/// The session with one following broker. Each replica id in it is that of the follower's replica,
+/// except for `Subscriber::leader`.
 struct Stream {
     exchange: Exchange,
     subscribers: Map<ReplicaId, Subscriber>,
-    /// Follows that rest on metadata which has not reached this broker yet.
+    /// Follow requests that depend on metadata which has not reached this broker yet.
     parked: BTreeMap<ReplicaId, (Attempt, Box<Follow>)>,
     electable_due: VecDeque<ReplicaId>,
     learners_due: VecDeque<ReplicaId>,
     jumps_due: VecDeque<ReplicaId>,
-    /// Have only new bounds coming, which go out with the next tick.
+    /// Followers that lack only the new high watermark or other bounds, which are sent at the next
+    /// tick.
     can_wait: Vec<ReplicaId>,
     credit: usize,
-    /// The number and size of each feed that is not known to have arrived.
+    /// The number, and the size in bytes, of each feed that has not been acknowledged.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
 }
@@ -160,7 +165,8 @@ impl Stream {
             .or_else(|| self.jumps_due.pop_front_if(|_| may_learn && may_jump))
     }
 
-    /// The next item for `replica`, and its size. If it has more coming, it queues up again.
+    /// The next item for a follower, and its size in bytes. If more remains to be sent, the
+    /// follower is queued again.
     fn item_for(
         &mut self,
         replica_id: ReplicaId,
@@ -171,7 +177,8 @@ impl Stream {
         subscriber.is_due = false;
         let attempt = subscriber.attempt;
         let (leader, log) = replicas.get_mut(subscriber.leader)?.replica.as_leader()?;
-        // It may have fallen out of memory while it waited in another queue.
+        // The follower's next batch may have left memory while it waited in another queue, so that
+        // it now needs a jump.
         if !jumping.has_remaining()
             && let Some((peer, pending @ Pending::Jump)) = leader.pending_for(log, replica_id)
         {
@@ -180,7 +187,8 @@ impl Stream {
         }
         let (step, size) = leader.feed(log, replica_id, FEED_BYTES)?;
         match step {
-            // It is not the last because it is full, of producers sent or of producers searched.
+            // A piece that is not the last has hit the limit on producers sent or on producers
+            // searched, so it was costly even if it is small.
             Step::Piece(_) => jumping.spend(size.max(JUMP_BYTES_PER_TICK / 2)),
             Step::Jump { .. } => jumping.spend(size + log.piece_search_cost()),
             _ => {}
@@ -188,7 +196,8 @@ impl Stream {
         if let Some((peer, pending)) = leader.pending_for(log, replica_id) {
             self.offer(peer, pending);
         }
-        // Producers that write between two pieces are sent again, so jumps must not take turns.
+        // Producers that write between two pieces must be sent again, so one jump is finished
+        // before the next is served.
         if matches!(step, Step::Piece(_)) && self.jumps_due.back() == Some(&replica_id) {
             self.jumps_due.rotate_right(1);
         }
@@ -284,7 +293,7 @@ impl Broker {
         let stream = self.feeds.streams.get_mut(&from).expect("a follow comes on a stream");
         let partition = self.cluster.partition(follow.partition);
         if partition.is_some_and(|partition| partition.epoch > follow.epoch) {
-            return; // The follower will hear of the later epoch, and think again.
+            return; // The follower will ask again when its metadata shows the later epoch.
         }
         let by = stream.exchange.session().follower;
         if let Some(ours) = partition.filter(|it| it.epoch == follow.epoch).and_then(|it| it.leader)
@@ -308,7 +317,8 @@ impl Broker {
         }
     }
 
-    /// The broker's health has changed, and with it whether its replicas may get in sync.
+    /// Settles the leaders that have followers on `node`. That broker's state has changed, which
+    /// decides whether its replicas may join the ISR.
     pub(crate) fn reconsider_followers_on(&mut self, node: NodeId) {
         for subscriber in
             self.feeds.streams.get(&node).iter().flat_map(|it| it.subscribers.values())

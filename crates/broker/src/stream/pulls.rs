@@ -1,9 +1,11 @@
-//! The follower's end of the live stream: one session with each broker that it follows.
+//! The follower's end of the replication stream: one session with each broker that this one
+//! follows, on which it sends pulls (replica fetch requests).
 //!
 //! # Invariant
 //!
-//! A replica is given only the steps that answer its latest follow, all of them, in order. When a
-//! message is lost, a new session begins and every replica asks again.
+//! A replica is given only the items that answer its latest follow request, and it is given all of
+//! them, in order. When a message is lost, a new session begins and every replica sends a new
+//! follow request.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +31,7 @@ struct Stream {
     following: Map<ReplicaId, Attempt>,
     last_attempt: Attempt,
     updates: Vec<(ReplicaId, Update)>,
-    /// Received since the last pull, and so still held against our credit.
+    /// The bytes received since the last pull, which the leader still counts against our credit.
     received_bytes: usize,
 }
 
@@ -57,7 +59,7 @@ impl Pulls {
 }
 
 impl Broker {
-    /// Asks a replica's leader to feed it, if it is a follower.
+    /// Sends a follow request to the replica's leader, if the replica is a follower.
     pub(crate) fn follow(&mut self, replica_id: ReplicaId) {
         let Some(hosted) = self.replicas.get_mut(replica_id) else { return };
         let (partition, disk_session) =
@@ -122,7 +124,8 @@ impl Broker {
 
     fn start_over(&mut self, leader: NodeId) {
         let Some(broken) = self.pulls.streams.remove(&leader) else { return };
-        // Even a session that follows nothing is worth announcing: it ends the leader's old one.
+        // The new session is announced even if it follows no partition, since that ends the
+        // leader's old one.
         self.stream_to(leader).exchange.probe();
         broken.following.into_keys().for_each(|replica_id| self.follow(replica_id));
     }

@@ -25,10 +25,10 @@ use super::controller::{self, Checked};
 use crate::requests::wire::text;
 use crate::{Broker, RequestId};
 
-/// Of a filter with an ACL, in one DeleteAcls.
+/// The most comparisons of a filter with an ACL that one DeleteAcls request may cause.
 const MOST_COMPARISONS: usize = 10_000_000;
 
-/// Two requests have the same fields, in different types.
+/// DescribeAcls and DeleteAcls have filters with the same fields, but of different types.
 macro_rules! filter {
     ($asked:expr) => {
         Fields {
@@ -118,7 +118,8 @@ pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteAclsRequest) {
         let mut left: Vec<_> = broker.access().acls().filter(|_| outcome.is_ok()).collect();
         left.sort_unstable();
         let mut comparisons = 0;
-        // An ACL goes to the first filter that matches it, so the answer lists none twice.
+        // An ACL is counted under the first filter that matches it, so the response lists none
+        // twice.
         let mut find = |asked: &Fields| {
             outcome.clone()?;
             comparisons += left.len();

@@ -24,7 +24,7 @@ const SUBTRACT: i8 = 3;
 
 const MOST_RESOURCES: usize = 10_000;
 
-/// One resource's part of either request.
+/// The changes that either request asks for on one resource.
 struct ResourceEdit {
     kind: i8,
     name: StrBytes,
@@ -37,7 +37,7 @@ enum Change {
     Throttles(Vec<Throttle>),
 }
 
-/// The two responses have the same fields, in different types.
+/// Builds the rows of either response. The two have the same fields, but of different types.
 macro_rules! rows {
     ($module:ident, $request:expr, $results:expr) => {{
         let rows = $request.resources.into_iter().zip($results).map(|(resource, result)| {
@@ -141,7 +141,7 @@ fn alter_all(
             }
         };
         broker.gather(resource_edits, begin, then);
-        // The controller paces changes to topics by the request, so they all go in one.
+        // The controller rate-limits changes to topics per request, so they are all sent in one.
         let request = |topics| Request::AlterTopics { topics, validate_only };
         controller::forward(broker, topics, NO_TIMEOUT, request, |broker, results| {
             topic_parts.into_iter().zip(results).for_each(|(part, it)| part.fill(broker, it));

@@ -1,6 +1,6 @@
-//! A broker's settings under Kafka's names.
+//! A broker's settings under Kafka's config names.
 //!
-//! Only the throttles can be changed while it runs. The rest are there because tools read them.
+//! Only the throttles can be changed at run time. The others are listed because tools read them.
 
 use hawser_model::NodeId;
 use hawser_model::metadata::Flow;
@@ -10,7 +10,7 @@ use hawser_protocol::peer::admin::Rejection;
 use super::controller::Checked;
 use crate::Broker;
 
-/// How the command line finds the HTTP interface. Any user may ask for it.
+/// The config through which the command line finds the HTTP interface. Any user may read it.
 pub const HTTP_PORT: &str = "hawser.http.port";
 
 pub const THROTTLES: [(&str, Flow); 3] = [
@@ -19,7 +19,7 @@ pub const THROTTLES: [(&str, Flow); 3] = [
     ("replica.alter.log.dirs.io.max.bytes.per.second", Flow::BetweenDisks),
 ];
 
-/// The empty name stands for the default of all brokers.
+/// Parses a broker resource's name. The empty name gives `None`, the default for all brokers.
 pub fn broker_named(name: &str) -> Checked<Option<NodeId>> {
     let id = (!name.is_empty()).then(|| name.parse().map(NodeId::new)).transpose();
     id.map_err(|_| Rejection::new(ErrorCode::InvalidRequest, format!("'{name}' is no broker id")))

@@ -1,4 +1,4 @@
-//! DescribeClientQuotas and AlterClientQuotas. The shell enforces what these set.
+//! DescribeClientQuotas and AlterClientQuotas. The I/O layer enforces the quotas.
 
 use std::num::NonZeroU64;
 
@@ -19,12 +19,12 @@ use super::controller::{self, Checked, NO_TIMEOUT};
 use crate::requests::wire::text;
 use crate::{Broker, RequestId};
 
-/// How a filter matches a name.
+/// Kafka's match types: how a filter's component matches an entity's name.
 const EXACTLY: i8 = 0;
 const THE_DEFAULT: i8 = 1;
 const ANY: i8 = 2;
 
-/// Kafka's third kind of entity, of which there are never any here.
+/// Kafka's third entity type. Filters may name it, but Hawser has no quotas of this type.
 const ADDRESS: &str = "ip";
 
 pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeClientQuotasRequest) {

@@ -1,7 +1,7 @@
-//! What the requests that the controller decides have in common.
+//! Forwards admin requests to the controller.
 //!
-//! Each is a list of items. Some are refused here; the rest go to the controller together; and
-//! each gets its own result, in the first order.
+//! Each such request is a list of items. The broker refuses some itself, and sends the rest to the
+//! controller together. Each item gets its own result, in the order of the request.
 
 use std::time::Duration;
 
@@ -17,13 +17,13 @@ use crate::requests::wire::text;
 /// Some clients send a timeout of zero to mean "do not wait", which is no reason to fail.
 const MIN_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// For requests that have no timeout of their own, and so get the least patience.
+/// For requests that have no timeout field, and so get `MIN_TIMEOUT`.
 pub const NO_TIMEOUT: i32 = 0;
 const WAIT_FOR_METADATA: Duration = Duration::from_secs(1);
 
 pub type Checked<T> = Result<T, Rejection>;
 
-/// What the controller says of one item.
+/// The controller's result for one item.
 pub trait Outcome: Sized + Send + 'static {
     fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>>;
 }
@@ -50,7 +50,8 @@ pub fn operate(
     forward(broker, operations, timeout_ms, request, then);
 }
 
-/// Each list takes effect whole or not at all. The log says who asked for what.
+/// Forwards changes to users and ACLs, and logs who asked for them. Each list of changes is applied
+/// atomically.
 pub fn change_access(
     broker: &mut Broker,
     author: &str,
@@ -105,14 +106,15 @@ pub fn nodes(brokers: &[BrokerId]) -> Checked<Vec<NodeId>> {
     nodes.ok_or(Rejection::new(ErrorCode::InvalidReplicaAssignment, "a broker id is negative"))
 }
 
-/// Whether the metadata here is known to have caught up with the controller's.
+/// Whether this broker's metadata is known to have caught up with the controller's.
 #[derive(Clone, Copy)]
 pub struct Freshness {
     is_confirmed: bool,
 }
 
 impl Freshness {
-    /// Old metadata cannot show that a topic does not exist.
+    /// Turns "unknown topic" into a timeout unless the metadata is fresh, since stale metadata
+    /// cannot show that a topic does not exist.
     pub fn qualify<T>(self, checked: Checked<T>) -> Checked<T> {
         let absences = [ErrorCode::UnknownTopicOrPartition, ErrorCode::UnknownTopicId];
         let is_absence = |why: &Rejection| absences.iter().any(|it| it.code() == why.code);
@@ -120,8 +122,8 @@ impl Freshness {
     }
 }
 
-/// Tries to catch up with the controller first, so that a topic just made through another broker
-/// is known here.
+/// Tries to catch up with the controller before calling `then`, so that a topic that was just
+/// created through another broker is known to this one.
 pub fn with_fresh_metadata(
     broker: &mut Broker,
     then: impl FnOnce(&mut Broker, Freshness) + Send + 'static,
@@ -131,7 +133,8 @@ pub fn with_fresh_metadata(
     });
 }
 
-/// For what must never be answered from old metadata. `then` is told why it may not go on.
+/// For requests that must never be answered from stale metadata. `then` gets an error if the
+/// request is not permitted, or if the broker could not catch up with the controller.
 pub fn if_up_to_date(
     broker: &mut Broker,
     permitted: Checked<()>,

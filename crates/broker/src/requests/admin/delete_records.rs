@@ -1,7 +1,7 @@
-//! DeleteRecords: moves a partition's start up.
+//! DeleteRecords: advances a partition's log start offset.
 //!
-//! Answered only when the controller has committed the new start, so that no crash or failover
-//! brings the records back.
+//! The request is answered only when the controller has committed the new offset, so that no crash
+//! or failover can bring the records back.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::lookup::Leading;
 use crate::requests::wire::by_topic;
 use crate::{Broker, RequestId};
 
-/// Asks to delete all that is committed.
+/// The offset with which a client asks to delete all committed records.
 const HIGH_WATERMARK: i64 = -1;
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -93,7 +93,8 @@ impl Deletion {
         match asked {
             Some(offset) if offset <= committed => Ok(offset),
             _ if !leader.knows_high_watermark(log) => {
-                // On full disks it can find out only once this much has made room.
+                // On full disks, a new leader can learn its high watermark only after some space is
+                // freed. So it deletes what it already knows to be committed.
                 if asked.map_or(self.before == HIGH_WATERMARK, |offset| offset <= log.end()) {
                     broker.propose_log_start(replica_id, committed, DeleteRecords, |_| {});
                 }

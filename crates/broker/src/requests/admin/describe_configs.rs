@@ -19,7 +19,7 @@ use crate::{Broker, RequestId};
 pub const TOPIC: i8 = 2;
 pub const BROKER: i8 = 4;
 
-/// Where a value comes from.
+/// Kafka's `ConfigSource`: where a config's value comes from.
 #[derive(Clone, Copy)]
 enum Source {
     Topic = 1,
@@ -79,7 +79,7 @@ fn authorize(rights: &Rights, asked: &DescribeConfigsResource) -> Checked<()> {
     }
 }
 
-/// Whose ACLs guard these settings.
+/// The resource whose ACLs guard these configs.
 pub fn owner(kind: i8, name: &str) -> Resource<'_> {
     if kind == TOPIC { Resource::Topic(name) } else { Resource::Cluster }
 }

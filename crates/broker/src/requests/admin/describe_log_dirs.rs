@@ -19,7 +19,7 @@ use super::controller;
 use crate::requests::wire::{by_topic, text};
 use crate::{Broker, RequestId};
 
-/// `None` asks for all.
+/// The partitions that the request names. `None` means all partitions.
 type Asked = Option<BTreeSet<PartitionId>>;
 
 pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeLogDirsRequest) {
@@ -68,7 +68,8 @@ fn describe_replica(
 ) -> Option<(StrBytes, DescribeLogDirsPartition)> {
     let (topic, partition) = (broker.cluster.topic(id.topic)?, broker.cluster.partition(id)?);
     let hosted = broker.replicas.get(replica_id)?;
-    // Of two replicas here, Kafka calls the one that will stay the future one.
+    // During a move between two of this broker's disks, Kafka calls the destination the future
+    // replica.
     let here = partition.replicas.iter().filter(|replica| replica.node == broker.config.id);
     let staying =
         |it: ReplicaId| partition.moving.as_ref().is_some_and(|to| to.target.contains(&it));

@@ -1,5 +1,5 @@
-//! ElectLeaders: hands partitions to their preferred replicas, or, on an operator's explicit word,
-//! to whatever replica is running.
+//! ElectLeaders: a preferred leader election, or, if an operator explicitly asks for it, an unclean
+//! election among the replicas that are running.
 
 use hawser_access::Operation::Alter;
 use hawser_access::Resource;
@@ -18,7 +18,7 @@ use crate::{Broker, RequestId};
 
 const PREFERRED: i8 = 0;
 const UNCLEAN: i8 = 1;
-/// From this version on, the answer as a whole has an error code.
+/// From this version on, the response has a top-level error code.
 const ERROR_CODE_VERSION: i16 = 1;
 
 pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: ElectLeadersRequest) {
@@ -53,7 +53,7 @@ fn rows(asked: Vec<(StrBytes, i32)>, results: Vec<Checked<Plan>>) -> Vec<Replica
     topics.collect()
 }
 
-/// A request that names none means all that need it.
+/// The partitions to hold elections in. A request that names none means all that need an election.
 fn partitions(broker: &Broker, request: &ElectLeadersRequest) -> Vec<(StrBytes, i32)> {
     let needs_it = |partition: &Partition| match request.election_type {
         PREFERRED => partition.leader != partition.replicas.first().map(|replica| replica.id),

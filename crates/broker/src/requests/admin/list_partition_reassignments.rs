@@ -1,6 +1,7 @@
-//! ListPartitionReassignments: the moves between brokers that are under way.
+//! ListPartitionReassignments: the moves between brokers that are in progress.
 //!
-//! A tool takes a move that is not listed for one that is done, so the answer must be up to date.
+//! Tools assume that a move which is not listed has finished, so the response must never come from
+//! stale metadata.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -53,7 +54,7 @@ fn moves_in(topic: &Topic, is_asked: impl Fn(i32) -> bool) -> Option<OngoingTopi
     (!moves.is_empty()).then(|| named().with_partitions(moves))
 }
 
-/// A move between the disks of one broker is no reassignment. DescribeLogDirs shows those.
+/// A move between the disks of one broker is not a reassignment. DescribeLogDirs shows those.
 fn move_of(partition: &Partition) -> Option<OngoingPartitionReassignment> {
     let moving = partition.moving.as_ref()?;
     let brokers = |replicas: &[ReplicaId]| {

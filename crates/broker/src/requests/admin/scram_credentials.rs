@@ -1,6 +1,6 @@
 //! DescribeUserScramCredentials and AlterUserScramCredentials: the users who have passwords.
 //!
-//! A client hashes a new password itself. Only keys derived from that hash go further than here.
+//! The client hashes a new password itself. Only keys derived from that hash leave this module.
 
 use std::collections::BTreeMap;
 
@@ -51,7 +51,8 @@ fn row(access: &Access, name: StrBytes) -> Described {
     row.with_error_code(code).with_error_message(message)
 }
 
-/// By Kafka's number for the mechanism, each with its new credential or with none.
+/// One user's requested changes: Kafka's number for each mechanism, with its new credential, or
+/// with `None` to delete it.
 type CredentialChanges = Vec<(i8, Option<ScramCredentialUpsertion>)>;
 
 pub fn alter(broker: &mut Broker, id: RequestId, request: AlterUserScramCredentialsRequest) {

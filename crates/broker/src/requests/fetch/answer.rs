@@ -1,9 +1,9 @@
-//! Builds the answer to a fetch, from memory and from the disks.
+//! Builds the response to a fetch, from batches in memory and on disk.
 //!
 //! # Invariant
 //!
-//! The answer keeps within the client's limits, except that the first partition with records
-//! gives at least one batch, so that a large batch cannot hold a consumer up for ever.
+//! The response keeps within the client's size limits, except that the first partition with records
+//! returns at least one batch, so that a large batch cannot block a consumer for ever.
 
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
@@ -18,16 +18,16 @@ use super::{Open, Reader};
 use crate::Broker;
 use crate::gather::Part;
 
-/// Where one partition's answer comes from.
+/// Where one partition's part of the response comes from.
 enum Source {
     Known(Result<Fetched, Refusal>),
     Memory(Records, Vec<Batch>),
     Disk(Records, Share),
-    /// To be said only if this replica is confirmed as leader.
+    /// A result that is sent only if this replica is confirmed as the leader.
     IfLeading(ReplicaId, Result<Fetched, Refusal>),
 }
 
-/// One partition's share of the answer's bytes.
+/// One partition's share of the response's size limit.
 #[derive(Clone, Copy)]
 struct Share {
     bytes: usize,
@@ -43,8 +43,8 @@ impl Share {
     }
 }
 
-/// Answers the session's open request, if it has one. With `in_doubt`, a partition is said to
-/// have nothing new only once its leader is confirmed.
+/// Answers the session's open request, if it has one. With `in_doubt`, a partition is reported to
+/// have no new records only once its leader is confirmed.
 pub fn answer(broker: &mut Broker, key: SessionKey, in_doubt: bool) {
     let Some(open) = broker.fetches.session(key).open.take() else { return };
     if let Some(timer) = open.timer {
@@ -64,8 +64,8 @@ pub fn answer(broker: &mut Broker, key: SessionKey, in_doubt: bool) {
     });
 }
 
-/// Shares the answer's room among the partitions that have news, and tells the session what its
-/// client will then know.
+/// Divides the response's size limit among the partitions that have changed, and records in the
+/// session which offsets the client will have been told.
 fn choose_sources(
     broker: &mut Broker,
     key: SessionKey,
@@ -98,7 +98,8 @@ fn choose_sources(
     sources
 }
 
-/// Looks at all of a session's partitions, or only at those that may have news.
+/// Examines all of a session's partitions if `at_all` is set, and otherwise only those that are
+/// due.
 fn look_over(
     broker: &Broker,
     key: SessionKey,
@@ -149,7 +150,7 @@ impl Source {
         matches!(self, Self::Known(Ok(Fetched { read_from: None, .. })))
     }
 
-    /// What it takes of the answer's room.
+    /// How many bytes this counts against the response's size limit.
     fn bytes(&self) -> usize {
         match self {
             Self::Known(_) | Self::IfLeading(..) => 0,
@@ -159,7 +160,7 @@ impl Source {
     }
 }
 
-/// The answer that one partition of a fetch is owed.
+/// Fills in one partition's part of a Fetch response.
 struct Reply {
     wanted: Wanted,
     committed_only: bool,
@@ -194,7 +195,8 @@ impl Reply {
                 }
                 self.send_batches(broker, &records, share.of(chunk.batches));
             }
-            // The next fetch will find out what became of it.
+            // The range was deleted, or the replica is gone. The next fetch will get the right
+            // error.
             Err(ReadError::Gone) => self.send_batches(broker, &records, Vec::new()),
             Err(ReadError::Missing) => self.send(broker, Err(ErrorCode::KafkaStorageError.into())),
         };
@@ -205,7 +207,8 @@ impl Reply {
         let mut aborted = None;
         if self.committed_only {
             let from = records.range.start;
-            // A trim during the read may have taken the list of what was aborted with it.
+            // If the log start offset advanced during the read, the aborted transactions for these
+            // batches may have been deleted too, so the batches cannot be sent.
             let log = broker.replicas.get(records.replica_id).map(|hosted| &hosted.replica.log);
             match log.filter(|log| log.start() <= from) {
                 Some(log) => aborted = Some(log.aborted_among(&mut batches)),
@@ -224,8 +227,9 @@ impl Reply {
     }
 }
 
-/// A consumer moves past an offset only by being given a batch that reaches it. So where a read has
-/// found nothing but offsets that an unclean election gave up, an empty batch stands for them.
+/// A consumer moves past an offset only when it receives a batch that reaches that offset. So if a
+/// read finds only offsets whose records an unclean election lost, an empty batch stands in for
+/// them.
 fn empty_batch_for_write_off(broker: &Broker, records: &Records, end: Offset) -> Option<Batch> {
     let last = Offset::new(end.get().checked_sub(1)?);
     broker.cluster.partition(records.partition).filter(|it| it.has_written_off(last))?;

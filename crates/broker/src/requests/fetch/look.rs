@@ -1,8 +1,10 @@
-//! What one partition has for one reader, at one moment.
+//! Examines one partition for one fetch: a [`Look`] says what the partition can give the consumer
+//! at this moment.
 //!
 //! # Invariant
 //!
-//! Only committed records are offered, and the bounds that go with them are taken once.
+//! Only committed records are offered. The high watermark and the other bounds that go with them
+//! are read once, at the same moment.
 
 use std::ops::Range;
 
@@ -21,17 +23,18 @@ use crate::lookup::Named;
 
 pub enum Look {
     Records(Records),
-    /// The reader is at the end. `leader` is the replica that says so, if it leads.
+    /// The consumer is at the end of the log. `leader` is the local replica, if that replica leads.
     Nothing {
         partition: PartitionId,
         bounds: Bounds,
         leader: Option<ReplicaId>,
     },
-    /// The reader is at the end of what a new leader knows to be committed, which may not be all.
+    /// The consumer has read all that a new leader knows to be committed, but the true high
+    /// watermark may be higher.
     NotYet(PartitionId),
-    /// Out of range, if this replica really leads.
+    /// The offset is out of range, provided that this replica is confirmed as the leader.
     PastTheEnd(ReplicaId),
-    /// An answer that cannot improve by waiting.
+    /// An error or a redirection, which is sent without waiting.
     Now(Result<Fetched, Refusal>),
 }
 
@@ -44,7 +47,7 @@ pub struct Records {
 }
 
 impl Records {
-    /// Of the batches, in bytes. `None` for history on disk.
+    /// The size of each batch in bytes. `None` if the batches must be read from disk.
     pub fn sizes(&self, broker: &Broker) -> Option<impl Iterator<Item = usize>> {
         let log = &broker.replicas.get(self.replica_id).expect("it was just looked at").replica.log;
         Some(log.in_memory(self.range.clone())?.map(Batch::size))
@@ -113,14 +116,15 @@ fn is_in_readers_rack(broker: &Broker, node: NodeId, reader: &Reader) -> bool {
     !reader.rack.is_empty() && rack() == Some(&reader.rack)
 }
 
-/// An in-sync follower in the reader's rack, if the leader is not (KIP-392).
+/// An in-sync follower in the consumer's rack, unless the leader is in that rack too (KIP-392).
 fn nearer_broker(broker: &Broker, named: Named, reader: &Reader) -> Option<NodeId> {
     let is_near = |&node: &NodeId| is_in_readers_rack(broker, node, reader);
     let mut in_sync = named.partition.in_sync().map(|replica| replica.node);
     in_sync.find(is_near).filter(|_| !is_near(&broker.config.id))
 }
 
-/// The follower here, if the reader asks for it or the leader would send the reader to it.
+/// This broker's follower, if the consumer is a debugging replica, or if the leader would redirect
+/// the consumer here.
 fn readable_follower<'a>(
     broker: &'a Broker,
     named: Named,

@@ -1,9 +1,11 @@
-//! Fetch sessions: what each consumer wants, and which of that may have news.
+//! Fetch sessions (KIP-227): the partitions that each consumer fetches, and which of them may have
+//! changed.
 //!
 //! # Invariant
 //!
-//! Each partition of a session is *due* to be looked at, or is *watched* and becomes due when its
-//! log or its leader changes. One that is not due has nothing that the client has not been told.
+//! Each partition of a session is either *due* to be examined, or is *watched* and becomes due when
+//! its log or its leader changes. A partition that is not due has nothing that the client has not
+//! been told.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,10 +16,12 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use super::Open;
 use crate::ConnectionId;
 
-/// A client needs one. Beyond this it is answered without a session, as the protocol allows.
+/// A client needs only one session. Beyond this limit it is answered without a session, as the
+/// protocol allows.
 const SESSIONS_PER_CONNECTION: usize = 4;
 const PARTITIONS_PER_SESSION: usize = 100_000;
-/// For all lasting sessions: about a million partitions. Beyond it, readers do without one.
+/// The memory for all sessions together, enough for about a million partitions. Beyond it,
+/// consumers are answered without a session.
 const MEMORY_BYTES: usize = 256 << 20;
 const ENTRY_BYTES: usize = 256;
 
@@ -27,13 +31,13 @@ pub struct SessionKey {
     serial: u64,
 }
 
-/// A partition's place in a session. Never reused there.
+/// Identifies a partition within a session. A session never reuses a place.
 pub type Place = u64;
 
 pub struct Fetches {
     sessions: BTreeMap<SessionKey, Session>,
     watchers: Map<PartitionId, Vec<(SessionKey, Place)>>,
-    /// Sessions with an open request, for which there may be news.
+    /// The sessions that have an open request, and in which a partition may have changed.
     woken: Vec<SessionKey>,
     last_serial: u64,
     /// The sum of the sessions' `granted_bytes`.
@@ -42,7 +46,7 @@ pub struct Fetches {
 
 #[derive(Default)]
 pub struct Session {
-    /// 0 if it lasts for one request only.
+    /// The session id, or 0 for a temporary session that lasts for one request.
     pub id: i32,
     pub open: Option<Open>,
     last_epoch: i32,
@@ -80,7 +84,7 @@ impl Wanted {
 impl Session {
     pub fn want(&mut self, wanted: Wanted) {
         self.last_place += 1;
-        // As in Kafka, a partition that is named twice is fetched once, as it was named last.
+        // As in Kafka, a partition that is named twice is fetched once, with the last values given.
         let name = (wanted.topic.clone(), wanted.index);
         let place = *self.places.entry(name).or_insert(self.last_place);
         if let Some(entry) = self.entries.get_mut(&place) {
@@ -107,13 +111,14 @@ impl Session {
         self.entries.iter().map(|(&place, entry)| (place, &entry.wanted))
     }
 
-    /// Notes what the client is told. True if that is news to it.
+    /// Records the bounds that the client is sent. Returns true if they differ from the previous
+    /// ones.
     pub fn tell(&mut self, place: Place, bounds: Option<Bounds>) -> bool {
         let entry = self.entries.get_mut(&place).expect("it was just looked at");
         std::mem::replace(&mut entry.told, bounds) != bounds
     }
 
-    /// Sends those that were served to the back of the queue, so that all get their turn.
+    /// Moves the partitions that were served to the back of the queue, so that none is starved.
     pub fn rotate_past(&mut self, last_served: Place) {
         let served = self.due.iter().position(|&place| place == last_served);
         self.due.rotate_left(served.map_or(0, |position| position + 1));
@@ -129,7 +134,7 @@ impl Session {
 }
 
 impl Fetches {
-    /// Session ids differ from those of an earlier process.
+    /// `boot` seeds the session ids, so that they differ from those of an earlier process.
     pub fn new(boot: Nonce) -> Self {
         Self {
             sessions: BTreeMap::new(),
@@ -178,8 +183,8 @@ impl Fetches {
             self.close(key);
             return Err(ErrorCode::FetchSessionIdNotFound);
         }
-        // Java's client switches between names and ids in mid-session, after it has bootstrapped
-        // again. An answer in one version cannot carry the other's kind.
+        // The Java client switches between topic names and ids within a session after it has
+        // bootstrapped again. A response's version can carry only one of the two.
         let is_other_kind = |(_, it): (_, &Wanted)| matches!(it.topic, TopicRef::Id(_)) != uses_ids;
         if session.all().next().is_some_and(is_other_kind) {
             self.close(key);
@@ -192,7 +197,8 @@ impl Fetches {
         Ok(key)
     }
 
-    /// Takes a partition out of a session. Its watch must not wait for a write that may never come.
+    /// Removes a partition from a session. Its watch is removed too, since the write that would
+    /// clear the watch may never come.
     pub fn forget(&mut self, key: SessionKey, topic: TopicRef, index: i32) {
         if let Some((place, entry)) = self.session(key).remove(topic, index)
             && let Some(watchers) = entry.watched.and_then(|it| self.watchers.get_mut(&it))
@@ -201,8 +207,8 @@ impl Fetches {
         }
     }
 
-    /// False if a session that was to last has grown past the memory that is left. It then ends
-    /// with its request.
+    /// Charges the session's size to the memory budget. Returns false if the session no longer
+    /// fits, in which case it becomes temporary and ends with its request.
     pub fn grant_memory(&mut self, key: SessionKey) -> bool {
         let session = self.sessions.get_mut(&key).expect("a closed session is not used");
         if session.id == 0 {
@@ -217,7 +223,7 @@ impl Fetches {
         true
     }
 
-    /// Returns the request that was still open on it.
+    /// Ends a session, and returns its unanswered request if it had one.
     pub fn close(&mut self, key: SessionKey) -> Option<Open> {
         let session = self.sessions.remove(&key)?;
         self.granted_bytes -= session.granted_bytes;
@@ -229,8 +235,8 @@ impl Fetches {
         session.open
     }
 
-    /// Watches these partitions. One that comes with bounds has nothing else to tell, and is no
-    /// longer due if the client knows those.
+    /// Watches these partitions for changes. A partition that is given with bounds has no records
+    /// to send, and stops being due if the client already knows those bounds.
     pub fn watch(&mut self, key: SessionKey, idle: Vec<(Place, PartitionId, Option<Bounds>)>) {
         let session = self.sessions.get_mut(&key).expect("a closed session is not used");
         for (place, partition, bounds) in idle {

@@ -1,11 +1,10 @@
-//! Answers that are the same for every client, kept already encoded.
-//!
-//! After a failover thousands of clients ask the same question at once.
+//! Caches encoded Metadata responses that are the same for every client, because after a failover
+//! thousands of clients send the same request at once.
 //!
 //! # Invariant
 //!
-//! It is emptied whenever the metadata changes in more than log start offsets, so what it holds is
-//! what would be said afresh.
+//! The cache is cleared whenever the metadata changes in anything but log start offsets, so a
+//! cached response always equals a newly built one.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +19,7 @@ const MOST_ANSWERS: usize = 256;
 
 #[derive(Default)]
 pub struct MetadataCache {
-    /// By the request's version, and what it asks.
+    /// Keyed by the request's version and topics.
     answers: BTreeMap<(i16, Question), Bytes>,
     bytes: usize,
 }

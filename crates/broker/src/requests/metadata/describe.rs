@@ -1,4 +1,4 @@
-//! The brokers and topics, as Kafka's clients are told of them.
+//! Builds a Metadata response from the broker's metadata.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,7 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use crate::Broker;
 use crate::requests::wire::{broker_id, broker_ids, text};
 
-/// `None` asks for all topics.
+/// The topics that a Metadata request asks for. `None` means all topics.
 pub type Question = Option<BTreeSet<TopicRef>>;
 
 /// `creation_errors` says why a topic that was to be created is still missing.
@@ -42,7 +42,7 @@ pub fn describe(
     });
     MetadataResponse::default()
         .with_cluster_id(Some(text(&broker.config.cluster)))
-        // Any broker passes requests on to the controller, and this one is known to be reachable.
+        // Any broker forwards admin requests to the controller, and the client can reach this one.
         .with_controller_id(broker_id(broker.config.id))
         .with_brokers(brokers.collect())
         .with_topics(topics)

@@ -1,7 +1,7 @@
-//! What a leader does with one batch.
+//! Decides whether a leader appends a batch, treats it as a duplicate, or refuses it.
 //!
-//! A retry is recognised before the leader asks whether it could take a new batch, so one that is
-//! in the log already is answered even while too few replicas are in sync or the disk is full.
+//! The check for duplicates comes first. So a retry of a batch that is already in the log is
+//! answered even while the partition is under min ISR or the disk is full.
 
 use std::time::Duration;
 
@@ -14,10 +14,10 @@ use super::reply::Reply;
 use crate::Broker;
 use crate::lookup::{Leading, Named};
 
-/// How long after an election producers may still be finding their way to the new leader.
+/// How long after an election producers may still be resending batches to the new leader.
 const CHANGEOVER: Duration = Duration::from_secs(10);
 
-/// What the leader makes of a batch.
+/// What the leader does with a batch.
 pub enum Decision {
     Append {
         replica_id: ReplicaId,
@@ -27,12 +27,12 @@ pub enum Decision {
         replica_id: ReplicaId,
         base: Offset,
     },
-    /// Final, if this replica really leads.
+    /// A final error, which is returned only if this replica is confirmed as the leader.
     Reject {
         replica_id: ReplicaId,
         code: ErrorCode,
     },
-    /// As its predecessor on the connection was.
+    /// The retriable error that an earlier batch of this producer got on the same connection.
     TryAgain(ErrorCode),
 }
 
@@ -87,15 +87,15 @@ pub fn decide(
     })
 }
 
-/// Whether the producer may have begun its sequence in records that are gone with their producer
-/// state: in a deleted topic of the same name, or among those that an unclean election gave up.
+/// Whether the producer may have begun its sequence in records that have been lost together with
+/// their producer state: in a deleted topic of the same name, or in an unclean election.
 fn may_have_lost_state(reply: &Reply, Named { topic, partition, .. }: Named) -> bool {
     partition.written_off.is_some()
         || topic.recreation.zip(reply.stamp).is_some_and(|(it, stamp)| stamp.id.may_predate(it))
 }
 
-/// Whether the batches before this one may still be on their way back from an earlier leader.
-/// They may even if others have arrived, since each comes back by itself.
+/// Whether the producer may still have to resend earlier batches that it had sent to the previous
+/// leader. That is possible even after some have arrived, since each batch is retried separately.
 fn may_have_overtaken(broker: &Broker, leading: &Leading) -> bool {
     let Leading { replica_id, leader, .. } = *leading;
     let assigned_at = broker.replicas.get(replica_id).map(|hosted| hosted.leading_since);

@@ -1,4 +1,5 @@
-//! Answers one partition of a Produce, and remembers a refusal for the batches behind it.
+//! Answers one partition of a Produce request, and records a retriable error for the sake of the
+//! batches that are pipelined behind it.
 
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::Stamp;
@@ -8,7 +9,7 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use crate::gather::Part;
 use crate::{Broker, ConnectionId};
 
-/// The answer that one partition of a request is owed.
+/// Fills in one partition's part of a Produce response.
 pub struct Reply {
     pub connection: ConnectionId,
     pub topic: TopicRef,
@@ -30,7 +31,8 @@ impl Reply {
         base: Offset,
         time: Option<Timestamp>,
     ) {
-        // A former leader may have learned of a start that the present one has not yet.
+        // A former leader may know of a log start offset that the current leader does not know yet,
+        // so it reports none.
         let log_start = broker.as_leading(replica_id).map(|leading| leading.log.start());
         self.send(broker, Ok(Written { base, log_start, log_append_time: time }));
     }

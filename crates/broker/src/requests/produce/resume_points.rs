@@ -1,14 +1,15 @@
-//! Finds out where a producer's sequence resumes, when the leader cannot know.
+//! Finds the sequence number at which a producer resumes, when the leader has no state for it.
 //!
-//! That is so in a re-created topic, after an unclean election, and where producer state was lost.
-//! To take whichever batch comes first would be wrong: an earlier one may have been refused, or
-//! have gone to another broker, and could then never be written. So the leader refuses once, with a
-//! retriable error.
+//! That happens in a re-created topic, after an unclean election, and where producer state was
+//! lost. It would be wrong to accept whichever batch comes first: an earlier batch may have been
+//! refused, or sent to another broker, and could then never be written. So the leader refuses once,
+//! with a retriable error.
 //!
 //! # Invariant
 //!
-//! A client that retries starts again from its oldest unacknowledged batch. A batch that does not
-//! come after the one last refused is the start of such a retry, and only that is let in.
+//! A client that retries starts again from its oldest unacknowledged batch. A batch whose sequence
+//! is not after that of the last refused batch is the start of such a retry, and only such a batch
+//! is accepted.
 
 use std::collections::BTreeMap;
 
@@ -17,8 +18,8 @@ use hawser_protocol::batch::Stamp;
 
 use crate::ConnectionId;
 
-/// At least this many are remembered, and at most twice as many. One that is forgotten is refused
-/// once more.
+/// At least this many producers are remembered, and at most twice as many. A producer that has been
+/// forgotten is refused once more.
 const GENERATION: usize = 100_000;
 
 type Writer = (PartitionId, ProducerId, ProducerEpoch);
@@ -47,7 +48,7 @@ impl ResumePoints {
             return true;
         };
         if let Some(last) = self.get(writer) {
-            // What trickles in on a connection that the client has given up is no retry.
+            // A late batch on a connection that the client has since replaced is not a retry.
             return connection >= last.connection && !sequence.is_after(last.sequence);
         }
         if self.recent.len() == GENERATION {
@@ -57,7 +58,7 @@ impl ResumePoints {
         false
     }
 
-    /// Must be told of every retriable refusal, whatever its reason.
+    /// Records a retriable error. It must be called for every one, whatever its cause.
     pub fn refused(&mut self, partition: PartitionId, stamp: Stamp, connection: ConnectionId) {
         if let Some(last) = self.get((partition, stamp.id, stamp.epoch))
             && let Some(sequence) = stamp.sequence

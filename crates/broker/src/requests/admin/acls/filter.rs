@@ -10,7 +10,7 @@ use crate::requests::admin::controller::Checked;
 
 const USER_PREFIX: &str = "User:";
 const ANY: i8 = 1;
-/// In place of a kind of pattern: every pattern that applies to the named resource.
+/// Kafka's MATCH pattern type, which selects every pattern that applies to the named resource.
 const MATCH: i8 = 2;
 
 /// In a filter, `None` and [`ANY`] match everything.
@@ -25,7 +25,8 @@ pub struct Fields<'a> {
 }
 
 impl Fields<'_> {
-    /// One that could never apply is refused, since a denial might be relied on.
+    /// Converts the fields to an ACL. An ACL that could never match a request is refused, since an
+    /// operator might rely on it to deny access.
     pub fn acl(&self) -> Checked<Acl> {
         let invalid = |advice| Rejection::new(ErrorCode::InvalidRequest, advice);
         let kind = ResourceKind::from_wire(self.kind)
