@@ -50,7 +50,7 @@ impl Broker {
     /// since its connection may close in the meantime.
     pub(crate) fn rights(&self, id: RequestId) -> Rights {
         let reviewed = self.connections.get(id.connection).and_then(|it| it.caller.rights.as_ref());
-        reviewed.expect("they were reviewed when the request arrived").1.clone()
+        reviewed.expect("rights are reviewed when a request arrives").1.clone()
     }
 
     /// The name of the user who sent a request. Like [`Self::rights`], call this before waiting.

@@ -156,7 +156,7 @@ impl Broker {
             Message::RangeReply(reply) => self.take_range_reply(reply),
             Message::Transaction(message) => self.take_transaction_message(from, message),
             Message::ToController(_) | Message::Quorum(_) | Message::StatusQuery(_) => {
-                tracing::warn!(%from, "a node takes this broker for a controller");
+                tracing::warn!(%from, "ignoring a message that is meant for a controller");
             }
         }
     }

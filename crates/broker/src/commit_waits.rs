@@ -60,7 +60,7 @@ pub struct CommitWaits {
     /// A lower bound on the deadlines of all the waits.
     first_deadline: Option<Instant>,
     /// Since when the replica has been unable to commit: under min ISR, cut off, or not the leader.
-    under_min_isr_since: Option<Instant>,
+    cannot_commit_since: Option<Instant>,
     /// The last offset and the leader epoch of the latest batch whose wait timed out.
     overdue: Option<(Offset, Option<LeaderEpoch>)>,
 }
@@ -88,7 +88,7 @@ impl CommitWaits {
 
     fn push(&mut self, wait: Wait) {
         if self.is_empty() {
-            (self.first_deadline, self.under_min_isr_since) = (None, None);
+            (self.first_deadline, self.cannot_commit_since) = (None, None);
         }
         self.first_deadline = self.first_deadline.into_iter().chain([wait.deadline]).min();
         match self.waits.back() {
@@ -112,9 +112,9 @@ impl CommitWaits {
             Role::Leader(leader) if !leader.is_cut_off() => None,
             _ => Some(InDoubt::Unknown),
         };
-        self.under_min_isr_since = doubt.map(|_| self.under_min_isr_since.unwrap_or(now));
+        self.cannot_commit_since = doubt.map(|_| self.cannot_commit_since.unwrap_or(now));
         let grace = if matches!(replica.role, Role::Idle) { Duration::ZERO } else { GRACE };
-        let give_up = self.under_min_isr_since.is_some_and(|since| now - since >= grace);
+        let give_up = self.cannot_commit_since.is_some_and(|since| now - since >= grace);
         if doubt.is_some() || self.first_deadline.is_some_and(|first| first <= now) {
             let is_lost = |wait: &Wait| give_up || wait.deadline <= now || !wait.is_in(log);
             let (lost, kept): (VecDeque<_>, _) = self.waits.drain(..).partition(is_lost);

@@ -22,7 +22,7 @@ pub struct Config {
     pub peer: Address,
     /// The port of the HTTP interface, which the command line looks up with DescribeConfigs.
     pub http_port: u16,
-    /// Whom to ask until the metadata lists the controllers.
+    /// The controllers to contact until the metadata lists them.
     pub controllers: Vec<NodeId>,
     pub security: Security,
     pub settings: Settings,

@@ -78,9 +78,13 @@ impl ControllerLink {
         let is_unreachable = self.is_unreachable(now);
         match (std::mem::replace(&mut self.was_unreachable, is_unreachable), is_unreachable) {
             (false, true) if self.broker_epoch.is_none() => {
-                tracing::warn!("waiting for an active controller, without which no broker starts");
+                tracing::warn!(
+                    "waiting for an active controller; the broker cannot start without one"
+                );
             }
-            (false, true) => tracing::warn!("no controller answers; serving on, with no failover"),
+            (false, true) => tracing::warn!(
+                "no controller answers; still serving clients, but nothing can fail over"
+            ),
             (true, false) => tracing::info!("a controller answers again"),
             _ => {}
         }

@@ -199,7 +199,7 @@ impl Broker {
             out: &mut out,
         };
         let shard = M::shard_set(&mut self.coordinators).shards.get_mut(&shard_id.index);
-        let result = act(&mut shard.expect("the office is open").machine, &mut context);
+        let result = act(&mut shard.expect("the shard is loaded").machine, &mut context);
         self.set_wake_timer::<M>(shard_id);
         (result, out)
     }
@@ -217,7 +217,7 @@ impl Broker {
         if replies.is_empty() && deliveries.is_empty() && then.is_none() {
             return;
         }
-        let tickets = &mut self.shard::<M>(shard_id).expect("the office is open").tickets;
+        let tickets = &mut self.shard::<M>(shard_id).expect("the shard is loaded").tickets;
         let claim = |(ticket, reply)| (tickets.remove(&ticket).expect("it has one reply"), reply);
         let replies: Vec<_> = replies.into_iter().map(claim).collect();
         self.when_safe(shard_id, !entries.is_empty(), move |broker, safety| {
@@ -241,7 +241,7 @@ impl Broker {
         has_written: bool,
         then: impl FnOnce(&mut Self, Result<(), ErrorCode>) + Send + 'static,
     ) {
-        let end = self.as_leading(shard_id.replica_id).expect("the office is open").log.end();
+        let end = self.as_leading(shard_id.replica_id).expect("the shard is loaded").log.end();
         let await_commit = move |broker: &mut Self, leads: bool| match end {
             _ if !leads => then(broker, Err(ErrorCode::NotCoordinator)),
             Offset::ZERO => then(broker, Ok(())),

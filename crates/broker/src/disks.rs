@@ -272,7 +272,7 @@ impl Broker {
             if found.is_ahead_of(&self.cluster) {
                 return self.exit(Err(format!(
                     "{} has seen later metadata than the controllers have: their disks were lost \
-                     or put back; restore them before starting this broker",
+                     or restored from older images; recover them before starting this broker",
                     disk.path
                 )));
             }
@@ -303,7 +303,11 @@ impl Broker {
 
     fn take_disk_offline(&mut self, slot: DiskSlot, reason: &str) {
         let disk = self.disks.disk_mut(slot);
-        tracing::error!(path = disk.path, reason, "a disk has failed; serving on without it");
+        tracing::error!(
+            path = disk.path,
+            reason,
+            "a disk has failed and is now offline; the other disks keep serving"
+        );
         disk.stage = Stage::Failed { was_attached: disk.is_working() };
         disk.writes = Writes::default();
         self.controller.request_heartbeat();

@@ -106,7 +106,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lag_counts_only_records_that_exist_and_owns_up_to_partitions_not_measured() {
+    fn lag_counts_only_records_that_exist_and_reports_unmeasured_partitions() {
         let topic = TopicId::new(1);
         let partition = |index| PartitionId { topic, index };
         // The four offsets are: lagging, below the log start, past the end, and without a leader.

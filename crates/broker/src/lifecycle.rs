@@ -50,7 +50,7 @@ impl Broker {
 
     pub(crate) fn begin_to_stop(&mut self) {
         if !self.phase.is_stopping() {
-            tracing::info!("handing over before stopping");
+            tracing::info!("shutting down; handing over partition leaderships first");
             self.phase = Phase::HandingOver { until: self.clock.now() + WAIT_FOR_HANDOVER };
             self.controller.request_heartbeat();
         }

@@ -31,7 +31,7 @@ impl Broker {
             return false;
         }
         let job = self.backfills.jobs.get_mut(&replica_id).expect("it was just found");
-        let topic = self.cluster.topic(id.topic).expect("a held replica has a topic");
+        let topic = self.cluster.topic(id.topic).expect("a hosted replica has a topic");
         let range = match job.storing.is_some() {
             true => job.plan.rest_of_window(log),
             false => job.plan.next_range(log, topic.settings.retention.segment_bytes),

@@ -189,7 +189,9 @@ impl Broker {
             |broker, reply| match reply {
                 Reply::Granted(granted) => then(broker, Ok(granted)),
                 Reply::Refused(code) => then(broker, Err(code)),
-                Reply::Joined(_) | Reply::Synced(_) => unreachable!("only groups say that"),
+                Reply::Joined(_) | Reply::Synced(_) => {
+                    unreachable!("only a group coordinator gives that reply")
+                }
             },
         );
     }
@@ -225,7 +227,7 @@ impl Broker {
                 .partition_adds
                 .queues
                 .remove(&(partition, add_partitions.producer.id));
-            let queue = queue.expect("a queue lasts as long as its question");
+            let queue = queue.expect("a queue lasts until its request is answered");
             for (place, (writer, then)) in queue.into_iter().enumerate() {
                 if writer.producer != add_partitions.producer || is_final && place > 0 {
                     self.when_added_to_transaction(writer, partition, then);
@@ -233,7 +235,7 @@ impl Broker {
                 }
                 let admission = answer.and_then(|serial| {
                     let admission = self.admit(writer.producer, partition, Some(serial));
-                    admission.expect("the coordinator has told")
+                    admission.expect("the coordinator has answered")
                 });
                 then(self, admission);
             }

@@ -152,7 +152,7 @@ impl Broker {
             shard.machine.replay_truncation();
         }
         let Leading { leader, log, .. } =
-            self.as_leading(shard_id.replica_id).expect("an office has one");
+            self.as_leading(shard_id.replica_id).expect("a shard's replica is hosted here");
         let next = next.max(log.start());
         let rest = next..cut.filter(|&cut| cut > next).map_or(log.end(), |cut| cut.min(log.end()));
         let first_chunk = |batches| up_to_bytes(batches, LOAD_CHUNK_BYTES as usize);
@@ -198,7 +198,12 @@ impl Broker {
     /// leader epoch has ended or a batch cannot be decoded.
     fn replay<M: Kind>(&mut self, shard_id: ShardId, batches: &[Batch]) -> bool {
         let Some(_) = self.shard::<M>(shard_id) else { return false };
-        let log = &self.replicas.get(shard_id.replica_id).expect("an office has one").replica.log;
+        let log = &self
+            .replicas
+            .get(shard_id.replica_id)
+            .expect("a shard's replica is hosted here")
+            .replica
+            .log;
         let shard = M::shard_set(&mut self.coordinators).shards.get_mut(&shard_id.index);
         let machine = &mut shard.expect("it was just found").machine;
         let mut replay = |batch: &Batch| -> Result<(), Unreadable> {
@@ -222,14 +227,14 @@ impl Broker {
         batches.iter().all(|batch| {
             let (topic, index, offset) = (M::TOPIC, shard_id.index, batch.header.base);
             let complain =
-                |error: &_| tracing::error!(topic, index, %offset, "cannot load: {error}");
+                |error: &_| tracing::error!(topic, index, %offset, "the coordinator cannot load its partition: {error}");
             replay(batch).inspect_err(complain).is_ok()
         })
     }
 
     pub(super) fn set_wake_timer<M: Kind>(&mut self, shard_id: ShardId) {
         let shards = &mut M::shard_set(&mut self.coordinators).shards;
-        let shard = shards.get_mut(&shard_id.index).expect("the office is open");
+        let shard = shards.get_mut(&shard_id.index).expect("the shard is loaded");
         let Some(due) = shard.machine.next_wake() else { return };
         if shard.wake_timer.is_some_and(|(set, _)| set <= due) {
             return;

@@ -40,7 +40,7 @@ impl Broker {
                 }
             }
             Completion::SaveNeeded { replica_id } => {
-                tracing::warn!(path = disk.path, %replica_id, "found corruption in saved state; saving it anew");
+                tracing::warn!(path = disk.path, %replica_id, "found corruption in a replica's saved state; rewriting it");
                 if let Some(log) = self.log_on(slot, replica_id) {
                     log.save_in_full();
                 }
@@ -66,7 +66,7 @@ impl Broker {
             }
             Completion::Scrubbing(progress) => disk.scrub = progress,
             Completion::Full(is_full) => {
-                let status = if is_full { "a disk is full" } else { "a disk has room again" };
+                let status = if is_full { "a disk is full" } else { "a disk has free space again" };
                 tracing::warn!(path = disk.path, "{status}");
                 disk.is_full = is_full;
                 disk.writes.restart_clock(self.clock.now());

@@ -112,7 +112,7 @@ impl Broker {
                 let status = match disk.health.is_stalled() {
                     true if disk.is_starved() => "is waiting for file descriptors or memory",
                     true => "has stalled",
-                    false => "is well again",
+                    false => "is no longer stalled",
                 };
                 let silence = disk.health.silence(backlog, now);
                 tracing::warn!(path = disk.path, ?silence, ?backlog, reads_hang, "a disk {status}");

@@ -42,7 +42,7 @@ impl Broker {
             self.controller.request_heartbeat();
         }
 
-        let hosted = self.replicas.edit(replica_id).expect("it is held");
+        let hosted = self.replicas.edit(replica_id).expect("the replica is hosted here");
         let retention = topic.settings.effective_retention();
         let compaction = topic.settings.effective_compaction();
         if (hosted.retention, hosted.compacting.settings) != (Some(retention), compaction) {

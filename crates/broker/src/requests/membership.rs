@@ -73,7 +73,7 @@ fn response<R: Into<Response>>(reply: Reply, refusal: impl FnOnce(i16) -> R) -> 
         Reply::Joined(response) => response.into(),
         Reply::Synced(response) => response.into(),
         Reply::Refused(code) => refusal(code.code()).into(),
-        Reply::Granted(_) => unreachable!("only transactions are granted"),
+        Reply::Granted(_) => unreachable!("only a transaction coordinator gives that reply"),
     }
 }
 

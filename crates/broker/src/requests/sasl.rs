@@ -15,5 +15,10 @@ pub fn handshake(broker: &mut Broker, id: RequestId) {
 
 pub fn authenticate(broker: &mut Broker, id: RequestId) {
     let refusal = SaslAuthenticateResponse::default().with_error_code(IllegalSaslState.code());
-    broker.respond(id, refusal.with_error_message(Some(text("this connection needs no login"))));
+    broker.respond(
+        id,
+        refusal.with_error_message(Some(text(
+            "this connection is already authenticated, or needs no authentication",
+        ))),
+    );
 }

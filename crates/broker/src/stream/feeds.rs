@@ -262,7 +262,7 @@ impl Broker {
     }
 
     fn take_update(&mut self, from: NodeId, replica_id: ReplicaId, update: Update) {
-        let stream = self.feeds.streams.get_mut(&from).expect("its pull was just opened");
+        let stream = self.feeds.streams.get_mut(&from).expect("its pull was just received");
         match update {
             Update::Follow(attempt, follow) => self.take_follow(from, replica_id, attempt, follow),
             Update::Progress(progress) => {

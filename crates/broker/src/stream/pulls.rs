@@ -106,10 +106,13 @@ impl Broker {
         if self.pulls.streams[&leader].following.get(&replica_id) != Some(&attempt) {
             return;
         }
-        let replica =
-            &mut self.replicas.edit(replica_id).expect("a followed replica is held").replica;
+        let replica = &mut self
+            .replicas
+            .edit(replica_id)
+            .expect("a following replica is hosted here")
+            .replica;
         let partition = replica.partition;
-        let (follower, log) = replica.as_follower().expect("a followed replica is a follower");
+        let (follower, log) = replica.as_follower().expect("a following replica is a follower");
         let was_in_conflict = follower.is_in_conflict();
         follower.take(log, step);
         if follower.is_in_conflict() && !was_in_conflict {

@@ -22,7 +22,9 @@ pub const THROTTLES: [(&str, Flow); 3] = [
 /// Parses a broker resource's name. The empty name gives `None`, the default for all brokers.
 pub fn broker_named(name: &str) -> Checked<Option<NodeId>> {
     let id = (!name.is_empty()).then(|| name.parse().map(NodeId::new)).transpose();
-    id.map_err(|_| Rejection::new(ErrorCode::InvalidRequest, format!("'{name}' is no broker id")))
+    id.map_err(|_| {
+        Rejection::new(ErrorCode::InvalidRequest, format!("'{name}' is not a broker id"))
+    })
 }
 
 pub fn fixed(broker: &Broker) -> Vec<(&'static str, String)> {

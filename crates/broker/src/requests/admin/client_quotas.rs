@@ -43,11 +43,11 @@ pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeClientQuota
 
 fn check_filter(filter: &ComponentData) -> Checked<()> {
     if ![Entity::USER, Entity::CLIENT_ID, ADDRESS].contains(&filter.entity_type.as_str()) {
-        return Err(invalid(format!("there is no kind of entity called {}", filter.entity_type)));
+        return Err(invalid(format!("there is no entity type called {}", filter.entity_type)));
     }
     match (filter.match_type, &filter._match) {
         (EXACTLY, Some(_)) | (THE_DEFAULT | ANY, None) => Ok(()),
-        _ => Err(invalid("an exact match needs a name, and no other takes one")),
+        _ => Err(invalid("an exact match needs a name, and other match types must have none")),
     }
 }
 
@@ -107,10 +107,10 @@ fn entity(entry: &EntryData) -> Checked<Entity> {
             Entity::CLIENT_ID => &mut entity.client_id,
             ADDRESS => {
                 return Err(invalid(
-                    "addresses have no quotas; see clients.max_connections_per_address",
+                    "IP addresses have no quotas; see clients.max_connections_per_address",
                 ));
             }
-            other => return Err(invalid(format!("there is no kind of entity called {other}"))),
+            other => return Err(invalid(format!("there is no entity type called {other}"))),
         };
         let name = part.entity_name.as_ref().map(StrBytes::to_string);
         if place.replace(name.map_or(EntityName::Default, EntityName::Named)).is_some() {

@@ -19,9 +19,10 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeClusterReques
         .with_cluster_id(text(&broker.config.cluster))
         .with_controller_id(broker_id(broker.config.id));
     if request.endpoint_type != BROKER_ENDPOINTS {
-        let refusal = response
-            .with_error_code(ErrorCode::MismatchedEndpointType.code())
-            .with_error_message(Some(text("controllers serve no clients; ask for brokers")));
+        let refusal =
+            response.with_error_code(ErrorCode::MismatchedEndpointType.code()).with_error_message(
+                Some(text("controllers do not serve clients; ask for broker endpoints")),
+            );
         return broker.respond(id, refusal);
     }
     let brokers = broker.cluster.brokers().map(|it| {

@@ -74,6 +74,9 @@ fn operation(kind: i8, partition: PartitionId) -> Checked<Operation> {
     match kind {
         PREFERRED => Ok(Operation::ElectPreferred(partition)),
         UNCLEAN => Ok(Operation::ElectSurvivor(partition)),
-        _ => Err(Rejection::new(ErrorCode::InvalidRequest, "an election is preferred or unclean")),
+        _ => Err(Rejection::new(
+            ErrorCode::InvalidRequest,
+            "the election type must be PREFERRED or UNCLEAN",
+        )),
     }
 }

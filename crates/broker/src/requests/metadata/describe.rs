@@ -15,7 +15,7 @@ use crate::requests::wire::{broker_id, broker_ids, text};
 /// The topics that a Metadata request asks for. `None` means all topics.
 pub type Question = Option<BTreeSet<TopicRef>>;
 
-/// `creation_errors` says why a topic that was to be created is still missing.
+/// `creation_errors` has the error for each topic that could not be auto-created.
 pub fn describe(
     broker: &Broker,
     question: &Question,

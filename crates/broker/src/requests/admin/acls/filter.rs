@@ -32,17 +32,21 @@ impl Fields<'_> {
         let kind = ResourceKind::from_wire(self.kind)
             .ok_or(invalid("name a topic, a group, a transactional id or the cluster"))?;
         let matching = Matching::from_wire(self.matching)
-            .ok_or(invalid("a pattern is either literal or prefixed"))?;
-        let name = self.name.filter(|name| !name.is_empty()).ok_or(invalid("name the resource"))?;
+            .ok_or(invalid("the pattern type must be LITERAL or PREFIXED"))?;
+        let name = self
+            .name
+            .filter(|name| !name.is_empty())
+            .ok_or(invalid("the resource name must not be empty"))?;
         if kind == ResourceKind::Cluster && name != Acl::CLUSTER {
             return Err(invalid("the cluster's name in an ACL is kafka-cluster"));
         }
         let user = self.principal.and_then(|principal| principal.strip_prefix(USER_PREFIX));
         let user = user.filter(|user| !user.is_empty());
         let rule = Rule {
-            permission: Permission::from_wire(self.permission).ok_or(invalid("allow or deny"))?,
+            permission: Permission::from_wire(self.permission)
+                .ok_or(invalid("the permission type must be ALLOW or DENY"))?,
             operation: Operation::from_wire(self.operation)
-                .ok_or(invalid("no request needs that operation"))?,
+                .ok_or(invalid("no request that Hawser supports needs that operation"))?,
             host: self.host.and_then(host).ok_or(invalid("a host is an IP address, or *"))?,
         };
         Ok(Acl {
