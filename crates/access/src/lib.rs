@@ -14,7 +14,7 @@ mod user;
 
 pub use accounts::{Accounts, Refused};
 pub use hawser_model::metadata::Operation;
-pub use node_secret::{Meeting, NodeSecret, Side};
+pub use node_secret::{Handshake, NodeSecret, Side};
 pub use rights::{Resource, Rights};
 pub use secret::{Random, Secret};
 pub use user::{Proof, User};

@@ -13,7 +13,7 @@ use crate::{Random, Secret};
 /// It proves with its first key and accepts any, so that nodes can change over one by one.
 pub struct NodeSecret(Vec<hmac::Key>);
 
-pub struct Meeting {
+pub struct Handshake {
     pub called: NodeId,
     pub callers_nonce: Random,
     pub called_nonce: Random,
@@ -38,17 +38,17 @@ impl NodeSecret {
         lines.map(key).collect::<Option<_>>().map(Self)
     }
 
-    pub fn prove(&self, side: Side, meeting: &Meeting) -> [u8; 32] {
-        let proof = hmac::sign(&self.0[0], &meeting.statement(side));
+    pub fn prove(&self, side: Side, handshake: &Handshake) -> [u8; 32] {
+        let proof = hmac::sign(&self.0[0], &handshake.statement(side));
         proof.as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 
-    pub fn is_proof(&self, side: Side, meeting: &Meeting, proof: &[u8; 32]) -> bool {
-        self.0.iter().any(|key| hmac::verify(key, &meeting.statement(side), proof).is_ok())
+    pub fn is_proof(&self, side: Side, handshake: &Handshake, proof: &[u8; 32]) -> bool {
+        self.0.iter().any(|key| hmac::verify(key, &handshake.statement(side), proof).is_ok())
     }
 }
 
-impl Meeting {
+impl Handshake {
     fn statement(&self, side: Side) -> Vec<u8> {
         let Self { called, callers_nonce, called_nonce } = self;
         [&[side as u8][..], &called.get().to_be_bytes(), callers_nonce, called_nonce].concat()
@@ -60,21 +60,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_proof_serves_one_side_of_one_meeting() {
+    fn a_proof_serves_one_side_of_one_handshake() {
         let secret = |text| NodeSecret::new(&Secret::new(text)).unwrap();
-        let meeting = |node, nonce| Meeting {
+        let handshake = |node, nonce| Handshake {
             called: NodeId::new(node),
             callers_nonce: [0; 32],
             called_nonce: [nonce; 32],
         };
         let ours = secret("sixteen or more bytes");
-        let proof = ours.prove(Side::Caller, &meeting(1, 1));
-        assert!(ours.is_proof(Side::Caller, &meeting(1, 1), &proof));
-        assert!(!ours.is_proof(Side::Called, &meeting(1, 1), &proof));
-        assert!(!ours.is_proof(Side::Caller, &meeting(2, 1), &proof));
-        assert!(!ours.is_proof(Side::Caller, &meeting(1, 2), &proof));
-        assert!(!secret("sixteen other bytes").is_proof(Side::Caller, &meeting(1, 1), &proof));
+        let proof = ours.prove(Side::Caller, &handshake(1, 1));
+        assert!(ours.is_proof(Side::Caller, &handshake(1, 1), &proof));
+        assert!(!ours.is_proof(Side::Called, &handshake(1, 1), &proof));
+        assert!(!ours.is_proof(Side::Caller, &handshake(2, 1), &proof));
+        assert!(!ours.is_proof(Side::Caller, &handshake(1, 2), &proof));
+        assert!(!secret("sixteen other bytes").is_proof(Side::Caller, &handshake(1, 1), &proof));
         let changing_over = secret("sixteen other bytes\nsixteen or more bytes");
-        assert!(changing_over.is_proof(Side::Caller, &meeting(1, 1), &proof));
+        assert!(changing_over.is_proof(Side::Caller, &handshake(1, 1), &proof));
     }
 }

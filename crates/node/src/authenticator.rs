@@ -4,9 +4,9 @@
 //!
 //! It has the latest users and ACLs that this node knows of. Hashing a password takes neither a
 //! thread that serves connections, nor more than a few processors. No verdict on a password leaves
-//! before its turn among the [`Guesses`].
+//! before its turn among the [`LoginThrottle`].
 
-mod guesses;
+mod throttle;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -21,7 +21,7 @@ use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use self::guesses::Guesses;
+use self::throttle::LoginThrottle;
 use crate::config::Config;
 use crate::log::LogThrottle;
 use crate::metrics::Metrics;
@@ -36,7 +36,7 @@ pub struct Authenticator {
     pub mechanisms: BTreeSet<Mechanism>,
     accounts: Accounts,
     access: RwLock<Access>,
-    guesses: Guesses,
+    throttle: LoginThrottle,
     hashing_turns: Arc<Semaphore>,
     hashers: Handle,
     metrics: Arc<Metrics>,
@@ -72,7 +72,7 @@ impl Authenticator {
             mechanisms,
             accounts,
             access: RwLock::default(),
-            guesses: Guesses::default(),
+            throttle: LoginThrottle::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
             hashers,
             metrics,
@@ -118,7 +118,7 @@ impl Authenticator {
         message: &[u8],
     ) -> Option<(User, String)> {
         let name = proving.name.clone();
-        self.pronounce(client, &name, proving.finish(message)).await
+        self.release_verdict(client, &name, proving.finish(message)).await
     }
 
     /// A client that gives up while it waits for a thread to hash with costs nothing.
@@ -135,16 +135,16 @@ impl Authenticator {
             (authenticator.accounts.check_password(&access, &name, &password), name)
         };
         let (verdict, name) = self.hashers.spawn_blocking(check).await.ok()?;
-        self.pronounce(client, &name, verdict).await
+        self.release_verdict(client, &name, verdict).await
     }
 
-    async fn pronounce<T>(
+    async fn release_verdict<T>(
         &self,
         client: IpAddr,
         name: &str,
         verdict: Result<T, Refused>,
     ) -> Option<T> {
-        self.guesses.await_turn(client, name, verdict.is_ok()).await;
+        self.throttle.await_turn(client, name, verdict.is_ok()).await;
         self.note_outcome(client, verdict).await
     }
 

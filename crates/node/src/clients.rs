@@ -7,18 +7,18 @@
 
 mod admin_turns;
 mod admission;
-mod allowances;
 mod answers;
 mod budget;
+mod bulk_limiter;
 mod connection;
 mod decode;
 mod frames;
 mod intake;
-mod lane;
 mod login;
-mod newcomers;
+mod new_producers;
 mod pipeline;
 mod quotas;
+mod token_buckets;
 mod unread;
 
 use std::sync::Arc;
@@ -29,21 +29,21 @@ use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 
 use self::admin_turns::AdminTurns;
-use self::admission::{Admission, Seat};
+use self::admission::{Admission, ConnectionPermit};
 pub use self::answers::Outbox;
 use self::budget::Budget;
+use self::bulk_limiter::BulkLimiter;
 use self::connection::Connection;
 use self::decode::Decoder;
 use self::intake::Intake;
-use self::lane::Lane;
-use self::newcomers::Newcomers;
+use self::new_producers::NewProducerLimiter;
 use self::pipeline::Pipeline;
 use self::quotas::Limiter;
 use self::unread::Unread;
 use crate::authenticator::Authenticator;
 use crate::config::ClientLimits;
-use crate::crew::Crew;
-use crate::lobby::{Eviction, Lobby, Place};
+use crate::eviction_pool::{Eviction, EvictionPool, PoolEntry};
+use crate::io_threads::IoThreads;
 use crate::log::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -53,13 +53,13 @@ use crate::tls::Tls;
 /// What all of a broker's connections share.
 pub struct Clients {
     limits: ClientLimits,
-    crew: Arc<Crew>,
+    io_threads: Arc<IoThreads>,
     budget: Budget,
     intake: Intake,
-    lane: Lane,
+    bulk_limiter: BulkLimiter,
     admin_turns: AdminTurns,
     limiter: Limiter,
-    newcomers: Newcomers,
+    new_producers: NewProducerLimiter,
     unread: Unread,
     decoder: Decoder,
     tls: Option<Arc<Tls>>,
@@ -74,7 +74,7 @@ pub struct Clients {
 impl Clients {
     pub fn new(
         limits: ClientLimits,
-        crew: Arc<Crew>,
+        io_threads: Arc<IoThreads>,
         events: Mailbox<Event>,
         tls: Option<Arc<Tls>>,
         authenticator: Option<Arc<Authenticator>>,
@@ -83,13 +83,13 @@ impl Clients {
         let (budget, decoder) = (Budget::new(&limits), Decoder::new()?);
         let (pipelines, complaints) = Default::default();
         Ok(Arc::new(Self {
-            newcomers: Newcomers::new(limits.new_producers_per_second),
+            new_producers: NewProducerLimiter::new(limits.new_producers_per_second),
             unread: Unread::new(limits.response_memory_bytes as usize),
             limits,
-            crew,
+            io_threads,
             budget,
             intake: Intake::default(),
-            lane: Lane::default(),
+            bulk_limiter: BulkLimiter::default(),
             admin_turns: AdminTurns::default(),
             limiter: Limiter::default(),
             decoder,
@@ -105,17 +105,22 @@ impl Clients {
     /// Connections may take as many of the process's open files as `spare_files` says at the time.
     pub async fn accept(self: Arc<Self>, listener: TcpListener, spare_files: impl Fn() -> u64) {
         let watching = self.intake.watch(&listener, &self.metrics);
-        tokio::join!(self.seat_all(&listener, spare_files), watching);
+        tokio::join!(self.accept_all(&listener, spare_files), watching);
     }
 
-    async fn seat_all(self: &Arc<Self>, listener: &TcpListener, spare_files: impl Fn() -> u64) {
+    async fn accept_all(self: &Arc<Self>, listener: &TcpListener, spare_files: impl Fn() -> u64) {
         let admission = Admission::new(&self.limits, Arc::clone(&self.metrics));
-        let lobby = Arc::new(Lobby::default());
+        let eviction_pool = Arc::new(EvictionPool::default());
         for id in (0..).map(ConnectionId) {
-            let (stream, from) = socket::accept(listener, &lobby).await;
+            let (stream, from) = socket::accept(listener, &eviction_pool).await;
             let client = from.ip().to_canonical();
-            let Some(seat) = admission.admit(client, spare_files(), &lobby).await else { continue };
-            self.crew.spawn(id.0, Arc::clone(self).serve(id, stream, seat, lobby.enter(client)));
+            let Some(permit) = admission.admit(client, spare_files(), &eviction_pool).await else {
+                continue;
+            };
+            self.io_threads.spawn(
+                id.0,
+                Arc::clone(self).serve(id, stream, permit, eviction_pool.enter(client)),
+            );
         }
     }
 
@@ -123,16 +128,16 @@ impl Clients {
         self: Arc<Self>,
         id: ConnectionId,
         stream: Socket,
-        seat: Seat,
-        (place, eviction): (Place, Eviction),
+        permit: ConnectionPermit,
+        (pool_entry, eviction): (PoolEntry, Eviction),
     ) {
-        let (client, pipeline) = (seat.client, Arc::new(Pipeline::default()));
+        let (client, pipeline) = (permit.client, Arc::new(Pipeline::default()));
         self.pipelines.write().insert(id, Arc::clone(&pipeline));
 
-        let place = Mutex::new(Some(place));
-        let connection = Connection { id, client, pipeline: &pipeline, clients: &self, place };
+        let pool_entry = Mutex::new(Some(pool_entry));
+        let connection = Connection { id, client, pipeline: &pipeline, clients: &self, pool_entry };
         let serving = Box::pin(async move {
-            let _seat = seat;
+            let _permit = permit;
             connection.serve(stream).await;
         });
         if eviction.or(serving).await.is_none() {

@@ -31,15 +31,15 @@ pub struct Disks {
     owner: Owner,
     options: Options,
     settings: Settings,
-    between_syncs: Rest,
+    between_fsyncs: Rest,
     folders: Arc<Folders>,
     events: Mailbox<Event>,
     metrics: Arc<Metrics>,
     /// By slot.
-    openings: Mutex<Vec<Opening>>,
+    sessions: Mutex<Vec<DiskSession>>,
 }
 
-struct Opening {
+struct DiskSession {
     path: PathBuf,
     phase: DiskPhase,
     /// Its lanes own it, so that a failed disk lets go of its folder when they have ended.
@@ -53,7 +53,7 @@ impl Disks {
     pub fn new(
         owner: Owner,
         config: &Config,
-        between_syncs: Rest,
+        between_fsyncs: Rest,
         folders: Arc<Folders>,
         events: Mailbox<Event>,
         metrics: Arc<Metrics>,
@@ -63,28 +63,28 @@ impl Disks {
             owner,
             options,
             settings,
-            between_syncs,
+            between_fsyncs,
             folders,
             events,
             metrics,
-            openings: Mutex::default(),
+            sessions: Mutex::default(),
         })
     }
 
     /// Begins to open a disk.
     pub fn open(self: &Arc<Self>, path: &Path) -> Result<Outcome> {
-        let mut openings = self.openings.lock();
-        let latest = openings.iter().rfind(|opening| opening.path == path);
-        let is_free = latest.is_none_or(|opening| matches!(opening.phase, DiskPhase::Failed(_)));
+        let mut sessions = self.sessions.lock();
+        let latest = sessions.iter().rfind(|session| session.path == path);
+        let is_free = latest.is_none_or(|session| matches!(session.phase, DiskPhase::Failed(_)));
         ensure!(is_free, "{} is open already, and has not failed", path.display());
         let is_reopening = latest.is_some();
-        let slot = DiskSlot(openings.len().try_into()?);
-        openings.push(Opening {
+        let slot = DiskSlot(sessions.len().try_into()?);
+        sessions.push(DiskSession {
             path: path.into(),
             phase: DiskPhase::Recovering,
             disk: Weak::new(),
         });
-        drop(openings);
+        drop(sessions);
 
         let disk_session = Nonce::new(rand::random());
         self.report(slot, DiskEvent::Opening { path: path.display().to_string(), disk_session });
@@ -104,7 +104,7 @@ impl Disks {
 
     /// A disk that has failed hears nothing.
     pub fn submit(&self, slot: DiskSlot, command: Command) {
-        let disk = self.openings.lock()[slot.0 as usize].disk.upgrade();
+        let disk = self.sessions.lock()[slot.0 as usize].disk.upgrade();
         if let Some(disk) = disk {
             disk.submit(command);
         }
@@ -113,7 +113,7 @@ impl Disks {
     /// The latest opening of each path.
     pub fn health(&self) -> Vec<DiskHealth> {
         let mut disks: Vec<DiskHealth> = Vec::new();
-        for Opening { path, phase, .. } in self.openings.lock().iter() {
+        for DiskSession { path, phase, .. } in self.sessions.lock().iter() {
             match disks.iter_mut().find(|disk| disk.path == *path) {
                 Some(disk) => disk.state = phase.clone(),
                 None => disks.push(DiskHealth { path: path.clone(), state: phase.clone() }),
@@ -135,9 +135,9 @@ impl Disks {
 
         let found = Box::new(RecoveredDisk::new(recovered, &self.settings));
         let disk = Arc::new(disk);
-        let opening =
-            Opening { path: path.into(), phase: DiskPhase::Open, disk: Arc::downgrade(&disk) };
-        self.openings.lock()[slot.0 as usize] = opening;
+        let session =
+            DiskSession { path: path.into(), phase: DiskPhase::Open, disk: Arc::downgrade(&disk) };
+        self.sessions.lock()[slot.0 as usize] = session;
         self.report(slot, DiskEvent::Opened(found));
         for work_queue in WorkQueue::ALL {
             let (disks, disk) = (Arc::clone(self), Arc::clone(&disk));
@@ -154,7 +154,7 @@ impl Disks {
         loop {
             let now = clock::now();
             let worked = disk.work(work_queue, now, &mut completions);
-            let has_synced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
+            let has_fsynced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
             for completion in &completions {
                 if let Completion::Failed { reason } = completion {
                     self.note_failure(slot, reason);
@@ -162,8 +162,8 @@ impl Disks {
             }
             let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
             self.events.send_all(completions.drain(..).map(event));
-            if has_synced {
-                self.between_syncs.after_round(now.instant);
+            if has_fsynced {
+                self.between_fsyncs.after_round(now.instant);
             }
             if !worked && !disk.wait(work_queue, clock::now()) {
                 return;
@@ -177,7 +177,7 @@ impl Disks {
     }
 
     fn note_failure(&self, slot: DiskSlot, reason: &str) {
-        self.openings.lock()[slot.0 as usize].phase = DiskPhase::Failed(reason.to_owned());
+        self.sessions.lock()[slot.0 as usize].phase = DiskPhase::Failed(reason.to_owned());
         self.metrics.disk_failures.inc();
     }
 

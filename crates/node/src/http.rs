@@ -34,7 +34,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// The same text, for a browser or an old scraper.
 const PLAIN_METRICS: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// Time for the answer to leave before a power cut takes the process.
-const LAST_WORDS: Duration = Duration::from_millis(5);
+const EXIT_DELAY: Duration = Duration::from_millis(5);
 
 pub struct Http {
     pub owner: Owner,
@@ -139,7 +139,7 @@ async fn inject(State(node): Node, Json(injection): Json<Injection>) -> Result<J
 async fn cut_power(node: Node, Json(()): Json<()>) -> Result<Json<()>, Refusal> {
     let done = inject(node, Json(Injection { disk: None, fault: Fault::LoseUnsynced })).await?;
     tokio::spawn(async {
-        tokio::time::sleep(LAST_WORDS).await;
+        tokio::time::sleep(EXIT_DELAY).await;
         process::die();
     });
     Ok(done)

@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 use crate::mailbox::Mailbox;
 
 /// A state machine that has not stepped in this time is stuck, or gone.
-const PATIENCE: Duration = Duration::from_secs(2);
+const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Look<M> = Box<dyn FnOnce(&M) + Send>;
 
@@ -29,7 +29,7 @@ impl<M> Inspector<M> {
                 drop(sender.send(look(machine)));
             }
         }));
-        tokio::time::timeout(PATIENCE, seen).await.ok()?.ok()
+        tokio::time::timeout(INSPECT_TIMEOUT, seen).await.ok()?.ok()
     }
 
     /// For the machine's own loop to call.

@@ -21,11 +21,11 @@ use crate::authenticator::Authenticator;
 use crate::config::{Config, Role};
 use crate::console::Console;
 use crate::controller_loop::ControllerLoop;
-use crate::crew::Crew;
 use crate::disks::Disks;
 use crate::disks::folders::Folders;
 use crate::http::{self, Guard, Http};
 use crate::inspector::Inspector;
+use crate::io_threads::IoThreads;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -38,7 +38,7 @@ use crate::tls::Tls;
 use crate::{log, process, secrets, threads};
 
 /// Time for the last answers and messages to leave.
-const LAST_WORDS: Duration = Duration::from_millis(30);
+const EXIT_DELAY: Duration = Duration::from_millis(30);
 /// Enough that a few lookups which hang hold up neither other lookups nor logins.
 const HELPER_THREADS: usize = 32;
 
@@ -112,7 +112,7 @@ impl<'a> Node<'a> {
         };
         let control = Handle::current();
         let live =
-            threads.map_or_else(|| Crew::of_one(control.clone()), |it| Arc::clone(&it.broker));
+            threads.map_or_else(|| IoThreads::of_one(control.clone()), |it| Arc::clone(&it.broker));
         let bulk = threads.map_or(&control, |threads| &threads.bulk);
         let metadata = match roles.controller {
             Some(_) => threads::spawn_event_loop("metadata")?,
@@ -234,7 +234,7 @@ impl<'a> Node<'a> {
             controller.send(hawser_controller::Event::Stop);
             self.await_stop(Role::Controller).await;
         }
-        tokio::time::sleep(LAST_WORDS).await;
+        tokio::time::sleep(EXIT_DELAY).await;
         tracing::info!("stopped");
     }
 

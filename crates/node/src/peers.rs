@@ -27,7 +27,7 @@ use tokio::sync::watch;
 use self::outbound::Link;
 use self::unsent::Broadcasts;
 use crate::config::Config;
-use crate::crew::Crew;
+use crate::io_threads::IoThreads;
 use crate::log::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -46,7 +46,7 @@ pub struct Threads {
     pub control: Handle,
     /// A controller's links to brokers. They carry metadata, which must not hold up the quorum.
     pub metadata: Handle,
-    pub live: Arc<Crew>,
+    pub live: Arc<IoThreads>,
     pub bulk: Handle,
     /// A pool for looking up host names.
     pub lookups: Handle,

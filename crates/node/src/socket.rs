@@ -1,7 +1,7 @@
 //! Listening, and reading without keeping a buffer for every quiet connection.
 
 mod first_window;
-mod roving;
+mod movable;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -19,15 +19,15 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
-use crate::lobby::Lobby;
+use crate::eviction_pool::EvictionPool;
 use crate::shortage;
 pub use first_window::FirstWindow;
-pub use roving::Socket;
+pub use movable::Socket;
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: i32 = 65_535;
 /// A process that has just been killed takes a moment to let go of its ports.
-const BIND_PATIENCE: Duration = Duration::from_secs(3);
+const BIND_TIMEOUT: Duration = Duration::from_secs(3);
 const BIND_RETRY: Duration = Duration::from_millis(10);
 /// Finds connections whose other end vanished without a word.
 const KEEPALIVE: TcpKeepalive =
@@ -59,7 +59,7 @@ impl Port {
             match bind() {
                 Err(error)
                     if error.kind() == io::ErrorKind::AddrInUse
-                        && start.elapsed() < BIND_PATIENCE =>
+                        && start.elapsed() < BIND_TIMEOUT =>
                 {
                     std::thread::sleep(BIND_RETRY);
                 }
@@ -80,8 +80,8 @@ impl Port {
     }
 }
 
-/// The next connection. Running out of files only delays it, and closes one that is in `lobby`.
-pub async fn accept(listener: &TcpListener, lobby: &Lobby) -> (Socket, SocketAddr) {
+/// The next connection. Running out of files only delays it, and closes one that is in `eviction_pool`.
+pub async fn accept(listener: &TcpListener, eviction_pool: &EvictionPool) -> (Socket, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok((stream, from)) if tune(&stream).is_ok() => return (Socket::new(stream), from),
@@ -89,7 +89,7 @@ pub async fn accept(listener: &TcpListener, lobby: &Lobby) -> (Socket, SocketAdd
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 shortage::report("accept a connection", &error);
-                if !(is_shortage(&error) && lobby.evict(None).await) {
+                if !(is_shortage(&error) && eviction_pool.evict(None).await) {
                     tokio::time::sleep(shortage::RETRY_INTERVAL).await;
                 }
             }

@@ -31,8 +31,8 @@ use crate::metrics::Metrics;
 use crate::peers::Peers;
 
 /// How long an answer is waited for. A broker that is asked about groups asks others in turn.
-const PATIENCE: Duration = Duration::from_millis(800);
-const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(800);
+const GROUPS_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// However many ask, these are worked out no more often than this.
 const OVERVIEW_FRESHNESS: Duration = Duration::from_millis(400);
 const LAG_FRESHNESS: Duration = Duration::from_secs(1);
@@ -87,12 +87,12 @@ impl StatusCollector {
         self.waiting.lock().retain(|_, asker| !asker.is_closed());
         for (node, question) in questions {
             let is_relayed = matches!(question, Question::Groups);
-            let patience = if is_relayed { PATIENCE_FOR_GROUPS } else { PATIENCE };
+            let time_limit = if is_relayed { GROUPS_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
             let (id, (asker, answer)) =
                 (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
             self.waiting.lock().insert(id, asker);
             self.peers.send(node, peer::Message::StatusQuery(Message::Question { id, question }));
-            let answer = async move { tokio::time::timeout(patience, answer).await.ok()?.ok() };
+            let answer = async move { tokio::time::timeout(time_limit, answer).await.ok()?.ok() };
             answers.spawn_on(async move { (node, answer.await) }, &self.thread);
         }
         answers

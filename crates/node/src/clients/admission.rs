@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::config::ClientLimits;
-use crate::lobby::Lobby;
+use crate::eviction_pool::EvictionPool;
 use crate::log::LogThrottle;
 use crate::metrics::Metrics;
 
@@ -40,7 +40,7 @@ enum Limit {
 }
 
 /// One connection's place, until it is dropped.
-pub struct Seat {
+pub struct ConnectionPermit {
     pub client: IpAddr,
     admission: Arc<Admission>,
 }
@@ -58,20 +58,20 @@ impl Admission {
         })
     }
 
-    /// At a limit, a connection in `lobby` makes way. `None` if there is none to do so.
+    /// At a limit, a connection in `eviction_pool` makes way. `None` if there is none to do so.
     pub async fn admit(
         self: &Arc<Self>,
         client: IpAddr,
         spare_files: u64,
-        lobby: &Lobby,
-    ) -> Option<Seat> {
+        eviction_pool: &EvictionPool,
+    ) -> Option<ConnectionPermit> {
         loop {
             let (rival, setting) = match self.try_admit(client, spare_files) {
-                Ok(seat) => return Some(seat),
+                Ok(permit) => return Some(permit),
                 Err(Limit::Total) => (None, "clients.max_connections, or the limit on open files"),
                 Err(Limit::PerAddress) => (Some(client), "clients.max_connections_per_address"),
             };
-            if !lobby.evict(rival).await {
+            if !eviction_pool.evict(rival).await {
                 self.metrics.client_connections_refused.inc();
                 if self.refusals.allows() {
                     let open = self.taken.lock().total;
@@ -82,7 +82,11 @@ impl Admission {
         }
     }
 
-    fn try_admit(self: &Arc<Self>, client: IpAddr, spare_files: u64) -> Result<Seat, Limit> {
+    fn try_admit(
+        self: &Arc<Self>,
+        client: IpAddr,
+        spare_files: u64,
+    ) -> Result<ConnectionPermit, Limit> {
         let (mut taken, max_total) = (self.taken.lock(), self.max_total.min(spare_files));
         let own = taken.by_address.get(&client).copied().unwrap_or(0);
         let reserve = if own < FEW { 0 } else { max_total / RESERVE_ONE_IN };
@@ -95,11 +99,11 @@ impl Admission {
         taken.total += 1;
         taken.by_address.insert(client, own + 1);
         self.metrics.client_connections.inc();
-        Ok(Seat { client, admission: Arc::clone(self) })
+        Ok(ConnectionPermit { client, admission: Arc::clone(self) })
     }
 }
 
-impl Drop for Seat {
+impl Drop for ConnectionPermit {
     fn drop(&mut self) {
         let mut taken = self.admission.taken.lock();
         taken.total -= 1;
@@ -116,7 +120,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn by_default_one_address_has_free_space_for_a_whole_fleet_but_cannot_lock_others_out() {
+    fn by_default_one_address_may_connect_a_whole_fleet_but_cannot_lock_others_out() {
         let admission = Admission::new(&ClientLimits::default(), Arc::default());
         let admit = |address: [u8; 4]| admission.try_admit(address.into(), u64::MAX).ok();
         let seats = Vec::from_iter(std::iter::from_fn(|| admit([127, 0, 0, 1])));

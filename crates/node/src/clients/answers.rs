@@ -11,8 +11,8 @@ use hawser_model::metadata::Quotas;
 use hawser_protocol::kafka::Response;
 
 use super::Clients;
-use super::unread::NoRoom;
-use crate::crew::Post;
+use super::unread::OverBudget;
+use crate::io_threads::IoThread;
 
 type Answers = Vec<(RequestId, Response)>;
 
@@ -29,9 +29,9 @@ impl Outbox {
     }
 
     pub fn put(&mut self, id: RequestId, response: Response) {
-        match self.clients.crew.post_of(id.connection.0) {
-            Post::Home => self.clients.hand_out([(id, response)]),
-            Post::Network(index) => {
+        match self.clients.io_threads.thread_for(id.connection.0) {
+            IoThread::Home => self.clients.hand_out([(id, response)]),
+            IoThread::Network(index) => {
                 self.crossing.resize_with(self.crossing.len().max(index + 1), Vec::new);
                 self.crossing[index].push((id, response));
             }
@@ -44,11 +44,11 @@ impl Outbox {
     }
 
     pub fn end_step(&mut self, took: Duration) {
-        self.clients.lane.reopen(took);
+        self.clients.bulk_limiter.reopen(took);
         for (index, answers) in self.crossing.iter_mut().enumerate() {
             if !answers.is_empty() {
                 let (clients, answers) = (Arc::clone(&self.clients), std::mem::take(answers));
-                let thread = self.clients.crew.thread(Post::Network(index));
+                let thread = self.clients.io_threads.thread(IoThread::Network(index));
                 thread.spawn(async move { clients.hand_out(answers) });
             }
         }
@@ -61,7 +61,7 @@ impl Clients {
         for (id, mut response) in answers {
             let pipeline = &pipelines[&id.connection];
             encode_to_be_counted(&mut response, || pipeline.version_of(id.serial));
-            let held = self.unread.hold(&mut response).unwrap_or_else(|NoRoom| {
+            let held = self.unread.hold(&mut response).unwrap_or_else(|OverBudget| {
                 self.metrics.client_connections_evicted.inc();
                 if self.complaints.allows() {
                     tracing::info!(

@@ -16,11 +16,11 @@ use tokio::time::{sleep, timeout};
 
 use super::Clients;
 use super::budget::Charge;
+use super::bulk_limiter::Kind;
 use super::frames::{End, Frames};
-use super::lane::Kind;
 use super::pipeline::Pipeline;
 use super::quotas::Meter;
-use crate::lobby::Place;
+use crate::eviction_pool::PoolEntry;
 use crate::socket::Socket;
 use crate::tls::{self, Tls};
 
@@ -39,7 +39,7 @@ pub struct Connection<'a> {
     pub pipeline: &'a Pipeline,
     pub clients: &'a Clients,
     /// Held until the client has logged in or, where there are no logins, has sent a whole request.
-    pub place: Mutex<Option<Place>>,
+    pub pool_entry: Mutex<Option<PoolEntry>>,
 }
 
 impl Connection<'_> {
@@ -77,7 +77,7 @@ impl Connection<'_> {
         output: impl AsyncWrite + Unpin,
     ) {
         if self.clients.authenticator.is_some() {
-            self.place.lock().take();
+            self.pool_entry.lock().take();
         }
         let meter = self.clients.limiter.meter(user.name.clone());
         self.clients.events.send(Event::Connected {
@@ -110,7 +110,8 @@ impl Connection<'_> {
         mut frames: Frames<'_, impl AsyncRead + Unpin>,
         meter: &Meter<'_>,
     ) -> Result<Infallible, End> {
-        let Clients { limits, decoder, metrics, lane, newcomers, unread, .. } = self.clients;
+        let Clients { limits, decoder, metrics, bulk_limiter, new_producers, unread, .. } =
+            self.clients;
         let mut usual_producer = None;
         loop {
             frames.begun().await?;
@@ -122,7 +123,7 @@ impl Connection<'_> {
             let room = self.pipeline.room_for(key, limits.max_requests_in_flight as usize);
             unless_closed(&mut frames, room).await?;
             let frame = frames.next().await?;
-            self.place.lock().take();
+            self.pool_entry.lock().take();
             metrics.client_requests.inc();
             metrics.client_received_bytes.inc_by(frame.bytes.len() as u64);
             let kind = Kind::of(&frame, self.pipeline);
@@ -132,7 +133,7 @@ impl Connection<'_> {
             };
             let frame_bytes = bytes.len();
             let mut request = decoder.decode(bytes, metrics).await?;
-            if !newcomers.admit(self.client, &request, &mut usual_producer) {
+            if !new_producers.admit(self.client, &request, &mut usual_producer) {
                 return Err(End::TooManyProducers);
             }
             unread.restrain(&mut request);
@@ -144,7 +145,7 @@ impl Connection<'_> {
                 None => None,
             };
             if kind == Kind::Bulky {
-                Box::pin(lane.enter(frame_bytes)).await;
+                Box::pin(bulk_limiter.enter(frame_bytes)).await;
             }
             let charge = charge.while_with_broker(&mut request, frame_bytes);
             let serial = self.pipeline.ask(&request.header, charge, turn);

@@ -154,12 +154,12 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     }
 
     async fn finish_in_turn(&mut self, size: usize) -> Result<Frame, End> {
-        let Some(patience) = kafka::write_timeout(&self.unread) else {
+        let Some(timeout) = kafka::write_timeout(&self.unread) else {
             return self.finish_large(size, |_| {}).await;
         };
         let missing_bytes = LENGTH_BYTES + size - self.unread.len();
         let is_first = !std::mem::replace(&mut self.has_sent_large_write, true);
-        let write = Write { missing_bytes, patience, is_first };
+        let write = Write { missing_bytes, timeout, is_first };
         let arrival = self.clients.intake.admit(write).await.ok_or(End::Overdue)?;
         tokio::select! {
             biased;

@@ -11,7 +11,7 @@
 //! still to be there. Any that outlasts its own timeout loses its connection, and is sent again, as
 //! it was about to be anyway.
 
-mod jam;
+mod congestion;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,12 +21,12 @@ use tokio::net::TcpListener;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use self::jam::{Jam, SPELL, Spell};
+use self::congestion::{Congestion, INTERVAL, IntervalStats};
 use crate::metrics::Metrics;
 use crate::socket::FirstWindow;
 
 /// Some clients ask for next to no time, and wait much longer.
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A size is only a claim, so no write counts for more than this.
 const MOST_EXPECTED_BYTES: u64 = 1 << 20;
 
@@ -39,8 +39,8 @@ pub struct Intake {
 
 #[derive(Default)]
 struct State {
-    jam: Option<Jam>,
-    spell: Spell,
+    congestion: Option<Congestion>,
+    interval: IntervalStats,
     /// Of the writes that have their turn, what is yet to come.
     expected_bytes: u64,
     /// By arrival, with what is yet to come of each.
@@ -51,7 +51,7 @@ struct State {
 /// What the first bytes of a large write tell.
 pub struct Write {
     pub missing_bytes: usize,
-    pub patience: Duration,
+    pub timeout: Duration,
     /// Its connection has not yet brought a large write to its end.
     pub is_first: bool,
 }
@@ -73,7 +73,7 @@ struct Progress {
 impl Intake {
     /// Returns once the rest may be read, or with `None` once the write has run out of time.
     pub async fn admit(&self, write: Write) -> Option<Arrival<'_>> {
-        let deadline = Instant::now() + write.patience.max(LEAST_PATIENCE);
+        let deadline = Instant::now() + write.timeout.max(MIN_WRITE_TIMEOUT);
         let progress = Progress {
             received_bytes: 0,
             missing_bytes: write.missing_bytes as u64,
@@ -98,14 +98,17 @@ impl Intake {
     pub async fn watch(&self, listener: &TcpListener, metrics: &Metrics) {
         let first_window = FirstWindow::of(listener);
         loop {
-            sleep(SPELL).await;
-            let (is_jammed, is_idle) = self.change(|state| {
-                state.end_spell();
-                (state.jam.is_some(), state.jam.is_none() && state.expected_bytes == 0)
+            sleep(INTERVAL).await;
+            let (is_congested, is_idle) = self.change(|state| {
+                state.end_interval();
+                (
+                    state.congestion.is_some(),
+                    state.congestion.is_none() && state.expected_bytes == 0,
+                )
             });
-            if metrics.client_link_saturated.set(is_jammed.into()) != i64::from(is_jammed) {
-                report(is_jammed);
-                if let Err(error) = first_window.narrow(is_jammed) {
+            if metrics.client_link_saturated.set(is_congested.into()) != i64::from(is_congested) {
+                report(is_congested);
+                if let Err(error) = first_window.narrow(is_congested) {
                     tracing::warn!(%error, "cannot resize new windows; that takes Linux 5.14");
                 }
             }
@@ -119,7 +122,10 @@ impl Intake {
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let outcome = change(&mut state);
-        while state.jam.as_ref().is_none_or(|jam| state.expected_bytes < jam.window_bytes())
+        while state
+            .congestion
+            .as_ref()
+            .is_none_or(|congestion| state.expected_bytes < congestion.window_bytes())
             && let Some((_, (bytes, turn))) = state.waiting.pop_last()
         {
             state.give_turn(bytes, turn);
@@ -135,10 +141,12 @@ impl State {
         let _ = turn.send(());
     }
 
-    fn end_spell(&mut self) {
-        let spell =
-            Spell { has_queue: !self.waiting.is_empty(), ..std::mem::take(&mut self.spell) };
-        self.jam = Jam::after(self.jam.take(), spell);
+    fn end_interval(&mut self) {
+        let interval = IntervalStats {
+            has_queue: !self.waiting.is_empty(),
+            ..std::mem::take(&mut self.interval)
+        };
+        self.congestion = Congestion::after(self.congestion.take(), interval);
     }
 }
 
@@ -149,7 +157,7 @@ impl Arrival<'_> {
         progress.received_bytes += bytes;
         progress.missing_bytes = progress.missing_bytes.saturating_sub(bytes);
         self.intake.change(|state| {
-            state.spell.received_bytes += bytes;
+            state.interval.received_bytes += bytes;
             state.expected_bytes -= expected_before - progress.expected_bytes();
         });
     }
@@ -157,9 +165,9 @@ impl Arrival<'_> {
     /// Returns once it has run out of time, and the link is needed for others.
     pub async fn overdue(&self) {
         sleep_until(self.deadline).await;
-        self.progress.lock().count_as_lost(&mut self.intake.state.lock().spell);
-        while self.intake.state.lock().jam.is_none() {
-            sleep(SPELL).await;
+        self.progress.lock().count_as_lost(&mut self.intake.state.lock().interval);
+        while self.intake.state.lock().congestion.is_none() {
+            sleep(INTERVAL).await;
         }
     }
 }
@@ -169,10 +177,10 @@ impl Progress {
         self.missing_bytes.min(MOST_EXPECTED_BYTES)
     }
 
-    fn count_as_lost(&mut self, spell: &mut Spell) {
+    fn count_as_lost(&mut self, interval: &mut IntervalStats) {
         if !std::mem::replace(&mut self.is_lost, true) {
-            spell.lost_writes += 1;
-            spell.wasted_bytes += self.received_bytes;
+            interval.lost_writes += 1;
+            interval.wasted_bytes += self.received_bytes;
         }
     }
 }
@@ -182,17 +190,17 @@ impl Drop for Arrival<'_> {
         let progress = self.progress.get_mut();
         self.intake.change(|state| {
             if state.waiting.remove(&self.serial).is_some() {
-                state.spell.expired_writes += 1;
+                state.interval.expired_writes += 1;
             } else if progress.missing_bytes > 0 {
                 state.expected_bytes -= progress.expected_bytes();
-                progress.count_as_lost(&mut state.spell);
+                progress.count_as_lost(&mut state.interval);
             }
         });
     }
 }
 
-fn report(is_jammed: bool) {
-    match is_jammed {
+fn report(is_congested: bool) {
+    match is_congested {
         true => tracing::warn!(
             "large writes are timing out on their way here, so they now take turns; \
              is the clients' link too narrow, or their request timeout too short?"

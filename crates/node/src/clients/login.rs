@@ -103,7 +103,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
             None => None,
         };
         match outcome {
-            Some((user, last_words)) => self.reply(&message, last_words).await.map(|()| user),
+            Some((user, final_message)) => self.reply(&message, final_message).await.map(|()| user),
             None => self.refuse(&message).await.and(Err(Failure::Refused)),
         }
     }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::allowances::Allowances;
+use super::token_buckets::TokenBuckets;
 
 /// A client that has been quiet may spend this much time's worth at once.
 const BURST: Duration = Duration::from_secs(1);
@@ -32,31 +32,31 @@ const LONGEST_FIRST_WAIT: Duration = Duration::from_secs(5);
 pub struct Limiter {
     is_on: AtomicBool,
     quotas: watch::Sender<Quotas>,
-    allowances: Mutex<Allowances<AllowanceKey>>,
+    token_buckets: Mutex<TokenBuckets<BucketKey>>,
     hasher: RandomState,
 }
 
 /// A hash of who shares an allowance, of what, and at what rate. So a client cannot fill memory
 /// with long names, and a quota that is changed starts without debt.
-type AllowanceKey = u64;
+type BucketKey = u64;
 
 /// One connection's standing.
 pub struct Meter<'a> {
     limiter: &'a Limiter,
     user: Arc<str>,
-    state: Mutex<Option<Box<ReplicaState>>>,
+    state: Mutex<Option<Box<MeterState>>>,
 }
 
-struct ReplicaState {
+struct MeterState {
     quotas: watch::Receiver<Quotas>,
     client_id: Vec<u8>,
     /// In the order of [`QuotaKind::ALL`].
-    tabs: [Option<Tab>; 3],
+    applied_quotas: [Option<AppliedQuota>; 3],
 }
 
 #[derive(Clone, Copy)]
-struct Tab {
-    allowance: AllowanceKey,
+struct AppliedQuota {
+    bucket: BucketKey,
     per_second: NonZeroU64,
     muted_until: Instant,
 }
@@ -64,7 +64,7 @@ struct Tab {
 impl Default for Limiter {
     fn default() -> Self {
         let (is_on, quotas, hasher) = Default::default();
-        Self { is_on, quotas, hasher, allowances: Mutex::new(Allowances::new(BURST)) }
+        Self { is_on, quotas, hasher, token_buckets: Mutex::new(TokenBuckets::new(BURST)) }
     }
 }
 
@@ -78,19 +78,19 @@ impl Limiter {
         Meter { limiter: self, user, state: Mutex::new(None) }
     }
 
-    fn open_tab(
+    fn look_up_quota(
         &self,
         quotas: &Quotas,
         user: &str,
         client: &str,
         measure: QuotaKind,
-    ) -> Option<Tab> {
+    ) -> Option<AppliedQuota> {
         let (entity, per_second) = quotas.in_force(user, client, measure)?;
         let names =
             (entity.user.as_ref().and(Some(user)), entity.client_id.as_ref().and(Some(client)));
-        let (allowance, now) = (self.hasher.hash_one((names, measure, per_second)), Instant::now());
-        let debt = self.allowances.lock().debt(&allowance, now);
-        Some(Tab { allowance, per_second, muted_until: now + debt.min(LONGEST_FIRST_WAIT) })
+        let (bucket, now) = (self.hasher.hash_one((names, measure, per_second)), Instant::now());
+        let debt = self.token_buckets.lock().debt(&bucket, now);
+        Some(AppliedQuota { bucket, per_second, muted_until: now + debt.min(LONGEST_FIRST_WAIT) })
     }
 }
 
@@ -107,19 +107,20 @@ impl Meter<'_> {
         client_id: &[u8],
     ) -> Option<impl Future<Output = ()> + use<>> {
         let mut state = self.state.lock();
-        let is_stale = |it: &ReplicaState| {
+        let is_stale = |it: &MeterState| {
             it.client_id != client_id || it.quotas.has_changed().is_ok_and(|it| it)
         };
         if state.as_deref().is_none_or(is_stale) {
             *state = Some(self.look_up(client_id, state.as_deref()));
         }
-        let ReplicaState { quotas, tabs, .. } = state.as_deref()?;
+        let MeterState { quotas, applied_quotas, .. } = state.as_deref()?;
         let bytes = match key {
-            Some(ApiKey::Produce) => tabs[QuotaKind::ProducedBytes as usize],
-            Some(ApiKey::Fetch) => tabs[QuotaKind::FetchedBytes as usize],
+            Some(ApiKey::Produce) => applied_quotas[QuotaKind::ProducedBytes as usize],
+            Some(ApiKey::Fetch) => applied_quotas[QuotaKind::FetchedBytes as usize],
             _ => None,
         };
-        let ends = [bytes, tabs[QuotaKind::Requests as usize]].map(|tab| Some(tab?.muted_until));
+        let ends = [bytes, applied_quotas[QuotaKind::Requests as usize]]
+            .map(|applied_quota| Some(applied_quota?.muted_until));
         let until = ends.into_iter().flatten().max().filter(|until| *until > Instant::now())?;
         let mut quotas = quotas.clone();
         Some(async move {
@@ -136,7 +137,9 @@ impl Meter<'_> {
             RequestBody::Produce(_) => _ = self.spend(QuotaKind::ProducedBytes, frame_bytes),
             RequestBody::Fetch(fetch) => {
                 // A second's worth at a time, so that a reader is slowed and not stopped.
-                if let Some(Tab { per_second, .. }) = self.spend(QuotaKind::FetchedBytes, 0) {
+                if let Some(AppliedQuota { per_second, .. }) =
+                    self.spend(QuotaKind::FetchedBytes, 0)
+                {
                     fetch.max_bytes =
                         fetch.max_bytes.min(per_second.get().try_into().unwrap_or(i32::MAX));
                 }
@@ -146,38 +149,50 @@ impl Meter<'_> {
     }
 
     pub fn charge_answer(&self, response: &mut Response) {
-        let (tab, throttle) = match response {
-            Response::Produce(it) => (self.tab(QuotaKind::ProducedBytes), &mut it.throttle),
+        let (applied_quota, throttle) = match response {
+            Response::Produce(it) => {
+                (self.applied_quota(QuotaKind::ProducedBytes), &mut it.throttle)
+            }
             Response::Fetch(it) => {
                 (self.spend(QuotaKind::FetchedBytes, it.record_bytes()), &mut it.throttle)
             }
             _ => return,
         };
-        let tabs = [tab, self.tab(QuotaKind::Requests)].into_iter().flatten();
-        *throttle = tabs.map(|tab| tab.muted_until - Instant::now()).max().unwrap_or_default();
+        let applied_quotas =
+            [applied_quota, self.applied_quota(QuotaKind::Requests)].into_iter().flatten();
+        *throttle = applied_quotas
+            .map(|applied_quota| applied_quota.muted_until - Instant::now())
+            .max()
+            .unwrap_or_default();
     }
 
-    fn look_up(&self, client_id: &[u8], before: Option<&ReplicaState>) -> Box<ReplicaState> {
+    fn look_up(&self, client_id: &[u8], before: Option<&MeterState>) -> Box<MeterState> {
         let mut quotas = self.limiter.quotas.subscribe();
         let (current, name) =
             (quotas.borrow_and_update().clone(), String::from_utf8_lossy(client_id));
-        let tabs = QuotaKind::ALL.map(|measure| {
-            let new = self.limiter.open_tab(&current, &self.user, &name, measure)?;
-            let old = before.and_then(|before| before.tabs[measure as usize]);
-            Some(old.filter(|old| old.allowance == new.allowance).unwrap_or(new))
+        let applied_quotas = QuotaKind::ALL.map(|measure| {
+            let new = self.limiter.look_up_quota(&current, &self.user, &name, measure)?;
+            let old = before.and_then(|before| before.applied_quotas[measure as usize]);
+            Some(old.filter(|old| old.bucket == new.bucket).unwrap_or(new))
         });
-        Box::new(ReplicaState { quotas, client_id: client_id.to_vec(), tabs })
+        Box::new(MeterState { quotas, client_id: client_id.to_vec(), applied_quotas })
     }
 
-    fn tab(&self, measure: QuotaKind) -> Option<Tab> {
-        self.state.lock().as_ref()?.tabs[measure as usize]
+    fn applied_quota(&self, measure: QuotaKind) -> Option<AppliedQuota> {
+        self.state.lock().as_ref()?.applied_quotas[measure as usize]
     }
 
-    fn spend(&self, measure: QuotaKind, amount: usize) -> Option<Tab> {
+    fn spend(&self, measure: QuotaKind, amount: usize) -> Option<AppliedQuota> {
         let mut state = self.state.lock();
-        let tab = state.as_mut()?.tabs[measure as usize].as_mut()?;
-        let (mut allowances, now) = (self.limiter.allowances.lock(), Instant::now());
-        tab.muted_until = now + allowances.spend(tab.allowance, amount as u64, tab.per_second, now);
-        Some(*tab)
+        let applied_quota = state.as_mut()?.applied_quotas[measure as usize].as_mut()?;
+        let (mut token_buckets, now) = (self.limiter.token_buckets.lock(), Instant::now());
+        applied_quota.muted_until = now
+            + token_buckets.spend(
+                applied_quota.bucket,
+                amount as u64,
+                applied_quota.per_second,
+                now,
+            );
+        Some(*applied_quota)
     }
 }

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::*;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for something that should not happen to show itself.
 const A_WHILE: Duration = Duration::from_millis(200);
 const MIB: usize = 1 << 20;
@@ -37,9 +37,10 @@ impl Rig {
         let mut limits = ClientLimits::default();
         adjust(&mut limits);
         let (events, metrics) = (Mailbox::new(), Arc::new(Metrics::default()));
-        let crew = Crew::new(Handle::current(), 2, Default::default());
+        let io_threads = IoThreads::new(Handle::current(), 2, Default::default());
         let clients =
-            Clients::new(limits, crew, events.clone(), None, None, Arc::clone(&metrics)).unwrap();
+            Clients::new(limits, io_threads, events.clone(), None, None, Arc::clone(&metrics))
+                .unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(Arc::clone(&clients).accept(listener, || u64::MAX));
@@ -77,7 +78,7 @@ impl Rig {
                 return found;
             }
             let mut batch = Vec::new();
-            timeout(PATIENCE, self.events.receive(&mut batch)).await.expect("nothing came");
+            timeout(TEST_TIMEOUT, self.events.receive(&mut batch)).await.expect("nothing came");
             self.unseen.extend(batch);
         }
     }
@@ -129,7 +130,7 @@ fn produce(compression: Compression, value_sizes: &[usize]) -> Vec<u8> {
 
 /// The correlation id of the next answer, or `None` if the connection closes.
 async fn next_answer(client: &mut TcpStream) -> Option<i32> {
-    let length = timeout(PATIENCE, client.read_u32()).await.expect("nothing came").ok()?;
+    let length = timeout(TEST_TIMEOUT, client.read_u32()).await.expect("nothing came").ok()?;
     let mut answer = vec![0; length as usize];
     client.read_exact(&mut answer).await.unwrap();
     Some(i32::from_be_bytes(answer[..4].try_into().unwrap()))
@@ -162,7 +163,7 @@ async fn a_connection_loses_nothing_as_it_moves_between_threads() {
     let mut rig = Rig::new(|_| {}).await;
     let mut client = rig.client_sending(&[]).await;
     let mut threads = [1, 0, 2, 0, 0].into_iter().cycle();
-    let mut reshuffle = |rig: &Rig| rig.clients.crew.engage(threads.next().unwrap());
+    let mut reshuffle = |rig: &Rig| rig.clients.io_threads.engage(threads.next().unwrap());
     for number in 0..50 {
         let ping = frame(&ApiVersionsRequest::default(), 0, number);
         for part in ping.chunks(7) {

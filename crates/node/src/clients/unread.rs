@@ -24,7 +24,7 @@ const LARGE_BYTES: usize = 64 << 10;
 const SHARES: usize = 16;
 const OVERDRAFT_FACTOR: usize = 2;
 /// The kernel takes a slow reader's answer in lumps, which may be seconds apart.
-const PATIENCE: Duration = Duration::from_secs(5);
+const READ_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Unread {
@@ -40,7 +40,7 @@ pub struct Held {
 
 /// The answer is large, cannot be cut, and must be dropped.
 #[derive(Debug)]
-pub struct NoRoom;
+pub struct OverBudget;
 
 impl Unread {
     pub fn new(limit_bytes: usize) -> Self {
@@ -55,7 +55,7 @@ impl Unread {
     }
 
     /// Cuts an answer down to its share, which may have shrunk since it was asked for.
-    pub fn hold(&self, response: &mut Response) -> Result<Option<Held>, NoRoom> {
+    pub fn hold(&self, response: &mut Response) -> Result<Option<Held>, OverBudget> {
         let bytes = match response {
             Response::Fetch(fetch) => fetch.cut_to(self.share()),
             Response::Encoded(body) => body.len(),
@@ -71,7 +71,7 @@ impl Unread {
         if is_cut || before < OVERDRAFT_FACTOR * self.limit_bytes {
             Ok(Some(held))
         } else {
-            Err(NoRoom)
+            Err(OverBudget)
         }
     }
 
@@ -79,11 +79,11 @@ impl Unread {
     pub async fn hoarded_by(&self, pipeline: &Pipeline) {
         loop {
             let serial = pipeline.first_large_answer().await;
-            let (mut time_left, mut pieces) = (PATIENCE, pipeline.pieces_written());
+            let (mut time_left, mut pieces) = (READ_STALL_TIMEOUT, pipeline.pieces_written());
             while pipeline.holds(serial) {
                 let before = std::mem::replace(&mut pieces, pipeline.pieces_written());
                 if pieces > before && self.share() > LARGE_BYTES {
-                    time_left = PATIENCE;
+                    time_left = READ_STALL_TIMEOUT;
                 }
                 if time_left.is_zero() && self.free_bytes() < self.limit_bytes / 2 {
                     return;

@@ -85,7 +85,7 @@ async fn pass(
     let mut response = match guard.admit(&visitor, &head, &mut reply).await {
         Ok(rights) => {
             if ![api::HEALTH, api::READY].contains(&head.uri.path()) {
-                visitor.place.lock().note_login();
+                visitor.pool_entry.lock().note_login();
             }
             head.extensions.insert(rights);
             next.run(Request::from_parts(head, body)).await

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! Strangers cannot use up the node's open files through this port, nor keep a health check out:
-//! every connection stays in a [`Lobby`], so a new one is always let in.
+//! every connection stays in a [`EvictionPool`], so a new one is always let in.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
-use crate::lobby::{Lobby, Place};
+use crate::eviction_pool::{EvictionPool, PoolEntry};
 use crate::open_files;
 use crate::socket::{self, Socket};
 use crate::tls::{self, Tls};
@@ -35,26 +35,26 @@ pub struct Visitor {
     pub address: IpAddr,
     pub is_encrypted: bool,
     pub certificate: Option<Arc<[u8]>>,
-    pub place: Arc<Mutex<Place>>,
+    pub pool_entry: Arc<Mutex<PoolEntry>>,
     /// A SCRAM login that the connection's next request is to finish.
     pub scram: Arc<Mutex<Option<Proving>>>,
 }
 
 impl Visitor {
-    pub fn new(address: IpAddr, place: Place) -> Self {
-        let (place, scram) = (Arc::new(Mutex::new(place)), Arc::default());
-        Self { address, is_encrypted: false, certificate: None, place, scram }
+    pub fn new(address: IpAddr, pool_entry: PoolEntry) -> Self {
+        let (pool_entry, scram) = (Arc::new(Mutex::new(pool_entry)), Arc::default());
+        Self { address, is_encrypted: false, certificate: None, pool_entry, scram }
     }
 }
 
 pub async fn serve(listener: TcpListener, routes: Router, tls: Option<Arc<Tls>>) {
-    let lobby = Arc::new(Lobby::default());
+    let eviction_pool = Arc::new(EvictionPool::default());
     loop {
-        let (stream, from) = socket::accept(&listener, &lobby).await;
+        let (stream, from) = socket::accept(&listener, &eviction_pool).await;
         let address = from.ip().to_canonical();
-        lobby.make_room(open_files::for_side_port()).await;
-        let (place, eviction) = lobby.enter(address);
-        let visitor = Visitor::new(address, place);
+        eviction_pool.make_room(open_files::for_side_port()).await;
+        let (pool_entry, eviction) = eviction_pool.enter(address);
+        let visitor = Visitor::new(address, pool_entry);
         tokio::spawn(eviction.or(visit(stream, visitor, routes.clone(), tls.clone())));
     }
 }

@@ -113,12 +113,13 @@ fn parse_basic(authorization: &str) -> Option<(String, Secret)> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::lobby::Lobby;
+    use crate::eviction_pool::EvictionPool;
 
     /// The status of a GET with the admin's password, and whether a browser would ask for one.
     async fn visit(from: [u8; 4], path: &str) -> (StatusCode, bool) {
         let authenticator = &Authenticator::with_admin(&Secret::new("root"));
-        let visitor = &Visitor::new(from.into(), Arc::new(Lobby::default()).enter(from.into()).0);
+        let visitor =
+            &Visitor::new(from.into(), Arc::new(EvictionPool::default()).enter(from.into()).0);
         let basic = format!("Basic {}", BASE64_STANDARD.encode("admin:root"));
         let request = axum::http::Request::get(path).header(header::AUTHORIZATION, basic);
         let (head, ()) = request.body(()).unwrap().into_parts();

@@ -13,8 +13,8 @@ use crate::api::Phase;
 use crate::broker_loop::BrokerLoop;
 use crate::clients::{Clients, Outbox};
 use crate::config::{Config, ProcessSettings, Role};
-use crate::crew::Crew;
 use crate::disks::{Disks, folders};
+use crate::io_threads::IoThreads;
 use crate::mailbox::Mailbox;
 use crate::pace::{Crowd, Pace, Rest};
 use crate::relay::Relay;
@@ -22,7 +22,7 @@ use crate::socket::Port;
 use crate::{open_files, threads};
 
 pub struct BrokerThreads {
-    pub broker: Arc<Crew>,
+    pub broker: Arc<IoThreads>,
     pub bulk: Handle,
     crowd: Crowd,
 }
@@ -33,7 +33,7 @@ impl BrokerThreads {
         // A write passes a network thread more often than it passes the state machine.
         let rest = crowd.rest_of(settings.batching_interval / 2);
         Ok(Self {
-            broker: Crew::new(home, settings.network_threads as usize, rest),
+            broker: IoThreads::new(home, settings.network_threads as usize, rest),
             bulk: threads::spawn_event_loop("bulk")?,
             crowd,
         })
@@ -48,10 +48,10 @@ impl Node<'_> {
     ) -> Result<(Arc<Relay>, Arc<Disks>)> {
         let events = self.roles.broker.clone().context("the node is not a broker")?;
         let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
-        let crew = &threads.broker;
+        let io_threads = &threads.broker;
         let clients = Clients::new(
             limits,
-            Arc::clone(crew),
+            Arc::clone(io_threads),
             events.clone(),
             self.tls.clone(),
             self.authenticator.clone(),
@@ -72,21 +72,21 @@ impl Node<'_> {
             events,
         };
         let shared = (Arc::clone(&broker.relay), Arc::clone(&broker.disks));
-        crew.home().spawn(broker.run(broker_config(self.config)));
-        crew.home().spawn(Arc::clone(crew).supervise(Arc::clone(&self.metrics)));
+        io_threads.home().spawn(broker.run(broker_config(self.config)));
+        io_threads.home().spawn(Arc::clone(io_threads).supervise(Arc::clone(&self.metrics)));
         Ok(shared)
     }
 
     fn open_disks(
         &self,
         events: &Mailbox<hawser_broker::Event>,
-        between_syncs: Rest,
+        between_fsyncs: Rest,
     ) -> Result<Arc<Disks>> {
         let (folders, metrics) = (Arc::clone(&self.folders), Arc::clone(&self.metrics));
         let disks = Disks::new(
             self.owner.clone(),
             self.config,
-            between_syncs,
+            between_fsyncs,
             folders,
             events.clone(),
             metrics,

@@ -4,7 +4,7 @@
 //!
 //! A message is delivered only if its sender meant it for this node of this cluster, whatever
 //! addresses have been mixed up, and has given every proof that the configuration asks for.
-//! Until then its connection is in a [`Lobby`], so strangers can hold only a few, and briefly.
+//! Until then its connection is in a [`EvictionPool`], so strangers can hold only a few, and briefly.
 
 use std::convert::Infallible;
 use std::io;
@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use super::identity::read_hello;
 use super::{Peers, Stream, proof};
-use crate::lobby::Lobby;
+use crate::eviction_pool::EvictionPool;
 use crate::socket::{self, Socket};
 use crate::{open_files, tls};
 
@@ -39,15 +39,15 @@ struct Link {
 
 impl Peers {
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let lobby = Arc::new(Lobby::default());
+        let eviction_pool = Arc::new(EvictionPool::default());
         loop {
-            let (stream, from) = socket::accept(&listener, &lobby).await;
-            lobby.make_room(open_files::for_side_port()).await;
-            let (place, eviction) = lobby.enter(from.ip().to_canonical());
+            let (stream, from) = socket::accept(&listener, &eviction_pool).await;
+            eviction_pool.make_room(open_files::for_side_port()).await;
+            let (pool_entry, eviction) = eviction_pool.enter(from.ip().to_canonical());
             let greeting = Arc::clone(&self).greet(stream, from);
             tokio::spawn(async move {
                 eviction.or(greeting).await;
-                drop(place);
+                drop(pool_entry);
             });
         }
     }

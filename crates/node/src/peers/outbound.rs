@@ -82,7 +82,7 @@ impl Link {
                 self.outbox.receive(&mut self.batch).await;
             }
             match self.connect().await {
-                Ok(stream) => self.use_up(stream).await,
+                Ok(stream) => self.run_connection(stream).await,
                 Err(error) => self.note_unreachable(&error),
             }
             self.batch.clear();
@@ -113,7 +113,7 @@ impl Link {
         }
     }
 
-    async fn use_up(&mut self, stream: Box<dyn Stream>) {
+    async fn run_connection(&mut self, stream: Box<dyn Stream>) {
         self.was_up = true;
         if self.peers.note_reach(self.to, true) {
             tracing::info!("node {} can be reached again", self.to);

@@ -11,7 +11,7 @@
 
 use std::io;
 
-use hawser_access::{Meeting, NodeSecret, Side};
+use hawser_access::{Handshake, NodeSecret, Side};
 use hawser_model::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -24,9 +24,9 @@ pub async fn call(stream: &mut impl Stream, secret: &NodeSecret, called: NodeId)
     let exchange = async {
         let callers_nonce: [u8; 32] = rand::random();
         send(stream, &[&MAGIC[..], &callers_nonce].concat()).await?;
-        let meeting = Meeting { called, callers_nonce, called_nonce: receive(stream).await? };
-        send(stream, &secret.prove(Side::Caller, &meeting)).await?;
-        io::Result::Ok(secret.is_proof(Side::Called, &meeting, &receive(stream).await?))
+        let handshake = Handshake { called, callers_nonce, called_nonce: receive(stream).await? };
+        send(stream, &secret.prove(Side::Caller, &handshake)).await?;
+        io::Result::Ok(secret.is_proof(Side::Called, &handshake, &receive(stream).await?))
     };
     match exchange.await {
         Ok(true) => Ok(()),
@@ -40,12 +40,12 @@ pub async fn answer(stream: &mut impl Stream, secret: &NodeSecret, own: NodeId) 
         return Err(refusal("it offers no proof"));
     }
     let callers_nonce = receive(stream).await?;
-    let meeting = Meeting { called: own, callers_nonce, called_nonce: rand::random() };
-    send(stream, &meeting.called_nonce).await?;
-    if !secret.is_proof(Side::Caller, &meeting, &receive(stream).await?) {
+    let handshake = Handshake { called: own, callers_nonce, called_nonce: rand::random() };
+    send(stream, &handshake.called_nonce).await?;
+    if !secret.is_proof(Side::Caller, &handshake, &receive(stream).await?) {
         return Err(refusal("its proof is wrong, or meant for another node"));
     }
-    send(stream, &secret.prove(Side::Called, &meeting)).await
+    send(stream, &secret.prove(Side::Called, &handshake)).await
 }
 
 fn refusal(what: &str) -> io::Error {

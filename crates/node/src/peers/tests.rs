@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::*;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for something that should not happen to show itself.
 const A_WHILE: Duration = Duration::from_millis(200);
 const A: NodeId = NodeId::new(1);
@@ -44,7 +44,7 @@ impl Node {
             control: here.clone(),
             metadata: here.clone(),
             lookups: here.clone(),
-            live: Crew::of_one(here.clone()),
+            live: IoThreads::of_one(here.clone()),
             bulk: here,
         };
         let peers = Peers::new(&config, roles, threads, None, secret, Arc::default());
@@ -59,7 +59,7 @@ impl Node {
     async fn next(&mut self) -> Event {
         if self.unseen.is_empty() {
             let mut batch = Vec::new();
-            timeout(PATIENCE, self.events.receive(&mut batch)).await.expect("nothing came");
+            timeout(TEST_TIMEOUT, self.events.receive(&mut batch)).await.expect("nothing came");
             self.unseen.extend(batch);
         }
         self.unseen.pop_front().unwrap()
@@ -139,7 +139,7 @@ async fn a_broken_connection_alone_is_no_evidence() {
 async fn a_peer_that_stops_reading_loses_its_connection_and_its_backlog() {
     let (a, listener, _unread) = linked_to_a_socket().await;
     (0..32).for_each(|_| a.say(B, vec![0; 1 << 20]));
-    timeout(PATIENCE, listener.accept()).await.expect("the link is stuck").unwrap();
+    timeout(TEST_TIMEOUT, listener.accept()).await.expect("the link is stuck").unwrap();
 }
 
 #[tokio::test]

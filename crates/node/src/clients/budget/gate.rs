@@ -16,7 +16,7 @@ use super::turns::{Account, Turns};
 /// With less than this under way, disks would stand idle between rounds.
 const LEAST_WINDOW_BYTES: u64 = 4 << 20;
 /// The window is reconsidered this often.
-const SPELL: Duration = Duration::from_millis(100);
+const INTERVAL: Duration = Duration::from_millis(100);
 const GROWTH: f64 = 1.1;
 /// The share of a spell that goes into the rate of answers.
 const RATE_WEIGHT: f64 = 0.2;
@@ -43,9 +43,9 @@ struct Window {
     most_bytes: u64,
     longest_wait: Duration,
     answered_bytes_per_s: f64,
-    spell_start: Instant,
-    spell_bytes: u64,
-    spell_late_bytes: u64,
+    interval_start: Instant,
+    interval_bytes: u64,
+    interval_late_bytes: u64,
 }
 
 impl Gate {
@@ -59,7 +59,7 @@ impl Gate {
 
     pub fn try_enter(self: &Arc<Self>, bytes: u32) -> Option<Pass> {
         let mut state = self.0.lock();
-        (state.waiting.is_empty() && state.has_free_space(bytes.into()))
+        (state.waiting.is_empty() && state.fits(bytes.into()))
             .then(|| self.admit(&mut state, bytes.into()))
     }
 
@@ -100,7 +100,7 @@ impl Drop for Pass {
 
 impl State {
     /// A write that is larger than the window goes alone.
-    fn has_free_space(&self, bytes: u64) -> bool {
+    fn fits(&self, bytes: u64) -> bool {
         self.admitted_bytes == 0 || self.admitted_bytes + bytes <= self.window.bytes
     }
 
@@ -110,7 +110,7 @@ impl State {
             if sender.is_closed() {
                 self.waiting.pop();
             } else {
-                return if self.has_free_space(bytes) { self.waiting.pop() } else { None };
+                return if self.fits(bytes) { self.waiting.pop() } else { None };
             }
         }
     }
@@ -123,27 +123,27 @@ impl Window {
             most_bytes,
             longest_wait,
             answered_bytes_per_s: 0.0,
-            spell_start: now,
-            spell_bytes: 0,
-            spell_late_bytes: 0,
+            interval_start: now,
+            interval_bytes: 0,
+            interval_late_bytes: 0,
         }
     }
 
     fn answered(&mut self, bytes: u64, wait: Duration, now: Instant) {
-        self.spell_bytes += bytes;
-        self.spell_late_bytes += if wait > self.longest_wait { bytes } else { 0 };
-        let length = now.saturating_duration_since(self.spell_start);
-        if length < SPELL {
+        self.interval_bytes += bytes;
+        self.interval_late_bytes += if wait > self.longest_wait { bytes } else { 0 };
+        let length = now.saturating_duration_since(self.interval_start);
+        if length < INTERVAL {
             return;
         }
-        let rate = self.spell_bytes as f64 / length.as_secs_f64();
+        let rate = self.interval_bytes as f64 / length.as_secs_f64();
         self.answered_bytes_per_s += (rate - self.answered_bytes_per_s) * RATE_WEIGHT;
-        let wanted = match 2 * self.spell_late_bytes > self.spell_bytes {
+        let wanted = match 2 * self.interval_late_bytes > self.interval_bytes {
             true => self.answered_bytes_per_s * self.longest_wait.as_secs_f64(),
             false => self.bytes as f64 * GROWTH,
         };
         self.bytes = (wanted as u64).max(LEAST_WINDOW_BYTES).min(self.most_bytes);
-        (self.spell_start, self.spell_bytes, self.spell_late_bytes) = (now, 0, 0);
+        (self.interval_start, self.interval_bytes, self.interval_late_bytes) = (now, 0, 0);
     }
 }
 
@@ -176,7 +176,7 @@ mod tests {
         let mut window = Window::new((32 * MB).into(), LONGEST_WAIT, now);
         let mut answer_40_mb_a_second = |wait| {
             for _ in 0..30 {
-                now += SPELL;
+                now += INTERVAL;
                 window.answered((4 * MB).into(), wait, now);
             }
             (window.bytes as f64 / 1e6).round()

@@ -283,7 +283,7 @@ async fn a_slow_reader_that_keeps_reading_outlasts_one_that_has_stopped() {
                 client,
                 pipeline: &pipeline,
                 clients: &clients,
-                place: None.into(),
+                pool_entry: None.into(),
             };
             connection.converse(User::anonymous(), input, output).await;
         });

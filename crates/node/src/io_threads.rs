@@ -9,7 +9,7 @@
 //! A task moves only between two of its polls, and loses nothing by it. Where a task runs affects
 //! its speed alone.
 
-mod staffing;
+mod autoscaler;
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 
-use self::staffing::{Load, Staffing};
+use self::autoscaler::{Autoscaler, Load};
 use crate::metrics::Metrics;
 use crate::pace::Rest;
 use crate::{shortage, threads};
@@ -28,7 +28,7 @@ use crate::{shortage, threads};
 /// How often the threads' load is measured.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
-pub struct Crew {
+pub struct IoThreads {
     home: Handle,
     /// Each is started when it is first needed.
     network: Vec<OnceLock<Handle>>,
@@ -39,14 +39,14 @@ pub struct Crew {
 
 /// Where a task runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Post {
+pub enum IoThread {
     Home,
     Network(usize),
 }
 
 type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
-impl Crew {
+impl IoThreads {
     pub fn new(home: Handle, most_network_threads: usize, rest: Rest) -> Arc<Self> {
         let network = vec![OnceLock::new(); most_network_threads];
         Arc::new(Self { home, network, engaged: AtomicUsize::new(0), rest })
@@ -85,13 +85,13 @@ impl Crew {
     }
 
     /// Tasks with consecutive numbers are dealt to the threads in turn.
-    pub fn post_of(&self, number: u64) -> Post {
+    pub fn thread_for(&self, number: u64) -> IoThread {
         let index = number.checked_rem(self.engaged() as u64);
-        index.map_or(Post::Home, |index| Post::Network(index as usize))
+        index.map_or(IoThread::Home, |index| IoThread::Network(index as usize))
     }
 
-    pub fn thread(&self, post: Post) -> &Handle {
-        let Post::Network(index) = post else { return &self.home };
+    pub fn thread(&self, assigned: IoThread) -> &Handle {
+        let IoThread::Network(index) = assigned else { return &self.home };
         self.network[index].get().expect("a thread is started before it is engaged")
     }
 
@@ -101,9 +101,9 @@ impl Crew {
     }
 
     fn resume(self: Arc<Self>, number: u64, mut task: Task) {
-        let post = self.post_of(number);
-        self.thread(post).clone().spawn(async move {
-            let has_ended = poll_fn(|context| match self.post_of(number) == post {
+        let assigned = self.thread_for(number);
+        self.thread(assigned).clone().spawn(async move {
+            let has_ended = poll_fn(|context| match self.thread_for(number) == assigned {
                 true => task.as_mut().poll(context).map(|()| true),
                 false => Poll::Ready(false),
             });
@@ -115,35 +115,35 @@ impl Crew {
 
     /// Keeps as many network threads at work as the load calls for. Runs on the home thread.
     pub async fn supervise(self: Arc<Self>, metrics: Arc<Metrics>) {
-        let mut staffing = Staffing::new(self.network.len());
-        let mut before = self.time_sheet().await;
+        let mut autoscaler = Autoscaler::new(self.network.len());
+        let mut before = self.cpu_times().await;
         while !self.network.is_empty() {
             tokio::time::sleep(REVIEW_INTERVAL).await;
-            let now = self.time_sheet().await;
-            self.engage(staffing.review(now.load_since(&before)));
+            let now = self.cpu_times().await;
+            self.engage(autoscaler.review(now.load_since(&before)));
             metrics.network_threads.set(self.engaged() as i64);
             before = now;
         }
     }
 
-    async fn time_sheet(&self) -> TimeSheet {
+    async fn cpu_times(&self) -> CpuTimes {
         let (taken, home) = (Instant::now(), threads::processor_time());
         let mut network = Duration::ZERO;
         for thread in self.network.iter().filter_map(OnceLock::get) {
             network += thread.spawn(async { threads::processor_time() }).await.unwrap_or_default();
         }
-        TimeSheet { taken, home, network }
+        CpuTimes { taken, home, network }
     }
 }
 
 /// The processor time that the threads have had so far.
-struct TimeSheet {
+struct CpuTimes {
     taken: Instant,
     home: Duration,
     network: Duration,
 }
 
-impl TimeSheet {
+impl CpuTimes {
     fn load_since(&self, earlier: &Self) -> Load {
         let cores = |now: Duration, then| {
             now.saturating_sub(then).div_duration_f64(self.taken - earlier.taken)

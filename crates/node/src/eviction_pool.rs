@@ -20,11 +20,11 @@ use tokio::time::{Instant, sleep_until};
 const LEAST_STAY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub struct Lobby(Mutex<Groups>);
+pub struct EvictionPool(Mutex<Groups>);
 
 /// A connection's place in a lobby. Once this is dropped, it is safe from eviction.
-pub struct Place {
-    lobby: Arc<Lobby>,
+pub struct PoolEntry {
+    eviction_pool: Arc<EvictionPool>,
     group: Group,
     serial: u64,
 }
@@ -58,14 +58,14 @@ struct Groups {
     last_serial: u64,
 }
 
-impl Lobby {
-    pub fn enter(self: &Arc<Self>, address: IpAddr) -> (Place, Eviction) {
+impl EvictionPool {
+    pub fn enter(self: &Arc<Self>, address: IpAddr) -> (PoolEntry, Eviction) {
         let (evict, eviction) = oneshot::channel();
         let (group, mut groups) = (Group { address, has_logged_in: false }, self.0.lock());
         groups.last_serial += 1;
         let serial = groups.last_serial;
         groups.edit(group, |it| it.insert(serial, Entry { since: Instant::now(), evict }));
-        (Place { lobby: Arc::clone(self), group, serial }, Eviction(eviction))
+        (PoolEntry { eviction_pool: Arc::clone(self), group, serial }, Eviction(eviction))
     }
 
     /// Returns once it holds fewer connections than `capacity`.
@@ -117,10 +117,10 @@ impl Groups {
     }
 }
 
-impl Place {
+impl PoolEntry {
     /// It stays in the lobby, but is no longer counted with the strangers at its address.
     pub fn note_login(&mut self) {
-        let mut groups = self.lobby.0.lock();
+        let mut groups = self.eviction_pool.0.lock();
         if let Some(entry) = groups.edit(self.group, |it| it.remove(&self.serial)) {
             self.group.has_logged_in = true;
             groups.edit(self.group, |it| it.insert(self.serial, entry));
@@ -128,9 +128,9 @@ impl Place {
     }
 }
 
-impl Drop for Place {
+impl Drop for PoolEntry {
     fn drop(&mut self) {
-        self.lobby.0.lock().edit(self.group, |it| it.remove(&self.serial));
+        self.eviction_pool.0.lock().edit(self.group, |it| it.remove(&self.serial));
     }
 }
 
@@ -151,25 +151,25 @@ mod tests {
 
     use super::*;
 
-    fn visit(lobby: &Arc<Lobby>, host: u8, logs_in: bool) -> JoinHandle<Option<()>> {
-        let (mut place, eviction) = lobby.enter([10, 0, 0, host].into());
+    fn visit(eviction_pool: &Arc<EvictionPool>, host: u8, logs_in: bool) -> JoinHandle<Option<()>> {
+        let (mut pool_entry, eviction) = eviction_pool.enter([10, 0, 0, host].into());
         if logs_in {
-            place.note_login();
+            pool_entry.note_login();
         }
         tokio::spawn(eviction.or(async move {
-            let _place = place;
+            let _pool_entry = pool_entry;
             std::future::pending().await
         }))
     }
 
     #[tokio::test]
     async fn a_flood_displaces_only_its_own_connections() {
-        let lobby = Arc::default();
-        let others = [visit(&lobby, 1, false), visit(&lobby, 66, true)];
+        let eviction_pool = Arc::default();
+        let others = [visit(&eviction_pool, 1, false), visit(&eviction_pool, 66, true)];
         let mut flood = Vec::new();
         for _ in 0..20 {
-            lobby.make_room(8).await;
-            flood.push(visit(&lobby, 66, false));
+            eviction_pool.make_room(8).await;
+            flood.push(visit(&eviction_pool, 66, false));
         }
         assert!(others.iter().all(|visit| !visit.is_finished()));
         assert_eq!(flood.iter().position(|visit| !visit.is_finished()), Some(14));

@@ -23,13 +23,13 @@ pub struct Load {
     pub network: f64,
 }
 
-pub struct Staffing {
+pub struct Autoscaler {
     most: usize,
     engaged: usize,
     easy_reviews: u32,
 }
 
-impl Staffing {
+impl Autoscaler {
     pub fn new(most: usize) -> Self {
         Self { most, engaged: 0, easy_reviews: 0 }
     }
@@ -62,9 +62,9 @@ mod tests {
     use super::*;
 
     /// The staff at each review, while the state machine and the sockets want this many cores.
-    fn offer(staffing: &mut Staffing, state_machine: f64, sockets: f64) -> Vec<usize> {
+    fn offer(autoscaler: &mut Autoscaler, state_machine: f64, sockets: f64) -> Vec<usize> {
         let review = |_| {
-            staffing.review(match staffing.engaged {
+            autoscaler.review(match autoscaler.engaged {
                 0 => Load { home: (state_machine + sockets).min(1.0), network: 0.0 },
                 count => Load { home: state_machine, network: sockets.min(count as f64) },
             })
@@ -74,20 +74,22 @@ mod tests {
 
     #[test]
     fn threads_come_quickly_with_a_load_and_leave_slowly_after_it() {
-        let mut staffing = Staffing::new(4);
-        assert_eq!(offer(&mut staffing, 0.3, 0.4), [0; 100]);
-        assert_eq!(offer(&mut staffing, 0.5, 2.0)[..4], [1, 2, 3, 3]);
+        let mut autoscaler = Autoscaler::new(4);
+        assert_eq!(offer(&mut autoscaler, 0.3, 0.4), [0; 100]);
+        assert_eq!(offer(&mut autoscaler, 0.5, 2.0)[..4], [1, 2, 3, 3]);
 
-        let afterwards = offer(&mut staffing, 0.1, 0.1);
+        let afterwards = offer(&mut autoscaler, 0.1, 0.1);
         assert_eq!((afterwards[5], afterwards[99]), (3, 0));
     }
 
     #[test]
     fn any_steady_load_settles_within_the_limit() {
         for (start, tenths) in (0..=3).flat_map(|start| (0..50).map(move |it| (start, it))) {
-            let mut staffing = Staffing { engaged: start, ..Staffing::new(3) };
-            let staff = offer(&mut staffing, 0.2, f64::from(tenths) / 10.0);
-            assert!(staff[50..].iter().all(|&count| count == staff[50] && count <= 3));
+            let mut autoscaler = Autoscaler { engaged: start, ..Autoscaler::new(3) };
+            let thread_counts = offer(&mut autoscaler, 0.2, f64::from(tenths) / 10.0);
+            assert!(
+                thread_counts[50..].iter().all(|&count| count == thread_counts[50] && count <= 3)
+            );
         }
     }
 }

@@ -9,13 +9,13 @@
 use std::time::Duration;
 
 /// The limit is reconsidered this often.
-pub const SPELL: Duration = Duration::from_millis(250);
+pub const INTERVAL: Duration = Duration::from_millis(250);
 /// Fewer in a spell are their clients' own trouble.
 const MANY_LOST_WRITES: u32 = 8;
 const LEAST_WASTED_BYTES: u64 = 256 << 10;
 const WASTED_ONE_IN: u64 = 8;
 /// Ten seconds.
-const CALM_SPELLS: u32 = 40;
+const CALM_INTERVALS: u32 = 40;
 /// What may be on its way, as a share of what the link delivers in a spell.
 const WINDOW_SHARE: f64 = 0.5;
 const LEAST_WINDOW_BYTES: f64 = (2 << 20) as f64;
@@ -27,7 +27,7 @@ const GROWTH: f64 = 1.25;
 
 /// What became of large writes in one spell.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Spell {
+pub struct IntervalStats {
     pub received_bytes: u64,
     /// They began to arrive, and then ran out of time or lost their connection.
     pub lost_writes: u32,
@@ -39,29 +39,34 @@ pub struct Spell {
     pub has_queue: bool,
 }
 
-pub struct Jam {
-    best_spell_bytes: f64,
+pub struct Congestion {
+    best_interval_bytes: f64,
     window_bytes: f64,
-    calm_spells: u32,
+    calm_intervals: u32,
 }
 
-impl Jam {
+impl Congestion {
     /// The jam that there is after one more spell.
-    pub fn after(before: Option<Self>, spell: Spell) -> Option<Self> {
-        let received = spell.received_bytes as f64;
-        if spell.is_wasteful() {
+    pub fn after(before: Option<Self>, interval: IntervalStats) -> Option<Self> {
+        let received = interval.received_bytes as f64;
+        if interval.is_wasteful() {
             let window_bytes = window_for(received);
-            return Some(Self { best_spell_bytes: received, window_bytes, calm_spells: 0 });
+            return Some(Self { best_interval_bytes: received, window_bytes, calm_intervals: 0 });
         }
         let before = before?;
-        let best_spell_bytes = received.max(before.best_spell_bytes * MEMORY);
-        let window_bytes = match spell.has_queue && received <= best_spell_bytes * BUSY_SHARE {
+        let best_interval_bytes = received.max(before.best_interval_bytes * MEMORY);
+        let window_bytes = match interval.has_queue && received <= best_interval_bytes * BUSY_SHARE
+        {
             true => before.window_bytes * GROWTH,
-            false => window_for(best_spell_bytes).max(before.window_bytes / GROWTH),
+            false => window_for(best_interval_bytes).max(before.window_bytes / GROWTH),
         };
-        let is_calm = spell.lost_writes + spell.expired_writes == 0;
-        let calm_spells = if is_calm { before.calm_spells + 1 } else { 0 };
-        (calm_spells < CALM_SPELLS).then_some(Self { best_spell_bytes, window_bytes, calm_spells })
+        let is_calm = interval.lost_writes + interval.expired_writes == 0;
+        let calm_intervals = if is_calm { before.calm_intervals + 1 } else { 0 };
+        (calm_intervals < CALM_INTERVALS).then_some(Self {
+            best_interval_bytes,
+            window_bytes,
+            calm_intervals,
+        })
     }
 
     pub fn window_bytes(&self) -> u64 {
@@ -69,15 +74,15 @@ impl Jam {
     }
 }
 
-impl Spell {
+impl IntervalStats {
     fn is_wasteful(&self) -> bool {
         self.lost_writes >= MANY_LOST_WRITES
             && self.wasted_bytes >= LEAST_WASTED_BYTES.max(self.received_bytes / WASTED_ONE_IN)
     }
 }
 
-fn window_for(spell_bytes: f64) -> f64 {
-    (spell_bytes * WINDOW_SHARE).max(LEAST_WINDOW_BYTES)
+fn window_for(interval_bytes: f64) -> f64 {
+    (interval_bytes * WINDOW_SHARE).max(LEAST_WINDOW_BYTES)
 }
 
 #[cfg(test)]
@@ -86,24 +91,32 @@ mod tests {
 
     const MB: u64 = 1_000_000;
 
-    fn losing(lost_writes: u32, wasted_bytes: u64, received_bytes: u64) -> Spell {
-        Spell { lost_writes, wasted_bytes, received_bytes, ..Spell::default() }
+    fn losing(lost_writes: u32, wasted_bytes: u64, received_bytes: u64) -> IntervalStats {
+        IntervalStats { lost_writes, wasted_bytes, received_bytes, ..IntervalStats::default() }
     }
 
-    fn queueing(received_bytes: u64) -> Spell {
-        Spell { received_bytes, expired_writes: 50, has_queue: true, ..Spell::default() }
+    fn queueing(received_bytes: u64) -> IntervalStats {
+        IntervalStats {
+            received_bytes,
+            expired_writes: 50,
+            has_queue: true,
+            ..IntervalStats::default()
+        }
     }
 
     /// Of a link that jammed while it delivered 20 MB in a spell.
-    fn window_after(spells: &[Spell]) -> Option<u64> {
-        let jam = Jam::after(None, losing(100, 10 * MB, 20 * MB));
-        spells.iter().fold(jam, |jam, &spell| Jam::after(jam, spell)).map(|it| it.window_bytes())
+    fn window_after(intervals: &[IntervalStats]) -> Option<u64> {
+        let congestion = Congestion::after(None, losing(100, 10 * MB, 20 * MB));
+        intervals
+            .iter()
+            .fold(congestion, |congestion, &interval| Congestion::after(congestion, interval))
+            .map(|it| it.window_bytes())
     }
 
     #[test]
-    fn one_slow_client_or_a_few_on_a_busy_link_or_empty_claims_are_no_jam() {
-        for spell in [losing(1, MB, MB), losing(20, MB, 100 * MB), losing(1000, 0, 0)] {
-            assert!(Jam::after(None, spell).is_none(), "{spell:?}");
+    fn one_slow_client_or_a_few_on_a_busy_link_or_empty_claims_are_not_congestion() {
+        for interval in [losing(1, MB, MB), losing(20, MB, 100 * MB), losing(1000, 0, 0)] {
+            assert!(Congestion::after(None, interval).is_none(), "{interval:?}");
         }
     }
 
@@ -122,7 +135,7 @@ mod tests {
     }
 
     #[test]
-    fn a_jam_ends_once_nothing_has_been_lost_for_ten_seconds() {
+    fn congestion_ends_once_nothing_has_been_lost_for_ten_seconds() {
         assert!(window_after(&[losing(0, 0, 20 * MB); 39]).is_some());
         assert!(window_after(&[losing(0, 0, 20 * MB); 40]).is_none());
     }

@@ -16,14 +16,14 @@ const LEAST_SIZE_TO_SWEEP: usize = 1024;
 /// Keeps the arithmetic in range, whatever is spent at whatever rate.
 const LONGEST_DEBT: Duration = Duration::from_secs(24 * 3600);
 
-pub struct Allowances<K> {
+pub struct TokenBuckets<K> {
     /// How long an allowance takes to fill, from empty.
     depth: Duration,
     full_at: HashMap<K, Instant>,
     size_to_sweep: usize,
 }
 
-impl<K: Hash + Eq> Allowances<K> {
+impl<K: Hash + Eq> TokenBuckets<K> {
     pub fn new(depth: Duration) -> Self {
         Self { depth, full_at: HashMap::new(), size_to_sweep: LEAST_SIZE_TO_SWEEP }
     }
@@ -55,22 +55,22 @@ mod tests {
 
     #[test]
     fn a_burst_is_free_and_the_rest_is_owed_however_long_the_silence_before() {
-        let (mut allowances, start) = (Allowances::new(SECOND), Instant::now());
-        assert_eq!(allowances.spend("van", 100, RATE, start), Duration::ZERO);
-        assert_eq!(allowances.spend("van", 300, RATE, start), 3 * SECOND);
-        assert_eq!(allowances.debt(&"van", start + SECOND), 2 * SECOND);
-        assert_eq!(allowances.debt(&"truck", start), Duration::ZERO);
-        assert_eq!(allowances.spend("van", 200, RATE, start + 1000 * SECOND), SECOND);
+        let (mut token_buckets, start) = (TokenBuckets::new(SECOND), Instant::now());
+        assert_eq!(token_buckets.spend("van", 100, RATE, start), Duration::ZERO);
+        assert_eq!(token_buckets.spend("van", 300, RATE, start), 3 * SECOND);
+        assert_eq!(token_buckets.debt(&"van", start + SECOND), 2 * SECOND);
+        assert_eq!(token_buckets.debt(&"truck", start), Duration::ZERO);
+        assert_eq!(token_buckets.spend("van", 200, RATE, start + 1000 * SECOND), SECOND);
     }
 
     #[test]
     fn a_stream_of_new_names_is_forgotten_but_a_debt_is_not() {
-        let (mut allowances, start) = (Allowances::new(SECOND), Instant::now());
-        allowances.spend(0, 1_000_000, RATE, start);
+        let (mut token_buckets, start) = (TokenBuckets::new(SECOND), Instant::now());
+        token_buckets.spend(0, 1_000_000, RATE, start);
         for name in 1..100_000 {
-            allowances.spend(name, 1, RATE, start + SECOND / 1000 * name);
+            token_buckets.spend(name, 1, RATE, start + SECOND / 1000 * name);
         }
-        assert!(allowances.full_at.len() <= LEAST_SIZE_TO_SWEEP);
-        assert!(allowances.debt(&0, start + 100 * SECOND) > 9000 * SECOND);
+        assert!(token_buckets.full_at.len() <= LEAST_SIZE_TO_SWEEP);
+        assert!(token_buckets.debt(&0, start + 100 * SECOND) > 9000 * SECOND);
     }
 }

@@ -32,13 +32,13 @@ pub enum Kind {
     Bulky,
 }
 
-pub struct Lane {
+pub struct BulkLimiter {
     room: Arc<Semaphore>,
     used_bytes: AtomicUsize,
     was_filled: AtomicBool,
 }
 
-impl Default for Lane {
+impl Default for BulkLimiter {
     fn default() -> Self {
         let (used_bytes, was_filled) = Default::default();
         Self { room: Arc::new(Semaphore::new(BYTES_PER_STEP)), used_bytes, was_filled }
@@ -55,7 +55,7 @@ impl Kind {
     }
 }
 
-impl Lane {
+impl BulkLimiter {
     /// Returns when the request's turn has come. It must then be sent at once.
     pub async fn enter(&self, frame_bytes: usize) {
         let cost = frame_bytes.clamp(SMALL_BYTES, BYTES_PER_STEP);

@@ -17,29 +17,30 @@ use hawser_protocol::kafka::{Request, RequestBody};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::allowances::Allowances;
+use super::token_buckets::TokenBuckets;
 
 /// An address that has been quiet may bring this much time's worth at once.
 const BURST: Duration = Duration::from_secs(300);
 /// At least this many producers are known by sight, and at most twice as many.
 const GENERATION: usize = 200_000;
 
-pub struct Newcomers {
+pub struct NewProducerLimiter {
     per_second: Option<NonZeroU64>,
     hasher: RandomState,
     state: Mutex<State>,
 }
 
 struct State {
-    allowances: Allowances<IpAddr>,
+    token_buckets: TokenBuckets<IpAddr>,
     seen: HashSet<u64>,
     seen_before: HashSet<u64>,
 }
 
-impl Newcomers {
+impl NewProducerLimiter {
     pub fn new(per_second: Option<u32>) -> Self {
         let (hasher, seen, seen_before) = Default::default();
-        let state = Mutex::new(State { allowances: Allowances::new(BURST), seen, seen_before });
+        let state =
+            Mutex::new(State { token_buckets: TokenBuckets::new(BURST), seen, seen_before });
         Self { per_second: per_second.and_then(|it| NonZeroU64::new(it.into())), hasher, state }
     }
 
@@ -63,10 +64,10 @@ impl Newcomers {
         let Some(per_second) = self.per_second else { return true };
         let (name, mut state) = (self.hasher.hash_one(name), self.state.lock());
         if !state.seen.contains(&name) && !state.seen_before.contains(&name) {
-            if !state.allowances.debt(&client, now).is_zero() {
+            if !state.token_buckets.debt(&client, now).is_zero() {
                 return false;
             }
-            state.allowances.spend(client, 1, per_second, now);
+            state.token_buckets.spend(client, 1, per_second, now);
         }
         if state.seen.insert(name) && state.seen.len() == GENERATION {
             state.seen_before = std::mem::take(&mut state.seen);
@@ -83,15 +84,16 @@ mod tests {
     #[test]
     fn by_default_a_whole_fleet_may_come_at_once_and_come_back_beside_a_flood() {
         const FLEET: u64 = 60_000;
-        let newcomers = Newcomers::new(ClientLimits::default().new_producers_per_second);
+        let new_producers =
+            NewProducerLimiter::new(ClientLimits::default().new_producers_per_second);
         let (depot, elsewhere) = (IpAddr::from([127, 0, 0, 1]), IpAddr::from([127, 0, 0, 2]));
         let now = Instant::now();
-        assert!((0..FLEET).all(|id| newcomers.greet(depot, id, now)));
+        assert!((0..FLEET).all(|id| new_producers.greet(depot, id, now)));
 
-        let refused = (FLEET..1_000_000).find(|id| !newcomers.greet(depot, id, now)).unwrap();
-        assert!((0..FLEET).all(|id| newcomers.greet(depot, id, now)));
-        assert!(newcomers.greet(elsewhere, u64::MAX, now));
-        assert!(!newcomers.greet(depot, refused, now));
-        assert!(newcomers.greet(depot, refused, now + Duration::from_millis(10)));
+        let refused = (FLEET..1_000_000).find(|id| !new_producers.greet(depot, id, now)).unwrap();
+        assert!((0..FLEET).all(|id| new_producers.greet(depot, id, now)));
+        assert!(new_producers.greet(elsewhere, u64::MAX, now));
+        assert!(!new_producers.greet(depot, refused, now));
+        assert!(new_producers.greet(depot, refused, now + Duration::from_millis(10)));
     }
 }

@@ -28,7 +28,7 @@ const GENERATION: usize = 100_000;
 const LEAST_SIZE_TO_SWEEP: usize = 1024;
 
 #[derive(Default)]
-pub struct Guesses {
+pub struct LoginThrottle {
     /// Names are kept as hashes: one may be long, or a password typed in the wrong place.
     hasher: RandomState,
     state: Mutex<State>,
@@ -50,7 +50,7 @@ enum Queue {
     User(u64),
 }
 
-impl Guesses {
+impl LoginThrottle {
     /// Returns when the client may learn whether its password for `user` was right.
     pub async fn await_turn(&self, client: IpAddr, user: &str, is_right: bool) {
         let (address, user) = (network_of(client), self.hasher.hash_one(user));
@@ -117,10 +117,13 @@ mod tests {
     }
 
     /// Two hundred wrong passwords at once, each from this address and for this user.
-    async fn attack(guesses: &Arc<Guesses>, guess: impl Fn(u8) -> (u8, String)) -> JoinSet<()> {
+    async fn attack(
+        throttle: &Arc<LoginThrottle>,
+        guess: impl Fn(u8) -> (u8, String),
+    ) -> JoinSet<()> {
         let attempts = (0..200).map(guess).map(|(from, user)| {
-            let guesses = Arc::clone(guesses);
-            async move { guesses.await_turn(host(from), &user, false).await }
+            let throttle = Arc::clone(throttle);
+            async move { throttle.await_turn(host(from), &user, false).await }
         });
         let attempts = attempts.collect();
         tokio::time::sleep(Duration::from_millis(1)).await;
@@ -143,17 +146,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_guesser_holds_up_neither_its_victim_elsewhere_nor_other_users_beside_it() {
-        let guesses = Arc::default();
-        let _attack = attack(&guesses, |_| (66, "admin".into())).await;
-        assert!(time_of(guesses.await_turn(host(1), "admin", true)).await <= 2 * INTERVAL);
-        assert!(time_of(guesses.await_turn(host(66), "truck", true)).await <= 2 * INTERVAL);
+        let throttle = Arc::default();
+        let _attack = attack(&throttle, |_| (66, "admin".into())).await;
+        assert!(time_of(throttle.await_turn(host(1), "admin", true)).await <= 2 * INTERVAL);
+        assert!(time_of(throttle.await_turn(host(66), "truck", true)).await <= 2 * INTERVAL);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_swarm_does_not_hold_up_a_user_at_its_usual_address() {
-        let guesses = Arc::<Guesses>::default();
-        guesses.await_turn(host(250), "admin", true).await;
-        let _attack = attack(&guesses, |number| (number, "admin".into())).await;
-        assert_eq!(time_of(guesses.await_turn(host(250), "admin", true)).await, Duration::ZERO);
+        let throttle = Arc::<LoginThrottle>::default();
+        throttle.await_turn(host(250), "admin", true).await;
+        let _attack = attack(&throttle, |number| (number, "admin".into())).await;
+        assert_eq!(time_of(throttle.await_turn(host(250), "admin", true)).await, Duration::ZERO);
     }
 }
