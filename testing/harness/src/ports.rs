@@ -55,7 +55,7 @@ fn claim(block: u16) -> Option<File> {
     (block..block + BLOCK_PORTS).all(|port| probe(port).is_ok()).then_some(lock)
 }
 
-/// Binds and never listens. A process that another thread is starting has a replica of our socket
+/// Binds and never listens. A process that another thread is starting has a copy of our socket
 /// until it execs, and only a socket that listens would keep the port from its owner meanwhile.
 fn probe(port: u16) -> rustix::io::Result<()> {
     let socket = socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;

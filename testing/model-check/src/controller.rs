@@ -68,15 +68,15 @@ impl State {
         if self.metadata.target == Some(TARGET) {
             offer(ControllerAction::CancelMove);
         }
-        for (broker, replica_id) in
-            brokers().zip(&self.replicas).filter(|(_, replica_id)| !replica_id.is_lost)
+        for (broker, replica) in
+            brokers().zip(&self.replicas).filter(|(_, replica)| !replica.is_lost)
         {
-            if let Some(reign) = replica_id.reign.filter(|reign| reign.is_current) {
-                let about =
-                    |replica: Broker| match self.metadata.replica_states[usize::from(replica)]? {
-                        ReplicaState::InSync => Some(Proposal::Drop(replica)),
-                        _ => reign.is_level(replica).then_some(Proposal::Join(replica)),
-                    };
+            if let Some(reign) = replica.reign.filter(|reign| reign.is_current) {
+                let about = |other: Broker| match self.metadata.replica_states[usize::from(other)]?
+                {
+                    ReplicaState::InSync => Some(Proposal::Drop(other)),
+                    _ => reign.is_level(other).then_some(Proposal::Join(other)),
+                };
                 let proposals = brokers().filter_map(about).chain([Proposal::ReleaseSuspects]);
                 proposals.map(ControllerAction::Grant).for_each(&mut offer);
             }
@@ -84,7 +84,7 @@ impl State {
                 offer(ControllerAction::Restart(broker, Restart::Clean));
                 offer(ControllerAction::Restart(broker, Restart::Unclean));
             }
-            if self.image.is_some_and(|(of, disk)| of == broker && disk != replica_id.disk) {
+            if self.image.is_some_and(|(of, disk)| of == broker && disk != replica.disk) {
                 offer(ControllerAction::Restart(broker, Restart::Old));
             }
             if self.left.lost_disks > 0 {
@@ -121,12 +121,9 @@ impl State {
             }
             ControllerAction::FailDisk(broker) => {
                 self.left.failed_disks -= 1;
-                let replica_id = self.lose_disk(broker, &mut outlook);
-                self.witnessed = self.witnessed.max(replica_id.committed.end);
-                rules::raise_known_committed(
-                    &mut partition,
-                    final_commit(check, replica_id).unpack(),
-                );
+                let replica = self.lose_disk(broker, &mut outlook);
+                self.witnessed = self.witnessed.max(replica.committed.end);
+                rules::raise_known_committed(&mut partition, final_commit(check, replica).unpack());
             }
             ControllerAction::CancelMove => {
                 let original =
@@ -147,7 +144,7 @@ impl State {
     fn lose_disk(&mut self, broker: Broker, outlook: &mut Outlook) -> ModelReplica {
         outlook.gone[usize::from(broker)] = true;
         std::mem::replace(
-            self.replica_id(broker),
+            self.replica_mut(broker),
             ModelReplica { is_lost: true, ..Default::default() },
         )
     }
@@ -157,13 +154,13 @@ impl State {
         if self.metadata.leader.is_some() {
             return;
         }
-        for (slot, replica_id) in self.replicas.iter_mut().enumerate() {
-            let state = self.metadata.replica_states[slot].filter(|_| !replica_id.is_lost);
+        for (slot, replica) in self.replicas.iter_mut().enumerate() {
+            let state = self.metadata.replica_states[slot].filter(|_| !replica.is_lost);
             if outlook.away[slot] {
                 outlook.gone[slot] |= check.has(Weakness::ElectALoneDoubtfulReplica);
             } else if matches!(state, Some(ReplicaState::Doubtful | ReplicaState::Behind)) {
-                (replica_id.epoch, replica_id.reign) = (self.metadata.epoch, None);
-                outlook.reports[slot] = Some(report(check, replica_id.disk));
+                (replica.epoch, replica.reign) = (self.metadata.epoch, None);
+                outlook.reports[slot] = Some(report(check, replica.disk));
             }
         }
     }
@@ -194,14 +191,14 @@ impl State {
     fn restart(&mut self, check: &Check, broker: Broker, how: Restart) -> Reopening {
         if how == Restart::Old {
             self.left.old_disks -= 1;
-            self.replica_id(broker).disk = self.image.take().expect("there is an image").1;
+            self.replica_mut(broker).disk = self.image.take().expect("there is an image").1;
         } else {
             self.left.restarts -= 1;
         }
         // It registers before it does anything else, and so learns the latest epoch.
-        (self.replica_id(broker).epoch, self.replica_id(broker).reign) =
+        (self.replica_mut(broker).epoch, self.replica_mut(broker).reign) =
             (self.metadata.epoch, None);
-        self.replica_id(broker).committed = Position::default();
+        self.replica_mut(broker).committed = Position::default();
         self.reigns().for_each(|reign| reign.follower_restarted(broker));
         match how == Restart::Clean || check.has(Weakness::TrustAnUncleanDisk) {
             true => Reopening::Intact,
@@ -220,11 +217,11 @@ fn report(check: &Check, disk: Disk) -> Report {
     Report { position, committed, complete: true }
 }
 
-fn final_commit(check: &Check, replica_id: ModelReplica) -> Position {
+fn final_commit(check: &Check, replica: ModelReplica) -> Position {
     match check.weakness {
         Some(Weakness::IgnoreFinalCommits) => Position::default(),
-        Some(Weakness::WitnessTheUncommitted) => replica_id.disk.position(),
-        _ => replica_id.committed,
+        Some(Weakness::WitnessTheUncommitted) => replica.disk.position(),
+        _ => replica.committed,
     }
 }
 
@@ -239,7 +236,7 @@ impl Metadata {
     }
 
     fn of(partition: &Partition) -> Self {
-        let broker = |replica_id: ReplicaId| replica_id.get() as Broker;
+        let broker = |id: ReplicaId| id.get() as Broker;
         let state = |slot| Some(partition.replica(replica_id(slot as Broker))?.state);
         Self {
             epoch: partition.epoch.get() as u8,

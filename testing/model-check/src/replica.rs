@@ -40,42 +40,42 @@ pub enum ReplicaAction {
 
 impl State {
     pub fn replica_actions(&self, actions: &mut Vec<Action>) {
-        for (broker, replica_id) in
-            brokers().zip(&self.replicas).filter(|(_, replica_id)| !replica_id.is_lost)
+        for (broker, replica) in
+            brokers().zip(&self.replicas).filter(|(_, replica)| !replica.is_lost)
         {
             let mut offer = |action| actions.push(Action::Copy(broker, action));
-            if replica_id.reign.map_or(self.metadata.leader == Some(broker), |it| !it.is_current) {
+            if replica.reign.map_or(self.metadata.leader == Some(broker), |it| !it.is_current) {
                 offer(ReplicaAction::Learn);
             }
             if self.image.is_none() && self.left.old_disks > 0 {
                 offer(ReplicaAction::Image);
             }
             for (leader, other) in brokers().zip(&self.replicas).filter(|it| it.0 != broker) {
-                if other.reign.is_some_and(|reign| reign.epoch >= replica_id.epoch) {
+                if other.reign.is_some_and(|reign| reign.epoch >= replica.epoch) {
                     offer(ReplicaAction::Follow(leader));
                 }
             }
-            if replica_id.reign.is_some_and(|reign| reign.log != replica_id.disk.log) {
+            if replica.reign.is_some_and(|reign| reign.log != replica.disk.log) {
                 offer(ReplicaAction::Sync);
             }
-            if replica_id.reign.is_some() && self.left.writes > 0 {
+            if replica.reign.is_some() && self.left.writes > 0 {
                 offer(ReplicaAction::Append);
             }
         }
     }
 
     pub fn act_as_replica(&mut self, check: &Check, broker: Broker, action: ReplicaAction) {
-        let replica_id = &mut self.replicas[usize::from(broker)];
-        match (action, &mut replica_id.reign) {
+        let replica = &mut self.replicas[usize::from(broker)];
+        match (action, &mut replica.reign) {
             (ReplicaAction::Learn, _) => self.learn(check, broker),
             (ReplicaAction::Follow(leader), _) => self.follow(check, broker, leader),
-            (ReplicaAction::Image, _) => self.image = Some((broker, replica_id.disk)),
+            (ReplicaAction::Image, _) => self.image = Some((broker, replica.disk)),
             (ReplicaAction::Append, Some(reign)) => {
                 reign.log.push(Record { epoch: reign.epoch, value: self.left.writes });
                 self.left.writes -= 1;
             }
             (ReplicaAction::Sync, Some(reign)) => {
-                replica_id.disk.log = reign.log;
+                replica.disk.log = reign.log;
                 reign.durable[usize::from(broker)] = Some(reign.log.end);
             }
             (_, None) => unreachable!("only a leader is offered {action:?}"),
@@ -95,26 +95,26 @@ impl State {
             let unheeded = reign.durable.iter_mut().zip(reign.awaited).filter(|it| !it.1);
             unheeded.for_each(|(durable, _)| *durable = None);
         }
-        let reigning = self.replicas.map(|replica_id| replica_id.reign.map(|reign| reign.epoch));
-        for replica_id in &mut self.replicas {
-            let shunned = reigning.iter().flatten().filter(|&&epoch| epoch < replica_id.epoch);
-            replica_id.epoch = shunned.max().map_or(0, |epoch| epoch + 1);
+        let reigning = self.replicas.map(|replica| replica.reign.map(|reign| reign.epoch));
+        for replica in &mut self.replicas {
+            let shunned = reigning.iter().flatten().filter(|&&epoch| epoch < replica.epoch);
+            replica.epoch = shunned.max().map_or(0, |epoch| epoch + 1);
             if self.left.failed_disks == 0 {
-                replica_id.committed = Position::default();
+                replica.committed = Position::default();
             }
         }
     }
 
     /// Every leader acknowledges all that it may, as soon as it may.
     fn commit(&mut self) {
-        for replica_id in &mut self.replicas {
-            let Some(reign) = &mut replica_id.reign else { continue };
+        for replica in &mut self.replicas {
+            let Some(reign) = &mut replica.reign else { continue };
             let awaited = reign.durable.iter().zip(reign.awaited).filter(|(_, awaited)| *awaited);
             let ends = awaited.map(|(end, _)| end.map(|end| Offset::new(end.into())));
             let limit = commit::limit(reign.ceiling, ends).map_or(0, |limit| limit.get() as u8);
             reign.committed = reign.committed.max(limit);
-            if limit > replica_id.committed.end {
-                replica_id.committed = Position { epoch: reign.epoch, end: limit };
+            if limit > replica.committed.end {
+                replica.committed = Position { epoch: reign.epoch, end: limit };
             }
             let committed = reign.log.up_to(reign.committed);
             if committed.starts_with(self.acknowledged) {
@@ -127,16 +127,16 @@ impl State {
 
     fn learn(&mut self, check: &Check, broker: Broker) {
         let metadata = self.metadata;
-        let replica_id = self.replica_id(broker);
-        replica_id.epoch = metadata.epoch;
-        replica_id.reign.take_if(|reign| reign.epoch != metadata.epoch);
+        let replica = self.replica_mut(broker);
+        replica.epoch = metadata.epoch;
+        replica.reign.take_if(|reign| reign.epoch != metadata.epoch);
         if metadata.leader != Some(broker) {
             return;
         }
-        replica_id.disk.adopted = metadata.epoch;
-        let (epoch, log) = (metadata.epoch, replica_id.disk.log);
+        replica.disk.adopted = metadata.epoch;
+        let (epoch, log) = (metadata.epoch, replica.disk.log);
         let fresh = Reign { epoch, log, epoch_start: log.end, ..Reign::default() };
-        let reign = replica_id.reign.get_or_insert(fresh);
+        let reign = replica.reign.get_or_insert(fresh);
         reign.durable[usize::from(broker)] = Some(log.end);
         reign.is_current = true;
         reign.ceiling = match check.has(Weakness::CommitBelowTheMinimum) {
@@ -154,27 +154,27 @@ impl State {
     }
 
     fn follow(&mut self, check: &Check, broker: Broker, leader: Broker) {
-        let mut reign = self.replica_id(leader).reign.expect("only a leader is followed");
-        let replica_id = self.replica_id(broker);
-        let (common, log) = (replica_id.disk.log.common_end(&reign.log), &mut replica_id.disk.log);
-        let may_adopt = replica_id.disk.adopted != reign.epoch && common >= reign.epoch_start;
+        let mut reign = self.replica_mut(leader).reign.expect("only a leader is followed");
+        let replica = self.replica_mut(broker);
+        let (common, log) = (replica.disk.log.common_end(&reign.log), &mut replica.disk.log);
+        let may_adopt = replica.disk.adopted != reign.epoch && common >= reign.epoch_start;
         let is_hasty = check.has(Weakness::FollowWithoutAdopting);
         if common < log.end || (may_adopt && !is_hasty) {
             *log = log.up_to(common);
         } else if let Some(&next) = reign.log.records().get(usize::from(common)) {
             log.push(next);
         }
-        (replica_id.epoch, replica_id.reign) = (reign.epoch, None);
+        (replica.epoch, replica.reign) = (reign.epoch, None);
         let has_adopted = log.end >= reign.epoch_start;
         if has_adopted && !is_hasty {
-            replica_id.disk.adopted = reign.epoch;
+            replica.disk.adopted = reign.epoch;
         }
         reign.durable[usize::from(broker)] = (has_adopted || is_hasty).then_some(log.end);
         let told = log.up_to(reign.committed);
-        replica_id.committed =
-            replica_id.committed.max(Position { epoch: told.last_epoch(), end: told.end });
+        replica.committed =
+            replica.committed.max(Position { epoch: told.last_epoch(), end: told.end });
         reign.is_outdated[usize::from(broker)] = false;
-        self.replica_id(leader).reign = Some(reign);
+        self.replica_mut(leader).reign = Some(reign);
     }
 }
 

@@ -98,12 +98,12 @@ impl State {
         }
     }
 
-    pub fn replica_id(&mut self, broker: Broker) -> &mut ModelReplica {
+    pub fn replica_mut(&mut self, broker: Broker) -> &mut ModelReplica {
         &mut self.replicas[usize::from(broker)]
     }
 
     pub fn reigns(&mut self) -> impl Iterator<Item = &mut Reign> {
-        self.replicas.iter_mut().filter_map(|replica_id| replica_id.reign.as_mut())
+        self.replicas.iter_mut().filter_map(|replica| replica.reign.as_mut())
     }
 
     /// Also true if there is no leader.
@@ -113,13 +113,13 @@ impl State {
     }
 
     pub fn holders_reach_known_committed(&self) -> bool {
-        self.replicas.iter().zip(self.metadata.replica_states).all(|(replica_id, state)| {
-            let is_holder = !replica_id.is_lost && state.is_some_and(ReplicaState::is_holder);
-            !is_holder || replica_id.disk.position() >= self.metadata.known_committed
+        self.replicas.iter().zip(self.metadata.replica_states).all(|(replica, state)| {
+            let is_holder = !replica.is_lost && state.is_some_and(ReplicaState::is_holder);
+            !is_holder || replica.disk.position() >= self.metadata.known_committed
         })
     }
 
-    /// Counts only replicas: a replica that has left is deleted.
+    /// Counts only the replicas that the partition lists, since one that has left is deleted.
     pub fn disks_with_everything(&self) -> usize {
         let replicas =
             self.replicas.iter().zip(self.metadata.replica_states).filter(|it| it.1.is_some());

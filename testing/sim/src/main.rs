@@ -50,7 +50,7 @@ enum Command {
         #[arg(long, default_value_t = 1250)]
         link_mb_per_s: u64,
     },
-    /// Plants each known bug in a scratch replica of the source, and shows that a run catches it.
+    /// Plants each known bug in a scratch copy of the source, and shows that a run catches it.
     Plant {
         /// Only the bugs of these names.
         bugs: Vec<String>,

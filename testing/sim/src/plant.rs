@@ -9,7 +9,7 @@
 //! what replaces it
 //! ```
 //!
-//! They are made in a scratch replica under `target/`, never in the source itself.
+//! They are made in a scratch copy under `target/`, never in the source itself.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -66,8 +66,8 @@ impl Bug {
     }
 }
 
-/// Builds the scratch replica and runs it. Returns the lowest seed that fails and why, or else a
-/// story that fails.
+/// Builds the scratch copy and runs it. Returns the lowest seed that fails and why, or else a story
+/// that fails.
 fn first_failure(scratch: &Path, seeds: u64) -> Result<Option<String>> {
     let output = Command::new("cargo")
         .current_dir(scratch)
@@ -104,7 +104,7 @@ pub fn plant(names: &[String], seeds: u64) -> Result<bool> {
     bugs.retain(|bug| names.is_empty() || names.contains(&bug.name));
     ensure!(bugs.len() >= names.len(), "each name must be that of a file in {PACKAGE}/planted");
     let (scratch, mut caught) = (repository().join("target/planted"), 0);
-    replica_changes(&repository(), &scratch)?;
+    copy_changes(&repository(), &scratch)?;
     let failure = first_failure(&scratch, seeds)?;
     ensure!(failure.is_none(), "even with no bug planted, {}", failure.unwrap_or_default());
     for bug in &bugs {
@@ -117,19 +117,19 @@ pub fn plant(names: &[String], seeds: u64) -> Result<bool> {
 }
 
 /// Leaves unchanged files alone, so that cargo rebuilds only what it must.
-fn replica_changes(from: &Path, to: &Path) -> Result<()> {
+fn copy_changes(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
-        let (name, replica_id) = (entry.file_name(), to.join(entry.file_name()));
+        let (name, target) = (entry.file_name(), to.join(entry.file_name()));
         if entry.file_type()?.is_dir()
             && !["target", ".git", "node_modules"].iter().any(|it| name == *it)
         {
-            replica_changes(&entry.path(), &replica_id)?;
+            copy_changes(&entry.path(), &target)?;
         } else if entry.path().extension().is_some() && entry.file_type()?.is_file() {
             let contents = fs::read(entry.path())?;
-            if fs::read(&replica_id).ok().as_ref() != Some(&contents) {
-                fs::write(replica_id, contents)?;
+            if fs::read(&target).ok().as_ref() != Some(&contents) {
+                fs::write(target, contents)?;
             }
         }
     }

@@ -18,7 +18,7 @@ use crate::plan::{Plan, Workload};
 use crate::world::Sim;
 
 /// How long each stage of recovery may take once faults have stopped, beyond what it would take to
-/// replica all that was written, one batch at a time.
+/// copy all that was written, one batch at a time.
 const RECOVERY_BOUND: Duration = seconds(90);
 
 pub struct Outcome {

@@ -213,7 +213,7 @@ pub enum Event {
         log: Log,
     },
     /// A replica as it lay on a stopped broker's disk.
-    Copy {
+    Replica {
         topic: u32,
         index: i32,
         broker: i32,

@@ -183,7 +183,7 @@ fn dump(cluster: &str, broker: u32, disks: &[PathBuf], out: &Path) -> Result<()>
     for disk in disks {
         replicas::read(disk, cluster, broker)?
             .into_iter()
-            .for_each(|replica_id| pen.replica_id(date(replica_id)));
+            .for_each(|replica| pen.write_dated(date(replica)));
     }
     pen.flush()
 }

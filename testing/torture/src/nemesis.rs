@@ -51,7 +51,7 @@ pub struct Nemesis {
     floods: BTreeMap<u32, Vec<TcpStream>>,
     /// The nodes that are meant not to be running.
     stopped: BTreeSet<u32>,
-    is_corrupted: usize,
+    corruptions: usize,
     /// What every command needs to be let in.
     login: Vec<String>,
 }
@@ -87,7 +87,7 @@ impl Nemesis {
             clocks,
             floods,
             stopped: BTreeSet::new(),
-            is_corrupted: 0,
+            corruptions: 0,
             login,
         };
         // Nodes get their clocks, and the marks by which the network tells them apart, when we

@@ -212,7 +212,7 @@ impl Trial {
         self.protected_without(&[])?;
         for disk in std::mem::take(&mut self.corrupt) {
             self.wait(&format!("the corruption on {disk:?} to be repaired"), || {
-                self.corrupt_on(disk)
+                self.corruption_on(disk)
             })?;
         }
         Ok(())
@@ -234,11 +234,11 @@ impl Trial {
     }
 
     /// A story about corruption proves nothing if there was no such file to spoil.
-    pub fn expect_is_corrupted(&self, count: usize) -> Result<()> {
+    pub fn expect_corruptions(&self, count: usize) -> Result<()> {
         ensure!(
-            self.nemesis.is_corrupted() == count,
+            self.nemesis.corruptions() == count,
             "corruption struck only {} times",
-            self.nemesis.is_corrupted()
+            self.nemesis.corruptions()
         );
         Ok(())
     }
@@ -262,7 +262,7 @@ impl Trial {
     }
 
     /// Looks at a duplicate, so that the broker must find the corruption by itself.
-    fn corrupt_on(&self, disk: DiskAt) -> Option<String> {
+    fn corruption_on(&self, disk: DiskAt) -> Option<String> {
         const LOOK_INTERVAL: Duration = Duration::from_secs(1);
         let duplicate = self.nemesis.path(disk).with_extension("duplicate");
         let found = self.nemesis.duplicate(disk, &duplicate).and_then(|()| {

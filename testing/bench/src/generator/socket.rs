@@ -30,7 +30,7 @@ impl Socket {
         })
     }
 
-    /// Replicas only what the kernel does not take at once.
+    /// Copies only what the kernel does not take at once.
     pub fn send(&mut self, frame: &[u8]) -> io::Result<()> {
         if let Some(tls) = &mut self.tls {
             return tls.encrypt(frame).and_then(|()| tls.flush(&self.stream));

@@ -62,7 +62,7 @@ pub struct Context<'a> {
     pub shared: &'a Shared,
     pub now: Micros,
     pub tally: Tally,
-    /// This thread's own replica, so that threads do not contend for its reference count.
+    /// This thread's own copy, so that threads do not contend for its reference count.
     pub topic: TopicName,
     pub batches: BytesMut,
     pub frame: BytesMut,

@@ -139,16 +139,14 @@ impl Checks {
     }
 
     pub(crate) fn disk_opened(&mut self, node: NodeId, disk_session: Nonce, recovered: &Recovered) {
-        let found = recovered
-            .replicas
-            .iter()
-            .map(|replica_id| (replica_id.replica_id, Log::recovered(replica_id)));
+        let found =
+            recovered.replicas.iter().map(|replica| (replica.replica_id, Log::recovered(replica)));
         let found: BTreeMap<ReplicaId, Log> = found.collect();
         let shadow = self.disks.entry(recovered.disk).or_default();
         // A full disk removes a deleted replica's files before it can note the deletion.
-        let is_hurt = |replica_id: &RecoveredReplica| {
-            replica_id.lost_tail
-                || replica_id.state.is_none() && !shadow.deleted.contains(&replica_id.replica_id)
+        let is_hurt = |replica: &RecoveredReplica| {
+            replica.lost_tail
+                || replica.state.is_none() && !shadow.deleted.contains(&replica.replica_id)
         };
         let hurt = recovered.lossy || recovered.replicas.iter().any(is_hurt);
         assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone corrupt {recovered:?}");
@@ -209,7 +207,10 @@ impl Checks {
         let Some(partition) = logs.get(&replica_id).map(|log| log.partition) else {
             let is_replica =
                 self.cluster().partitions().any(|(_, it)| it.replica(replica_id).is_some());
-            assert!(!is_replica, "replica {replica_id} was deleted while a replica");
+            assert!(
+                !is_replica,
+                "replica {replica_id} was deleted while its partition still lists it"
+            );
             self.disks.entry(disk).or_default().deleted.push(replica_id);
             return self.coverage.count("log: replica deleted");
         };

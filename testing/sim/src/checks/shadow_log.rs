@@ -23,17 +23,10 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn recovered(replica_id: &RecoveredReplica) -> Self {
-        let RecoveredReplica { partition, start, committed, adopted, .. } = *replica_id;
-        let uncommitted = replica_id.uncommitted.iter().map(Entry::of).collect();
-        Self {
-            partition,
-            start,
-            committed,
-            adopted,
-            uncommitted,
-            missing: replica_id.missing.clone(),
-        }
+    pub fn recovered(replica: &RecoveredReplica) -> Self {
+        let RecoveredReplica { partition, start, committed, adopted, .. } = *replica;
+        let uncommitted = replica.uncommitted.iter().map(Entry::of).collect();
+        Self { partition, start, committed, adopted, uncommitted, missing: replica.missing.clone() }
     }
 
     pub fn end(&self) -> Offset {

@@ -18,7 +18,8 @@
 //!   One of five goes only once the cluster has been founded, which takes them all.
 //!
 //! A failure or an older disk is forgiven once the replica is in sync again. Corruption may lie
-//! undiscovered for any time, so it is held against a replica for as long as that is a replica.
+//! undiscovered for any time, so it is held against a replica for as long as its partition lists
+//! it.
 
 use hawser_model::metadata::{Broker, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId, PartitionId, ReplicaId};

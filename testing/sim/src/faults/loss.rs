@@ -97,8 +97,8 @@ impl Losses {
         }
         count(sim, bay, "fault: corruption", "fault: corruption on a controller");
         self.corrupt.push(bay);
-        // The scrub finds some corruption, and recovery the rest. A controller's would lie in wait,
-        // and cost it all that it wrote meanwhile.
+        // The scrub finds some of the corruption, and recovery the rest. A controller's would lie
+        // in wait, and cost it all that it wrote meanwhile.
         if matches!(bay, Bay::Store(_)) || sim.dice.chance(0.4) {
             take_down(sim, bay.node(), lasts);
         }

@@ -1,4 +1,4 @@
-//! Disks that fail, hang, fill, corruption, or come back without what they had.
+//! Disks that fail, hang, fill, become corrupt, or come back without what they had.
 
 use hawser_model::metadata::{DiskState, Replica};
 use hawser_protocol::peer::admin::Request;
@@ -133,7 +133,7 @@ fn a_replica_that_is_corrupted_while_its_deletion_waits_for_the_disk_is_deleted_
 }
 
 #[test]
-fn corrupt_in_any_kind_of_file_is_never_served_and_is_repaired() {
+fn corruption_in_any_kind_of_file_is_never_served_and_is_repaired() {
     for kind in [".segment", ".index", ".checkpoint", ".journal"] {
         let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
         let history = write_history(&mut sim, &mut truck, 40);
@@ -147,7 +147,7 @@ fn corrupt_in_any_kind_of_file_is_never_served_and_is_repaired() {
 }
 
 #[test]
-fn the_scrub_repairs_corrupt_that_nobody_reads() {
+fn the_scrub_repairs_corruption_that_nobody_reads() {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     let history = write_history(&mut sim, &mut truck, 40);
     sim.run_for(seconds(5));
@@ -159,7 +159,7 @@ fn the_scrub_repairs_corrupt_that_nobody_reads() {
 }
 
 #[test]
-fn replicas_that_corrupt_in_different_places_mend_one_another() {
+fn replicas_that_are_corrupt_in_different_places_repair_one_another() {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     let history = write_history(&mut sim, &mut truck, 40);
     sim.run_for(seconds(5));

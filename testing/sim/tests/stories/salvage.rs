@@ -195,11 +195,11 @@ fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very
 }
 
 #[test]
-fn a_replica_of_one_controllers_disk_is_good_for_its_very_last_decision() {
+fn a_backup_of_one_controllers_disk_is_good_for_its_very_last_decision() {
     let mut sim = Sim::with_brokers(3);
     let [copied, _] = leave_one_behind(&mut sim);
     let scans = sim.create_partition([A, B, C]);
-    let replica_id = sim.back_up(Bay::Store(copied));
+    let backup = sim.back_up(Bay::Store(copied));
     CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
     start_all(&mut sim);
     assert!(carries_on(&mut sim));
@@ -210,7 +210,7 @@ fn a_replica_of_one_controllers_disk_is_good_for_its_very_last_decision() {
 
     black_out_brokers(&mut sim);
     lose(&mut sim, &CONTROLLERS);
-    sim.put_back(Bay::Store(copied), &replica_id);
+    sim.put_back(Bay::Store(copied), &backup);
     start_all(&mut sim);
     assert!(carries_on(&mut sim));
     assert_eq!(sim.consume(scans), ["kept"]);

@@ -22,9 +22,9 @@ pub struct Facts<'a> {
     pub writes: BTreeMap<&'a Tag, Write<'a>>,
     pub served: BTreeMap<&'a Partition, Served<'a>>,
     /// Those of the topics that the recorder made.
-    pub replicas: Vec<Copy<'a>>,
+    pub replicas: Vec<FinalReplica<'a>>,
     /// Those of other topics, such as the coordinators' own, by partition.
-    pub other_replicas: BTreeMap<Partition, Vec<Copy<'a>>>,
+    pub other_replicas: BTreeMap<Partition, Vec<FinalReplica<'a>>>,
     pub deleted_topics: BTreeSet<&'a str>,
     pub lifetimes: BTreeMap<&'a Partition, Vec<Lifetime<'a>>>,
     pub producer_expiry: Duration,
@@ -55,7 +55,7 @@ pub struct Served<'a> {
     pub log: &'a Log,
 }
 
-pub struct Copy<'a> {
+pub struct FinalReplica<'a> {
     pub read: Moment,
     pub partition: Partition,
     pub broker: i32,
@@ -151,7 +151,7 @@ impl<'a> Facts<'a> {
             Event::Served { partition, brokers, log } => {
                 self.served.insert(partition, Served { read: entry.at, brokers, log });
             }
-            Event::Copy { topic, index, broker, disk, committed, log } => {
+            Event::Replica { topic, index, broker, disk, committed, log } => {
                 let served = self.served.values().map(|served| served.read).max();
                 let read = served.map_or(entry.at, |served| entry.at.min(served + LATEST_DUMP));
                 let name = self.topics.get(topic);
@@ -160,7 +160,7 @@ impl<'a> Facts<'a> {
                     Some(_) => &mut self.replicas,
                     None => self.other_replicas.entry(partition.clone()).or_default(),
                 };
-                replicas.push(Copy {
+                replicas.push(FinalReplica {
                     read,
                     partition,
                     broker: *broker,
@@ -199,8 +199,8 @@ impl<'a> Facts<'a> {
             log,
         });
         served.chain(self.replicas.iter().map(
-            |replica_id @ &Copy { ref partition, read, log, .. }| FinalLog {
-                name: replica_id.name(),
+            |replica @ &FinalReplica { ref partition, read, log, .. }| FinalLog {
+                name: replica.name(),
                 partition,
                 read,
                 log,
@@ -231,7 +231,7 @@ impl Write<'_> {
     }
 }
 
-impl Copy<'_> {
+impl FinalReplica<'_> {
     pub fn name(&self) -> String {
         format!("{} on broker {} ({})", self.partition, self.broker, self.disk)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::facts::{Copy, Facts, FinalLog};
+use super::facts::{Facts, FinalLog, FinalReplica};
 use crate::history::{Content, Log, Stored};
 
 const REPLICAS: usize = 3;
@@ -21,9 +21,9 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
         evidence.extend(faults.map(|fault| format!("{name}: {fault}")));
     }
     for (&partition, served) in &facts.served {
-        let replicas: Vec<&Copy> =
+        let replicas: Vec<&FinalReplica> =
             facts.replicas.iter().filter(|it| it.partition == *partition).collect();
-        let mut found: Vec<i32> = replicas.iter().map(|replica_id| replica_id.broker).collect();
+        let mut found: Vec<i32> = replicas.iter().map(|replica| replica.broker).collect();
         let mut named = served.brokers.to_vec();
         found.sort_unstable();
         named.sort_unstable();
@@ -35,14 +35,13 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
         if found != named || named.len() < REPLICAS {
             evidence.push(format!("{partition} is assigned to {named:?}, and lies on {found:?}"));
         }
-        for replica_id in replicas {
+        for replica in replicas {
             let mut lifetimes = facts.lifetimes.get(partition).into_iter().flatten();
-            let may_delete = lifetimes
-                .any(|it| it.deletable.is_some_and(|at| at <= replica_id.read))
+            let may_delete = lifetimes.any(|it| it.deletable.is_some_and(|at| at <= replica.read))
                 || facts.may_compact(partition)
                     && facts.policies(partition).iter().any(|it| it.deletes);
-            let fault = difference(may_delete, served.log, replica_id.log);
-            evidence.extend(fault.map(|fault| format!("{}: {fault}", replica_id.name())));
+            let fault = difference(may_delete, served.log, replica.log);
+            evidence.extend(fault.map(|fault| format!("{}: {fault}", replica.name())));
         }
     }
     evidence
@@ -50,18 +49,14 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
 
 /// Replicas of a topic that nobody read can only be compared with one another. Coordinators write
 /// when they please, even as the cluster stops, so only what both know to be committed counts.
-fn unlike(replicas: &[Copy]) -> Vec<String> {
-    let judge = |replica_id: &Copy| {
-        let shared = replica_id.log.within(0..replica_id.committed.min(replicas[0].committed));
-        let fault = replica_id
-            .log
-            .corruption
-            .first()
-            .cloned()
-            .or_else(|| conflict(replicas[0].log, shared));
+fn unlike(replicas: &[FinalReplica]) -> Vec<String> {
+    let judge = |replica: &FinalReplica| {
+        let shared = replica.log.within(0..replica.committed.min(replicas[0].committed));
         let fault =
-            fault.or_else(|| replicas.iter().find_map(|other| lacking(replica_id.log, other)))?;
-        Some(format!("{}, beside broker {}'s: {fault}", replica_id.name(), replicas[0].broker))
+            replica.log.corruption.first().cloned().or_else(|| conflict(replicas[0].log, shared));
+        let fault =
+            fault.or_else(|| replicas.iter().find_map(|other| lacking(replica.log, other)))?;
+        Some(format!("{}, beside broker {}'s: {fault}", replica.name(), replicas[0].broker))
     };
     let too_few = (replicas.len() < REPLICAS)
         .then(|| format!("{} has too few replicas", replicas[0].partition));
@@ -70,7 +65,7 @@ fn unlike(replicas: &[Copy]) -> Vec<String> {
 
 /// The coordinators' topics are only compacted. So a log starts at 0, and as far as it reaches it
 /// has each key's last committed value from any other replica, or a later record of that key.
-fn lacking(log: &Log, other: &Copy) -> Option<String> {
+fn lacking(log: &Log, other: &FinalReplica) -> Option<String> {
     if log.start > 0 {
         return Some(format!("it starts at {}", log.start));
     }
@@ -102,17 +97,14 @@ fn misshapen(may_compact: bool, log: &Log) -> Option<String> {
     gap.filter(|_| !may_compact).map(|offset| format!("offset {offset} is missing"))
 }
 
-fn difference(may_delete: bool, served: &Log, replica_id: &Log) -> Option<String> {
-    if replica_id.end != served.end {
-        return Some(format!("it ends at {}, and the other at {}", replica_id.end, served.end));
+fn difference(may_delete: bool, served: &Log, replica: &Log) -> Option<String> {
+    if replica.end != served.end {
+        return Some(format!("it ends at {}, and the other at {}", replica.end, served.end));
     }
-    if !may_delete && replica_id.start != served.start {
-        return Some(format!(
-            "it starts at {}, and the other at {}",
-            replica_id.start, served.start
-        ));
+    if !may_delete && replica.start != served.start {
+        return Some(format!("it starts at {}, and the other at {}", replica.start, served.start));
     }
-    conflict(served, &replica_id.records)
+    conflict(served, &replica.records)
 }
 
 /// What either lacks is judged elsewhere, since replicas expire and compact at their own pace.

@@ -40,14 +40,14 @@ impl Nemesis {
     }
 
     pub(super) fn back_up(&mut self, id: u32, from_clean_stop: bool) -> Result<()> {
-        let replica_id = |this: &Self| {
+        let copy_disks = |this: &Self| {
             let mut disks = this.cluster.node(id).disks.iter();
             disks.try_for_each(|disk| folder::mirror(disk, &folder::backup_of(disk)))
         };
         if from_clean_stop {
-            self.service(id, replica_id)
+            self.service(id, copy_disks)
         } else {
-            self.while_paused(id, || replica_id(self))
+            self.while_paused(id, || copy_disks(self))
         }
     }
 
@@ -70,13 +70,13 @@ impl Nemesis {
             self.try_disk_command(disk, &["flip-bits", "--pattern", &pattern, &count, &seed])
                 .is_ok()
         };
-        self.is_corrupted += usize::from(is_corrupt);
+        self.corruptions += usize::from(is_corrupt);
         Ok(())
     }
 
-    /// How many times corruption has found something to spoil.
-    pub fn is_corrupted(&self) -> usize {
-        self.is_corrupted
+    /// How many corruption faults have found a file to corrupt.
+    pub fn corruptions(&self) -> usize {
+        self.corruptions
     }
 
     fn while_paused(&self, id: u32, work: impl FnOnce() -> Result<()>) -> Result<()> {

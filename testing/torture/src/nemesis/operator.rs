@@ -27,7 +27,7 @@ use crate::record::Pen;
 use crate::wire::{Survey, topic_name};
 
 const LONGEST_PAUSE_MS: u64 = 800;
-const BROKER_SESSION_TIMEOUT_MS: i32 = 1_000;
+const REQUEST_TIMEOUT_MS: i32 = 1_000;
 
 pub struct Operator {
     survey: Survey,
@@ -92,7 +92,7 @@ impl Operator {
             .with_name(topic_name(&partition.topic))
             .with_partitions(vec![target]);
         let request = AlterPartitionReassignmentsRequest::default()
-            .with_timeout_ms(BROKER_SESSION_TIMEOUT_MS)
+            .with_timeout_ms(REQUEST_TIMEOUT_MS)
             .with_topics(vec![topic]);
         let response = self.survey.connect_to_any().call(0, request).await?;
         let mut answers = response.responses.iter().flat_map(|topic| &topic.partitions);
@@ -127,7 +127,7 @@ impl Operator {
     async fn elect_preferred_leaders(&self) -> Result<()> {
         let request = ElectLeadersRequest::default()
             .with_topic_partitions(None)
-            .with_timeout_ms(BROKER_SESSION_TIMEOUT_MS);
+            .with_timeout_ms(REQUEST_TIMEOUT_MS);
         self.survey.connect_to_any().call(2, request).await?;
         Ok(())
     }

@@ -52,9 +52,9 @@ async fn describe(survey: &Survey) -> Result<Layout> {
         {
             ensure!(disk.error_code == 0, "{} of {address} has failed by itself", disk.log_dir);
             for topic in &disk.topics {
-                for replica_id in &topic.partitions {
-                    let partition = Partition::new(&topic.name, replica_id.partition_index);
-                    ensure!(!replica_id.is_future_key, "{partition} is moving to {}", disk.log_dir);
+                for replica in &topic.partitions {
+                    let partition = Partition::new(&topic.name, replica.partition_index);
+                    ensure!(!replica.is_future_key, "{partition} is moving to {}", disk.log_dir);
                     layout.insert((address.clone(), partition, disk.log_dir.to_string()));
                 }
             }

@@ -34,7 +34,7 @@ impl Pen {
     }
 
     pub fn write(&self, event: Event) {
-        self.replica_id(Entry { at: Moment::now(), event });
+        self.write_dated(Entry { at: Moment::now(), event });
     }
 
     pub fn note(&self, text: impl Into<String>) {
@@ -42,7 +42,7 @@ impl Pen {
     }
 
     /// Takes down an entry that another process has dated.
-    pub fn replica_id(&self, entry: Entry) {
+    pub fn write_dated(&self, entry: Entry) {
         let mut line = serde_json::to_vec(&entry).expect("an entry is plain data");
         line.push(b'\n');
         let (file, progress) = &mut *self.0.lock().unwrap();

@@ -16,7 +16,7 @@ use crate::wire::{Connection, codecs, topic_name};
 
 const PRODUCE_VERSION: i16 = 9;
 const PRODUCE_BY_ID_VERSION: i16 = 13;
-const BROKER_SESSION_TIMEOUT_MS: i32 = 1_500;
+const REQUEST_TIMEOUT_MS: i32 = 1_500;
 const KEYS: f64 = 500.0;
 /// Some partitions begin with keys that are never written again, and then have only a few others.
 /// Compaction leaves long empty stretches between the two.
@@ -135,7 +135,7 @@ impl Channel {
         };
         ProduceRequest::default()
             .with_acks(self.acks)
-            .with_timeout_ms(BROKER_SESSION_TIMEOUT_MS)
+            .with_timeout_ms(REQUEST_TIMEOUT_MS)
             .with_topic_data(vec![topic])
     }
 }

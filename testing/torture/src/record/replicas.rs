@@ -24,50 +24,48 @@ pub fn read(path: &Path, cluster: &str, broker: u32) -> Result<Vec<Event>> {
     let files = Arc::new(RealFileSystem::new(path));
     let (disk, recovered) = Disk::open(files, &owner, DiskId::new(1), Options::default(), now())
         .with_context(|| format!("cannot open {}", path.display()))?;
-    let event = |replica_id: &RecoveredReplica| Event::Copy {
-        topic: replica_id.partition.topic.get(),
-        index: replica_id.partition.index as i32,
+    let event = |replica: &RecoveredReplica| Event::Replica {
+        topic: replica.partition.topic.get(),
+        index: replica.partition.index as i32,
         broker: broker as i32,
         disk: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
-        committed: replica_id.committed.get() as i64,
-        log: read_replica(&disk, replica_id),
+        committed: replica.committed.get() as i64,
+        log: read_replica(&disk, replica),
     };
     Ok(recovered.replicas.iter().map(event).collect())
 }
 
 /// The first damage that [`read`] found, if any.
 pub fn corruption(replicas: &[Event]) -> Option<String> {
-    replicas.iter().find_map(|replica_id| match replica_id {
-        Event::Copy { topic, index, log, .. } => {
+    replicas.iter().find_map(|replica| match replica {
+        Event::Replica { topic, index, log, .. } => {
             Some(format!("{topic}/{index}: {}", log.corruption.first()?))
         }
         _ => None,
     })
 }
 
-fn read_replica(disk: &Disk, replica_id: &RecoveredReplica) -> Log {
-    let end =
-        replica_id.uncommitted.last().map_or(replica_id.committed, |batch| batch.header.end());
+fn read_replica(disk: &Disk, replica: &RecoveredReplica) -> Log {
+    let end = replica.uncommitted.last().map_or(replica.committed, |batch| batch.header.end());
     let mut log =
-        Log { start: replica_id.start.get() as i64, end: end.get() as i64, ..Log::default() };
-    log.corruption.extend(replica_id.missing.iter().map(|range| format!("{range:?} is missing")));
-    log.corruption.extend(replica_id.state.is_none().then(|| "its saved state is corrupt".into()));
-    log.corruption.extend(replica_id.lost_tail.then(|| "its tail is corrupt".into()));
-    if let Err(error) = read_records(disk, replica_id, &mut log) {
+        Log { start: replica.start.get() as i64, end: end.get() as i64, ..Log::default() };
+    log.corruption.extend(replica.missing.iter().map(|range| format!("{range:?} is missing")));
+    log.corruption.extend(replica.state.is_none().then(|| "its saved state is corrupt".into()));
+    log.corruption.extend(replica.lost_tail.then(|| "its tail is corrupt".into()));
+    if let Err(error) = read_records(disk, replica, &mut log) {
         log.corruption.push(format!("{error:#}"));
     }
     log
 }
 
-fn read_records(disk: &Disk, replica_id: &RecoveredReplica, log: &mut Log) -> Result<()> {
-    let mut position = replica_id.start;
-    while position < replica_id.committed {
-        let (batches, after) =
-            read_chunk(disk, replica_id.replica_id, position..replica_id.committed)?;
+fn read_records(disk: &Disk, replica: &RecoveredReplica, log: &mut Log) -> Result<()> {
+    let mut position = replica.start;
+    while position < replica.committed {
+        let (batches, after) = read_chunk(disk, replica.replica_id, position..replica.committed)?;
         batches.iter().try_for_each(|batch| decode(batch, log))?;
         position = after;
     }
-    replica_id.uncommitted.iter().try_for_each(|batch| decode(batch, log))
+    replica.uncommitted.iter().try_for_each(|batch| decode(batch, log))
 }
 
 fn read_chunk(

@@ -22,7 +22,7 @@ use crate::wire::{text, topic_name};
 
 const DELETE_RECORDS_VERSION: i16 = 2;
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
-const BROKER_SESSION_TIMEOUT_MS: i32 = 1_500;
+const REQUEST_TIMEOUT_MS: i32 = 1_500;
 const MEAN_TIME_BETWEEN_CHANGES: Duration = Duration::from_secs(10);
 const MEAN_TIME_BETWEEN_DELETIONS: Duration = Duration::from_millis(100);
 /// A deletion spares up to this many of the acknowledged records.
@@ -128,7 +128,7 @@ async fn delete_records(site: &Site, partition: Partition) -> Result<()> {
         .with_partitions(vec![query]);
     let request = DeleteRecordsRequest::default()
         .with_topics(vec![topic])
-        .with_timeout_ms(BROKER_SESSION_TIMEOUT_MS);
+        .with_timeout_ms(REQUEST_TIMEOUT_MS);
     site.pen.write(Event::DeletionSent { partition: partition.clone(), before });
     let asked = Moment::now();
     let response = site.survey.connect(&address).call(DELETE_RECORDS_VERSION, request).await?;

@@ -131,7 +131,7 @@ fn take_down(name: &str, output: ChildStdout, pen: &Pen, signs: &Signs) {
             Event::Finished { .. } => Some(&signs.has_finished),
             _ => None,
         };
-        pen.replica_id(entry);
+        pen.write_dated(entry);
         sign.inspect(|sign| sign.store(true, Ordering::Relaxed));
     }
     complain(format!("it exited; see {name}.log"));

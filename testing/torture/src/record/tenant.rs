@@ -23,7 +23,7 @@ const FIRST_PARTITIONS: i32 = 2;
 const LATER_PARTITIONS: i32 = 4;
 const MOST_ROUNDS: usize = 40;
 const PAUSE: Duration = Duration::from_millis(50);
-const BROKER_SESSION_TIMEOUT_MS: i32 = 1_500;
+const REQUEST_TIMEOUT_MS: i32 = 1_500;
 const CREATE_PARTITIONS_VERSION: i16 = 3;
 const DELETE_TOPICS_VERSION: i16 = 6;
 
@@ -98,7 +98,7 @@ impl Life {
             .with_assignments(None);
         let request = CreatePartitionsRequest::default()
             .with_topics(vec![topic])
-            .with_timeout_ms(BROKER_SESSION_TIMEOUT_MS);
+            .with_timeout_ms(REQUEST_TIMEOUT_MS);
         let connection = &mut self.site.survey.connect_to_any();
         let answer = connection.call(CREATE_PARTITIONS_VERSION, request).await?.results.pop();
         is_done(answer.map(|it| it.error_code), ResponseError::InvalidPartitions)
@@ -109,7 +109,7 @@ impl Life {
         let topic = DeleteTopicState::default().with_name(None).with_topic_id(self.id);
         let request = DeleteTopicsRequest::default()
             .with_topics(vec![topic])
-            .with_timeout_ms(BROKER_SESSION_TIMEOUT_MS);
+            .with_timeout_ms(REQUEST_TIMEOUT_MS);
         let connection = &mut self.site.survey.connect_to_any();
         let answer = connection.call(DELETE_TOPICS_VERSION, request).await?.responses.pop();
         is_done(answer.map(|it| it.error_code), ResponseError::UnknownTopicId)

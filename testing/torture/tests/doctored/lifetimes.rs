@@ -235,7 +235,7 @@ fn a_replica_of_a_coordinators_topic_may_lack_only_what_is_overwritten() {
                     log.start = start;
                     log.records.retain(|stored| stored.offset != lacks);
                 }
-                story.say(Event::Copy { topic: 9, index: 0, broker, disk, committed: 3, log });
+                story.say(Event::Replica { topic: 9, index: 0, broker, disk, committed: 3, log });
             }
         }
     };

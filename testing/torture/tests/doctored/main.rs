@@ -40,7 +40,7 @@ fn catches_in_the_ending(promise: Promise, doctor: impl FnOnce(&mut Vec<Event>))
 #[track_caller]
 fn catches_in_one_replica(promise: Promise, doctor: impl FnOnce(&mut Log)) {
     catches_in_the_ending(promise, |ending| match &mut ending[2] {
-        Event::Copy { log, .. } => doctor(log),
+        Event::Replica { log, .. } => doctor(log),
         other => panic!("{other:?} is not a replica"),
     });
 }
@@ -290,7 +290,7 @@ fn replicas_of_the_coordinators_topics_are_compared_with_one_another() {
             for (broker, &epoch) in (1..).zip(epochs) {
                 let (mut log, disk) = (story.logs[SCANS].clone(), "disk-0".into());
                 log.records[2].leader_epoch = epoch;
-                story.say(Event::Copy { topic: 9, index: 0, broker, disk, committed: 3, log });
+                story.say(Event::Replica { topic: 9, index: 0, broker, disk, committed: 3, log });
             }
         }
     };

@@ -190,7 +190,7 @@ impl Story {
                 brokers: vec![1, 2, 3],
                 log: log.clone(),
             });
-            events.extend((1..=3).map(|broker| Event::Copy {
+            events.extend((1..=3).map(|broker| Event::Replica {
                 topic: topic as u32,
                 index: 0,
                 broker,

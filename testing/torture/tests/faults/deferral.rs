@@ -44,7 +44,7 @@ fn deferring_disks_fill_up_and_then_lose_power() -> Result<()> {
 }
 
 #[test]
-fn pointers_corrupt_and_so_do_the_batches_that_they_lead_to() -> Result<()> {
+fn pointers_are_corrupted_and_so_are_the_batches_that_they_lead_to() -> Result<()> {
     let disk = |node| DiskAt { node, index: 0 };
     let faults = [
         Fault::Corrupt { disk: disk(1), kind: FileKind::Segment, seed: 1 },
@@ -58,6 +58,6 @@ fn pointers_corrupt_and_so_do_the_batches_that_they_lead_to() -> Result<()> {
             trial.lift(fault)?;
             trial.heal()?;
         }
-        trial.expect_is_corrupted(faults.len())
+        trial.expect_corruptions(faults.len())
     })
 }

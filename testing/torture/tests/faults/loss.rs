@@ -159,27 +159,27 @@ fn corrupt(kind: FileKind) -> Result<()> {
             trial.lift(fault)?;
             trial.heal()?;
         }
-        trial.expect_is_corrupted(faults.len())
+        trial.expect_corruptions(faults.len())
     })
 }
 
 #[test]
-fn segments_corrupt() -> Result<()> {
+fn segments_are_corrupted() -> Result<()> {
     corrupt(FileKind::Segment)
 }
 
 #[test]
-fn indexes_corrupt() -> Result<()> {
+fn indexes_are_corrupted() -> Result<()> {
     corrupt(FileKind::Index)
 }
 
 #[test]
-fn saved_states_corrupt() -> Result<()> {
+fn saved_states_are_corrupted() -> Result<()> {
     corrupt(FileKind::State)
 }
 
 #[test]
-fn journals_corrupt() -> Result<()> {
+fn journals_are_corrupted() -> Result<()> {
     corrupt(FileKind::Journal)
 }
 
@@ -189,15 +189,14 @@ fn a_checkpoint_is_corrupted() -> Result<()> {
 }
 
 #[test]
-fn a_disk_whose_checkpoints_have_both_corrupted_is_given_up_and_its_replicas_rebuilt() -> Result<()>
-{
+fn a_disk_whose_checkpoints_are_both_corrupt_is_given_up_and_its_replicas_rebuilt() -> Result<()> {
     let first = Fault::CorruptWhileDown { disk: DISK, kind: FileKind::FirstCheckpoint, seed: 2 };
     let second = Fault::Corrupt { disk: DISK, kind: FileKind::SecondCheckpoint, seed: 2 };
     tell(Setup::default(), |trial| {
         trial.sleep(seconds(3))?;
         trial.inject(&first)?;
         trial.inject(&second)?;
-        trial.expect_is_corrupted(2)?;
+        trial.expect_corruptions(2)?;
         trial.lift(&first)?;
         trial.protected_without(&[])?;
         trial.inject(&Fault::WipeDisk(DISK))?;

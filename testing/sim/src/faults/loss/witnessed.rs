@@ -48,7 +48,7 @@ impl Losses {
         let lost = sim.dice.time(millis(50)..millis(800));
         sim.run_for(lost);
 
-        let peers = replicas.iter().flat_map(|replica_id| &replica_id.peers);
+        let peers = replicas.iter().flat_map(|replica| &replica.peers);
         let mut bays: Vec<_> = peers.filter_map(|(it, _)| sim.bay_of(it.node, it.disk)).collect();
         bays.sort();
         bays.dedup();
@@ -59,8 +59,8 @@ impl Losses {
         let checks = &sim.checks;
         let harmless =
             replicas.iter().filter(|it| it.is_unchanged(checks) || it.is_shown_up(checks));
-        let harmless: Vec<_> = harmless.map(|replica_id| replica_id.partition).collect();
-        let is_shown_up = replicas.iter().any(|replica_id| replica_id.is_shown_up(checks));
+        let harmless: Vec<_> = harmless.map(|replica| replica.partition).collect();
+        let is_shown_up = replicas.iter().any(|replica| replica.is_shown_up(checks));
         if checks.openings(disk).len() == openings
             && self.budget.spend_amid_failures(checks, disk, Harm::PutBack, &harmless)
         {
