@@ -1,8 +1,9 @@
-//! From a name and a password, or from a certificate, to a user.
+//! Authenticates a user, by a name and a password or by a certificate.
 //!
 //! # Invariant
 //!
-//! An unknown user is refused in the same words, and after the same steps, as a wrong password.
+//! An unknown user is refused with the same message, and after the same steps, as a wrong password.
+//! A client therefore cannot find out which users exist.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -15,24 +16,26 @@ use x509_cert::der::Decode;
 use crate::scram::{self, SaltedPassword, USUAL_ITERATIONS};
 use crate::{Proof, Random, Secret, User};
 
-/// What a node's configuration adds to the accounts in the metadata.
+/// What a node's configuration adds to the accounts in the cluster's metadata: the super users, and
+/// the admin's password.
 pub struct Accounts {
     super_users: BTreeSet<String>,
     admin: Option<Admin>,
     salt_key: Secret,
 }
 
-/// The first super user, who needs no metadata to log in.
+/// The super user whose password is in the node's configuration, and who can therefore log in
+/// before the metadata has any account.
 struct Admin {
     user: User,
     credentials: BTreeMap<ScramHash, Credential>,
 }
 
-/// Why a login failed, for the log. The client is told less.
+/// Why a login failed. This is only for the log: the client always gets the same message.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Refused {
     Malformed,
-    /// Its name is not kept: it may be a password that was typed in the wrong place.
+    /// The name is not kept, because it may be a password that was typed into the wrong field.
     UnknownUser,
     WrongPassword(Arc<str>),
 }
@@ -51,14 +54,16 @@ impl Accounts {
         Self { admin: Some(Admin { user, credentials: credentials.into() }), ..self }
     }
 
-    /// The holder of a certificate that TLS has verified, named by its subject as in Kafka.
+    /// The user of a certificate that TLS has already verified. As in Kafka, the user's name is the
+    /// certificate's subject.
     pub fn certified(&self, certificate: &[u8]) -> Option<User> {
         let subject =
             Certificate::from_der(certificate).ok()?.tbs_certificate().subject().to_string();
         (!subject.is_empty()).then(|| self.user(&subject, Proof::Certificate))
     }
 
-    /// Slow, on purpose. Of two credentials it takes the first, which is the cheaper.
+    /// Checks a password that was sent in the clear. This is slow on purpose. If the user has
+    /// credentials for both hashes, it uses SHA-256, which is the cheaper.
     pub fn check_password(
         &self,
         access: &Access,
@@ -72,7 +77,8 @@ impl Accounts {
         settle(user, scram::is_password(hash, &credential, password))
     }
 
-    /// For a user who has none, one that no password fits.
+    /// The user and its credential for `hash`. If there is no such credential, it returns a made-up
+    /// one that no password matches, so that the login takes the usual steps before it fails.
     pub(crate) fn credential(
         &self,
         access: &Access,

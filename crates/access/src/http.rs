@@ -1,6 +1,7 @@
-//! SCRAM's messages in HTTP's headers (RFC 7804), for both ends.
+//! Encodes and parses SCRAM messages in HTTP headers (RFC 7804), for both client and server.
 //!
-//! An exchange belongs to its connection, so it needs no `sid`, and one that is sent is ignored.
+//! An exchange is tied to its connection, so it needs no session id (`sid`). One that a client
+//! sends is ignored.
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use hawser_model::metadata::ScramHash;

@@ -1,7 +1,7 @@
-//! Who a client or a node is, and what it may do.
+//! Authentication and authorization: who a client or a node is, and what it may do.
 //!
-//! It decides, and does no I/O: the shell brings the bytes and the random numbers. The users and
-//! ACLs themselves are part of the cluster's metadata.
+//! This crate makes decisions and does no I/O: the node crate supplies the bytes and the random
+//! numbers. The users and ACLs themselves are part of the cluster's metadata.
 
 mod accounts;
 pub mod http;

@@ -2,17 +2,19 @@
 //!
 //! # Invariant
 //!
-//! A proof is good for one side of one meeting with one node. It cannot be replayed, sent back to
-//! whoever made it, or passed on to another node.
+//! A proof is valid for one side of one handshake with one node. It cannot be replayed, reflected
+//! to the node that made it, or relayed to another node.
 
 use hawser_model::NodeId;
 use ring::hmac;
 
 use crate::{Random, Secret};
 
-/// It proves with its first key and accepts any, so that nodes can change over one by one.
+/// The keys that a node knows. It makes proofs with the first and accepts proofs made with any, so
+/// that the secret can be rotated one node at a time.
 pub struct NodeSecret(Vec<hmac::Key>);
 
+/// What a proof is bound to: the node that was called, and a fresh nonce from each side.
 pub struct Handshake {
     pub called: NodeId,
     pub callers_nonce: Random,
@@ -26,10 +28,10 @@ pub enum Side {
 }
 
 impl NodeSecret {
-    /// A shorter one might be guessed from an overheard proof.
+    /// The minimum length of a key. A shorter one might be guessed from an overheard proof.
     pub const LEAST_BYTES: usize = 16;
 
-    /// Each line is a key.
+    /// Takes each line as a key. `None` if any line is shorter than [`Self::LEAST_BYTES`].
     pub fn new(lines: &Secret) -> Option<Self> {
         let key = |line: &[u8]| {
             (line.len() >= Self::LEAST_BYTES).then(|| hmac::Key::new(hmac::HMAC_SHA256, line))

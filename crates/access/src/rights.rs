@@ -1,4 +1,4 @@
-//! What one user, at one address, may do.
+//! Authorization: which operations the ACLs allow one user at one IP address.
 //!
 //! # Invariant
 //!
@@ -15,7 +15,7 @@ use hawser_protocol::peer::admin::Rejection;
 
 use crate::User;
 
-/// As the ACLs stood when it was made. Cheap to clone.
+/// A user's rights under the ACLs as they were when this value was made. It is cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Rights(Option<Arc<Limits>>);
 
@@ -23,7 +23,7 @@ pub struct Rights(Option<Arc<Limits>>);
 struct Limits {
     user: Arc<str>,
     host: IpAddr,
-    /// The user's own, and everyone's.
+    /// The ACLs that name this user, and those that name the wildcard user.
     grants: [Option<Arc<Grants>>; 2],
 }
 
@@ -42,7 +42,7 @@ impl Rights {
         if user.is_super { Self::UNLIMITED } else { Self::granted(&user.name, host, access) }
     }
 
-    /// What the ACLs alone give.
+    /// The rights that the ACLs alone give, even if the user is a super user.
     pub fn granted(user: &Arc<str>, host: IpAddr, access: &Access) -> Self {
         let grants = [user, Acl::WILDCARD].map(|name| access.grants(name).cloned());
         Self(Some(Arc::new(Limits { user: Arc::clone(user), host, grants })))
@@ -53,7 +53,7 @@ impl Rights {
         self.0.is_none()
     }
 
-    /// Whose they are, unless they are unlimited.
+    /// The user and address that these rights belong to. `None` if they are unlimited.
     pub fn user_and_host(&self) -> Option<(&Arc<str>, IpAddr)> {
         self.0.as_ref().map(|limits| (&limits.user, limits.host))
     }
@@ -63,7 +63,7 @@ impl Rights {
         self.0.as_ref().is_none_or(|limits| limits.allows(operation, resource))
     }
 
-    /// Fails with the code that Kafka has for this kind of resource.
+    /// If the operation is denied, fails with Kafka's error code for this kind of resource.
     #[inline]
     pub fn check(&self, operation: Operation, resource: Resource) -> Result<(), ErrorCode> {
         if self.allows(operation, resource) {
@@ -73,8 +73,9 @@ impl Rights {
         Err(resource.refusal())
     }
 
-    /// [`Self::check`], for answers that have room for a message. The message names the resource
-    /// only to a user who may describe it, since the request may have given only its id.
+    /// Like [`Self::check`], for responses that have a field for an error message. The message
+    /// names the resource only to a user who may describe it, since the request may have given only
+    /// its id.
     pub fn demand(&self, operation: Operation, resource: Resource) -> Result<(), Rejection> {
         let rejection = |code| {
             let message = match self.allows(Operation::Describe, resource) {
@@ -98,18 +99,20 @@ impl Rights {
         self.demand(operation, Resource::Topic(topic))
     }
 
-    /// Whether there is a topic, existing or not, that it could write to.
+    /// Whether there is any topic name, existing or not, that the user may write to.
     pub fn may_write_somewhere(&self) -> bool {
         let Some(limits) = &self.0 else { return true };
         let grants = limits.grants.iter().flatten();
         grants.flat_map(|grants| grants.names(ResourceKind::Topic)).any(|(matching, name)| {
-            // No topic has a space, so this stands for the names that have no rule of their own.
+            // No topic name contains a space, so a prefix plus a space stands for all the names
+            // under that prefix that have no rule of their own.
             let tail = if matching == Matching::Prefixed { " " } else { "" };
             limits.allows(Operation::Write, Resource::Topic(&format!("{name}{tail}")))
         })
     }
 
-    /// Kafka's `authorized_operations`: a bit for each operation, if a client has asked.
+    /// Kafka's `authorized_operations` field: a bit for each allowed operation, or `i32::MIN` if
+    /// the client did not ask for the field.
     pub fn operations(&self, is_wanted: bool, resource: Resource) -> i32 {
         if !is_wanted {
             return i32::MIN;
@@ -141,7 +144,7 @@ impl Limits {
     }
 }
 
-/// Whoever may use or change a thing may look at it.
+/// As in Kafka, the right to use or change a resource implies the right to describe it.
 fn implies(allowed: Operation, asked: Operation) -> bool {
     use Operation::*;
     matches!(

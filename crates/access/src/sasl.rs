@@ -1,4 +1,4 @@
-//! The server's end of a SASL login, whichever the mechanism.
+//! The server's side of SASL authentication, for every supported mechanism.
 
 use hawser_model::metadata::{Access, ScramHash};
 
@@ -29,17 +29,17 @@ impl Mechanism {
     }
 }
 
-/// What follows from a client's message.
+/// What the server must do after a client's first message.
 pub enum Step {
     /// Send this, and give the client's answer to [`Proving::finish`].
     Challenge(String, Proving),
-    /// Give these to [`Accounts::check_password`], which takes its time.
+    /// Give these to [`Accounts::check_password`], which is slow.
     Check { name: String, password: Secret },
 }
 
 /// A SCRAM login that is half done.
 pub struct Proving {
-    /// As the client gave it, whether or not there is such a user.
+    /// The user name as the client gave it, whether or not there is such a user.
     pub name: String,
     user: Option<User>,
     challenge: Box<Challenge>,
@@ -64,7 +64,8 @@ pub fn begin(
     ))
 }
 
-/// RFC 4616. Nobody may act for another.
+/// Parses a PLAIN message (RFC 4616). An authorization id other than the user's own name is
+/// refused, since nobody may act for another user.
 fn plain(message: &str) -> Option<Step> {
     let (on_behalf_of, rest) = message.split_once('\0')?;
     let (name, password) = rest.split_once('\0')?;
@@ -73,7 +74,7 @@ fn plain(message: &str) -> Option<Step> {
 }
 
 impl Proving {
-    /// The user, and the last message to send it.
+    /// Verifies the client's proof. Returns the user, and the final message to send to the client.
     pub fn finish(self, message: &[u8]) -> Result<(User, String), Refused> {
         let proof = str::from_utf8(message).ok().and_then(|it| self.challenge.verify(it));
         Ok((settle(self.user, proof.is_some())?, proof.unwrap_or_default()))

@@ -1,6 +1,7 @@
-//! SCRAM (RFC 5802), both of its ends: each proves that it knows a password, which never travels.
+//! SCRAM (RFC 5802), for both client and server. Each side proves that it knows the password, which
+//! is never sent.
 //!
-//! Like Kafka's, it takes a password's bytes as they are, and has no channel binding.
+//! As in Kafka, a password's bytes are used without normalisation, and there is no channel binding.
 
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
@@ -12,11 +13,11 @@ use subtle::ConstantTimeEq;
 
 use crate::{Random, Secret};
 
-/// What Kafka allows.
+/// The iteration counts that Kafka allows.
 pub const ITERATIONS: RangeInclusive<u32> = 4096..=16384;
 pub const USUAL_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 
-/// A password after the slow hashing, as clients send it when they set one.
+/// A password after PBKDF2, which is the form in which clients send it when they set one.
 pub struct SaltedPassword {
     hash: ScramHash,
     salt: Vec<u8>,
@@ -25,7 +26,7 @@ pub struct SaltedPassword {
 }
 
 impl SaltedPassword {
-    /// Slow, on purpose.
+    /// Runs PBKDF2, which is slow on purpose.
     pub fn derive(hash: ScramHash, password: &Secret, salt: &[u8], iterations: NonZeroU32) -> Self {
         let algorithm = match hash {
             ScramHash::Sha256 => pbkdf2::PBKDF2_HMAC_SHA256,
@@ -36,7 +37,8 @@ impl SaltedPassword {
         Self { hash, salt: salt.to_vec(), iterations, bytes: Secret::new(bytes) }
     }
 
-    /// `None` if no password could have given it.
+    /// Takes a salted password from a client. `None` if its length, salt or iteration count is
+    /// invalid.
     pub fn received(hash: ScramHash, bytes: &[u8], salt: &[u8], iterations: u32) -> Option<Self> {
         let iterations = NonZeroU32::new(iterations).filter(|it| ITERATIONS.contains(&it.get()))?;
         (bytes.len() == digest_of(hash).output_len() && !salt.is_empty()).then(|| Self {
@@ -65,7 +67,7 @@ impl SaltedPassword {
     }
 }
 
-/// For a password that came in the clear. Slow, on purpose.
+/// Whether a password that was sent in the clear matches the credential. This is slow on purpose.
 pub(crate) fn is_password(hash: ScramHash, credential: &Credential, password: &Secret) -> bool {
     let salted = SaltedPassword::derive(hash, password, &credential.salt, credential.iterations);
     salted.credential().stored_key.ct_eq(&credential.stored_key).into()
@@ -79,7 +81,7 @@ pub(crate) struct Greeting<'a> {
     nonce: &'a str,
 }
 
-/// The server's end, between its two messages.
+/// The server's state between sending its challenge and receiving the client's proof.
 pub(crate) struct Challenge {
     hash: ScramHash,
     credential: Credential,
@@ -114,7 +116,7 @@ impl<'a> Greeting<'a> {
 }
 
 impl Challenge {
-    /// The server's own proof, if the client's is good.
+    /// Verifies the client's proof and, if it is valid, returns the server's own.
     pub fn verify(&self, message: &str) -> Option<String> {
         let Self { hash, credential, .. } = self;
         let (without_proof, proof) = message.rsplit_once(",p=")?;
@@ -131,7 +133,7 @@ impl Challenge {
     }
 }
 
-/// The client's end, for our own tools.
+/// The client's side of SCRAM, for our own tools.
 pub struct Client {
     hash: ScramHash,
     nonce: String,
@@ -153,7 +155,7 @@ impl Client {
         format!("{}{}", Self::HEADER, self.bare)
     }
 
-    /// The client's proof, and the answer that the true server will give to it.
+    /// Returns the client's proof, and the answer that a server which knows the password must give.
     pub fn prove(&self, challenge: &str, password: &Secret) -> Option<(String, String)> {
         let mut fields = challenge.split(',');
         let nonce = field(&mut fields, "r=").filter(|nonce| nonce.starts_with(&self.nonce))?;

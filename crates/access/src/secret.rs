@@ -1,8 +1,8 @@
-//! Bytes that must not be seen, and bytes that must not be guessed.
+//! Types for secrets, which must not be printed, and for random bytes, which must not be guessed.
 
 use std::fmt;
 
-/// Fresh from a generator that is fit for cryptography.
+/// Fresh bytes from a cryptographically secure random number generator.
 pub type Random = [u8; 32];
 
 /// A password or a key.
@@ -18,7 +18,7 @@ impl Secret {
         Self(bytes.into())
     }
 
-    /// What a file holds, without the line end that an editor adds.
+    /// The contents of a file, without the line ending that an editor adds.
     pub fn from_file_contents(mut bytes: Vec<u8>) -> Self {
         while bytes.pop_if(|last| b"\r\n".contains(last)).is_some() {}
         Self(bytes)

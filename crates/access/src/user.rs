@@ -1,4 +1,4 @@
-//! Whoever is at the other end of a connection.
+//! The authenticated user of a connection, which Kafka calls its principal.
 
 use std::sync::Arc;
 
@@ -6,32 +6,34 @@ use hawser_model::metadata::{Access, AccessVersion};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
-    /// As ACLs and quotas name it, without `User:`.
+    /// The name as ACLs and quotas give it, without the `User:` prefix.
     pub name: Arc<str>,
     pub proof: Proof,
-    /// No ACL binds it.
+    /// A super user may do anything, whatever the ACLs say.
     pub is_super: bool,
 }
 
-/// What a user showed to be let in.
+/// How a user authenticated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proof {
     /// Authentication is off.
     Nothing,
     Certificate,
-    /// The one in the node's configuration.
+    /// The admin's password, from the node's configuration.
     AdminPassword,
-    /// That of the account which was created then.
+    /// The password of the account that was created at this version. The version tells the account
+    /// from a later one with the same name.
     Password(AccessVersion),
 }
 
 impl User {
-    /// Everyone, while authentication is off.
+    /// The user of every connection while authentication is off.
     pub fn anonymous() -> Self {
         Self { name: "ANONYMOUS".into(), proof: Proof::Nothing, is_super: true }
     }
 
-    /// A login outlasts a change of password, but not its account.
+    /// Whether the account that this user logged in to is gone. A login survives a change of
+    /// password, but not the deletion of its account.
     pub fn has_been_deleted(&self, access: &Access) -> bool {
         let Proof::Password(created) = self.proof else { return false };
         access.account(&self.name).is_none_or(|account| account.created != created)

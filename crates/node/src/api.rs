@@ -1,4 +1,4 @@
-//! The HTTP interface's paths and bodies, for both of its ends.
+//! The paths and bodies of the HTTP interface, shared by the server and its clients.
 
 use std::path::PathBuf;
 
@@ -12,7 +12,7 @@ pub const METRICS: &str = "/metrics";
 pub const HEALTH: &str = "/health";
 /// GET: [`Health`], with status 200 if it is ready and 503 if not.
 pub const READY: &str = "/ready";
-/// GET, for the console: brokers, disks, topics, traffic and the timeline.
+/// GET, for the console: brokers, disks, topics, traffic and the event log.
 pub const CLUSTER: &str = "/api/cluster";
 /// GET, for the console: every group's lag.
 pub const GROUPS: &str = "/api/groups";
@@ -24,7 +24,7 @@ pub const ADMIN: &str = "/admin";
 pub const DISKS: &str = "/disks";
 /// POST an [`Injection`].
 pub const FAULT: &str = "/fault";
-/// POST: drops what was not synced, and the process dies.
+/// POST: simulates a power cut. Writes that were not fsynced are dropped, and the process dies.
 pub const POWER_CUT: &str = "/fault/power-cut";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,7 +66,7 @@ pub enum DiskPhase {
     Failed(String),
 }
 
-/// A new disk, or the folder of a failed one that has been mended or replaced.
+/// A new disk, or the folder of a failed one that has been repaired or replaced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskToOpen {
     pub path: PathBuf,
@@ -74,7 +74,7 @@ pub struct DiskToOpen {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Injection {
-    /// Its place in the node's list of disks. `None` means all.
+    /// The index of the disk in the node's list of disks. `None` means all disks.
     pub disk: Option<usize>,
     #[serde(flatten)]
     pub fault: Fault,

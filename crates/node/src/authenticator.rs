@@ -1,10 +1,11 @@
-//! Checks who users are, for the Kafka port and the HTTP port. It exists only with logins on.
+//! Authenticates users, for both the Kafka port and the HTTP port. It exists only if authentication
+//! is on.
 //!
 //! # Invariant
 //!
-//! It has the latest users and ACLs that this node knows of. Hashing a password takes neither a
-//! thread that serves connections, nor more than a few processors. No verdict on a password leaves
-//! before its turn among the [`LoginThrottle`].
+//! The authenticator has the latest users and ACLs that this node knows of. Passwords are never
+//! hashed on a thread that serves connections, nor on more than a few cores at once. No client
+//! learns whether its password was right before the [`LoginThrottle`] allows it.
 
 mod throttle;
 
@@ -27,12 +28,13 @@ use crate::log::LogThrottle;
 use crate::metrics::Metrics;
 use crate::{secrets, threads};
 
-/// As in Kafka. It slows a client that retries at once.
+/// How long a failed login waits for its answer, as in Kafka. It slows a client that retries at
+/// once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 const MAX_HASHING_THREADS: usize = 4;
 
 pub struct Authenticator {
-    /// Empty if only certificates are taken.
+    /// The SASL mechanisms on offer. Empty if only certificates are accepted.
     pub mechanisms: BTreeSet<Mechanism>,
     accounts: Accounts,
     access: RwLock<Access>,
@@ -80,7 +82,8 @@ impl Authenticator {
         })
     }
 
-    /// Called by each of the node's roles, after each step.
+    /// Takes over the users and ACLs if they are newer than the known ones. Both the broker and the
+    /// controller call this after each step.
     pub fn learn(&self, access: &Access) {
         if access.version() > self.access.read().version() {
             let mut known = self.access.write();
@@ -110,7 +113,8 @@ impl Authenticator {
         self.note_outcome(client, step).await
     }
 
-    /// Takes a SCRAM client's proof. Returns the user, and the last message to send it.
+    /// Verifies a SCRAM client's proof. Returns the user, and the final message to send to the
+    /// client.
     pub async fn finish_login(
         &self,
         client: IpAddr,
@@ -121,7 +125,8 @@ impl Authenticator {
         self.release_verdict(client, &name, proving.finish(message)).await
     }
 
-    /// A client that gives up while it waits for a thread to hash with costs nothing.
+    /// Checks a password on a hashing thread. A client that disconnects while it waits for such a
+    /// thread costs no hashing.
     pub async fn check_password(
         self: &Arc<Self>,
         client: IpAddr,
@@ -148,7 +153,8 @@ impl Authenticator {
         self.note_outcome(client, verdict).await
     }
 
-    /// Returns when the client may be told. Only the log learns why it was refused.
+    /// Logs and delays a refusal, and returns when the client may be told the outcome. Only the log
+    /// learns the reason for a refusal.
     async fn note_outcome<T>(&self, client: IpAddr, outcome: Result<T, Refused>) -> Option<T> {
         if let Err(why) = &outcome {
             self.metrics.logins_refused.inc();

@@ -1,4 +1,5 @@
-//! Steps the broker with whatever has arrived, and carries out its effects.
+//! The broker's event loop: it steps the state machine with the events that have arrived, and
+//! carries out the effects that come back.
 
 use std::sync::Arc;
 
@@ -30,7 +31,7 @@ pub struct BrokerLoop {
     pub disks: Arc<Disks>,
     pub peers: Arc<Peers>,
     pub authenticator: Option<Arc<Authenticator>>,
-    /// Told when clients may be let in.
+    /// Notified when the broker is ready to accept clients.
     pub ready: Arc<Notify>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,

@@ -1,9 +1,10 @@
-//! Kafka clients' connections.
+//! Serves the connections of Kafka clients.
 //!
 //! # Invariant
 //!
-//! A connection's requests reach the broker in order, overlap there, and are answered in order.
-//! Whatever one client sends, or fails to send or to read, the others are served.
+//! A connection's requests reach the broker in order, are processed there concurrently, and are
+//! answered in order. Whatever one client sends, or fails to send or to read, the other clients are
+//! still served.
 
 mod admin_turns;
 mod admission;
@@ -65,7 +66,8 @@ pub struct Clients {
     tls: Option<Arc<Tls>>,
     authenticator: Option<Arc<Authenticator>>,
     events: Mailbox<Event>,
-    /// A closed connection stays until the broker has answered all its requests.
+    /// Each connection's requests in flight. A closed connection keeps its entry until the broker
+    /// has answered all its requests.
     pipelines: RwLock<Map<ConnectionId, Arc<Pipeline>>>,
     metrics: Arc<Metrics>,
     complaints: LogThrottle,
@@ -102,7 +104,8 @@ impl Clients {
         }))
     }
 
-    /// Connections may take as many of the process's open files as `spare_files` says at the time.
+    /// Accepts connections for ever. `spare_files` says how many file descriptors they may use at
+    /// the moment.
     pub async fn accept(self: Arc<Self>, listener: TcpListener, spare_files: impl Fn() -> u64) {
         let watching = self.intake.watch(&listener, &self.metrics);
         tokio::join!(self.accept_all(&listener, spare_files), watching);

@@ -18,9 +18,10 @@ pub fn now() -> Now {
     Now { instant: Instant::default() + ORIGIN.elapsed(), wall }
 }
 
-/// Rings no later than it was asked to, and perhaps earlier.
+/// A timer that fires no later than it was asked to, and perhaps earlier.
 ///
-/// A busy state machine names a new time at every step. Putting a timer off is not worth the work.
+/// A busy state machine names a new deadline at every step. Postponing the timer each time would
+/// cost more than an occasional needless step.
 pub struct Alarm(Pin<Box<Sleep>>);
 
 impl Alarm {

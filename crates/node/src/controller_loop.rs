@@ -1,9 +1,11 @@
-//! Steps the controller with whatever has arrived, and carries out its effects.
+//! The controller's event loop: it steps the state machine with the events that have arrived, and
+//! carries out the effects that come back.
 //!
 //! # Invariant
 //!
-//! Writes reach the store in order, on a thread of their own. Once one has failed, the controller
-//! says nothing more; the node stays up to say why, and to serve as a broker if it is one.
+//! Writes reach the controller's store in order, on a thread of their own. Once a write has failed,
+//! the controller sends no more messages. The node stays up to report the failure, and to serve as
+//! a broker if it has that role.
 
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -27,7 +29,7 @@ use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::{shortage, threads};
 
-/// How long a stopping controller tries to hand over.
+/// How long a stopping active controller tries to hand over its leadership.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 
@@ -102,7 +104,8 @@ impl ControllerLoop {
             if controller.has_caught_up() && !std::mem::replace(&mut is_ready, true) {
                 self.lifecycle.advance(Role::Controller, Phase::Running);
             }
-            // Until it has caught up, its log may still let in a user who has since been deleted.
+            // Until the controller has caught up, its metadata may still let in a user who has
+            // since been deleted.
             if let Some(authenticator) = self.authenticator.as_ref().filter(|_| is_ready) {
                 authenticator.learn(controller.cluster().access());
             }
@@ -125,7 +128,7 @@ impl ControllerLoop {
             Effect::Send { to, message } => self.peers.send(to, message),
             Effect::Controllers(controllers) => self.peers.set_controllers(&controllers),
             Effect::Locate { node, address } => self.peers.locate(node, &address),
-            // If the store has gone, its failure is on the way.
+            // If the store's thread has ended, its failure is about to be reported.
             Effect::Persist(write) => drop(writes.send(write)),
         }
     }
@@ -136,7 +139,9 @@ impl ControllerLoop {
                 self.lifecycle.fail(format!("refusing the controller's disk: {reason}"));
             }
             OpenError::Failed(reason) => {
-                tracing::error!("the controller's disk has failed; mend it and restart: {reason}");
+                tracing::error!(
+                    "the controller's disk has failed; repair it and restart: {reason}"
+                );
                 self.metrics.disk_failures.inc();
                 self.lifecycle.advance(Role::Controller, Phase::Failed);
             }

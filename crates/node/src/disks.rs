@@ -1,9 +1,9 @@
-//! A broker's disks, each on threads of its own.
+//! Opens a broker's disks and runs each on I/O threads of its own.
 //!
 //! # Invariant
 //!
-//! Only a disk's own threads ever wait for it. A disk's `Opening` reaches the broker before its
-//! `Opened` or `Unreadable`, and those before any of its completions.
+//! Only a disk's own threads ever wait for it. A disk's `Opening` event reaches the broker before
+//! its `Opened` or `Unreadable` event, and those come before any of its completions.
 
 pub mod folders;
 
@@ -35,18 +35,20 @@ pub struct Disks {
     folders: Arc<Folders>,
     events: Mailbox<Event>,
     metrics: Arc<Metrics>,
-    /// By slot.
+    /// Every disk session so far, indexed by [`DiskSlot`].
     sessions: Mutex<Vec<DiskSession>>,
 }
 
+/// One use of a disk, from when it is opened until it fails or the process ends.
 struct DiskSession {
     path: PathBuf,
     phase: DiskPhase,
-    /// Its lanes own it, so that a failed disk lets go of its folder when they have ended.
+    /// The disk's I/O threads own it, so that a failed disk releases its folder once they have
+    /// ended.
     disk: Weak<Disk>,
 }
 
-/// Tells how an opening ended.
+/// Tells whether a disk could be opened.
 pub type Outcome = oneshot::Receiver<Result<(), OpenError>>;
 
 impl Disks {
@@ -96,13 +98,13 @@ impl Disks {
             if let Err(error) = &opened {
                 disks.give_up(slot, error.to_string());
             }
-            // Nobody need be listening.
+            // The caller may have stopped waiting for the outcome.
             let _ = sender.send(opened);
         });
         started.inspect_err(|error| self.give_up(slot, error.to_string())).map(|()| outcome)
     }
 
-    /// A disk that has failed hears nothing.
+    /// Queues a command for a disk. A command for a failed disk is dropped.
     pub fn submit(&self, slot: DiskSlot, command: Command) {
         let disk = self.sessions.lock()[slot.0 as usize].disk.upgrade();
         if let Some(disk) = disk {
@@ -110,7 +112,7 @@ impl Disks {
         }
     }
 
-    /// The latest opening of each path.
+    /// The state of each path's latest disk session.
     pub fn health(&self) -> Vec<DiskHealth> {
         let mut disks: Vec<DiskHealth> = Vec::new();
         for DiskSession { path, phase, .. } in self.sessions.lock().iter() {

@@ -2,9 +2,10 @@
 //!
 //! # Invariant
 //!
-//! A full port lets a new connection in by closing the oldest one of the address that has most.
-//! So a flood of silent or dribbling connections displaces only its own, and keeps nobody out. A
-//! caller that shares the flood's address still gets [`LEAST_STAY`] to prove itself.
+//! A port that is at its limit lets a new connection in by closing the oldest connection of the IP
+//! address that has the most. So a flood of silent or very slow connections displaces only its own,
+//! and keeps nobody out. A client that shares the flood's address still gets [`LEAST_STAY`] to
+//! authenticate.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,13 +17,14 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-/// Enough for a handshake within a data centre, and short enough to keep the port's backlog moving.
+/// No connection is evicted sooner than this. It is enough for a handshake within a data centre,
+/// and short enough to keep the listen backlog moving.
 const LEAST_STAY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct EvictionPool(Mutex<Groups>);
 
-/// A connection's place in a lobby. Once this is dropped, it is safe from eviction.
+/// A connection's entry in the pool. Once this is dropped, the connection is safe from eviction.
 pub struct PoolEntry {
     eviction_pool: Arc<EvictionPool>,
     group: Group,
@@ -68,13 +70,13 @@ impl EvictionPool {
         (PoolEntry { eviction_pool: Arc::clone(self), group, serial }, Eviction(eviction))
     }
 
-    /// Returns once it holds fewer connections than `capacity`.
+    /// Evicts connections until the pool holds fewer than `capacity`.
     pub async fn make_room(&self, capacity: usize) {
         while self.0.lock().total >= capacity && self.evict(None).await {}
     }
 
-    /// Returns once one connection, from `address` if that is given, has closed or has left the
-    /// lobby by itself. False if there was none.
+    /// Evicts one connection, from `address` if that is given. Returns once that connection has
+    /// closed or has left the pool by itself. False if there was none to evict.
     pub async fn evict(&self, address: Option<IpAddr>) -> bool {
         let Some((group, serial, since)) = self.0.lock().next_to_go(address) else { return false };
         if since.elapsed() < LEAST_STAY {
@@ -118,7 +120,8 @@ impl Groups {
 }
 
 impl PoolEntry {
-    /// It stays in the lobby, but is no longer counted with the strangers at its address.
+    /// The connection stays in the pool, but is no longer counted with the unauthenticated ones
+    /// from its address.
     pub fn note_login(&mut self) {
         let mut groups = self.eviction_pool.0.lock();
         if let Some(entry) = groups.edit(self.group, |it| it.remove(&self.serial)) {

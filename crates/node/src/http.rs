@@ -31,9 +31,9 @@ use crate::relay::Relay;
 use crate::status_query::StatusCollector;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// The same text, for a browser or an old scraper.
+/// The content type of the same metrics text for a browser or an old scraper.
 const PLAIN_METRICS: &str = "text/plain; version=0.0.4; charset=utf-8";
-/// Time for the answer to leave before a power cut takes the process.
+/// Time for the HTTP response to leave before a simulated power cut kills the process.
 const EXIT_DELAY: Duration = Duration::from_millis(5);
 
 pub struct Http {
@@ -50,7 +50,8 @@ type Node = State<Arc<Http>>;
 type Refusal = (StatusCode, String);
 
 impl Http {
-    /// Every POST must be of JSON, which a web page cannot send here without our consent.
+    /// Every POST must have a JSON body, which a browser does not send across origins without our
+    /// consent.
     pub fn routes(self) -> Router {
         Router::new()
             .route(api::METRICS, get(metrics))

@@ -18,7 +18,8 @@ impl<M> Inspector<M> {
         Self(Mailbox::new())
     }
 
-    /// `look` runs on the machine's own thread after its next step, which is never far off.
+    /// Runs `look` on the state machine's own thread after its next step, which is never far off.
+    /// `None` if it does not step in time.
     pub async fn inspect<T: Send + 'static>(
         &self,
         look: impl FnOnce(&M) -> T + Send + 'static,
@@ -32,7 +33,7 @@ impl<M> Inspector<M> {
         tokio::time::timeout(INSPECT_TIMEOUT, seen).await.ok()?.ok()
     }
 
-    /// For the machine's own loop to call.
+    /// Runs the pending inspections. The state machine's event loop calls this after each step.
     pub fn admit(&self, machine: &M) {
         let mut looks = Vec::new();
         self.0.receive_now(&mut looks);

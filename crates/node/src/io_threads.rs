@@ -1,8 +1,10 @@
-//! The threads that serve a broker's sockets: its own, and under load a few more.
+//! The I/O threads that serve a broker's sockets: the state machine's own thread (the home thread),
+//! and under load a few network threads.
 //!
-//! One thread that does everything wakes nobody, which is the quickest and cheapest way until that
-//! thread is full. Then all connections and live links move to network threads, and leave the
-//! broker's thread to the state machine. They come back when the load has passed.
+//! A single thread that does everything never has to wake another, which is the fastest and
+//! cheapest way until that thread is saturated. Then all client connections and live replication
+//! links move to network threads, and leave the home thread to the state machine. They move back
+//! when the load has passed.
 //!
 //! # Invariant
 //!
@@ -30,14 +32,14 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct IoThreads {
     home: Handle,
-    /// Each is started when it is first needed.
+    /// The network threads. Each is started when it is first needed.
     network: Vec<OnceLock<Handle>>,
-    /// How many of them are at work.
+    /// How many of the network threads are in use.
     engaged: AtomicUsize,
     rest: Rest,
 }
 
-/// Where a task runs.
+/// One of the I/O threads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoThread {
     Home,
@@ -65,13 +67,14 @@ impl IoThreads {
         self.engaged.load(Ordering::Relaxed)
     }
 
-    /// Each task goes to its new post when it is next woken. In a shortage, fewer may be engaged.
+    /// Sets how many network threads are in use. Each task moves to its new thread when it is next
+    /// woken. Fewer are used if the system cannot start another thread.
     pub fn engage(&self, network_threads: usize) {
         let started = (0..network_threads).take_while(|&index| self.start(index)).count();
         self.engaged.store(started, Ordering::Relaxed);
     }
 
-    /// Whether this network thread is running now.
+    /// Starts this network thread unless it is running already. False if it cannot be started.
     fn start(&self, index: usize) -> bool {
         let thread = &self.network[index];
         if thread.get().is_none() {
@@ -84,7 +87,8 @@ impl IoThreads {
         thread.get().is_some()
     }
 
-    /// Tasks with consecutive numbers are dealt to the threads in turn.
+    /// The thread that runs the task with this number. Consecutive numbers are assigned
+    /// round-robin.
     pub fn thread_for(&self, number: u64) -> IoThread {
         let index = number.checked_rem(self.engaged() as u64);
         index.map_or(IoThread::Home, |index| IoThread::Network(index as usize))
@@ -95,7 +99,8 @@ impl IoThreads {
         self.network[index].get().expect("a thread is started before it is engaged")
     }
 
-    /// Runs a task wherever its number is posted. Its sockets must be [`crate::socket::Socket`]s.
+    /// Runs a task on the thread that [`Self::thread_for`] its number names, and moves it when that
+    /// changes. The task's sockets must be [`crate::socket::Socket`]s.
     pub fn spawn(self: &Arc<Self>, number: u64, task: impl Future<Output = ()> + Send + 'static) {
         Arc::clone(self).resume(number, Box::pin(task));
     }
@@ -113,7 +118,7 @@ impl IoThreads {
         });
     }
 
-    /// Keeps as many network threads at work as the load calls for. Runs on the home thread.
+    /// Keeps as many network threads in use as the load calls for. Runs on the home thread.
     pub async fn supervise(self: Arc<Self>, metrics: Arc<Metrics>) {
         let mut autoscaler = Autoscaler::new(self.network.len());
         let mut before = self.cpu_times().await;
@@ -136,7 +141,7 @@ impl IoThreads {
     }
 }
 
-/// The processor time that the threads have had so far.
+/// The CPU time that the threads have used so far.
 struct CpuTimes {
     taken: Instant,
     home: Duration,

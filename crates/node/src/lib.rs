@@ -1,20 +1,20 @@
-//! The shell around the state machines: sockets, threads, clocks and HTTP.
+//! The I/O layer around the state machines: sockets, threads, clocks and HTTP.
 //!
 //! Nothing here decides anything about data. It turns what happens into events, hands them to the
 //! broker or the controller in batches, and carries out the effects that come back.
 //!
 //! | thread | runs |
 //! |---|---|
-//! | main | signals and the control links, which so never wait behind data |
-//! | `http` | the HTTP port, where a stranger's flood holds up nothing else |
+//! | main | signals and the control links, which therefore never wait behind data |
+//! | `http` | the HTTP port, so that a flood of requests there holds up nothing else |
 //! | `broker` | the broker's state machine, its clients' connections and the live links |
-//! | `network-N` | those connections and links instead, while the broker's thread is full |
+//! | `network-N` | those connections and links instead, while the broker's thread is saturated |
 //! | `bulk` | the backfill links |
-//! | `status_query`, `log` | questions between nodes for the console and metrics; the text log |
-//! | `decode` | requests that are too costly to check among other clients' |
+//! | `status`, `log` | status queries between nodes for the console and metrics; the text log |
+//! | `decode` | requests that are too costly to decode on a thread that serves connections |
 //! | `helper` | the hashing of passwords, the lookup of host names, and other rare work that blocks |
 //! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |
-//! | `journal-N`, `maintenance-N`, `reads-N` | the lanes of disk N |
+//! | `journal-N`, `maintenance-N`, `reads-N` | the work queues of disk N |
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
 
 pub mod api;

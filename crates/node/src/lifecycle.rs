@@ -1,4 +1,5 @@
-//! How far each role has come, for whoever needs to know or to wait.
+//! The phase of each of the node's roles, from starting to stopped, which other tasks can read or
+//! wait for.
 
 use tokio::sync::watch;
 
@@ -46,7 +47,7 @@ impl Lifecycle {
         });
     }
 
-    /// Ends the process, with no hand-over.
+    /// Ends the process with this error, without a controlled shutdown.
     pub fn fail(&self, reason: String) {
         self.0.send_modify(|state| state.fatal = state.fatal.take().or(Some(reason)));
     }

@@ -1,13 +1,14 @@
-//! Holds back the requests that list things, and hands them to the broker as time allows.
+//! Holds back listings (requests such as Metadata and ListGroups), and hands them to the broker as
+//! time allows.
 //!
-//! A listing's cost follows what exists, and not the size of its request: 30 bytes can ask for
-//! 100 MB. So listings are rationed by the time that they really take.
+//! A listing's cost depends on how much there is to list, not on the size of the request: 30 bytes
+//! can ask for 100 MB. So listings are rationed by the time that they really take.
 //!
 //! # Invariant
 //!
 //! A step takes no further listing once it has spent [`TIME_PER_STEP`] on them, and the steps after
-//! it take none for longer than that one did. A connection sends nothing more until its listing is
-//! answered, so its requests stay in order, and connections take turns.
+//! it take none for longer than that one did. Nothing more is read from a connection until its
+//! listing is answered, so its requests stay in order, and connections take turns.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -33,7 +33,7 @@ pub fn start(level: tracing::Level) {
     log.with_writer(queue).log_internal_errors(false).init();
 }
 
-/// Each write that it is given is one whole event.
+/// Escapes each log event into one line. Every call to `write` is given one whole event.
 struct Escaping<W>(W);
 
 impl<W: Write> Write for Escaping<W> {
@@ -49,7 +49,8 @@ impl<W: Write> Write for Escaping<W> {
 
 /// Gives what is queued a second to be written. Later lines are lost.
 pub fn finish() {
-    // Holding the lock makes a second thread that panics wait for the first one's words.
+    // Holding the lock makes a second thread that panics wait until the first one's message is
+    // written.
     *WRITER.lock() = None;
 }
 

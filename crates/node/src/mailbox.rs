@@ -1,9 +1,10 @@
-//! Carries things to one task, in batches.
+//! An unbounded queue to one task, which receives its items in batches.
 //!
 //! # Invariant
 //!
-//! Sending never waits, and costs one wake-up however much is sent before the task looks. What
-//! bounds a mailbox is its senders: the clients' budget, a leader's credit, a disk's commands.
+//! Sending never waits, and costs one wake-up however much is sent before the task looks. The
+//! senders keep a mailbox small: requests are bounded by the clients' memory budget, replication by
+//! the leader's flow control, and a disk's completions by the commands that it was given.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
 
-/// Room for more than this many is given back after a burst.
+/// Capacity beyond this many items is freed after a burst.
 const RETAINED_ITEMS: usize = 4096;
 
 pub struct Mailbox<T>(Arc<Mutex<Contents<T>>>);

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! No disk is written and no peer is spoken to until the ports are ours and no disk has been
-//! refused. The process exits when asked, whatever has hung.
+//! No disk is written and no peer is contacted until the node has bound its ports and has refused
+//! none of its disks. The process exits when asked, whatever has hung.
 
 mod broker_role;
 
@@ -37,9 +37,9 @@ use crate::status_query::{Machines, StatusCollector};
 use crate::tls::Tls;
 use crate::{log, process, secrets, threads};
 
-/// Time for the last answers and messages to leave.
+/// Time for the last responses and messages to leave before the process exits.
 const EXIT_DELAY: Duration = Duration::from_millis(30);
-/// Enough that a few lookups which hang hold up neither other lookups nor logins.
+/// Enough threads that a few hung DNS lookups hold up neither other lookups nor logins.
 const HELPER_THREADS: usize = 32;
 
 /// Runs a node until it is told to stop, or cannot go on. Call it once, from the main thread.
@@ -178,7 +178,7 @@ impl<'a> Node<'a> {
 
     fn start_status_collector(&self) -> Result<Arc<StatusCollector>> {
         let (thread, inbox) =
-            (threads::spawn_event_loop("survey")?, self.roles.status_query.clone());
+            (threads::spawn_event_loop("status")?, self.roles.status_query.clone());
         let (peers, metrics) = (Arc::clone(&self.peers), Arc::clone(&self.metrics));
         Ok(StatusCollector::start(thread, inbox, peers, self.machines.clone(), metrics))
     }
@@ -222,7 +222,8 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// The broker goes first, since it may need this very controller.
+    /// The controlled shutdown. The broker stops first, since it may need this node's controller to
+    /// move its leaderships.
     async fn hand_over(&self) {
         if let Some(broker) = &self.roles.broker {
             broker.send(hawser_broker::Event::Stop);

@@ -8,7 +8,8 @@
 
 use rustix::process::{Resource, getrlimit};
 
-/// What Kafka clients may not take: for the other two ports, for links, and for each disk.
+/// File descriptors that Kafka clients may not take. They are kept for the HTTP and peer ports and
+/// for links to other nodes, with [`RESERVED_PER_DISK`] more for each disk.
 const RESERVED: u64 = 1536;
 const RESERVED_PER_DISK: u64 = 256;
 const MOST_PER_SIDE_PORT: u64 = 256;
@@ -22,7 +23,8 @@ pub fn for_kafka_clients(disks: usize) -> u64 {
     limit - (RESERVED + RESERVED_PER_DISK * disks as u64).min(limit / 2)
 }
 
-/// For HTTP's connections, and as many again for peers that have not proved themselves yet.
+/// The limit on HTTP connections, and separately on peer connections that have not finished their
+/// handshake.
 pub fn for_side_port() -> usize {
     (limit() / 16).clamp(1, MOST_PER_SIDE_PORT) as usize
 }

@@ -1,11 +1,13 @@
-//! Trades a little latency for much less work, when many clients are writing at once.
+//! Batching: trades a little latency for much less work when many clients are writing at once.
 //!
-//! A round costs nearly the same however little it carries: a wake-up, a sync on each disk, a
-//! message to each peer. A crowd of clients would start a new round for every request, so the
-//! broker's threads rest between rounds and let work gather. A few clients cannot fill a round
-//! however long it waits, and are likely to be waiting for their answers, so for them none rests.
+//! A round is one pass of a thread over the work that has arrived. It costs nearly the same however
+//! little it carries: a wake-up, an fsync on each disk, a message to each peer. Many clients (a
+//! crowd) would start a new round for every request, so the broker's threads sleep (rest) between
+//! rounds and let work accumulate. A few clients cannot fill a round however long it waits, and are
+//! likely to be waiting for their responses, so without a crowd no thread rests.
 //!
-//! A resting thread is asleep rather than waiting, so what arrives meanwhile has nobody to wake.
+//! A resting thread sleeps instead of polling its sockets, so what arrives meanwhile causes no
+//! wake-up.
 //!
 //! The more peers a broker shares partitions with, the more a round costs, and the longer it rests.
 
@@ -19,10 +21,11 @@ use hawser_protocol::peer::Channel;
 
 use crate::clock;
 
-/// This many connections, all heard from within one window, are a crowd.
+/// There is a crowd if this many connections send requests within one [`WINDOW`].
 const CROWD: usize = 48;
 const WINDOW: Duration = Duration::from_millis(100);
-/// A round lasts one interval for every this many peers that were sent live traffic in a window.
+/// A round lasts one batching interval for every this many peers that were sent live replication
+/// traffic in the last window.
 const PEERS_PER_INTERVAL: usize = 3;
 const MAX_INTERVALS: usize = 8;
 
@@ -54,7 +57,7 @@ impl Crowd {
 }
 
 impl Rest {
-    /// Blocks until the next round may begin. False if it could at once.
+    /// Sleeps until the next round may begin. Returns whether it had to sleep.
     pub fn after_round(&self, begun: Instant) -> bool {
         let is_crowded = self.crowd.0.load(Ordering::Relaxed);
         let left = is_crowded.then(|| begun + self.interval - clock::now().instant);

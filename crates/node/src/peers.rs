@@ -70,7 +70,7 @@ pub struct Peers {
     refusals: LogThrottle,
     known: Mutex<Map<NodeId, Peer>>,
     live_links_started: AtomicU64,
-    /// Why this process must exit, once it is known to have another's id.
+    /// Why this process must exit, once it is known that another process has the same node id.
     refusal: watch::Sender<Option<String>>,
 }
 
@@ -81,10 +81,11 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 struct Peer {
     address: watch::Sender<Address>,
-    /// The one process whose messages are delivered, once it has been admitted at this address.
+    /// The boot nonce of the one process whose messages are delivered, once it has been admitted at
+    /// this address.
     boot: Option<Nonce>,
     links: Map<Channel, Mailbox<Message>>,
-    /// As the log last said.
+    /// Whether the peer was reachable, as last reported in the log.
     is_in_reach: bool,
 }
 
@@ -149,7 +150,8 @@ impl Peers {
         }
     }
 
-    /// A message for a node that was never located is lost, like any other might be.
+    /// Sends a message without waiting. If the node's address is unknown the message is lost, as
+    /// any message may be.
     pub fn send(self: &Arc<Self>, to: NodeId, message: Message) {
         if to == self.id {
             return self.roles.deliver(to, message);
@@ -161,7 +163,8 @@ impl Peers {
         }
     }
 
-    /// Whether that is news. A peer has several links, and the log needs to hear from only one.
+    /// Records whether a peer is reachable, and returns whether that has changed. A peer has
+    /// several links, and only the first to notice a change should log it.
     fn note_reach(&self, node: NodeId, is_in_reach: bool) -> bool {
         let mut known = self.known.lock();
         let note = |peer: &mut Peer| std::mem::replace(&mut peer.is_in_reach, is_in_reach);

@@ -11,14 +11,15 @@ use tokio::signal::unix::{self, SignalKind};
 use crate::lifecycle::{Lifecycle, State};
 use crate::{log, open_files};
 
-/// Returns how many files the process may have open.
+/// Starts the log, makes panics abort, and raises the limit on open files. Returns that limit.
 pub fn prepare(log_level: tracing::Level) -> u64 {
     log::start(log_level);
     abort_on_panic();
     raise_open_file_limit()
 }
 
-/// What ACLs guard must not be open to every user of the machine.
+/// Makes new files readable by their owner alone: data that ACLs guard must not be open to every
+/// user of the machine.
 pub fn keep_files_private() {
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
 }
@@ -43,12 +44,13 @@ fn raise_open_file_limit() -> u64 {
     open_files::limit()
 }
 
-/// How long all threads together have had a processor.
+/// The CPU time that all threads together have used.
 pub fn processor_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-/// So that `systemctl restart` returns only when it is safe to go on to the next node.
+/// Tells systemd once the node has started, so that `systemctl restart` returns only when it is
+/// safe to go on to the next node.
 pub async fn tell_systemd_when_ready(lifecycle: Lifecycle) {
     lifecycle.until(State::has_started).await;
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
@@ -56,7 +58,7 @@ pub async fn tell_systemd_when_ready(lifecycle: Lifecycle) {
     }
 }
 
-/// Ends as abruptly as in a power cut.
+/// Kills this process as abruptly as a power cut would.
 pub fn die() {
     kill_process(getpid(), Signal::KILL).expect("a process may kill itself");
 }

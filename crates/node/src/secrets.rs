@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! No complaint repeats a setting's value, in case the secret itself was given in place of a path.
+//! No error message repeats a setting's value, in case the secret itself was given in place of a
+//! path.
 
 use std::path::Path;
 

@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A shortage passes, so whoever meets one waits and tries again. Nothing is given up for it.
+//! A shortage is temporary, so the thread that meets one waits and tries again. No disk or
+//! connection is failed because of it.
 
 use std::fmt::Display;
 use std::sync::LazyLock;
@@ -16,7 +17,7 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 static COMPLAINTS: LazyLock<LogThrottle> = LazyLock::new(LogThrottle::default);
 static COUNT: AtomicU64 = AtomicU64::new(0);
 
-/// Logs and counts one. `attempt` is what could not be done, such as "open a file".
+/// Logs and counts a shortage. `attempt` is what could not be done, such as "open a file".
 pub fn report(attempt: &str, error: &dyn Display) {
     COUNT.fetch_add(1, Ordering::Relaxed);
     if COMPLAINTS.allows() {

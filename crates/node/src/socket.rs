@@ -24,19 +24,20 @@ use crate::shortage;
 pub use first_window::FirstWindow;
 pub use movable::Socket;
 
-/// The kernel lowers this to its own limit.
+/// The listen backlog. The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;
-/// A process that has just been killed takes a moment to let go of its ports.
+/// How long binding is retried. A process that has just been killed takes a moment to release its
+/// ports.
 const BIND_TIMEOUT: Duration = Duration::from_secs(3);
 const BIND_RETRY: Duration = Duration::from_millis(10);
-/// Finds connections whose other end vanished without a word.
+/// Detects connections whose other end has vanished without closing them.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
 
 /// The most that [`read_little`] reads at once.
 pub const LITTLE_BYTES: usize = 32 << 10;
 
-/// A port that is ours, but refuses connections until it is opened.
+/// A port that is bound, but refuses connections until it is opened.
 pub struct Port {
     socket: socket2::Socket,
     complaint: String,
@@ -80,7 +81,8 @@ impl Port {
     }
 }
 
-/// The next connection. Running out of files only delays it, and closes one that is in `eviction_pool`.
+/// Accepts the next connection. If file descriptors have run out, it evicts a connection from
+/// `eviction_pool`, or waits, and tries again.
 pub async fn accept(listener: &TcpListener, eviction_pool: &EvictionPool) -> (Socket, SocketAddr) {
     loop {
         match listener.accept().await {
@@ -102,8 +104,8 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
     SockRef::from(stream).set_tcp_keepalive(&KEEPALIVE)
 }
 
-/// Reads at least one byte onto the end of `buffer`, with room for `chunk_bytes`. The end of the
-/// stream is an error. While it waits, the buffer is not much larger than its contents.
+/// Reads at least one byte onto the end of `buffer`, reserving `chunk_bytes` for the read. The end
+/// of the stream is an error. While it waits, the buffer is not much larger than its contents.
 pub async fn read_more(
     socket: &mut (impl AsyncRead + Unpin),
     buffer: &mut BytesMut,
@@ -120,8 +122,9 @@ pub async fn read_more(
     if read.await? == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
 }
 
-/// Like [`read_more`], for sockets that are many and mostly have little to say. The buffer grows
-/// by no more than it must, so it need not be made before each look and given back after.
+/// Like [`read_more`], for sockets that are many and mostly send little. It reads through a scratch
+/// buffer of the thread, so `buffer` grows only by what has arrived, and nothing is allocated for a
+/// read that finds nothing.
 pub async fn read_little(
     socket: &mut (impl AsyncRead + Unpin),
     buffer: &mut BytesMut,

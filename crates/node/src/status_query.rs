@@ -1,9 +1,10 @@
-//! Asks other nodes what they see, and answers them, for the console and for metrics.
+//! Status queries: asks other nodes for their state, and answers their queries, for the console and
+//! for metrics.
 //!
 //! # Invariant
 //!
-//! Nothing is sent unless somebody is looking. It has a thread of its own, and borrows a state
-//! machine's only to replica figures out.
+//! No query is sent unless someone has asked for the console or the metrics. Queries run on a
+//! thread of their own, and use a state machine's thread only to copy numbers out.
 
 mod cache;
 mod recorder;
@@ -33,7 +34,8 @@ use crate::peers::Peers;
 /// How long an answer is waited for. A broker that is asked about groups asks others in turn.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(800);
 const GROUPS_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// However many ask, these are worked out no more often than this.
+/// However many clients ask, the overview and the consumer lags are computed no more often than
+/// this.
 const OVERVIEW_FRESHNESS: Duration = Duration::from_millis(400);
 const LAG_FRESHNESS: Duration = Duration::from_secs(1);
 
@@ -48,7 +50,7 @@ pub struct StatusCollector {
     waiting: Mutex<Map<u64, oneshot::Sender<Answer>>>,
 }
 
-/// Those of the roles that this node has.
+/// The state machines of the roles that this node has.
 #[derive(Clone)]
 pub struct Machines {
     pub broker: Option<Inspector<Broker>>,
@@ -70,7 +72,8 @@ impl StatusCollector {
             machines,
             overview: Cache::new(OVERVIEW_FRESHNESS),
             lags: Cache::new(LAG_FRESHNESS),
-            // So that a late answer to an earlier process is not taken for one to this.
+            // A random start, so that a late answer to an earlier process is not taken for an
+            // answer to this one.
             next_id: AtomicU64::new(rand::random()),
             waiting: Mutex::default(),
         });
@@ -98,7 +101,7 @@ impl StatusCollector {
         answers
     }
 
-    /// Only the active one answers.
+    /// Asks every controller. Only the active controller answers.
     pub async fn ask_controllers(self: &Arc<Self>, question: Question) -> Option<Answer> {
         let mut answers =
             self.ask(self.peers.controllers().into_iter().map(|id| (id, question.clone())));
@@ -122,7 +125,7 @@ impl StatusCollector {
             .await
     }
 
-    /// Of the groups that this node coordinates.
+    /// The consumer lag of the groups that this node coordinates.
     pub async fn own_lags(self: &Arc<Self>) -> Option<Vec<GroupLag>> {
         let measure = async {
             let readers = self.machines.broker.as_ref()?.inspect(Broker::group_offsets).await?;

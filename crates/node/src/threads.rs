@@ -13,9 +13,10 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::pace::Rest;
 use crate::{clock, shortage};
 
-/// For threads of which a node may have dozens.
+/// The stack size for threads of which a node may have dozens.
 const SMALL_STACK_BYTES: usize = 512 << 10;
-/// How many tasks run between two looks at the sockets. A whole round of connections should.
+/// How many tasks run between two polls of the sockets. It is large, so that all the connections
+/// that were ready are served before the next poll.
 const TASKS_PER_ROUND: u32 = 1024;
 
 pub fn spawn_small(name: String, work: impl FnOnce() + Send + 'static) -> Result<()> {
@@ -25,7 +26,7 @@ pub fn spawn_small(name: String, work: impl FnOnce() + Send + 'static) -> Result
 
 /// Like [`spawn_small`], but it blocks for as long as the system has no thread to give.
 pub fn spawn_when_possible(name: &str, work: impl FnOnce() + Send + 'static) {
-    // An attempt that fails drops what it was given, so the work itself is kept apart.
+    // A failed attempt to spawn drops its closure, so the work itself is kept outside the closure.
     let kept = Arc::new(Mutex::new(Some(work)));
     loop {
         let kept = Arc::clone(&kept);
@@ -61,7 +62,8 @@ pub fn spawn_event_loop(name: &str) -> Result<Handle> {
     run_apart(name, event_loop()?)
 }
 
-/// Like [`spawn_event_loop`], but it takes a rest whenever it has run out of work.
+/// Like [`spawn_event_loop`], but whenever the thread runs out of work it sleeps as `rest` says, so
+/// that work arrives in batches.
 pub fn spawn_resting_event_loop(name: &str, rest: Rest) -> Result<Handle> {
     thread_local!(static WOKEN: Cell<Instant> = Cell::default());
     let mut builder = Builder::new_current_thread();
@@ -70,12 +72,13 @@ pub fn spawn_resting_event_loop(name: &str, rest: Rest) -> Result<Handle> {
     run_apart(name, build(&mut builder)?)
 }
 
-/// For work that clients can cause at will: it gets half of the processors, and `most` at most.
+/// The size of a pool for work that clients can cause at will: half of the cores, but no more than
+/// `most`.
 pub fn pool_size(most: usize) -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2).min(most)
 }
 
-/// How long the calling thread has had a processor.
+/// The CPU time that the calling thread has used.
 pub fn processor_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -2,8 +2,9 @@
 //!
 //! # Invariant
 //!
-//! New connections use the latest files that were good together. So a certificate is renewed
-//! without a restart, and one that is half written or wrong leaves the old one in service.
+//! New connections use the latest set of certificate, key and CA files that was valid as a whole.
+//! So a certificate is renewed without a restart, and one that is half written or wrong leaves the
+//! old one in service.
 
 mod credentials;
 
@@ -33,7 +34,8 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Tls {
     current: RwLock<Credentials>,
-    /// A storm of new clients must not hold up those that are being served.
+    /// The thread for handshakes, so that a storm of new clients does not hold up those that are
+    /// being served.
     handshakes: Handle,
 }
 
@@ -73,7 +75,8 @@ impl Tls {
         self.shake_hands(acceptor.accept(stream)).await
     }
 
-    /// On the thread for handshakes. Dropping this future ends the handshake and closes its socket.
+    /// Runs a handshake on the thread for handshakes. Dropping this future ends the handshake and
+    /// closes its socket.
     async fn shake_hands<T: Send + 'static>(
         &self,
         handshake: impl Future<Output = io::Result<T>> + Send + 'static,
@@ -121,7 +124,7 @@ impl Tls {
     }
 }
 
-/// The one that the other end has shown, and the handshake has verified.
+/// The certificate that the other end has presented and the handshake has verified.
 pub fn certificate_of<S>(stream: &server::TlsStream<S>) -> Option<Vec<u8>> {
     Some(stream.get_ref().1.peer_certificates()?.first()?.to_vec())
 }

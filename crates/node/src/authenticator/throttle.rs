@@ -1,10 +1,10 @@
-//! How fast passwords may be guessed, over all of a node's ports and connections together.
+//! Limits how fast passwords can be guessed, over all of a node's ports and connections together.
 //!
 //! # Invariant
 //!
 //! After a burst, one address learns the verdict on a wrong password once every [`INTERVAL`], and
-//! so do all addresses together for any one user. A right password waits in the same queues, or its
-//! quick answer would give it away, but it uses nothing up.
+//! so do all addresses together for any one user. A right password waits in the same queues, since
+//! a quick answer would give it away, but it does not count against the limit.
 //!
 //! Nobody is refused for another's guesses. An address takes one place at a time in a user's
 //! queue, a user one place in an address's, and an address from which a user has logged in before
@@ -21,22 +21,25 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep_until};
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// So many intervals' worth of wrong passwords may come at once.
+/// `BURST / INTERVAL` wrong passwords are answered without delay.
 const BURST: Duration = Duration::from_secs(1);
-/// At least this many pairs of a user and an address are remembered, and at most twice as many.
+/// At least this many pairs of a user and an address that have logged in are remembered, and at
+/// most twice as many.
 const GENERATION: usize = 100_000;
 const LEAST_SIZE_TO_SWEEP: usize = 1024;
 
 #[derive(Default)]
 pub struct LoginThrottle {
-    /// Names are kept as hashes: one may be long, or a password typed in the wrong place.
+    /// User names are kept as hashes, because a name may be long, or may be a password that was
+    /// typed into the wrong field.
     hasher: RandomState,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// Each lock is granted in order, and guards the time when past guesses will be paid off.
+    /// A queue is a fair lock. It guards the time at which the delay earned by past wrong passwords
+    /// runs out.
     queues: HashMap<Queue, Arc<tokio::sync::Mutex<Instant>>>,
     size_to_sweep: usize,
     known: HashSet<Queue>,
@@ -98,7 +101,8 @@ impl State {
     }
 }
 
-/// One IPv6 machine can have a whole /64 to itself.
+/// The address to throttle by. For IPv6 that is the /64 network, since one machine can have all of
+/// it.
 fn network_of(client: IpAddr) -> IpAddr {
     match client {
         IpAddr::V4(_) => client,

@@ -1,12 +1,14 @@
-//! Lets only a few requests wait for the controller at once.
+//! Limits how many admin requests wait for the controller at once.
 //!
-//! Such a request does its work when the controller answers, and many answers can come in one step.
-//! Each may also stand for work on every partition, here and in the controller.
+//! The broker does the work for such a request when the controller answers, and many answers can
+//! arrive in one step. Each request may also cause work on every partition, both in the broker and
+//! in the controller.
 //!
 //! # Invariant
 //!
-//! At most [`AT_ONCE`] changes and as many reads are with the broker. Reads are counted apart,
-//! since a change can wait for as long as its client likes while no controller is up.
+//! The broker has at most [`AT_ONCE`] requests that change metadata, and as many that only read it.
+//! Reads are counted separately, since a change can wait for as long as its client likes while no
+//! controller is up.
 
 use std::sync::Arc;
 
@@ -20,7 +22,7 @@ pub struct AdminTurns {
     changes: Arc<Semaphore>,
 }
 
-/// To be kept until the request is answered.
+/// A permit, which must be kept until the request is answered.
 pub type AdminTurn = OwnedSemaphorePermit;
 
 impl Default for AdminTurns {
@@ -31,7 +33,7 @@ impl Default for AdminTurns {
 }
 
 impl AdminTurns {
-    /// `None` if a request of this kind needs no turn.
+    /// Waits for a turn for a request of this type. `None` if the type needs no turn.
     pub fn next_for(&self, key: ApiKey) -> Option<impl Future<Output = AdminTurn> + use<>> {
         use ApiKey::*;
         let turns = Arc::clone(match key {

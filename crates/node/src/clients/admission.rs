@@ -1,9 +1,10 @@
-//! How many connections clients may have, in all and from one address.
+//! Limits the number of client connections, in total and per IP address.
 //!
 //! # Invariant
 //!
-//! Clients never take the open files that disks and other nodes need, and no one address takes
-//! the last connections. A connection that has not proved itself makes way for a new one.
+//! Clients never take the file descriptors that disks and other nodes need, and no single address
+//! takes the last free connections. At a limit, a new connection replaces one that has not yet
+//! logged in (or, without authentication, sent a whole request).
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -16,7 +17,7 @@ use crate::eviction_pool::EvictionPool;
 use crate::log::LogThrottle;
 use crate::metrics::Metrics;
 
-/// One connection in this many is kept for addresses that have few.
+/// One connection in this many is reserved for addresses that have fewer than [`FEW`].
 const RESERVE_ONE_IN: u64 = 100;
 const FEW: u32 = 16;
 
@@ -39,7 +40,7 @@ enum Limit {
     PerAddress,
 }
 
-/// One connection's place, until it is dropped.
+/// Counts one connection against the limits, until it is dropped.
 pub struct ConnectionPermit {
     pub client: IpAddr,
     admission: Arc<Admission>,
@@ -58,7 +59,8 @@ impl Admission {
         })
     }
 
-    /// At a limit, a connection in `eviction_pool` makes way. `None` if there is none to do so.
+    /// Admits a connection. At a limit, it first evicts one from `eviction_pool`, and returns
+    /// `None` if there is none to evict.
     pub async fn admit(
         self: &Arc<Self>,
         client: IpAddr,

@@ -1,7 +1,7 @@
-//! Carries the broker's answers to the threads that will write them.
+//! Carries the broker's responses to the threads that will write them.
 //!
-//! Waking a connection's task from another thread takes a system call. So a step's answers cross
-//! to each thread together, and are handed out there.
+//! Waking a connection's task from another thread takes a system call. So all the responses of one
+//! step go to each network thread in one batch, and are handed to their connections there.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,10 +16,10 @@ use crate::io_threads::IoThread;
 
 type Answers = Vec<(RequestId, Response)>;
 
-/// The answers of one step.
+/// Collects the responses of one step of the broker.
 pub struct Outbox {
     clients: Arc<Clients>,
-    /// By network thread.
+    /// The responses for each network thread, by its index.
     crossing: Vec<Answers>,
 }
 
@@ -38,7 +38,7 @@ impl Outbox {
         }
     }
 
-    /// Takes effect before any of this step's answers leaves.
+    /// Sets the quotas. They take effect before any of this step's responses is sent.
     pub fn limit(&self, quotas: Quotas) {
         self.clients.limiter.set(quotas);
     }
@@ -65,7 +65,7 @@ impl Clients {
                 self.metrics.client_connections_evicted.inc();
                 if self.complaints.allows() {
                     tracing::info!(
-                        "closing a connection: unread answers leave no room for its own"
+                        "closing a connection: clients.response_memory_bytes is used up"
                     );
                 }
                 response = Response::HangUp;
@@ -76,8 +76,8 @@ impl Clients {
     }
 }
 
-/// Only once an answer is encoded is its size known. One that cannot be is left for its connection
-/// to report.
+/// Encodes a response early, because its size is not known until then. If encoding fails, the
+/// response is left as it is, for its connection to report the error.
 fn encode_to_be_counted(response: &mut Response, version: impl FnOnce() -> i16) {
     use Response::*;
     let stays =

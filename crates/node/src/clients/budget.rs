@@ -1,13 +1,14 @@
-//! The memory that requests may take.
+//! The memory budget for requests.
 //!
 //! # Invariant
 //!
-//! There are three pools. Writes have [one](gate), and all other requests another, so that readers
-//! and groups never queue behind producers that are being held back. Both always drain, because the
-//! broker answers everything, and a request that waits for other clients is not charged for long.
-//! The third is for large frames that are still arriving. It is charged for what was sent and not
-//! for what was claimed, and when it is empty one frame at a time may finish on an overdraft, so
-//! frames that each hold a part cannot wait for one another for ever.
+//! There are three pools. Produce requests have [one](gate), and all other requests another, so
+//! that consumers and groups never queue behind producers that are being held back. Both pools
+//! always drain, because the broker answers every request, and a request that waits for other
+//! clients is not charged for long. The third pool is for large frames that are still arriving. A
+//! frame is charged for the bytes that have come, not for the length that it claims. When that pool
+//! is empty, one frame at a time may finish on an overdraft, so that partly read frames cannot
+//! deadlock.
 
 mod gate;
 mod turns;
@@ -22,9 +23,10 @@ use self::gate::{Gate, Pass};
 pub use self::turns::Account;
 use crate::config::ClientLimits;
 
-/// What even the smallest request costs, once decoded and waiting.
+/// The memory that even the smallest request takes once it is decoded and waiting.
 const REQUEST_OVERHEAD_BYTES: u32 = 512;
-/// A larger Fetch stays charged while it waits for records, and so may wait only briefly.
+/// A Fetch request larger than this stays charged while it waits for records, and so may wait only
+/// for [`SHORT_POLL_MS`].
 const LONG_POLL_BYTES: usize = 32 << 10;
 const SHORT_POLL_MS: i32 = 500;
 
@@ -35,18 +37,19 @@ pub struct Budget {
     others: Arc<Semaphore>,
     arriving: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
-    /// How many frames are waiting for memory to arrive into.
+    /// How many partly read frames are waiting for memory from the `arriving` pool.
     waiting: watch::Sender<usize>,
 }
 
-/// A whole request's memory, returned when this is dropped.
+/// The memory charged for a complete request. It returns to its pool when this is dropped.
 pub enum Charge {
     Write { _pass: Pass },
     Other { _permit: OwnedSemaphorePermit },
     Nothing,
 }
 
-/// The memory of a frame that is arriving, returned when this is dropped.
+/// The memory granted to a frame that is still arriving. It returns to its pool when this is
+/// dropped.
 #[derive(Default)]
 pub struct Advance {
     granted: Vec<OwnedSemaphorePermit>,
@@ -117,8 +120,9 @@ impl Budget {
 }
 
 impl Charge {
-    /// A group's members wait for one another, and a long poll for a writer. What they held
-    /// meanwhile could shut out the very requests that they wait for.
+    /// Releases the charge of a request that may wait for other clients: a group's members wait for
+    /// one another, and a long poll waits for a producer. Memory that they held meanwhile could
+    /// shut out the very requests that they wait for.
     pub fn while_with_broker(self, request: &mut Request, frame_bytes: usize) -> Self {
         match &mut request.body {
             RequestBody::Fetch(fetch) if frame_bytes > LONG_POLL_BYTES => {

@@ -1,11 +1,12 @@
-//! Lets bulky requests, and floods of small ones, into the broker's steps a few at a time.
+//! Limits how many bytes of large or pipelined requests reach one step of the broker.
 //!
 //! # Invariant
 //!
-//! A write takes several steps to commit, so a step must stay short whatever clients ask. Writes,
-//! and small requests from connections that await no other answer, never come here. The rest take
-//! turns by connection, and only so many bytes of them reach one step. After one that fills the
-//! lane by itself, the lane stays shut for longer than that step took.
+//! A write takes several steps to commit, so a step must stay short whatever clients ask. Produce
+//! requests, and small requests from connections that await no other response, are not limited
+//! here. The rest take turns by connection, and at most [`BYTES_PER_STEP`] of them reach one step.
+//! After a request that uses that whole allowance by itself, none is let in for longer than its
+//! step took.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -17,18 +18,19 @@ use tokio::sync::Semaphore;
 use super::frames::Frame;
 use super::pipeline::Pipeline;
 
-/// A few milliseconds of work, at worst.
+/// Requests of this total size cost a few milliseconds of work, at worst.
 const BYTES_PER_STEP: usize = 256 << 10;
-/// Also the least that a request is counted as.
+/// A request up to this size is small. Every limited request counts as at least this many bytes.
 const SMALL_BYTES: usize = 2 << 10;
 const REST_PER_WORK: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Write,
-    /// Small, and its connection's only request. It waits neither for a turn nor for memory.
+    /// A small request that is the only one in flight on its connection. It waits neither for a
+    /// turn nor for memory.
     Ordinary,
-    /// Large, or one of several.
+    /// A request that is large, or that has others in flight on its connection.
     Bulky,
 }
 
@@ -56,7 +58,7 @@ impl Kind {
 }
 
 impl BulkLimiter {
-    /// Returns when the request's turn has come. It must then be sent at once.
+    /// Waits for the request's turn. The request must then be sent to the broker at once.
     pub async fn enter(&self, frame_bytes: usize) {
         let cost = frame_bytes.clamp(SMALL_BYTES, BYTES_PER_STEP);
         self.room.acquire_many(cost as u32).await.expect("it is never closed").forget();
@@ -64,7 +66,7 @@ impl BulkLimiter {
         self.used_bytes.fetch_add(cost, Ordering::Release);
     }
 
-    /// To be called after each of the broker's steps.
+    /// Gives back the bytes that the last step used. Call it after each of the broker's steps.
     pub fn reopen(&self, step_took: Duration) {
         let bytes = self.used_bytes.swap(0, Ordering::Acquire);
         if bytes == 0 {

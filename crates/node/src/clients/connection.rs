@@ -24,11 +24,11 @@ use crate::eviction_pool::PoolEntry;
 use crate::socket::Socket;
 use crate::tls::{self, Tls};
 
-/// Answers that are ready together are written together, up to this much.
+/// Responses that are ready together go out in one write, up to about this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
-/// Enough for most answers to a Produce.
+/// Enough for most Produce responses.
 const USUAL_ANSWER_BYTES: usize = 256;
-/// How long a client that has stopped sending may wait for the answers that it is owed.
+/// How long a connection stays open for its pending responses after the client has stopped sending.
 const LINGER: Duration = Duration::from_millis(500);
 /// A connection is closed once it has been found idle this many times in a row.
 const IDLE_CHECKS: u32 = 4;
@@ -38,7 +38,8 @@ pub struct Connection<'a> {
     pub client: IpAddr,
     pub pipeline: &'a Pipeline,
     pub clients: &'a Clients,
-    /// Held until the client has logged in or, where there are no logins, has sent a whole request.
+    /// Makes the connection evictable until the client has logged in or, without authentication,
+    /// has sent a whole request.
     pub pool_entry: Mutex<Option<PoolEntry>>,
 }
 
@@ -85,14 +86,15 @@ impl Connection<'_> {
             client: self.client,
             user,
         });
-        // In this order, an answer that is ready is written before the reader gives up on it.
+        // In this order, a response that is ready is written before the reading half ends the
+        // connection.
         tokio::select! {
             biased;
             _ = self.write(output, &meter) => {}
             () = self.read_to_end(input, &meter) => {}
             () = self.idle() => {}
             () = self.clients.unread.hoarded_by(self.pipeline) => {
-                self.evict("it was too slow to read an answer, in memory that others needed");
+                self.evict("it was too slow to read a response, and others needed the memory");
             }
         }
     }
@@ -155,7 +157,7 @@ impl Connection<'_> {
         }
     }
 
-    /// Returns when the next request may be read.
+    /// Waits until the client's quotas allow its next request to be read.
     async fn keep_to_quota(
         &self,
         frames: &mut Frames<'_, impl AsyncRead + Unpin>,
@@ -191,7 +193,8 @@ impl Connection<'_> {
         }
     }
 
-    /// Encodes this answer and those that are ready after it. True if the last one hangs up.
+    /// Encodes this response and those that are ready after it. The flag says whether the
+    /// connection must be closed once they are written.
     fn gather(&self, first: (Header, Response), meter: &Meter) -> (BytesMut, bool) {
         let mut bytes = BytesMut::with_capacity(USUAL_ANSWER_BYTES);
         let mut next = Some(first);
@@ -200,7 +203,7 @@ impl Connection<'_> {
                 meter.charge_answer(&mut response);
             }
             if let Err(error) = response.encode(&header, &mut bytes) {
-                tracing::error!(request = ?header.key, %error, "cannot answer, which is a bug");
+                tracing::error!(request = ?header.key, %error, "cannot encode a response, which is a bug");
                 return (bytes, true);
             }
             if matches!(response, Response::HangUp) {
@@ -222,7 +225,7 @@ impl Connection<'_> {
         }
     }
 
-    /// Returns once nothing has happened for the idle timeout, and the broker owes no answer.
+    /// Returns once nothing has happened for the idle timeout, and the broker owes no response.
     async fn idle(&self) {
         let (mut progress, mut checks) = (0, 0);
         while checks < IDLE_CHECKS {
@@ -234,7 +237,7 @@ impl Connection<'_> {
     }
 }
 
-/// Gives up the wait if the client has gone.
+/// Awaits `wait`, but fails if the client closes the connection first.
 async fn unless_closed<T>(
     frames: &mut Frames<'_, impl AsyncRead + Unpin>,
     wait: impl Future<Output = T>,

@@ -1,9 +1,9 @@
-//! Turns frames into requests, with every batch checked.
+//! Decodes frames into requests, and validates every record batch in them.
 //!
 //! # Invariant
 //!
-//! A thread that serves connections spends only a small, bounded time on any one request. The rest
-//! go to a few threads apart, where each connection has at most one waiting.
+//! A thread that serves connections spends only a small, bounded time on any one request. Costlier
+//! requests go to a small thread pool, where each connection has at most one waiting.
 
 use bytes::Bytes;
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
@@ -12,9 +12,9 @@ use tokio::runtime::Handle;
 use crate::metrics::Metrics;
 use crate::threads;
 
-/// Larger frames are never decoded in place.
+/// Frames larger than this are decoded in the thread pool.
 const CHEAP_FRAME_BYTES: usize = 256 << 10;
-/// Nor are those that decompress to more than this.
+/// So are frames that decompress to more than this.
 const CHEAP_PLAIN_BYTES: usize = 128 << 10;
 const MAX_THREADS: usize = 4;
 
@@ -38,7 +38,7 @@ impl Decoder {
     }
 }
 
-/// Replicas out the batches that would keep alive a frame much larger than themselves.
+/// Copies out each batch that would otherwise keep alive a frame much larger than itself.
 fn unshare(mut request: Request, frame_bytes: usize) -> Request {
     if let RequestBody::Produce(produce) = &mut request.body {
         let batches = produce.partitions.iter_mut().flat_map(|partition| &mut partition.batch);

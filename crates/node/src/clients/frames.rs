@@ -1,4 +1,4 @@
-//! Cuts a client's bytes into frames.
+//! Splits a client's byte stream into frames, one for each request.
 //!
 //! # Invariant
 //!
@@ -24,11 +24,12 @@ const LENGTH_BYTES: usize = 4;
 /// Frames up to this size arrive without being charged: the kernel buffers more than this anyway.
 const CHUNK_BYTES: usize = socket::LITTLE_BYTES;
 const GROWTH_FACTOR: usize = 4;
-/// While others wait for memory, a large frame must keep up this pace, or nearly.
+/// While other frames wait for memory, a large frame must arrive at one byte per `SLOWEST_BYTE` (1
+/// MB/s), and may fall behind that rate by at most `PACE_SLACK`.
 const SLOWEST_BYTE: Duration = Duration::from_micros(1);
 const PACE_SLACK: Duration = Duration::from_secs(2);
 
-/// Why a connection's requests ended.
+/// Why no more requests are read from a connection.
 #[derive(Debug, thiserror::Error)]
 pub enum End {
     #[error(transparent)]
@@ -37,9 +38,9 @@ pub enum End {
     Malformed(#[from] Malformed),
     #[error("a request of {0} bytes is over clients.max_request_bytes")]
     TooLarge(usize),
-    #[error("its request was arriving too slowly, in memory that others needed")]
+    #[error("its request was arriving too slowly, and others needed the memory")]
     TooSlow,
-    #[error("its write outlasted its own timeout on a jammed link")]
+    #[error("its Produce request timed out while it was arriving over a congested link")]
     Overdue,
     #[error("its address is over clients.new_producers_per_second; do its clients reuse theirs?")]
     TooManyProducers,
@@ -53,7 +54,7 @@ pub struct Frames<'a, R> {
     clients: &'a Clients,
 }
 
-/// A frame without its length.
+/// A request's bytes, without the length prefix.
 pub struct Frame {
     pub bytes: Bytes,
     _advance: Advance,
@@ -84,7 +85,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         Ok(())
     }
 
-    /// The next frame's key and client id, without waiting for the rest of it.
+    /// The next frame's API key and client id, without waiting for the rest of the frame.
     pub async fn heading(&mut self) -> Result<(Option<ApiKey>, &[u8]), End> {
         while kafka::request_heading(&self.unread)?.is_none() {
             self.next_size()?;
@@ -93,7 +94,8 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         Ok(kafka::request_heading(&self.unread)?.expect("it has come"))
     }
 
-    /// Without its length, once enough has come to tell.
+    /// The next frame's size without its length prefix. `None` until enough bytes have come to
+    /// tell.
     fn next_size(&self) -> Result<Option<usize>, End> {
         match kafka::request_size(&self.unread)?.map(|size| size - LENGTH_BYTES) {
             Some(size) if size > self.clients.limits.max_request_bytes as usize => {
@@ -128,7 +130,8 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         frame
     }
 
-    /// Waits for the memory to keep a frame until it is answered. Meanwhile nothing is read.
+    /// Waits until the memory budget can hold this frame until it is answered. Meanwhile nothing
+    /// more is read from the socket.
     pub async fn charge(&mut self, frame: Frame) -> (Bytes, Charge) {
         let Clients { budget, metrics, .. } = self.clients;
         let (key, size) = (frame.key(), frame.bytes.len() as u32);
@@ -141,7 +144,8 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         (frame.bytes, charge)
     }
 
-    /// Reads a little ahead, and returns only if the client has gone, and then after `linger`.
+    /// Reads a little ahead to notice a closed connection. Returns `linger` after the client has
+    /// closed it, and otherwise never.
     pub async fn closed_for(&mut self, linger: Duration) -> io::Error {
         while self.unread.len() < CHUNK_BYTES {
             let read = socket::read_little(&mut self.socket, &mut self.unread).await;

@@ -1,15 +1,16 @@
-//! Lets large writes cross a jammed link a few at a time.
+//! Lets large Produce requests (writes) cross a congested network link a few at a time.
 //!
-//! Writes that share a full link all arrive late together. Their clients give up, connect again
-//! and send the same again, while their kernels go on sending what was given up. That queue is in
-//! the network, but a socket that is not read stops its sender, so it can be ordered from here.
+//! Writes that share a saturated link all arrive late together. Their clients time out, reconnect
+//! and send the same bytes again, while their kernels go on sending the abandoned requests. That
+//! queue is in the network, but a socket that is not read stops its sender, so the broker can
+//! decide the order.
 //!
 //! # Invariant
 //!
-//! Unless there is a [jam], no write waits here and none is dropped. In one, a connection's
-//! first large write waits for its turn. The newest goes first, since its client is the likeliest
-//! still to be there. Any that outlasts its own timeout loses its connection, and is sent again, as
-//! it was about to be anyway.
+//! Unless there is [congestion], no write waits here and none is dropped. Under congestion, a
+//! connection's first large write waits for its turn. The newest goes first, since its client is
+//! the likeliest still to be waiting. A write that exceeds its own timeout loses its connection,
+//! and its client sends it again, as it was about to do anyway.
 
 mod congestion;
 
@@ -25,15 +26,16 @@ use self::congestion::{Congestion, INTERVAL, IntervalStats};
 use crate::metrics::Metrics;
 use crate::socket::FirstWindow;
 
-/// Some clients ask for next to no time, and wait much longer.
+/// The least time that a write gets. Some clients put a tiny timeout in the request, and in fact
+/// wait much longer.
 const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A size is only a claim, so no write counts for more than this.
+/// A frame's length is only the client's claim, so no write counts for more bytes than this.
 const MOST_EXPECTED_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct Intake {
     state: Mutex<State>,
-    /// Told of each write that begins to arrive.
+    /// Notified whenever a large write begins to arrive.
     activity: Notify,
 }
 
@@ -41,18 +43,18 @@ pub struct Intake {
 struct State {
     congestion: Option<Congestion>,
     interval: IntervalStats,
-    /// Of the writes that have their turn, what is yet to come.
+    /// The bytes still expected from all the writes that have been given their turn.
     expected_bytes: u64,
-    /// By arrival, with what is yet to come of each.
+    /// The writes that wait for a turn, by order of arrival, each with the bytes expected from it.
     waiting: BTreeMap<u64, (u64, oneshot::Sender<()>)>,
     arrivals: u64,
 }
 
-/// What the first bytes of a large write tell.
+/// What is known of a large write from its first bytes.
 pub struct Write {
     pub missing_bytes: usize,
     pub timeout: Duration,
-    /// Its connection has not yet brought a large write to its end.
+    /// This is the first large write on its connection.
     pub is_first: bool,
 }
 
@@ -71,7 +73,7 @@ struct Progress {
 }
 
 impl Intake {
-    /// Returns once the rest may be read, or with `None` once the write has run out of time.
+    /// Waits until the rest of the write may be read. `None` if the write times out first.
     pub async fn admit(&self, write: Write) -> Option<Arrival<'_>> {
         let deadline = Instant::now() + write.timeout.max(MIN_WRITE_TIMEOUT);
         let progress = Progress {
@@ -94,7 +96,7 @@ impl Intake {
         timeout_at(deadline, turn).await.ok().map(|_| arrival)
     }
 
-    /// Judges spell after spell, for as long as anything happens.
+    /// Reassesses congestion after every interval, and sleeps while no large write is arriving.
     pub async fn watch(&self, listener: &TcpListener, metrics: &Metrics) {
         let first_window = FirstWindow::of(listener);
         loop {
@@ -109,7 +111,7 @@ impl Intake {
             if metrics.client_link_saturated.set(is_congested.into()) != i64::from(is_congested) {
                 report(is_congested);
                 if let Err(error) = first_window.narrow(is_congested) {
-                    tracing::warn!(%error, "cannot resize new windows; that takes Linux 5.14");
+                    tracing::warn!(%error, "cannot resize new TCP windows; that needs Linux 5.14");
                 }
             }
             if is_idle {
@@ -118,7 +120,7 @@ impl Intake {
         }
     }
 
-    /// Makes a change, and gives turns to whoever then fits.
+    /// Changes the state, and then gives turns to the waiting writes that now fit.
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let outcome = change(&mut state);
@@ -137,7 +139,8 @@ impl Intake {
 impl State {
     fn give_turn(&mut self, expected_bytes: u64, turn: oneshot::Sender<()>) {
         self.expected_bytes += expected_bytes;
-        // If it has stopped waiting, it is about to give the bytes back.
+        // If the write has stopped waiting, dropping its `Arrival` is about to subtract these bytes
+        // again.
         let _ = turn.send(());
     }
 
@@ -162,7 +165,7 @@ impl Arrival<'_> {
         });
     }
 
-    /// Returns once it has run out of time, and the link is needed for others.
+    /// Returns once this write has timed out and the link is congested.
     pub async fn overdue(&self) {
         sleep_until(self.deadline).await;
         self.progress.lock().count_as_lost(&mut self.intake.state.lock().interval);
@@ -202,10 +205,10 @@ impl Drop for Arrival<'_> {
 fn report(is_congested: bool) {
     match is_congested {
         true => tracing::warn!(
-            "large writes are timing out on their way here, so they now take turns; \
+            "large Produce requests time out while arriving, so they are now read a few at a time; \
              is the clients' link too narrow, or their request timeout too short?"
         ),
-        false => tracing::info!("large writes arrive in time again"),
+        false => tracing::info!("large Produce requests arrive in time again"),
     }
 }
 

@@ -1,9 +1,9 @@
-//! Finds out who a client is, before any request of its reaches the broker.
+//! Authenticates a Kafka client, before any of its requests reaches the broker.
 //!
 //! # Invariant
 //!
-//! Until it has logged in, a client can ask only which requests there are, and can make the node
-//! keep only a few kilobytes, for a few seconds. Nothing is read beyond the end of its login.
+//! Until it has logged in, a client can send only ApiVersions and SASL requests, and can make the
+//! node keep only a few kilobytes, for a few seconds. Nothing is read beyond the end of its login.
 
 use std::io;
 use std::net::IpAddr;

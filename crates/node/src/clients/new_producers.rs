@@ -1,10 +1,11 @@
-//! How fast one address may bring in producers, each of which must be remembered for a day.
+//! Limits how fast one IP address may introduce new producers, since the state of each is kept for
+//! a day.
 //!
 //! # Invariant
 //!
 //! A producer counts when it first writes, since a client can make up an id without asking for one.
-//! One that was seen lately never counts again, so a fleet may reconnect as often as it likes, and
-//! goes on writing while a neighbour at its address is refused.
+//! A producer that was seen recently does not count again, so a fleet may reconnect as often as it
+//! likes, and goes on writing while a neighbour at its address is refused.
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, Hash, RandomState};
@@ -19,9 +20,9 @@ use tokio::time::Instant;
 
 use super::token_buckets::TokenBuckets;
 
-/// An address that has been quiet may bring this much time's worth at once.
+/// An address that has been quiet may introduce this much time's worth of producers at once.
 const BURST: Duration = Duration::from_secs(300);
-/// At least this many producers are known by sight, and at most twice as many.
+/// At least this many recently seen producers are remembered, and at most twice as many.
 const GENERATION: usize = 200_000;
 
 pub struct NewProducerLimiter {
@@ -44,7 +45,8 @@ impl NewProducerLimiter {
         Self { per_second: per_second.and_then(|it| NonZeroU64::new(it.into())), hasher, state }
     }
 
-    /// `usual` is the producer that this connection last wrote for, which is let in at no cost.
+    /// Whether the request may go on to the broker. `usual` is the producer that this connection
+    /// last wrote for, which is admitted without a lookup.
     pub fn admit(&self, client: IpAddr, request: &Request, usual: &mut Option<ProducerId>) -> bool {
         match &request.body {
             RequestBody::Produce(produce) => {

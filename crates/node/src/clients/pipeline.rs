@@ -1,9 +1,10 @@
-//! One connection's requests, from when they are read until their answers are taken for writing.
+//! One connection's requests in flight, from when they are read until their responses are taken for
+//! writing.
 //!
 //! # Invariant
 //!
-//! Answers leave in the order of their requests. A request's charge lasts for exactly as long
-//! as the broker has it, whether or not its connection is still open.
+//! Responses leave in the order of their requests. A request is charged to the memory budget for
+//! exactly as long as the broker has it, whether or not its connection is still open.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -23,13 +24,14 @@ pub struct Pipeline(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The serial of the first slot.
+    /// The serial number of the request in the first slot.
     first: u64,
     slots: VecDeque<Slot>,
-    /// The large answers, by serial, until they have been written.
+    /// The memory held by large responses, by serial number, until they have been written.
     large: Vec<(u64, Held)>,
     pieces_written: u64,
-    /// The connection's task, which both reads and writes. It changes when it changes threads.
+    /// The waker of the connection's task, which both reads and writes. It is replaced when the
+    /// task moves to another thread.
     task: Option<Waker>,
     wants_room: bool,
     is_abandoned: bool,
@@ -46,9 +48,10 @@ enum Stage {
 }
 
 impl Pipeline {
-    /// A Fetch also waits for any earlier one, so that a client that does not read its answers
-    /// keeps few records in memory. Any request waits for a listing's answer, which it could
-    /// overtake.
+    /// Waits until fewer than `max_in_flight` requests are in flight. A Fetch also waits for any
+    /// earlier Fetch, so that a client that does not read its responses keeps few records in
+    /// memory. Any request also waits until an earlier [listing](crate::listings) is answered,
+    /// since it could otherwise overtake the listing.
     pub async fn room_for(&self, key: Option<ApiKey>, max_in_flight: usize) {
         let is_fetch = key == Some(ApiKey::Fetch);
         self.when(|state| {
@@ -60,7 +63,7 @@ impl Pipeline {
         .await;
     }
 
-    /// Returns the request's serial.
+    /// Records a request that is being sent to the broker, and returns its serial number.
     pub fn ask(&self, header: &Header, charge: Charge, turn: Option<AdminTurn>) -> u64 {
         let header = Header { client_id: None, ..*header };
         let mut state = self.0.lock();
@@ -70,7 +73,7 @@ impl Pipeline {
         state.first + state.slots.len() as u64 - 1
     }
 
-    /// Of a request that has not been answered.
+    /// The API version of a request that has not been answered yet.
     pub fn version_of(&self, serial: u64) -> i16 {
         let state = self.0.lock();
         state.slots[(serial - state.first) as usize].header.version
@@ -90,7 +93,7 @@ impl Pipeline {
         }
     }
 
-    /// Lets go of the answers, now and as they come: nobody is left to read them.
+    /// Discards all responses, present and future, because the connection has closed.
     pub fn abandon(&self) {
         let mut state = self.0.lock();
         state.is_abandoned = true;
@@ -102,7 +105,8 @@ impl Pipeline {
         }
     }
 
-    /// To be called only once those that were taken before have been written.
+    /// Waits for the next response in order. Call it only after the responses taken earlier have
+    /// been written, since it releases their memory.
     pub async fn next_answer(&self) -> (Header, Response) {
         self.when(|state| {
             state.large.retain(|(serial, _)| *serial >= state.first);
@@ -111,12 +115,12 @@ impl Pipeline {
         .await
     }
 
-    /// Its serial, once there is one.
+    /// Waits until some large response holds memory, and returns its serial number.
     pub async fn first_large_answer(&self) -> u64 {
         self.when(|state| state.large.first().map(|(serial, _)| *serial)).await
     }
 
-    /// The socket has taken some of an answer, and not all.
+    /// Records that the socket has taken part of a response, but not all of it.
     pub fn note_piece_written(&self) {
         self.0.lock().pieces_written += 1;
     }
@@ -133,7 +137,7 @@ impl Pipeline {
         self.0.lock().pop()
     }
 
-    /// Returns once every answer has been taken.
+    /// Returns once every response has been taken for writing.
     pub async fn emptied(&self) {
         self.when(|state| {
             state.wants_room = !state.slots.is_empty();
@@ -150,7 +154,8 @@ impl Pipeline {
         self.0.lock().slots.front().is_some_and(|slot| matches!(slot.stage, Stage::Asked { .. }))
     }
 
-    /// How many requests were ever asked, plus how many answers and pieces of them were taken.
+    /// A counter that rises with every request read, every response taken and every partial write.
+    /// If it stands still, the connection is idle.
     pub fn progress(&self) -> u64 {
         let state = self.0.lock();
         2 * state.first + state.slots.len() as u64 + state.pieces_written

@@ -1,11 +1,11 @@
-//! Holds clients to their quotas.
+//! Enforces client quotas.
 //!
 //! # Invariant
 //!
-//! A request that overspends is served, and its answer says how long to wait. Whether or not the
-//! client listens, its connection's next request of that kind stays in the socket until then, so a
-//! muted client holds none of the memory that others need. While no quota is set, none of this
-//! runs.
+//! A request that exceeds a quota is served, and its response carries the throttle time. Whether or
+//! not the client honours that, its connection is muted: the next request of that kind stays in the
+//! socket until the time has passed, so a throttled client holds none of the memory that others
+//! need. While no quota is set, none of this code runs.
 
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZeroU64;
@@ -22,13 +22,13 @@ use tokio::time::{Instant, sleep_until};
 
 use super::token_buckets::TokenBuckets;
 
-/// A client that has been quiet may spend this much time's worth at once.
+/// A client that has been quiet may use this much time's worth of its quota at once.
 const BURST: Duration = Duration::from_secs(1);
-/// A new connection waits for its allowance's debt, so that reconnecting gains little. But it has
-/// not been told to wait, so it must be served well before its request times out.
+/// A new connection waits out its token bucket's debt, so that reconnecting gains little. But it
+/// has not been told a throttle time, so it must be served well before its request times out.
 const LONGEST_FIRST_WAIT: Duration = Duration::from_secs(5);
 
-/// What all connections share.
+/// The quotas and token buckets that all connections share.
 pub struct Limiter {
     is_on: AtomicBool,
     quotas: watch::Sender<Quotas>,
@@ -36,11 +36,11 @@ pub struct Limiter {
     hasher: RandomState,
 }
 
-/// A hash of who shares an allowance, of what, and at what rate. So a client cannot fill memory
-/// with long names, and a quota that is changed starts without debt.
+/// A hash of who shares a token bucket, the kind of quota and its rate. So a client cannot fill
+/// memory with long names, and a quota that is changed starts without debt.
 type BucketKey = u64;
 
-/// One connection's standing.
+/// Charges one connection's traffic to the quotas that apply to it.
 pub struct Meter<'a> {
     limiter: &'a Limiter,
     user: Arc<str>,
@@ -54,6 +54,7 @@ struct MeterState {
     applied_quotas: [Option<AppliedQuota>; 3],
 }
 
+/// One quota as it applies to one connection.
 #[derive(Clone, Copy)]
 struct AppliedQuota {
     bucket: BucketKey,
@@ -95,7 +96,7 @@ impl Limiter {
 }
 
 impl Meter<'_> {
-    /// Until this is true, nothing else need be called.
+    /// Whether any quota is set. While none is, the other methods need not be called.
     pub fn is_on(&self) -> bool {
         self.limiter.is_on.load(Ordering::Relaxed)
     }
@@ -136,7 +137,8 @@ impl Meter<'_> {
         match &mut request.body {
             RequestBody::Produce(_) => _ = self.spend(QuotaKind::ProducedBytes, frame_bytes),
             RequestBody::Fetch(fetch) => {
-                // A second's worth at a time, so that a reader is slowed and not stopped.
+                // Fetch one second's worth at a time, so that a consumer is slowed down and not
+                // stopped for long.
                 if let Some(AppliedQuota { per_second, .. }) =
                     self.spend(QuotaKind::FetchedBytes, 0)
                 {

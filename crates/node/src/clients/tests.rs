@@ -47,7 +47,7 @@ impl Rig {
         Self { address, events, unseen: VecDeque::new(), clients, metrics }
     }
 
-    /// With room for two large requests.
+    /// A rig whose memory budget holds only two large requests.
     async fn cramped() -> Self {
         Self::new(|limits| {
             limits.max_request_bytes = 2 * MIB as u32;
@@ -62,7 +62,8 @@ impl Rig {
         client
     }
 
-    /// For what may not fit in the socket. The connection stays open.
+    /// Sends in the background, for bytes that may not fit in the socket's buffer. The connection
+    /// stays open.
     fn send_meanwhile(&self, bytes: Vec<u8>) {
         let address = self.address;
         tokio::spawn(async move {

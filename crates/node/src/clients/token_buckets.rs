@@ -1,9 +1,9 @@
-//! Allowances that refill at a steady rate, one for each of any number of keys.
+//! Token buckets that refill at a steady rate, one for each of any number of keys.
 //!
 //! # Invariant
 //!
-//! An allowance is one instant: when it will be full again. A full one is as good as new, and is
-//! forgotten, so only busy keys take memory.
+//! A bucket is stored as one instant: when it will be full again. A full bucket is the same as a
+//! new one and can be forgotten, so only busy keys take memory.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -13,11 +13,11 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const LEAST_SIZE_TO_SWEEP: usize = 1024;
-/// Keeps the arithmetic in range, whatever is spent at whatever rate.
+/// Caps a debt, so that the arithmetic stays in range whatever is spent at whatever rate.
 const LONGEST_DEBT: Duration = Duration::from_secs(24 * 3600);
 
 pub struct TokenBuckets<K> {
-    /// How long an allowance takes to fill, from empty.
+    /// How long an empty bucket takes to fill.
     depth: Duration,
     full_at: HashMap<K, Instant>,
     size_to_sweep: usize,
@@ -28,12 +28,12 @@ impl<K: Hash + Eq> TokenBuckets<K> {
         Self { depth, full_at: HashMap::new(), size_to_sweep: LEAST_SIZE_TO_SWEEP }
     }
 
-    /// How long it will take to earn what has been overspent.
+    /// How long the bucket needs to earn back what has been overspent.
     pub fn debt(&self, key: &K, now: Instant) -> Duration {
         self.full_at.get(key).map_or(Duration::ZERO, |full_at| *full_at - (now + self.depth))
     }
 
-    /// Always succeeds, and returns the debt.
+    /// Takes `amount` tokens, even if that overdraws the bucket, and returns the resulting debt.
     pub fn spend(&mut self, key: K, amount: u64, per_second: NonZeroU64, now: Instant) -> Duration {
         if self.full_at.len() >= self.size_to_sweep {
             self.full_at.retain(|_, full_at| *full_at > now);

@@ -1,14 +1,14 @@
-//! The memory of large answers that clients have yet to read.
+//! The memory budget for large responses that clients have not read yet.
 //!
 //! # Invariant
 //!
-//! A Fetch gets at most a small share of what is free, so the more that some clients leave unread,
-//! the less each further one can take, and nobody ever waits. It always gets one batch. While over
-//! half is taken, a client that stops reading a large answer loses its connection. One that is
-//! merely slow does so only when nothing is left to share.
+//! A Fetch response gets at most a small share of the free budget, so the more that some clients
+//! leave unread, the less each further one can take, and nobody ever waits. It always gets at least
+//! one batch. While over half of the budget is taken, a client that stops reading a large response
+//! loses its connection. A client that is merely slow loses it only when nothing is left to share.
 //!
-//! Other answers cannot be cut. They may overdraw the limit, but a large one that finds
-//! [`OVERDRAFT_FACTOR`] times the limit taken is dropped, and its connection closed.
+//! Other responses cannot be shortened. They may overdraw the budget, but a large one that finds
+//! [`OVERDRAFT_FACTOR`] times the budget taken is dropped, and its connection closed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -19,11 +19,13 @@ use tokio::time::sleep;
 
 use super::pipeline::Pipeline;
 
-/// Smaller answers are not counted, or cut: the kernel buffers more than this anyway.
+/// Responses up to this size are neither counted nor shortened, since the kernel buffers more than
+/// this anyway.
 const LARGE_BYTES: usize = 64 << 10;
 const SHARES: usize = 16;
 const OVERDRAFT_FACTOR: usize = 2;
-/// The kernel takes a slow reader's answer in lumps, which may be seconds apart.
+/// How long a client may make no progress on a large response. The kernel takes a slow reader's
+/// bytes in lumps, which may be seconds apart.
 const READ_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -32,13 +34,13 @@ pub struct Unread {
     held_bytes: Arc<AtomicUsize>,
 }
 
-/// One answer's memory, returned when this is dropped.
+/// One response's share of the budget, which is given back when this is dropped.
 pub struct Held {
     bytes: usize,
     total: Arc<AtomicUsize>,
 }
 
-/// The answer is large, cannot be cut, and must be dropped.
+/// The response is large, cannot be shortened, and must be dropped.
 #[derive(Debug)]
 pub struct OverBudget;
 
@@ -47,14 +49,16 @@ impl Unread {
         Self { limit_bytes, held_bytes: Arc::default() }
     }
 
-    /// Spares the broker reading more than the answer could keep.
+    /// Lowers a Fetch's `max_bytes`, so that the broker does not read more than the response could
+    /// keep.
     pub fn restrain(&self, request: &mut Request) {
         if let RequestBody::Fetch(fetch) = &mut request.body {
             fetch.max_bytes = fetch.max_bytes.min(self.share().try_into().unwrap_or(i32::MAX));
         }
     }
 
-    /// Cuts an answer down to its share, which may have shrunk since it was asked for.
+    /// Charges a response to the budget. A Fetch response is first shortened to its share, which
+    /// may have shrunk since the request came. `None` if the response is too small to count.
     pub fn hold(&self, response: &mut Response) -> Result<Option<Held>, OverBudget> {
         let bytes = match response {
             Response::Fetch(fetch) => fetch.cut_to(self.share()),
@@ -75,7 +79,8 @@ impl Unread {
         }
     }
 
-    /// Returns once this connection has been too slow with memory that others need.
+    /// Returns once this connection has been too slow to read a large response while others need
+    /// the memory.
     pub async fn hoarded_by(&self, pipeline: &Pipeline) {
         loop {
             let serial = pipeline.first_large_answer().await;

@@ -15,7 +15,8 @@ use crate::threads;
 
 /// Where a node with both roles keeps the controller's store, within its first disk.
 const CONTROLLER_FOLDER: &str = "controller";
-/// A disk that takes longer to show its label does not hold up the others.
+/// How long a starting node waits for the check of its disks' labels. A slower disk does not hold
+/// up the others.
 const VETTING_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the threads of a disk that has failed may take to finish what they were doing.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,7 +55,8 @@ impl Folders {
         Arc::new(folders)
     }
 
-    /// Blocks until its vetting is over, which would otherwise look like someone else's use of it.
+    /// The file system of a folder. Blocks until [`Self::vet`] has finished with that folder, since
+    /// the check would otherwise look like another node's use of it.
     pub fn vetted(&self, path: &Path) -> Arc<dyn FileSystem> {
         let Folder { files, vetting, .. } = self.folder(path);
         drop(vetting.blocking_lock());
@@ -86,7 +88,8 @@ impl Folders {
         self.controller.as_deref()
     }
 
-    /// Fails if any folder is another's, before anything has been written to any of them.
+    /// Checks each folder's label, and fails if one belongs to another node or cluster. This runs
+    /// before anything is written to any of them.
     pub fn vet(&self, owner: &Owner) -> Result<()> {
         let (sender, verdicts) = mpsc::channel();
         for Folder { path, files, vetting, .. } in self.folders.lock().clone() {
@@ -107,7 +110,8 @@ impl Folders {
         Ok(())
     }
 
-    /// Blocks. `disk` counts the configuration's disks, and `None` means all.
+    /// Injects a fault, and may block. `disk` is an index into the configured disks, and `None`
+    /// means all.
     pub fn inject(&self, disk: Option<usize>, fault: &Fault) -> Result<()> {
         ensure!(self.testing.fault_injection, "start the node with testing.fault_injection = true");
         let folders = self.folders.lock().clone();

@@ -17,24 +17,25 @@ const PROTECTIONS: [(&str, &str); 5] = [
     ("cache-control", "no-store"),
 ];
 
-/// Adds those that a response does not have its own version of.
+/// Adds each protective header that the response does not set itself.
 pub fn protect(response: &mut HeaderMap) {
     for (name, value) in PROTECTIONS {
         response.entry(name).or_insert(HeaderValue::from_static(value));
     }
 }
 
-/// Whether no stranger could own the name that a request was sent to. Nobody can register an
-/// address, or a name without a dot.
+/// Whether the request's `Host` is one that no attacker could own: one of this node's own names, an
+/// IP address, or a name without a dot, which nobody can register.
 pub fn is_addressed_to_us(request: &HeaderMap, own_names: &BTreeSet<String>) -> bool {
-    // No browser leaves it out.
+    // Browsers always send `Host`, so this client is not one.
     let Some(host) = request.get(header::HOST) else { return true };
     let Ok(authority) = Authority::try_from(host.as_bytes()) else { return false };
     let name = authority.host().to_ascii_lowercase();
     !name.contains('.') || name.parse::<IpAddr>().is_ok() || own_names.contains(&name)
 }
 
-/// A browser says where a request comes from, in one way or the other. Other clients say nothing.
+/// Whether a browser sent the request from another origin. Browsers say so in `Sec-Fetch-Site` or
+/// `Origin`. Other clients send neither header.
 pub fn is_from_another_page(request: &HeaderMap) -> bool {
     let text = |name: &str| request.get(name).map(|value| value.to_str().unwrap_or_default());
     match (text("sec-fetch-site"), text("origin")) {

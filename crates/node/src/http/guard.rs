@@ -1,9 +1,9 @@
-//! The one layer that every HTTP request passes through.
+//! The middleware that authenticates and authorizes every HTTP request.
 //!
 //! # Invariant
 //!
-//! A route needs no thought to be safe. Unless it is named here, reading it takes the right to
-//! describe the cluster, and anything else the right to alter it.
+//! Every route is protected by default. Unless a route is named here, reading it takes the right to
+//! describe the cluster, and any other method takes the right to alter the cluster.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -55,7 +55,8 @@ impl Guard {
         }
         let is_probe = only_reads && [api::HEALTH, api::READY].contains(&path);
         let Some(authenticator) = self.authenticator.as_ref().filter(|_| !is_probe) else {
-            // A browser keeps a password for one name only, so with a login this is needless.
+            // This guards against DNS rebinding. With authentication it is needless, because a
+            // browser sends a password only to the host name that it was entered for.
             let is_ours = browsers::is_addressed_to_us(&request.headers, &self.own_names);
             let advice = "this node is not known by that name; add it to security.http_hosts";
             return if is_ours { Ok(Rights::UNLIMITED) } else { Err(forbid(advice)) };
@@ -65,7 +66,7 @@ impl Guard {
         }
         let user = Login { authenticator, visitor, reply }.identify(request).await?;
         let rights = authenticator.rights(&user, visitor.address);
-        // What this one takes depends on its body, so the broker judges it.
+        // The rights that an admin request needs depend on its body, so the broker checks them.
         if path != api::ADMIN {
             let operation = if only_reads { Operation::Describe } else { Operation::Alter };
             rights.demand(operation, Resource::Cluster).map_err(|why| forbid(why.message))?;
@@ -93,7 +94,8 @@ async fn pass(
         Err(refusal) if visitor.scram.lock().is_some() && body.is_end_stream() => {
             refusal.into_response()
         }
-        // A stranger must not be able to keep its connection by never finishing a body.
+        // An unauthenticated client must not be able to keep its connection by never finishing a
+        // body.
         Err(refusal) => ([(header::CONNECTION, "close")], refusal).into_response(),
     };
     response.headers_mut().extend(reply);

@@ -1,9 +1,10 @@
-//! HTTP's connections. One port takes both HTTP and, if the node has a certificate, HTTPS.
+//! Accepts HTTP connections. One port serves both HTTP and, if the node has a certificate, HTTPS.
 //!
 //! # Invariant
 //!
-//! Strangers cannot use up the node's open files through this port, nor keep a health check out:
-//! every connection stays in a [`EvictionPool`], so a new one is always let in.
+//! Unauthenticated clients can neither use up the node's file descriptors through this port, nor
+//! keep a health check out: every connection stays in an [`EvictionPool`], so a new one is always
+//! let in.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -24,12 +25,13 @@ use crate::open_files;
 use crate::socket::{self, Socket};
 use crate::tls::{self, Tls};
 
-/// For the head of each request, and so also for a connection that is kept open between two.
+/// The time limit for each request's headers, and so also for an idle connection between two
+/// requests.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 
-/// What a request's connection says of whoever sent it.
+/// What is known about an HTTP client from its connection.
 #[derive(Clone)]
 pub struct Visitor {
     pub address: IpAddr,
@@ -76,7 +78,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, visitor: Visitor,
     let mut server = http1::Builder::new();
     server.max_buf_size(MAX_HEAD_BYTES);
     server.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
-    // However it ends, there is nobody to tell.
+    // An error here concerns only this client, which has gone.
     let _ = server.serve_connection(TokioIo::new(stream), service).await;
 }
 

@@ -49,7 +49,8 @@ impl Login<'_> {
                 None => Err(self.begin_scram(hash, &message).await),
             };
         }
-        // Prometheus knows no SCRAM. It sends its password unasked, so no browser is led to.
+        // Prometheus does not speak SCRAM, so Basic authentication is always accepted for metrics.
+        // It sends its password without a challenge, so no browser is prompted to send one.
         let takes_basic = self.may_ask_for_basic() || request.uri.path() == api::METRICS;
         let Some((name, password)) = given.and_then(parse_basic).filter(|_| takes_basic) else {
             let advice = "give a user name and a password";

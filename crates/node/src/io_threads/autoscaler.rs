@@ -1,25 +1,25 @@
-//! How many network threads a load calls for.
+//! Decides how many network threads the load calls for.
 //!
-//! It goes by the processor time that the threads get, not by how busy they feel. So a machine
-//! with no core to spare never calls in more threads, which could only slow it further.
+//! It goes by the CPU time that the threads get, not by how much work waits for them. So a machine
+//! with no core to spare never adds threads, which could only slow it further.
 //!
 //! # Invariant
 //!
-//! A steady load settles on one answer: threads are let go only when those that remain would be
-//! well short of calling them back.
+//! A steady load settles on one number of threads: a thread is removed only if the remaining ones
+//! would stay well below the load at which one is added.
 
-/// The share of a core at which a thread's queue begins to grow.
+/// A thread is added above this share of a core, at which a thread's queue begins to grow.
 const FULL: f64 = 0.8;
-/// Threads are let go if the rest would stay below this.
+/// A thread is removed if each remaining one would stay below this share of a core.
 const EASY: f64 = 0.65;
-/// How many reviews in a row must find that.
+/// How many reviews in a row must find the load that low before a thread is removed.
 const EASY_REVIEWS: u32 = 10;
 
-/// In cores.
+/// CPU use, in cores.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     pub home: f64,
-    /// Of all network threads together.
+    /// The sum over all network threads.
     pub network: f64,
 }
 
@@ -48,7 +48,7 @@ impl Autoscaler {
 }
 
 impl Load {
-    /// What each thread that serves sockets would bear, with this many network threads.
+    /// The load that each thread that serves sockets would carry, with this many network threads.
     fn on_each_of(self, network_threads: usize) -> f64 {
         match network_threads {
             0 => self.home + self.network,
@@ -61,7 +61,8 @@ impl Load {
 mod tests {
     use super::*;
 
-    /// The staff at each review, while the state machine and the sockets want this many cores.
+    /// The number of network threads after each review, while the state machine and the sockets
+    /// want this many cores.
     fn offer(autoscaler: &mut Autoscaler, state_machine: f64, sockets: f64) -> Vec<usize> {
         let review = |_| {
             autoscaler.review(match autoscaler.engaged {

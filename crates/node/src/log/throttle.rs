@@ -1,4 +1,4 @@
-//! Keeps what a stranger can cause at will from flooding the log.
+//! Rate-limits log messages that a client can cause at will.
 
 use std::time::{Duration, Instant};
 

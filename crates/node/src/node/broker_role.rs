@@ -30,7 +30,8 @@ pub struct BrokerThreads {
 impl BrokerThreads {
     pub fn start(settings: &ProcessSettings) -> Result<Self> {
         let (home, crowd) = (threads::spawn_event_loop("broker")?, Crowd::default());
-        // A write passes a network thread more often than it passes the state machine.
+        // A write passes through a network thread more often than through the state machine, so
+        // those threads batch for half as long.
         let rest = crowd.rest_of(settings.batching_interval / 2);
         Ok(Self {
             broker: IoThreads::new(home, settings.network_threads as usize, rest),
@@ -102,7 +103,8 @@ impl Node<'_> {
         Ok(disks)
     }
 
-    /// Until then clients are refused, so that they try another broker at once.
+    /// Opens the Kafka port once the returned `Notify` is signalled. Until then connections are
+    /// refused, so that clients try another broker at once.
     fn admit_when_ready(&self, clients: Arc<Clients>, port: Port) -> Arc<Notify> {
         let disks = self.config.disks.len();
         let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());

@@ -1,4 +1,4 @@
-//! Which process speaks for a node id, when two claim it.
+//! Decides which process speaks for a node id, when two claim it.
 //!
 //! # Invariant
 //!
@@ -7,7 +7,8 @@
 //! for a live node nor draw its messages away, and one that has really restarted at the same
 //! address is let in after one round trip, because it answers the probe itself.
 //!
-//! No record depends on this: broker epochs and Raft keep two processes from doing harm to data.
+//! The safety of records does not depend on this: broker epochs and Raft keep two processes with
+//! one id from harming data.
 
 use std::io;
 use std::time::Duration;
@@ -47,7 +48,9 @@ impl Peers {
             None => None,
         };
         if let Some(holder) = found.filter(|holder| holder.boot != boot) {
-            // Anybody else may know the node by an address that is out of date.
+            // The newcomer is told to exit only if our address for the node is authoritative: from
+            // the configuration for a controller, or from the active controller's own metadata. Any
+            // other address may be out of date.
             let is_certain = self.is_controller(node) || self.is_active_controller();
             if is_certain && self.address_of(node) == probed {
                 drop(timeout(PROBE_TIMEOUT, say_last(stream, &holder)).await);
@@ -76,7 +79,7 @@ impl Peers {
         }
     }
 
-    /// Returns, with the reason, once this process turns out to have another's id.
+    /// Returns, with the reason, once it turns out that another process has this node's id.
     pub async fn until_refused(&self) -> String {
         let mut refusal = self.refusal.subscribe();
         let reason = refusal.wait_for(Option::is_some).await.expect("we hold the sender");
@@ -91,7 +94,9 @@ impl Peers {
         self.known.lock().get(&node).map(|peer: &Peer| peer.address.borrow().clone())
     }
 
-    /// Only a refused connection is proof of absence. Other errors may be passing, or our own.
+    /// Probes `address` for a running process of this node. Only a refused connection proves at
+    /// once that there is none. Other errors may be temporary or local, so they are retried until
+    /// [`PROBE_TIMEOUT`].
     async fn find_process(&self, node: NodeId, address: &Address) -> Option<Hello> {
         let is_refusal = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
         let search = async {
@@ -132,7 +137,8 @@ async fn say(stream: &mut impl Stream, hello: &Hello) -> io::Result<()> {
     stream.flush().await
 }
 
-/// Waits for the other end to close, since closing with bytes unread could discard what was said.
+/// Sends a final [`Hello`] and waits for the other end to close, since closing with bytes unread
+/// could reset the connection and discard that message.
 async fn say_last(stream: &mut impl Stream, hello: &Hello) -> io::Result<u64> {
     say(stream, hello).await?;
     tokio::io::copy(stream, &mut tokio::io::sink()).await

@@ -3,8 +3,9 @@
 //! # Invariant
 //!
 //! A message is delivered only if its sender meant it for this node of this cluster, whatever
-//! addresses have been mixed up, and has given every proof that the configuration asks for.
-//! Until then its connection is in a [`EvictionPool`], so strangers can hold only a few, and briefly.
+//! addresses have been mixed up, and has given every proof that the configuration asks for. Until
+//! then its connection is in a [`EvictionPool`], so unauthenticated callers can hold only a few
+//! connections, and only briefly.
 
 use std::convert::Infallible;
 use std::io;
@@ -28,7 +29,8 @@ use crate::{open_files, tls};
 const TLS_ADVICE: &str = "its TLS handshake failed; set tls.peer_ca alike on every node";
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const CHUNK_BYTES: usize = 64 << 10;
-/// The most that is set aside on the word of a frame's length, which no checksum has covered yet.
+/// The most memory that is allocated up front for a frame, whose length no checksum has verified
+/// yet.
 const TRUSTED_BYTES: usize = 16 << 20;
 
 struct Link {
@@ -73,7 +75,7 @@ impl Peers {
         }
     }
 
-    /// `None` if it was only a probe.
+    /// Authenticates an incoming connection. `None` if the connection was only a probe.
     async fn open(&self, socket: Socket) -> Result<Option<Link>> {
         let (certificate, mut stream): (_, Box<dyn Stream>) = match &self.tls {
             Some(tls) => {
@@ -97,7 +99,8 @@ impl Peers {
         Ok(Some(Link { hello, stream, unread }))
     }
 
-    /// So a certificate that is good for a broker's host cannot vote in a controller's name.
+    /// Checks that the certificate names the host of the node that the caller claims to be. So a
+    /// certificate that is valid for a broker's host cannot vote in a controller's name.
     fn check_name(&self, Hello { node, address, .. }: &Hello, certificate: &[u8]) -> Result<()> {
         let listed = self.known.lock().get(node).map(|peer| peer.address.borrow().host.clone());
         let host = listed.filter(|_| self.is_controller(*node)).unwrap_or(address.host.clone());
@@ -124,7 +127,7 @@ impl Peers {
             if hello.channel == Channel::Live {
                 unshare(&mut message, memory_bytes);
             }
-            // If it is alive it connects again, and is judged afresh.
+            // If the sender is alive, it reconnects and goes through admission again.
             ensure!(self.is_heard(&hello), "its node has moved, or has another process now");
             self.roles.deliver(hello.node, message);
         }
@@ -151,7 +154,8 @@ async fn next_frame(stream: &mut impl Stream, unread: &mut BytesMut) -> Result<B
     Ok(frame)
 }
 
-/// Live batches are kept for very different times, so none may keep much more than itself alive.
+/// Copies out small batches. Replicated batches stay in memory for very different times, so none
+/// may keep alive a buffer much larger than itself.
 fn unshare(message: &mut Message, memory_bytes: usize) {
     message.for_each_batch(|batch| {
         if batch.body.len() * 2 < memory_bytes {

@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A peer is reported down only on evidence: a connection to it broke, and a new one was refused.
-//! Silence is for the state machines to judge. A link never sits out TCP's own long back-offs, so
-//! it is back soon after a cut heals.
+//! A peer is reported down only on evidence: a connection to it broke, and a new one was refused. A
+//! peer that is merely silent is left to the state machines' timeouts. A link never waits out TCP's
+//! own long back-offs, so it is back soon after a network partition heals.
 
 use std::convert::Infallible;
 use std::io;
@@ -30,13 +30,15 @@ use crate::socket::Socket;
 
 /// A connection is given up when what it sent has gone unacknowledged for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Taken in turn. Most are short, to find a healed cut soon; one is long, for a distant peer.
+/// The timeouts of successive attempts to connect, used in a cycle. Most are short, to notice soon
+/// that a network partition has healed. One is long, for a distant peer.
 const CONNECT_TIMEOUTS_MS: [u64; 4] = [1000, 300, 300, 300];
 /// The pause after each failure in a row.
 const BACKOFFS_MS: [u64; 6] = [0, 2, 10, 25, 50, 100];
-/// A connection that lasted this long ends a row of failures.
+/// A connection that lasted this long resets the count of failures.
 const SETTLED: Duration = Duration::from_secs(1);
-/// A peer that has this much waiting for it is stuck.
+/// A peer that has this many bytes waiting for it is taken to be stuck, and its connection is
+/// dropped.
 const MAX_UNSENT_BYTES: usize = 256 << 20;
 
 pub struct Link {
@@ -48,12 +50,12 @@ pub struct Link {
     /// Taken from the outbox, and not encoded yet.
     batch: Vec<Message>,
     failures: usize,
-    /// It has been connected to since it was last reported down.
+    /// Whether a connection to the peer has succeeded since the peer was last reported down.
     was_up: bool,
 }
 
 impl Link {
-    /// Returns where to put its messages.
+    /// Starts a link, and returns the mailbox for the messages that it is to send.
     pub fn start(
         peers: &Arc<Peers>,
         to: NodeId,
@@ -77,7 +79,8 @@ impl Link {
 
     async fn run(mut self) {
         loop {
-            // After a break we look at once whether the peer is dead, even with nothing to say.
+            // After a connection breaks we reconnect at once, even with nothing to send, to learn
+            // whether the peer is dead.
             if !self.was_up || self.failures >= BACKOFFS_MS.len() {
                 self.outbox.receive(&mut self.batch).await;
             }
@@ -142,7 +145,8 @@ impl Link {
                 biased;
                 Err(error) = unsent.write(&mut output) => return Err(error),
                 () = self.outbox.receive(&mut self.batch) => {}
-                // Only a refusal ever comes this way, so this ends only when the link does.
+                // The peer sends nothing on this connection except a refusal of our node id, so
+                // this read returns only when the link is over.
                 first = input.read_u8() => {
                     let mut unread = BytesMut::from(&[first?][..]);
                     let holder = timeout(SILENCE_TIMEOUT, read_hello(&mut input, &mut unread)).await?;
@@ -166,7 +170,8 @@ impl Peers {
         let connecting = async { TcpStream::connect(&self.look_up(host, *port).await?[..]).await };
         let stream = timeout(limit, connecting).await??;
         if stream.local_addr()? == stream.peer_addr()? {
-            // The kernel picked the dead peer's own port for our end.
+            // We have connected to ourselves: the kernel picked the dead peer's port as our local
+            // port.
             SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
             return Err(io::ErrorKind::ConnectionRefused.into());
         }

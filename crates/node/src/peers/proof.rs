@@ -1,4 +1,4 @@
-//! The opening of a link between nodes that share a secret.
+//! The handshake that begins a link between nodes that share a secret.
 //!
 //! ```text
 //! caller   magic (4), its nonce (32)
@@ -7,7 +7,7 @@
 //! called   its proof (32)
 //! ```
 //!
-//! The caller proves first, so a stranger who connects gets nothing to guess the secret from.
+//! The caller proves first, so an attacker who connects gets nothing to guess the secret from.
 
 use std::io;
 

@@ -1,6 +1,6 @@
 //! What a link has encoded and not yet written.
 //!
-//! Large batches are written from where they lie. A controller tells every broker the same
+//! Large batches are written without being copied. A controller sends every broker the same
 //! metadata, which may be megabytes. That is encoded once, and shared by all the links.
 
 use std::any::Any;
@@ -15,7 +15,7 @@ use hawser_protocol::peer::{Hello, Message, TooLarge};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-/// Anything smaller is quicker to replica than to give to the kernel as a piece of its own.
+/// Anything smaller is quicker to copy than to give to the kernel as a separate buffer.
 const SHARED_BYTES: usize = 16 << 10;
 /// Spares most frames from growing their buffer a field at a time.
 const USUAL_FRAME_BYTES: usize = 16 << 10;
@@ -23,20 +23,22 @@ const USUAL_FRAME_BYTES: usize = 16 << 10;
 pub struct Unsent {
     pieces: VecDeque<Bytes>,
     pieces_bytes: usize,
-    /// Comes after the pieces.
+    /// The buffer that small messages are still being appended to. It is written after `pieces`.
     open: BytesMut,
     /// The size of the largest message since there was last nothing to write.
     largest_bytes: usize,
 }
 
-/// The frames of the snapshots and changes that the controller still holds.
+/// A cache of the encoded frames of those metadata snapshots and changes that the controller still
+/// holds.
 #[derive(Default)]
 pub struct Broadcasts(Mutex<Frames>);
 
 #[derive(Default)]
 struct Frames {
-    /// By the address of what was encoded, and the index that a change follows. The weak pointer
-    /// keeps that address from being reused, and what lies there from being changed in place.
+    /// The key is the memory address of the encoded value, and the index that a change follows. The
+    /// weak pointer keeps that address from being reused, and the value from being changed in
+    /// place.
     known: Map<(usize, u64), (Weak<dyn Any + Send + Sync>, Bytes)>,
     bytes: usize,
     bytes_after_sweep: usize,
@@ -53,7 +55,8 @@ impl Unsent {
         let before = self.remaining();
         self.open.reserve(USUAL_FRAME_BYTES);
         let rest = match broadcasts.frame_of(&message) {
-            // The controller repeats what a broker is slow to apply, which may be still on its way.
+            // The controller resends metadata that a broker is slow to apply, and the first frame
+            // may still be in this queue.
             Some(Ok(frame)) if self.is_sending(&frame) => return,
             Some(frame) => frame.map(|frame| vec![frame]),
             None => message.encode_head(&mut self.open),
@@ -90,7 +93,8 @@ impl Unsent {
         }
     }
 
-    /// If it is cancelled, just what was not written is left. If not, no buffer is.
+    /// Writes everything. If this is cancelled, exactly the unwritten bytes remain. If it
+    /// completes, the buffers are freed.
     pub async fn write(&mut self, output: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
         output.write_all_buf(self).await?;
         (self.open, self.largest_bytes) = (BytesMut::new(), 0);
@@ -125,7 +129,7 @@ impl Buf for Unsent {
 }
 
 impl Broadcasts {
-    /// `None` if it is not the kind of message that many brokers get.
+    /// The shared frame for a message that many brokers get. `None` for any other kind of message.
     fn frame_of(&self, message: &Message) -> Option<Result<Bytes, TooLarge>> {
         let (after, source) = match message {
             Message::ToBroker(FromController::Snapshot(cluster)) => {

@@ -1,8 +1,9 @@
-//! How much a new connection may send before any of it is read.
+//! The initial TCP receive window: how much a new connection may send before any of it is read.
 //!
 //! # Invariant
 //!
-//! Only the start is narrowed. The kernel still widens the window of a connection that is read.
+//! Only the initial window is narrowed. The kernel still widens the window of a connection that is
+//! being read.
 
 use std::io;
 
@@ -15,7 +16,8 @@ use tokio::net::TcpListener;
 const USUAL_BUFFER_BYTES: usize = 128 << 10;
 const NARROW_BUFFER_BYTES: usize = 16 << 10;
 
-/// Which of a socket's buffers the kernel may not resize. Linux has had it since 5.14.
+/// The socket option that says which buffers the kernel may not resize. Linux has had it since
+/// 5.14.
 #[derive(Clone)]
 struct BufferLocks;
 
@@ -39,7 +41,8 @@ impl<'a> FirstWindow<'a> {
     pub fn narrow(&self, is_narrow: bool) -> io::Result<()> {
         let buffer_bytes = if is_narrow { NARROW_BUFFER_BYTES } else { self.usual_buffer_bytes };
         let unlock = || setsockopt(self.listener, BufferLocks, &0);
-        // Setting a size locks it, which a kernel that cannot unlock would hold to for ever.
+        // Setting a size also locks it. Unlock first, so that a kernel without this option fails
+        // before the size is locked for ever.
         unlock()?;
         // The kernel doubles what it is given.
         SockRef::from(self.listener).set_recv_buffer_size(buffer_bytes / 2)?;

@@ -1,4 +1,4 @@
-//! A connection that may pass from thread to thread.
+//! A TCP socket that may move between the event loops of different threads.
 //!
 //! # Invariant
 //!
@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 pub struct Socket(Mutex<Watched>);
 
 struct Watched {
-    /// `None` if it was lost on its way to another thread.
+    /// `None` if registering the socket with another thread's event loop failed.
     stream: Option<TcpStream>,
     by: ThreadId,
 }

@@ -1,4 +1,5 @@
-//! Shares one piece of work among all who want its result at about the same time.
+//! A cache for one result, so that callers who want it at about the same time share one
+//! computation.
 
 use std::time::{Duration, Instant};
 

@@ -1,7 +1,6 @@
 //! Notes a broker's counters once a second, so that the console's charts are full when it opens.
 //!
-//! This is all that the console costs while nobody looks: a replica of a few counters, sent
-//! nowhere.
+//! This is all that the console costs while nobody looks: a copy of a few counters, sent nowhere.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,4 +1,5 @@
-//! Makes, from the PEM files, what each kind of connection shows and whom it trusts.
+//! Builds the TLS configuration for each kind of connection from the PEM files: which certificate
+//! it presents, and which authorities it trusts.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,19 +16,21 @@ use crate::config::TlsFiles;
 
 pub struct Credentials {
     pub clients: TlsAcceptor,
-    /// Insists on no certificate, since some paths are open to all.
+    /// For the HTTP port. It does not require a client certificate, since some paths are open to
+    /// all.
     pub visitors: TlsAcceptor,
     pub peers: Option<(TlsAcceptor, TlsConnector)>,
 }
 
-/// What the other ways of authenticating leave to certificates.
+/// Which other ways of authenticating are configured. They decide how much must be required of
+/// certificates.
 #[derive(Clone, Copy)]
 pub struct Alternatives {
     pub passwords: bool,
     pub node_secret: bool,
 }
 
-/// What the files hold.
+/// The contents of the PEM files.
 #[derive(PartialEq)]
 pub struct Pems {
     certificate: Vec<u8>,

@@ -1,4 +1,5 @@
-//! Lets in as many writes as the cluster can soon answer, and shares that fairly.
+//! Admission control for Produce requests: it lets in as many bytes as the cluster can soon
+//! acknowledge, and shares them fairly among connections.
 //!
 //! # Invariant
 //!
@@ -13,17 +14,17 @@ use tokio::sync::oneshot;
 
 use super::turns::{Account, Turns};
 
-/// With less than this under way, disks would stand idle between rounds.
+/// The smallest window. With fewer bytes in flight, disks would stand idle between group commits.
 const LEAST_WINDOW_BYTES: u64 = 4 << 20;
-/// The window is reconsidered this often.
+/// The window is adjusted this often.
 const INTERVAL: Duration = Duration::from_millis(100);
 const GROWTH: f64 = 1.1;
-/// The share of a spell that goes into the rate of answers.
+/// The weight of the latest interval in the moving average of bytes answered per second.
 const RATE_WEIGHT: f64 = 0.2;
 
 pub struct Gate(Mutex<State>);
 
-/// A write's place among those that are unanswered, until it is dropped.
+/// Counts one unanswered write against the window, until it is dropped.
 pub struct Pass {
     gate: Arc<Gate>,
     bytes: u64,
@@ -36,8 +37,9 @@ struct State {
     waiting: Turns<oneshot::Sender<Pass>>,
 }
 
-/// How much may be unanswered. Only answered writes narrow it: those that are stuck behind a hung
-/// disk say nothing of the load, and the others need the room to get past them.
+/// How many bytes of writes may be unanswered at once. Only writes that were answered late narrow
+/// the window. Writes that are stuck behind a hung disk say nothing about the load, and other
+/// writes need a wide window to get past them.
 struct Window {
     bytes: u64,
     most_bytes: u64,
@@ -69,7 +71,7 @@ impl Gate {
         pass.await.expect("every write gets its turn")
     }
 
-    /// Makes a change, and lets in whoever then fits.
+    /// Changes the state, and then admits the waiting writes that now fit.
     fn change(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
         let mut state = self.0.lock();
         change(&mut state);
@@ -77,7 +79,8 @@ impl Gate {
         while let Some((bytes, sender)) = state.next_in_turn() {
             granted.push((sender, self.admit(&mut state, bytes)));
         }
-        // A pass whose connection has just closed is dropped here, which takes the lock.
+        // The lock is released first: the pass of a connection that has just closed is dropped
+        // below, and dropping a pass takes the lock.
         drop(state);
         granted.into_iter().for_each(|(sender, pass)| drop(sender.send(pass)));
     }
@@ -99,7 +102,8 @@ impl Drop for Pass {
 }
 
 impl State {
-    /// A write that is larger than the window goes alone.
+    /// Whether a write fits in the window. One that is larger than the whole window is admitted
+    /// when no other is in flight.
     fn fits(&self, bytes: u64) -> bool {
         self.admitted_bytes == 0 || self.admitted_bytes + bytes <= self.window.bytes
     }

@@ -1,4 +1,4 @@
-//! Whose write goes next, when there is not room for all.
+//! Fair queueing: which waiting write is admitted next when the window cannot take them all.
 //!
 //! # Invariant
 //!
@@ -8,22 +8,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-/// What one connection has been given while others waited. It is settled when nobody does.
+/// How many bytes one connection has been given while others waited. It stops counting against the
+/// connection once the queue has emptied.
 #[derive(Default)]
 pub struct Account {
     given_bytes: u64,
 }
 
 pub struct Turns<T> {
-    /// By arrival.
+    /// The waiting writes, by order of arrival.
     waiting: BTreeMap<u64, Waiter<T>>,
-    /// The same, by what their connections will then have been given.
+    /// The same writes, ordered by the bytes that their connections will have been given once the
+    /// write is admitted.
     by_given: BTreeSet<(u64, u64)>,
     arrivals: u64,
-    /// No account counts as lower, so being idle earns nothing.
+    /// No account counts as lower than this, so a connection earns no credit by being idle.
     least_given_bytes: u64,
     most_given_bytes: u64,
-    /// How many more bytes have gone to the neediest than to the oldest.
+    /// How many more bytes have gone to the least served connections than to the oldest writes.
     balance_bytes: i64,
 }
 
@@ -60,7 +62,7 @@ impl<T> Turns<T> {
         self.by_given.insert((account.given_bytes, self.arrivals));
     }
 
-    /// The next one, and its size.
+    /// The size in bytes of the next write, and the write itself.
     pub fn peek(&self) -> Option<(u64, &T)> {
         let next = &self.waiting[&self.next_arrival()?];
         Some((next.bytes, &next.what))

@@ -1,41 +1,44 @@
-//! Whether the clients' link is jammed, and if so how much may be on its way at once.
+//! Decides whether the clients' network link is congested and, if so, how many bytes of large
+//! writes may be in transit at once (the window).
 //!
 //! # Invariant
 //!
-//! Nothing is limited until many writes have been lost on their way, and with them a good share
-//! of the bytes that came. The limit then follows what the link delivers, widens for as long as
-//! it leaves the link idle, and is lifted once writes are no longer lost.
+//! Nothing is limited until many writes have been lost in transit, and with them a good share of
+//! the bytes received. The window then follows the link's throughput, widens for as long as it
+//! leaves the link idle, and is lifted once writes are no longer lost.
 
 use std::time::Duration;
 
-/// The limit is reconsidered this often.
+/// The window is adjusted this often.
 pub const INTERVAL: Duration = Duration::from_millis(250);
-/// Fewer in a spell are their clients' own trouble.
+/// Fewer lost writes than this in one interval point to faulty clients, not to a saturated link.
 const MANY_LOST_WRITES: u32 = 8;
 const LEAST_WASTED_BYTES: u64 = 256 << 10;
 const WASTED_ONE_IN: u64 = 8;
-/// Ten seconds.
+/// Congestion ends after this many intervals in a row (ten seconds) in which no write is lost or
+/// expires.
 const CALM_INTERVALS: u32 = 40;
-/// What may be on its way, as a share of what the link delivers in a spell.
+/// The window, as a share of the bytes that the link delivers in one interval.
 const WINDOW_SHARE: f64 = 0.5;
 const LEAST_WINDOW_BYTES: f64 = (2 << 20) as f64;
-/// Of the best spell. Below this the link is taken to have room.
+/// A link that delivers no more than this share of its best interval is taken to have spare
+/// capacity.
 const BUSY_SHARE: f64 = 0.75;
-/// What is left of the best spell after each later one.
+/// The factor by which the remembered best interval decays with each later interval.
 const MEMORY: f64 = 0.99;
 const GROWTH: f64 = 1.25;
 
-/// What became of large writes in one spell.
+/// What happened to large writes during one interval.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct IntervalStats {
     pub received_bytes: u64,
-    /// They began to arrive, and then ran out of time or lost their connection.
+    /// Writes that began to arrive, and then timed out or lost their connection.
     pub lost_writes: u32,
-    /// What had come of those.
+    /// The bytes that had been received of the lost writes.
     pub wasted_bytes: u64,
-    /// They ran out of time before their turn came.
+    /// Writes that were given up before their turn came.
     pub expired_writes: u32,
-    /// At its end.
+    /// Whether writes were waiting for a turn at the end of the interval.
     pub has_queue: bool,
 }
 
@@ -46,7 +49,7 @@ pub struct Congestion {
 }
 
 impl Congestion {
-    /// The jam that there is after one more spell.
+    /// The state of congestion after one more interval. `None` means that there is no congestion.
     pub fn after(before: Option<Self>, interval: IntervalStats) -> Option<Self> {
         let received = interval.received_bytes as f64;
         if interval.is_wasteful() {
@@ -104,7 +107,8 @@ mod tests {
         }
     }
 
-    /// Of a link that jammed while it delivered 20 MB in a spell.
+    /// The window after these intervals, on a link that became congested while it delivered 20 MB
+    /// in one interval.
     fn window_after(intervals: &[IntervalStats]) -> Option<u64> {
         let congestion = Congestion::after(None, losing(100, 10 * MB, 20 * MB));
         intervals

@@ -1,4 +1,4 @@
-//! The test plays the writes, and ends each spell by hand.
+//! The test plays the writes, and ends each interval by hand.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};

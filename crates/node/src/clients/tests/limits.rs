@@ -20,7 +20,7 @@ use hawser_protocol::kafka::{TopicRef, produce};
 use super::*;
 
 impl Rig {
-    /// For each client id. At 0 there is no quota.
+    /// Sets the default quota for each client id. A rate of 0 removes it.
     fn limit(&self, measure: QuotaKind, per_second: u64) {
         let (mut quotas, entity) = (Quotas::default(), Entity::default());
         let entity = Entity { client_id: Some(EntityName::Default), ..entity };
@@ -33,7 +33,7 @@ fn fetch() -> Vec<u8> {
     frame(&FetchRequest::default(), 4, 0)
 }
 
-/// In batches of 32 KiB.
+/// A Fetch response with this many bytes of records, in batches of 32 KiB.
 fn records(bytes: usize) -> Response {
     let (time, value) = (Timestamp::new(1), vec![7; 32 << 10]);
     let batch = Builder::new().record(time, None, Some(&value)).finish();
