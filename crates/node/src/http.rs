@@ -81,12 +81,12 @@ async fn metrics(State(node): Node, headers: HeaderMap) -> impl IntoResponse {
     let thread = node.status_collector.thread.clone();
     let text = thread.spawn(async move {
         let status_collector = &node.status_collector;
-        let (vitals, lags, overview) = tokio::join!(
-            status_collector.own_vitals(),
+        let (broker_metrics, lags, overview) = tokio::join!(
+            status_collector.own_broker_metrics(),
             status_collector.own_lags(),
             status_collector.own_overview()
         );
-        node.metrics.text(vitals, lags, overview)
+        node.metrics.text(broker_metrics, lags, overview)
     });
     ([(header::CONTENT_TYPE, format)], text.await.unwrap_or_default())
 }

@@ -3,9 +3,9 @@
 //! A metric's help text must be enough for an operator who has nothing else: it says what is
 //! counted, in which unit, and what a bad value means.
 
+mod broker;
 mod cluster;
 mod groups;
-mod vitals;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -118,15 +118,15 @@ impl Metrics {
     /// broker, group coordinators and active controller reported, if it has them.
     pub fn text(
         &self,
-        vitals: Option<BrokerMetrics>,
+        broker_metrics: Option<BrokerMetrics>,
         lags: Option<Vec<GroupLag>>,
         overview: Option<Arc<Overview>>,
     ) -> String {
         self.log_lines_dropped.inner().store(log::dropped_lines(), Ordering::Relaxed);
         self.resource_shortages.inner().store(shortage::count(), Ordering::Relaxed);
         let mut registry = self.registry();
-        if let Some(vitals) = vitals {
-            registry.register_collector(Box::new(vitals::Reading(vitals)));
+        if let Some(broker_metrics) = broker_metrics {
+            registry.register_collector(Box::new(broker::Reading(broker_metrics)));
         }
         if let Some(lags) = lags {
             registry.register_collector(Box::new(groups::Reading(lags)));

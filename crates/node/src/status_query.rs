@@ -113,7 +113,7 @@ impl StatusCollector {
     }
 
     /// `None` unless this node has a broker that is stepping.
-    pub async fn own_vitals(&self) -> Option<BrokerMetrics> {
+    pub async fn own_broker_metrics(&self) -> Option<BrokerMetrics> {
         self.machines.broker.as_ref()?.inspect(Broker::metrics).await
     }
 

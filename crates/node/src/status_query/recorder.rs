@@ -32,7 +32,7 @@ struct Record {
 
 struct Reading {
     at: Now,
-    vitals: BrokerMetrics,
+    broker_metrics: BrokerMetrics,
     bytes_out: u64,
 }
 
@@ -65,10 +65,13 @@ impl Recorder {
         loop {
             let into_second_ms = clock::now().wall.get().rem_euclid(1000) as u64;
             tokio::time::sleep(Duration::from_millis(1001 - into_second_ms)).await;
-            let Some((at, vitals)) = broker.inspect(|it| (clock::now(), it.traffic())).await else {
+            let Some((at, broker_metrics)) =
+                broker.inspect(|it| (clock::now(), it.traffic())).await
+            else {
                 continue;
             };
-            let reading = Reading { at, vitals, bytes_out: self.metrics.client_sent_bytes.get() };
+            let reading =
+                Reading { at, broker_metrics, bytes_out: self.metrics.client_sent_bytes.get() };
             if let Some(before) = &before {
                 self.record.lock().add(before, &reading);
             }
@@ -81,7 +84,7 @@ impl Record {
     fn add(&mut self, before: &Reading, after: &Reading) {
         let elapsed = (after.at.instant - before.at.instant).as_secs_f64();
         let rate = |count: u64| (count as f64 / elapsed).round() as u64;
-        let (old, new) = (&before.vitals.counters, &after.vitals.counters);
+        let (old, new) = (&before.broker_metrics.counters, &after.broker_metrics.counters);
         let waits = new.commit_waits.since(&old.commit_waits);
         if self.seconds.len() == RECORDED_SECONDS as usize {
             self.seconds.pop_front();
@@ -93,8 +96,8 @@ impl Record {
             bytes_out: rate(after.bytes_out - before.bytes_out),
             commit_waits: waits.buckets().map(|(_, count)| count as u32).collect(),
         });
-        let disks = after.vitals.disks.iter();
-        self.disks = disks.filter_map(|disk| disk_stats(&before.vitals, disk)).collect();
+        let disks = after.broker_metrics.disks.iter();
+        self.disks = disks.filter_map(|disk| disk_stats(&before.broker_metrics, disk)).collect();
     }
 }
 

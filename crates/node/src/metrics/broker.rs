@@ -22,36 +22,36 @@ impl Collector for Reading {
 
 impl Reading {
     fn encode_writes(&self, out: &mut DescriptorEncoder) -> fmt::Result {
-        let tally = &self.0.counters;
+        let counters = &self.0.counters;
         for (name, help, count) in [
             (
                 "records_appended",
                 "Records from producers that this broker appended as leader.",
-                tally.records_appended,
+                counters.records_appended,
             ),
             (
                 "bytes_appended",
                 "Bytes of the record batches that this broker appended as leader, as compressed \
                  by their producers. Replication is not counted.",
-                tally.bytes_appended,
+                counters.bytes_appended,
             ),
             (
                 "batches_duplicate",
                 "Batches that were recognised as an idempotent producer's retry, and not stored \
                  again. It rises after a failover or a client's timeout, and is harmless.",
-                tally.batches_duplicate,
+                counters.batches_duplicate,
             ),
             (
                 "batches_fenced",
                 "Batches refused with INVALID_PRODUCER_EPOCH. If it rises, a producer that was \
                  replaced or timed out is still writing.",
-                tally.batches_fenced,
+                counters.batches_fenced,
             ),
             (
                 "batches_refused",
                 "Produced batches that were answered with any error code, retriable or not. It \
                  rises briefly at a leader change. A steady rise means that writes are failing.",
-                tally.batches_refused,
+                counters.batches_refused,
             ),
         ] {
             let mut metric = out.encode_descriptor(name, help, None, MetricType::Counter)?;
@@ -63,7 +63,7 @@ impl Reading {
                     values point to a slow disk or a slow link between brokers.";
         histogram(
             out.encode_descriptor(name, help, None, MetricType::Histogram)?,
-            &tally.commit_waits,
+            &counters.commit_waits,
         )
     }
 
