@@ -106,7 +106,7 @@ impl fmt::Display for Measurement {
         if let Unrest { new_epochs, shrunk } = self.unrest
             && new_epochs + shrunk > 0
         {
-            write!(out, ", {new_epochs} new epochs, {shrunk} in-sync sets shrunk")?;
+            write!(out, ", {new_epochs} new epochs, {shrunk} ISRs shrunk")?;
         }
         self.retries.iter().try_for_each(|(reason, count)| write!(out, ", {count} x {reason}"))
     }

@@ -84,7 +84,7 @@ impl Restart {
     fn bounce(&self, rig: &mut Rig, dir: &Path, shared: &Shared) -> Result<Outcome> {
         rig.signal(VICTIM, Signal::KILL)?;
         let gigabytes = shared.gigabytes_acknowledged();
-        // Or else its old place in the in-sync sets would be taken for its return.
+        // Or else its old place in the ISRs would be taken for its return.
         wait_until("the cluster to miss the broker", || {
             let layout = shared.admin.layout(&shared.topic);
             layout.is_ok_and(|it| it.partitions.iter().all(|it| it.isr_nodes.len() < 3))

@@ -56,10 +56,10 @@ pub struct Scale {
     /// [default: all]
     #[arg(long, value_delimiter = ',')]
     troubles: Vec<Trouble>,
-    /// Where the disks are. One device cannot sync for 1,800, so the default is memory.
+    /// Where the disks are. One device cannot fsync for 1,800 disks, so the default is memory.
     #[arg(long, default_value = "/dev/shm")]
     data: PathBuf,
-    /// Added to each read, write and sync.
+    /// Added to each read, write and fsync.
     #[arg(long, default_value_t = 1)]
     disk_delay_ms: u64,
     /// A setting for every node.

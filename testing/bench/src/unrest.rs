@@ -1,6 +1,6 @@
-//! Notices elections and shrinking in-sync sets, as any client could.
+//! Notices elections and shrinking ISRs, as any client could.
 //!
-//! No election is missed, since each raises an epoch. A replica that leaves its in-sync set and is
+//! No election is missed, since each raises an epoch. A replica that leaves its ISR and is
 //! back before the next look is.
 
 use std::collections::BTreeSet;

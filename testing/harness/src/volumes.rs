@@ -47,7 +47,7 @@ impl Volumes {
     }
 
     /// A direct write survives a shutdown even if it was never synced, since a loop device has no
-    /// cache to lose. When ext4 journals data it buffers every write, so a missing sync shows.
+    /// cache to lose. When ext4 journals data it buffers every write, so a missing fsync shows.
     pub fn mount_without_direct_io(_: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
         Self::mount_with(disks, "loop,noinit_itable,data=journal", IMAGE_BYTES)
     }

@@ -46,7 +46,7 @@ pub enum Proposal {
 pub enum Restart {
     Clean,
     Unclean,
-    /// Its disk is put back to the image, which is not behind the position last noted.
+    /// Its disk is restored from the image, which is not behind the position last noted.
     Old,
 }
 

@@ -6,7 +6,7 @@
 //! - The controller may suspect any brokers at any moment, and lose patience at any moment.
 //! - A leader acts on stale metadata and stale acknowledgements for as long as it likes, and may
 //!   propose to drop anyone. Followers may hold records that it has not synced.
-//! - A broker may restart cleanly or not, with its disk intact, emptied, or put back to any earlier
+//! - A broker may restart cleanly or not, with its disk intact, emptied, or restored to any earlier
 //!   state without the controller noticing.
 //! - A disk may fail under a broker that lives on, and remembers what it had heard to be committed.
 //!
@@ -32,7 +32,7 @@ pub struct Bounds {
     pub last_epoch: u8,
     #[arg(long, default_value_t = 2)]
     pub restarts: u8,
-    /// Disks that are put back to an earlier state.
+    /// Disks that are restored from an older image.
     #[arg(long, default_value_t = 1)]
     pub old_disks: u8,
     /// Disks that are lost or emptied, with all that their brokers knew.

@@ -32,7 +32,7 @@ pub enum ReplicaAction {
     Learn,
     Append,
     Sync,
-    /// Takes one step toward a leader's log, syncs, and says so.
+    /// Takes one step toward a leader's log, fsyncs, and says so.
     Follow(Broker),
     /// Somebody takes an image of its disk.
     Image,

@@ -20,7 +20,7 @@ pub struct State {
     /// How many of those a broker knew of when its disk failed.
     pub witnessed: u8,
     pub has_contradicted_itself: bool,
-    /// An earlier state of one disk, which it may be put back to.
+    /// An earlier state of one disk, which it may be restored to.
     pub image: Option<(Broker, Disk)>,
     pub left: Allowance,
 }

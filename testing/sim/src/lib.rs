@@ -1,7 +1,7 @@
 //! A deterministic simulator. It runs the real brokers, controllers and storage in one thread, over
 //! simulated clocks, wires and disks, and checks Hawser's promises as it goes.
 //!
-//! - [`world`] stands in for the shell, and [`clients`] for Kafka's.
+//! - [`world`] stands in for the node crate, and [`clients`] for Kafka's.
 //! - [`checks`] watch every wire and disk, and panic at the first broken promise.
 //! - [`run()`] draws a cluster, a workload and [`faults`] from a seed; a [`Campaign`] runs many.
 //! - [`story`] is for scenarios written by hand.

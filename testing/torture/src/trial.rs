@@ -41,7 +41,7 @@ pub struct Trial {
     scope: Scope,
     desk: Desk,
     locks: Option<Locks>,
-    /// Disks that have rotted and not yet been seen sound.
+    /// Disks that have been corrupted and not yet been seen sound.
     corrupt: Vec<DiskAt>,
 }
 

@@ -99,7 +99,7 @@ impl Checks {
         shadows.any(|shadow| shadow.witnessed >= self.cluster().position)
     }
 
-    /// Every opening of a disk so far.
+    /// Every disk session so far.
     pub fn openings(&self, disk: DiskId) -> &[Nonce] {
         self.disks.get(&disk).map_or(&[], |shadow| &shadow.openings)
     }

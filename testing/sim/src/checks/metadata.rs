@@ -83,7 +83,7 @@ impl Checks {
             assert!(now.index >= before.index, "a broker went back from {before:?} to {now:?}");
         }
         for proposal in &heartbeat.proposals {
-            self.coverage.count_if(!proposal.join.is_empty(), "in-sync set: join proposed");
+            self.coverage.count_if(!proposal.join.is_empty(), "ISR: join proposed");
             let latest = metadata.proposals.entry(proposal.partition).or_insert(proposal.clone());
             if proposal.version > latest.version {
                 latest.clone_from(proposal);
@@ -253,13 +253,13 @@ impl Checks {
         }
         for replica in &after.replicas {
             match (was(replica).map(ReplicaState::is_holder), replica.state.is_holder()) {
-                (Some(true), false) => coverage.count("in-sync set: holder released"),
-                (Some(false), true) => coverage.count("in-sync set: replica joined"),
+                (Some(true), false) => coverage.count("ISR: holder released"),
+                (Some(false), true) => coverage.count("ISR: replica joined"),
                 _ => {}
             }
         }
         let fell_short = before.meets_min_isr() && !after.meets_min_isr();
-        coverage.count_if(fell_short, "in-sync set: fell below the minimum");
+        coverage.count_if(fell_short, "ISR: fell below the minimum");
         match (&before.moving, &after.moving) {
             (None, Some(_)) => coverage.count("move: begun"),
             (Some(old), Some(new)) => {

@@ -5,13 +5,14 @@
 //!
 //! - Every partition keeps a holder that is unharmed, or whose disk has merely failed and will
 //!   come back intact. During a move it keeps one among the old replicas and one among the new.
-//! - A *silent* harm (an older disk put back, or corruption) can pass for a sound replica, and only a
-//!   comparison shows it up. So while one is outstanding, the replicas on other brokers are spared,
-//!   and it is done only when they are all unharmed. But an older disk may be put back while they have
-//!   failed, if one of their brokers knew of a commit that it lacks, or if it lacks nothing.
+//! - A *silent* harm (a disk restored from an older image, or corruption) can pass for a sound
+//!   replica, and only a comparison shows it up. So while one is outstanding, the replicas on other
+//!   brokers are spared, and it is done only when they are all unharmed. But an older image may be
+//!   restored while they have failed, if one of their brokers knew of a commit that it lacks, or if
+//!   it lacks nothing.
 //! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
-//!   For want of better, a new topic is also placed on failed disks. So those that are lost and still
-//!   listed, and older disks that have yet to be opened, are on at most two brokers.
+//!   For want of better, a new topic is also placed on failed disks. So those that are lost and
+//!   still listed, and older disks that have yet to be opened, are on at most two brokers.
 //! - Of three or more controllers, one and the same may lose its disk, as often as chance has it,
 //!   but only while most brokers have the latest metadata on disk, and so can bear witness to it.
 //!   One of three goes for good only once the others have joined: an empty one waits for both.
@@ -58,7 +59,7 @@ impl Harm {
 }
 
 impl Debt {
-    /// Whether the controller knows of an opening of the disk that came after the harm.
+    /// Whether the controller knows of a disk session that began after the harm.
     fn has_reopened(&self, node: NodeId, checks: &Checks) -> bool {
         let disk = checks.cluster().broker(node).and_then(|it| it.disks.get(&self.disk));
         let later_openings = &checks.openings(self.disk)[self.openings..];

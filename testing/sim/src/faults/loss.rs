@@ -132,7 +132,7 @@ impl Losses {
         }
     }
 
-    /// One strike makes a backup, and a later one puts it back, perhaps over the disk's successor.
+    /// One strike makes a backup, and a later one restores it, perhaps over the disk's successor.
     pub fn put_back(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
         if sim.dice.chance(0.5) {
             return self.rewind(sim, bay, lasts);

@@ -1,4 +1,4 @@
-//! The shell around a broker: feeds it events, and carries out its effects.
+//! The I/O layer around a broker: feeds it events, and carries out its effects.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! The shell around a controller: feeds it events, and persists what it asks to, in order.
+//! The I/O layer around a controller: feeds it events, and persists what it asks to, in order.
 
 use std::collections::VecDeque;
 

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! Each lane does one piece of work at a time and reports it later, in order. Lanes overtake one
-//! another freely, and a process may die between a piece of work and its report.
+//! Each work queue does one piece of work at a time and reports it later, in order. Work queues
+//! overtake one another freely, and a process may die between a piece of work and its report.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use super::Sim;
 use super::node::owner;
 use crate::agenda::{micros, millis};
 
-/// How often idle lanes look for work that has come due, and hung ones for their release.
+/// How often idle work queues look for work that has come due, and hung ones for their release.
 const POLL_INTERVAL: Duration = millis(200);
 
 /// A disk with this much room cannot blame a lack of it.

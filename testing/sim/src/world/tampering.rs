@@ -82,7 +82,7 @@ impl Sim {
 
     /// The disk must not be in use.
     pub fn put_back(&mut self, bay: Bay, backup: &Backup) {
-        info!("put back {bay:?}");
+        info!("restored {bay:?} from an older image");
         let drive = self.drive(bay);
         drive.files.restore(&backup.image);
         drive.id = backup.id;

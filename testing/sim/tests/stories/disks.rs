@@ -21,7 +21,7 @@ fn a_failed_sync_retires_its_disk_for_good_and_no_other() {
     let scan = truck.pack("once");
     assert!(sim.write_at(A, &scan).is_err());
 
-    // A second sync would succeed now, and mean nothing.
+    // A second fsync would succeed now, and mean nothing.
     sim.heal_disk(disk);
     assert_eq!(sim.write(&scan), 0);
     assert!(!sim.is_in_use(disk));

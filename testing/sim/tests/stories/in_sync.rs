@@ -126,7 +126,7 @@ fn neither_a_busy_follower_nor_an_idle_one_is_put_out() {
     let (mut sim, scans, mut truck) = three_replicas();
     let version = sim.partition(scans).version;
 
-    // Writes come faster than C syncs, so it is never level with the leader's end.
+    // Writes come faster than C fsyncs, so it is never level with the leader's end.
     let disk = sim.disk_holding(scans, C);
     sim.drive(disk).pace = Pace::Slow(millis(100));
     for number in 0..300 {

@@ -210,7 +210,7 @@ fn a_move_survives_any_death_during_the_backfill() {
 
 #[test]
 fn a_move_survives_any_death_as_the_new_replica_is_proposed() {
-    survives_any_death_at("in-sync set: join proposed");
+    survives_any_death_at("ISR: join proposed");
 }
 
 #[test]

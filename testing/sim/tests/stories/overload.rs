@@ -39,7 +39,7 @@ impl Busy {
         }
     }
 
-    /// One of these rises with any election, and any change to an in-sync set.
+    /// One of these rises with any election, and any change to an ISR.
     fn versions(&self) -> Vec<PartitionEpoch> {
         self.partitions.iter().map(|&id| self.sim.partition(id).version).collect()
     }
@@ -87,7 +87,7 @@ fn all_replicas_of_one_partition_stall_while_other_disks_keep_up() {
     });
 }
 
-/// With every disk taking up to 300 ms for a sync, `fault` strikes [`A`].
+/// With every disk taking up to 300 ms for an fsync, `fault` strikes [`A`].
 fn is_found_under_strain(fault: impl FnOnce(&mut Sim, PartitionId)) {
     let mut busy = Busy::new();
     busy.pace_every_disk(Pace::Slow(millis(300)));

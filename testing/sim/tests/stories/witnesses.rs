@@ -6,7 +6,8 @@ use hawser_sim::world::Backup;
 
 use crate::stage::*;
 
-/// The controllers hear no more from this broker, so they will not notice if its disk is put back.
+/// The controllers hear no more from this broker, so they will not notice if its disk is restored
+/// from an older image.
 fn back_up_unnoticed(sim: &mut Sim, partition: PartitionId, node: NodeId) -> Backup {
     sim.lose(move |packet| {
         packet.from == node && packet.message.as_ref().is_some_and(Message::is_for_controller)

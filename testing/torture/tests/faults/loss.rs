@@ -1,4 +1,5 @@
-//! Data that vanishes: by power loss, with a disk that is emptied or put back, or by corruption.
+//! Data that vanishes: by power loss, with a disk that is emptied or restored from an older image,
+//! or by corruption.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
-//! A disk is put back by a moment, just as the disks under its peers fail and their brokers live
-//! on.
+//! A disk is restored from an image that is only a moment old, just as the disks under its peers
+//! fail and their brokers live on.
 //!
 //! # Invariant
 //!
