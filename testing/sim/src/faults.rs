@@ -64,8 +64,8 @@ pub enum Fault {
     BrokerRemoval,
     Corrupt,
     Wipe,
-    PutBack,
-    PutBackAmidFailures,
+    RestoreImage,
+    RestoreImageAmidFailures,
 }
 
 impl Fault {
@@ -98,8 +98,8 @@ impl Fault {
         Self::BrokerRemoval,
         Self::Corrupt,
         Self::Wipe,
-        Self::PutBack,
-        Self::PutBackAmidFailures,
+        Self::RestoreImage,
+        Self::RestoreImageAmidFailures,
     ];
 }
 
@@ -191,8 +191,10 @@ impl Storm {
             Fault::Shortage => sim.run_short_of_files(node, lasts),
             Fault::Corrupt => self.losses.corrupt(sim, bay, lasts),
             Fault::Wipe => self.losses.wipe(sim, bay, lasts),
-            Fault::PutBack => self.losses.put_back(sim, bay, lasts),
-            Fault::PutBackAmidFailures => self.losses.put_back_amid_failures(sim, bay, lasts),
+            Fault::RestoreImage => self.losses.restore_image(sim, bay, lasts),
+            Fault::RestoreImageAmidFailures => {
+                self.losses.restore_image_amid_failures(sim, bay, lasts)
+            }
             Fault::DiskSwap => self.losses.swap(sim, node, lasts),
             Fault::DiskDeath => self.losses.destroy(sim, bay),
             Fault::DiskReplacement => self.losses.replace(sim, bay),

@@ -32,7 +32,7 @@ use crate::setup::Setup;
 pub enum Harm {
     Failure,
     Wipe,
-    PutBack,
+    RestoreImage,
     Corrupt,
 }
 
@@ -54,7 +54,7 @@ struct Debt {
 
 impl Harm {
     fn is_silent(self) -> bool {
-        matches!(self, Self::PutBack | Self::Corrupt)
+        matches!(self, Self::RestoreImage | Self::Corrupt)
     }
 }
 
@@ -71,7 +71,7 @@ impl Debt {
             self.has_reopened(replica.node, checks) && replica.state == ReplicaState::InSync;
         replica.disk == self.disk
             && match self.harm {
-                Harm::Failure | Harm::PutBack => !is_sound_again,
+                Harm::Failure | Harm::RestoreImage => !is_sound_again,
                 Harm::Corrupt => replica.id < self.next_replica || !is_sound_again,
                 Harm::Wipe => true,
             }
@@ -134,7 +134,7 @@ impl Budget {
             self.debts.iter().any(|debt| {
                 broker.disks.get(&debt.disk).is_some_and(|disk| match debt.harm {
                     Harm::Wipe => disk.state != DiskState::Replaced,
-                    Harm::PutBack => !debt.has_reopened(broker.id, checks),
+                    Harm::RestoreImage => !debt.has_reopened(broker.id, checks),
                     Harm::Failure | Harm::Corrupt => false,
                 })
             })
@@ -158,7 +158,7 @@ impl Budget {
             let mut elsewhere = all.iter().filter(|(other, _)| *other != node);
             elsewhere.any(|&(_, other)| {
                 let is_excused =
-                    may_have_failures && (harm, other) == (Harm::PutBack, Harm::Failure);
+                    may_have_failures && (harm, other) == (Harm::RestoreImage, Harm::Failure);
                 harm.is_silent() && !is_excused
                     || !self.wipes_overlap && (harm, other) == (Harm::Wipe, Harm::Wipe)
             })

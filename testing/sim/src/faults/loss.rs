@@ -133,7 +133,7 @@ impl Losses {
     }
 
     /// One strike makes a backup, and a later one restores it, perhaps over the disk's successor.
-    pub fn put_back(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
+    pub fn restore_image(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
         if sim.dice.chance(0.5) {
             return self.rewind(sim, bay, lasts);
         }
@@ -143,13 +143,13 @@ impl Losses {
             return;
         };
         let is_another = backup.id != sim.drive(bay).id;
-        if self.can_afford_on(sim, bay, backup.id, Harm::PutBack)
+        if self.can_afford_on(sim, bay, backup.id, Harm::RestoreImage)
             && (!is_another || self.can_afford(sim, bay, Harm::Wipe))
         {
             count(sim, bay, "fault: older disk", "fault: older disk on a controller");
             sim.coverage().count_if(is_another, "fault: a replaced disk returns");
             take_down(sim, bay.node(), lasts);
-            sim.put_back(bay, &backup);
+            sim.restore_image(bay, &backup);
         }
     }
 
@@ -158,14 +158,14 @@ impl Losses {
     fn rewind(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
         let (backup, lost) = (sim.back_up(bay), sim.dice.time(millis(5)..seconds(2)));
         sim.run_for(lost);
-        if backup.id == sim.drive(bay).id && self.can_afford(sim, bay, Harm::PutBack) {
+        if backup.id == sim.drive(bay).id && self.can_afford(sim, bay, Harm::RestoreImage) {
             count(sim, bay, "fault: older disk", "fault: older disk on a controller");
             let is_blackout = sim.dice.chance(0.6);
             for node in sim.nodes().filter(|node| is_blackout || *node == bay.node()) {
                 let down = sim.dice.time(lasts / 16..lasts);
                 take_down(sim, node, down);
             }
-            sim.put_back(bay, &backup);
+            sim.restore_image(bay, &backup);
         }
     }
 

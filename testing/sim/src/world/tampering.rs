@@ -81,7 +81,7 @@ impl Sim {
     }
 
     /// The disk must not be in use.
-    pub fn put_back(&mut self, bay: Bay, backup: &Backup) {
+    pub fn restore_image(&mut self, bay: Bay, backup: &Backup) {
         info!("restored {bay:?} from an older image");
         let drive = self.drive(bay);
         drive.files.restore(&backup.image);

@@ -154,7 +154,7 @@ fn a_disk_from_before_a_purged_tombstone_does_not_bring_its_key_back() {
     assert_eq!(contents(&mut sim, parcels), ["b=1", "c=1"]);
 
     sim.kill(C, Crash);
-    sim.put_back(bay, &backup);
+    sim.restore_image(bay, &backup);
     sim.start(C);
     sim.run_until_settled();
     reassign(&mut sim, parcels, [C, A, B]);

@@ -51,7 +51,7 @@ fn a_controller_with_an_older_or_empty_disk_does_not_help_to_forget() {
         if emptied {
             sim.wipe(Bay::Store(forgetful));
         } else {
-            sim.put_back(Bay::Store(forgetful), &image);
+            sim.restore_image(Bay::Store(forgetful), &image);
         }
         sim.start(forgetful);
         sim.start(absent);

@@ -52,7 +52,7 @@ fn a_late_proposal_does_not_admit_a_broker_that_has_since_lost_its_data() {
     sim.run_until(|sim| !sim.held(proposal).is_empty());
 
     sim.kill(C, Crash);
-    sim.put_back(disk, &empty_log);
+    sim.restore_image(disk, &empty_log);
     sim.lose(|packet| packet.to == C && is_feed(packet));
     sim.start(C);
     sim.run_until(|sim| sim.is_ready(C));
@@ -92,7 +92,7 @@ fn the_last_in_sync_replica_does_not_win_with_a_shortened_log() {
     assert_eq!(sim.write_at(A, &truck.pack("refused")), Err(ErrorCode::NotEnoughReplicas));
 
     sim.kill(A, PowerLoss);
-    sim.put_back(disk, &empty_log);
+    sim.restore_image(disk, &empty_log);
     sim.start(A);
     sim.start(C);
     sim.run_for(seconds(60));

@@ -210,7 +210,7 @@ fn a_backup_of_one_controllers_disk_is_good_for_its_very_last_decision() {
 
     black_out_brokers(&mut sim);
     lose(&mut sim, &CONTROLLERS);
-    sim.put_back(Bay::Store(copied), &backup);
+    sim.restore_image(Bay::Store(copied), &backup);
     start_all(&mut sim);
     assert!(carries_on(&mut sim));
     assert_eq!(sim.consume(scans), ["kept"]);

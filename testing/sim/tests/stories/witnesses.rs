@@ -15,9 +15,9 @@ fn back_up_unnoticed(sim: &mut Sim, partition: PartitionId, node: NodeId) -> Bac
     sim.back_up(sim.disk_holding(partition, node))
 }
 
-fn put_back(sim: &mut Sim, partition: PartitionId, node: NodeId, backup: &Backup) {
+fn restore_image(sim: &mut Sim, partition: PartitionId, node: NodeId, backup: &Backup) {
     sim.kill(node, PowerLoss);
-    sim.put_back(sim.disk_holding(partition, node), backup);
+    sim.restore_image(sim.disk_holding(partition, node), backup);
     sim.clear_all();
     sim.start(node);
 }
@@ -48,7 +48,7 @@ fn left_with_an_old_replica(old: NodeId, others: [NodeId; 2]) -> (Sim, Partition
     let backup = back_up_unnoticed(&mut sim, scans, old);
     sim.write(&truck.pack("second"));
     let failed = fail_disks(&mut sim, scans, others);
-    put_back(&mut sim, scans, old, &backup);
+    restore_image(&mut sim, scans, old, &backup);
     sim.run_for(seconds(60));
     assert_eq!((sim.leader(scans), sim.state(scans, old)), (None, Some(Doubtful)));
     (sim, scans, failed)
@@ -100,7 +100,7 @@ fn one_replica_that_is_shown_to_be_old_discredits_the_others_on_its_disk() {
     assert_eq!(sim.receipt(&pending), Ok(0));
     let failed = [B, C].map(|node| sim.disk_holding(quiet, node));
     failed.into_iter().for_each(|disk| sim.break_disk(disk, Fault::Eio));
-    put_back(&mut sim, quiet, A, &backup);
+    restore_image(&mut sim, quiet, A, &backup);
 
     // Nor do B and C get to let A go before they find that their disks have failed.
     let unfollowed = sim.lose(is_pull);
@@ -146,7 +146,7 @@ fn a_replica_that_may_not_lead_still_shows_up_an_old_one() {
     sim.wipe(lost);
     sim.kill(A, PowerLoss);
     sim.run_for(millis(100));
-    put_back(&mut sim, scans, A, &backup);
+    restore_image(&mut sim, scans, A, &backup);
     sim.start(B);
     sim.run_for(seconds(60));
 
@@ -169,7 +169,7 @@ fn a_broker_whose_disk_fails_as_it_is_being_closed_still_tells_what_was_committe
     sim.run_for(millis(280));
     sim.break_disk(disk, Fault::Eio);
     sim.run_until(|sim| !sim.is_running(A));
-    put_back(&mut sim, scans, B, &backup);
+    restore_image(&mut sim, scans, B, &backup);
     sim.start(A);
     sim.run_for(seconds(60));
 

@@ -41,7 +41,7 @@ struct Outline {
 }
 
 impl Losses {
-    pub fn put_back_amid_failures(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
+    pub fn restore_image_amid_failures(&mut self, sim: &mut Sim, bay: Bay, lasts: Duration) {
         let Some(disk) = sim.drive(bay).id.filter(|_| self.dead != Some(bay)) else { return };
         let (backup, replicas) = (sim.back_up(bay), replicas_on(&sim.checks, disk));
         let openings = sim.checks.openings(disk).len();
@@ -62,11 +62,11 @@ impl Losses {
         let harmless: Vec<_> = harmless.map(|replica| replica.partition).collect();
         let is_shown_up = replicas.iter().any(|replica| replica.is_shown_up(checks));
         if checks.openings(disk).len() == openings
-            && self.budget.spend_amid_failures(checks, disk, Harm::PutBack, &harmless)
+            && self.budget.spend_amid_failures(checks, disk, Harm::RestoreImage, &harmless)
         {
             sim.coverage().count_if(is_shown_up, "fault: older disk that only a witness shows up");
             take_down(sim, bay.node(), lasts / 8);
-            sim.put_back(bay, &backup);
+            sim.restore_image(bay, &backup);
         }
     }
 }
