@@ -25,7 +25,9 @@ That is the best of 200 loops of 100 calls, in a throwaway program at `opt-level
 
 **Timestamps.** KafkaJS builds a retry anew, with the time of the retry (`protocol/requests/produce/v3/request.js`), so
 timestamps cannot always count. But after a purge franz-go may send an equal payload as new records, so they cannot always be
-ignored. A restart begins at sequence 0, and KafkaJS stops at Produce version 7. So timestamps count at sequence 0, from version 8 on.
+ignored. A restart begins at sequence 0, so timestamps count only there. We first let them count from Produce version 8 on, which KafkaJS
+does not speak. Then our own load generator, which also stamps a retry anew, was refused for good whenever a producer's first answer was lost.
+Other clients will do the same. So timestamps now count only for a connection that names itself `kgo`, as franz-go does.
 
 **The answer to a mismatch** is `OUT_OF_ORDER_SEQUENCE_NUMBER`. Java and franz-go take a new epoch and store the records, and
 the others report a failure. `UNKNOWN_PRODUCER_ID` would let librdkafka recover as well, but only from a batch that it has not retried.

@@ -5,6 +5,7 @@
 
 mod api;
 pub mod client;
+mod client_software;
 pub mod consumer;
 pub mod fetch;
 mod field_limited;
@@ -16,6 +17,7 @@ mod versions;
 mod wire;
 
 pub use api::{Header, Request, RequestBody, Response, SERVED};
+pub use client_software::ClientSoftware;
 pub use frame::{
     Malformed, Unencodable, WRITE_HEADING_BYTES, request_heading, request_size, split_request,
     write_timeout,

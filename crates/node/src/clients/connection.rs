@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hawser_access::User;
 use hawser_broker::{ConnectionId, Event, RequestId};
+use hawser_protocol::kafka::ClientSoftware;
 use hawser_protocol::kafka::{Header, Response};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -41,6 +42,7 @@ pub struct Connection<'a> {
     /// Makes the connection evictable until the client has logged in or, without authentication,
     /// has sent a whole request.
     pub pool_entry: Mutex<Option<PoolEntry>>,
+    pub software: ClientSoftware,
 }
 
 impl Connection<'_> {
@@ -138,6 +140,7 @@ impl Connection<'_> {
             if !new_producers.admit(self.client, &request, &mut usual_producer) {
                 return Err(End::TooManyProducers);
             }
+            self.software.take_in(&mut request);
             unread.restrain(&mut request);
             if meter.is_on() {
                 meter.charge_request(&mut request, frame_bytes);

@@ -6,9 +6,9 @@
 //! leaves out what a client may change when it encodes a retry: the compression and, because
 //! KafkaJS reads its clock again, the timestamps.
 //!
-//! The exception is a batch at sequence 0. A client that has restarted its sequence may send the
-//! same payload again as new records, and then only the timestamps differ. Every restart begins at
-//! 0, and a client that is refused there takes a new epoch.
+//! The exception is a batch at sequence 0 from a client that is known to restart its sequences. It
+//! may send the same payload again as new records, and then only the timestamps differ. Every
+//! restart begins at 0, and a client that is refused there takes a new epoch.
 
 use std::hash::Hasher;
 
@@ -28,7 +28,8 @@ pub struct Fingerprint([u8; 5]);
 pub struct Fingerprints {
     /// What the log keeps, if the batch is appended.
     stored: Fingerprint,
-    /// What the log has if the batch was appended before, from a request of another version.
+    /// What the log has if the batch was appended before, on a connection that the client had
+    /// introduced itself on differently.
     alternative: Fingerprint,
 }
 
@@ -41,8 +42,8 @@ impl Fingerprints {
         in_log == self.stored || in_log == self.alternative
     }
 
-    /// Stores the fingerprint without timestamps, for a client that may change them in a retry.
-    pub(crate) fn ignoring_timestamps(self) -> Self {
+    /// Stores the fingerprint with timestamps, for a client that never changes them in a retry.
+    pub(crate) fn with_timestamps(self) -> Self {
         Self { stored: self.alternative, alternative: self.stored }
     }
 }
@@ -89,6 +90,6 @@ impl Digest {
         };
         let records = self.records.finish();
         let timestamps = self.timestamps.map_or(0, |hasher| hasher.finish());
-        Fingerprints { stored: shorten(records ^ timestamps), alternative: shorten(records) }
+        Fingerprints { stored: shorten(records), alternative: shorten(records ^ timestamps) }
     }
 }

@@ -135,12 +135,7 @@ fn check_batch(
     version: i16,
     allowance: &mut Allowance,
 ) -> Result<Submitted, Invalid> {
-    /// KafkaJS, which gives a retry new timestamps, speaks no later version.
-    const LAST_OF_KAFKAJS: i16 = 7;
-    let mut batch = Submitted::check(records, allowance)?;
-    if version <= LAST_OF_KAFKAJS {
-        batch.fingerprints = batch.fingerprints.ignoring_timestamps();
-    }
+    let batch = Submitted::check(records, allowance)?;
     let too_new = version < since::ZSTD && batch.compression() == Compression::Zstd;
     if too_new { Err(Invalid::Codec) } else { Ok(batch) }
 }

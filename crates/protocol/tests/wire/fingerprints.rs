@@ -1,27 +1,36 @@
 //! What a retry may change, and what makes it another batch.
 
-use bytes::BytesMut;
 use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Compression, Fingerprints, RecordHeader, Stamp};
-use hawser_protocol::kafka::{Request, RequestBody, client};
+use hawser_protocol::kafka::messages::ApiVersionsRequest;
+use hawser_protocol::kafka::{ClientSoftware, Request, RequestBody, client};
+
+use crate::samples::frame;
+
+const FRANZ_GO: &str = "kgo";
+const OTHER: &str = "any-other-client";
 
 fn at(sequence: u32) -> Builder {
     let (id, epoch) = (ProducerId::new(7), ProducerEpoch::new(0));
     Builder::new().producer(Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) })
 }
 
-/// As a broker finds them in a Produce request of this version.
-fn received(batch: Builder, version: i16) -> Fingerprints {
-    let (request, mut bytes) =
-        (client::produce_request("scans", [(0, &batch.finish())]), BytesMut::new());
-    client::encode_request(&request, version, 1, &mut bytes).unwrap();
-    let request = Request::decode(bytes.freeze().slice(4..)).unwrap();
+/// As a broker finds them in a Produce request from a client library of this name.
+fn received(batch: Builder, name: &'static str) -> Fingerprints {
+    let hello = ApiVersionsRequest::default().with_client_software_name(name.into());
+    let produce = client::produce_request("scans", [(0, &batch.finish())]);
+    let software = ClientSoftware::default();
+    let [_, request] = [frame(&hello, 3), frame(&produce, 12)].map(|frame| {
+        let mut request = Request::decode(frame).unwrap();
+        software.take_in(&mut request);
+        request
+    });
     let RequestBody::Produce(mut produce) = request.body else { panic!() };
     produce.partitions.remove(0).batch.unwrap().fingerprints
 }
 
-fn is_retry(original: Builder, second: Builder, version: i16) -> bool {
-    received(second, version).matches(received(original, version).stored())
+fn is_retry(original: Builder, second: Builder, name: &'static str) -> bool {
+    received(second, name).matches(received(original, name).stored())
 }
 
 fn scan(sequence: u32, time: i64) -> Builder {
@@ -30,9 +39,9 @@ fn scan(sequence: u32, time: i64) -> Builder {
 }
 
 #[test]
-fn a_retry_may_be_compressed_differently_and_sent_in_another_version() {
+fn a_retry_may_be_compressed_differently_and_sent_under_another_name() {
     for codec in Compression::ALL {
-        for (first, second) in [(7, 9), (9, 7), (9, 9)] {
+        for (first, second) in [(OTHER, FRANZ_GO), (FRANZ_GO, OTHER), (FRANZ_GO, FRANZ_GO)] {
             let retry = received(scan(0, 1).compression(codec), second);
             assert!(retry.matches(received(scan(0, 1), first).stored()));
         }
@@ -41,9 +50,9 @@ fn a_retry_may_be_compressed_differently_and_sent_in_another_version() {
 
 #[test]
 fn new_timestamps_make_another_batch_only_where_a_sequence_may_have_restarted() {
-    assert!(is_retry(scan(5, 1), scan(5, 2), 12));
-    assert!(!is_retry(scan(0, 1), scan(0, 2), 12));
-    assert!(is_retry(scan(0, 1), scan(0, 2), 7), "KafkaJS may retry its first batch too");
+    assert!(is_retry(scan(5, 1), scan(5, 2), FRANZ_GO));
+    assert!(!is_retry(scan(0, 1), scan(0, 2), FRANZ_GO));
+    assert!(is_retry(scan(0, 1), scan(0, 2), OTHER), "a first batch may be stamped anew too");
 }
 
 #[test]
@@ -67,7 +76,7 @@ fn any_change_to_a_key_a_value_or_a_header_makes_another_batch() {
     ];
     for (one, original) in batches.iter().enumerate() {
         for (other, second) in batches.iter().enumerate() {
-            assert_eq!(is_retry(original.clone(), second.clone(), 7), one == other);
+            assert_eq!(is_retry(original.clone(), second.clone(), OTHER), one == other);
         }
     }
 }
