@@ -171,3 +171,22 @@ fn a_dump_reads_a_crashed_disk_without_changing_it_and_skips_a_corrupt_batch() -
     assert_eq!(dump(&records)?.stdout, b"first\nlast\n");
     cluster.finish()
 }
+
+#[test]
+fn verify_accepts_a_replica_that_had_yet_to_compact_when_compaction_was_turned_off() -> Result<()> {
+    let mut cluster = Cluster::builder().controllers(1).start()?;
+    let compact = "--set cleanup.policy=compact --set min.cleanable.dirty.ratio=0";
+    say(&cluster, &format!("topic create places {compact}"))?;
+    feed(&mut command(&cluster, "produce places --key truck"), numbers(0..10))?;
+    cluster.kill(3)?;
+
+    say(&cluster, "topic settings places --set segment.ms=100")?;
+    let contents = || say(&cluster, "consume places --until end --format %v");
+    wait_until("compaction", || contents().is_ok_and(|found| found == "9\n"))?;
+    say(&cluster, "topic settings places --set cleanup.policy=delete")?;
+    cluster.restart(3)?;
+    say(&cluster, "status --wait 2m")?;
+
+    say(&cluster, "verify")?;
+    cluster.finish()
+}

@@ -51,6 +51,9 @@ pub struct Topic {
     /// Set if a topic of this name may have been deleted before. See [`ReusedNames`].
     pub recreation: Option<Recreation>,
     pub settings: TopicSettings,
+    /// Whether its policy has ever included compaction. Each replica compacts at its own pace and
+    /// stops when the policy changes, so replicas may differ for good in their superseded records.
+    pub ever_compacted: bool,
     pub partitions: Vec<Partition>,
 }
 
@@ -120,12 +123,14 @@ impl Cluster {
     fn put_topic(&mut self, id: TopicId, name: &str, settings: &TopicSettings) {
         self.last_topic = self.last_topic.max(id);
         self.topic_ids.insert(name.to_owned(), id);
-        let (recreation, partitions) = match self.topics.remove(&id) {
-            Some(old) => (old.recreation, old.partitions),
-            None => (self.reused_names.created(name), Vec::new()),
+        let (recreation, was_compacted, partitions) = match self.topics.remove(&id) {
+            Some(old) => (old.recreation, old.ever_compacted, old.partitions),
+            None => (self.reused_names.created(name), false, Vec::new()),
         };
+        let ever_compacted = was_compacted || settings.cleanup.compact;
         let (name, settings) = (name.to_owned(), settings.clone());
-        self.topics.insert(id, Topic { id, name, recreation, settings, partitions });
+        self.topics
+            .insert(id, Topic { id, name, recreation, settings, ever_compacted, partitions });
     }
 
     fn put_partition(&mut self, id: PartitionId, partition: Partition) {

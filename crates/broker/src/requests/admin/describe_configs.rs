@@ -19,6 +19,10 @@ use crate::{Broker, RequestId};
 pub const TOPIC: i8 = 2;
 pub const BROKER: i8 = 4;
 
+/// What `hawser verify` asks of a topic. It is given only when asked for alone, since no tool that
+/// copies a topic's configs could set it.
+const EVER_COMPACTED: &str = "hawser.ever.compacted";
+
 /// Kafka's `ConfigSource`: where a config's value comes from.
 #[derive(Clone, Copy)]
 enum Source {
@@ -88,7 +92,13 @@ fn settings_of(broker: &Broker, resource: &DescribeConfigsResource) -> Checked<V
     match resource.resource_type {
         TOPIC => {
             let id = controller::topic_id(broker, &TopicRef::Name(resource.resource_name.clone()))?;
-            Ok(broker.cluster.topic(id).into_iter().flat_map(|it| of_topic(&it.settings)).collect())
+            let topic = broker.cluster.topic(id).into_iter();
+            Ok(match resource.configuration_keys.as_deref() {
+                Some([only]) if only.as_str() == EVER_COMPACTED => topic
+                    .map(|it| setting(only, it.ever_compacted.to_string(), Source::Default))
+                    .collect(),
+                _ => topic.flat_map(|it| of_topic(&it.settings)).collect(),
+            })
         }
         BROKER => of_broker(broker, broker_settings::broker_named(&resource.resource_name)?),
         _ => Err(unknown_resource()),

@@ -1,6 +1,7 @@
 //! Reads one partition's in-sync replicas side by side, batch by batch.
 //!
-//! Replicas of a compacted topic may have dropped different records, but never differ in one.
+//! Replicas of a topic that is or was compacted may have dropped different records, but never differ
+//! in one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -41,8 +42,8 @@ pub fn compare(
 ) -> Result<Finding> {
     let (name, index) = (TopicName(topic.to_owned().into()), partition.partition_index);
     let leader = brokers.connection(partition.leader_id)?;
-    let policy = leader.setting(Resource::Topic, topic, "cleanup.policy")?;
-    let is_compacted = policy.is_some_and(|policy| policy.contains("compact"));
+    let ever_compacted = leader.setting(Resource::Topic, topic, "hawser.ever.compacted")?;
+    let is_compacted = ever_compacted.as_deref() == Some("true");
     let Range { start, end } = brokers.bounds(topic, index)?;
     let cursor = |&broker| Cursor { broker, next: start, batches: VecDeque::new() };
     let mut cursors: Vec<_> = partition.isr_nodes.iter().map(cursor).collect();
