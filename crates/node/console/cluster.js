@@ -40,14 +40,14 @@ export function digest({ overview, brokers: brokerStats, ...report }) {
 }
 
 function digestBroker(broker, stats) {
-  const syncs = new Map(stats?.disks.map((disk) => [disk.disk, disk.sync_micros]));
+  const fsyncs = new Map(stats?.disks.map((disk) => [disk.disk, disk.fsync_micros]));
   const digestDisk = (disk) => ({
     ...disk,
     ...(broker.state === "Fenced" ? DISK_OF_FENCED_BROKER : DISK_STATES[disk.state]),
     key: placeKey({ broker: broker.id, disk: disk.id }),
     name: folder(disk.path),
     used: disk.total_bytes ? 1 - disk.free_bytes / disk.total_bytes : 0,
-    sync_micros: syncs.get(disk.id) || null,
+    fsync_micros: fsyncs.get(disk.id) || null,
   });
   const disks = broker.disks.filter((disk) => disk.state !== "Replaced" || disk.replicas > 0);
   disks.sort((a, b) => naturally(a.path, b.path));

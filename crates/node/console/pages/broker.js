@@ -39,6 +39,6 @@ function disks(broker) {
     ["Data", (disk) => bytes(disk.log_bytes), "number"],
     ["Space used", (disk) => bar(disk.used, disk.used > 0.85 ? "warn" : "good"), "wide"],
     ["Free", (disk) => bytes(disk.free_bytes), "number"],
-    ["Fsync time", (disk) => latency(disk.sync_micros), "number"],
+    ["Fsync time", (disk) => latency(disk.fsync_micros), "number"],
   );
 }

@@ -12,7 +12,7 @@ const MAX_SPACIOUS_DISKS = 12;
 const SHADINGS = {
   data: { label: "Data", value: (disk) => disk.log_bytes, format: bytes },
   space: { label: "Space used", value: (disk) => disk.used, format: percent, top: 1 },
-  sync: { label: "Fsync time", value: (disk) => disk.sync_micros, format: latency },
+  fsync: { label: "Fsync time", value: (disk) => disk.fsync_micros, format: latency },
 };
 
 export const isSmall = ({ brokers, disks }) =>
@@ -113,8 +113,8 @@ function describe(disk) {
   return `${name}: ${words}${draining ? ", draining" : ""}\n${facts.join(", ")}${fsyncTime(disk)}`;
 }
 
-function fsyncTime({ sync_micros }) {
-  return sync_micros ? `, fsyncs in ${latency(sync_micros)}` : "";
+function fsyncTime({ fsync_micros }) {
+  return fsync_micros ? `, fsyncs in ${latency(fsync_micros)}` : "";
 }
 
 function percent(share) {

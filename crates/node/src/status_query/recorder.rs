@@ -107,5 +107,5 @@ fn disk_stats(before: &BrokerMetrics, disk: &DiskMetrics) -> Option<DiskStats> {
         |old: &&DiskMetrics| old.report.is_some_and(|it| it.disk_session == report.disk_session);
     let old = before.disks.iter().find(is_same).map(|old| &old.fsync_waits);
     let mean = disk.fsync_waits.since(old.unwrap_or(&WaitHistogram::default())).mean();
-    Some(DiskStats { disk: report.disk, sync_micros: mean.max(disk.backlog).as_micros() as u64 })
+    Some(DiskStats { disk: report.disk, fsync_micros: mean.max(disk.backlog).as_micros() as u64 })
 }

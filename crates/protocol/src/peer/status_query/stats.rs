@@ -30,5 +30,5 @@ pub struct DiskStats {
     pub disk: DiskId,
     /// The mean wait for an fsync, or the age of one that has not finished if that is longer, in
     /// microseconds.
-    pub sync_micros: u64,
+    pub fsync_micros: u64,
 }
