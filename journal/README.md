@@ -87,6 +87,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [A second look at unclean elections, replica counts and node ids](bugs-hunt-unclean.md)
 - [A second look at idempotent and transactional producers](bugs-hunt-producers.md)
 - [A second look at what one client can do to a cluster](bugs-hunt-clients.md)
+- [A second look at the controllers' quorum](bugs-hunt-quorum.md)
 - [Bugs that the simulator found](bugs-simulator.md)
 - [What stock clients and real Kafka showed](bugs-stock-clients.md)
 - [Bugs found by storage's own tests](bugs-storage-tests.md)

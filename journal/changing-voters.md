@@ -46,5 +46,5 @@ random. `cargo test -p hawser --test processes controllers` takes real processes
 
 The random story also passed once on seeds 100 to 2,099. We took six safeguards out in turn. Stories failed without the wait for a
 learner, without asking whoever has spoken, and without the rule for founding. The story of the emptied founder did not notice a salvage
-made without the others' word, and now does. No story fails when a leader that is leaving commits, or when the library is told of an
-acknowledgement beyond the leader's own disk, so those two rest on reasoning alone.
+made without the others' word, and now does. No story failed when a leader that is leaving commits, or when the library is told of an
+acknowledgement beyond the leader's own disk. [A later review](bugs-hunt-quorum.md) added a test for each.

@@ -304,4 +304,6 @@ impl Quorum {
 }
 
 #[cfg(test)]
+mod log_tests;
+#[cfg(test)]
 mod tests;

@@ -55,6 +55,10 @@ impl Progress {
             let common = if raft.contains(reply.last) { reply.last.index } else { reply.commit };
             self.sent = common.min(raft.last().index);
             (self.resumed_index, self.resumed_serial) = (self.sent, serial);
+        } else if !reply.is_rejected && reply.last.index > self.sent {
+            // It already had all that was sent, so none of that is on its way to disk. If its log
+            // ends in entries that the leader lacks, `matched` cannot rise until those are reached.
+            self.resumed_index = self.sent;
         }
     }
 

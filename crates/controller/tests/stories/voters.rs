@@ -73,6 +73,45 @@ fn one_controller_becomes_three_then_five_and_then_another_one() {
 }
 
 #[test]
+fn a_restart_with_a_longer_list_loses_nothing_and_adds_no_voter_until_the_operator_does() {
+    let mut world = with_controllers(0, 1);
+    world.create_topic("scans", 1);
+    world.kill(FIRST);
+    let new = [(); 2].map(|()| world.add_controller());
+    let everyone = world.controller_ids();
+    for &id in everyone.iter().rev() {
+        world.controllers.get_mut(&id).unwrap().contacts = everyone.clone();
+        world.start(id);
+        world.run_for(seconds(10));
+    }
+    assert_eq!((listed(&world), world.active()), (vec![FIRST], Some(FIRST)));
+
+    for id in new {
+        world.operate(adding(id)).unwrap();
+        world.wait_for(seconds(5), |it| state(it, id) == Some(ControllerState::Voter)).unwrap();
+    }
+
+    assert!(everyone.iter().all(|&id| has_topic(&world, id, "scans")));
+}
+
+#[test]
+fn a_new_cluster_waits_for_its_last_controller_however_late_that_starts() {
+    for (count, late) in [(3, 0), (3, 1), (3, 2), (5, 0), (5, 4)] {
+        let mut world = with_controllers(0, 0);
+        let founders: Vec<_> = (0..count).map(|_| world.add_controller()).collect();
+        world.controllers.values_mut().for_each(|voter| voter.contacts = founders.clone());
+        for &id in founders.iter().filter(|&&id| id != founders[late]) {
+            world.start(id);
+            assert!(!decides(&mut world, 40_000));
+        }
+
+        world.start(founders[late]);
+
+        assert!(decides(&mut world, 2000));
+    }
+}
+
+#[test]
 fn a_dead_controller_is_replaced_by_one_with_another_id() {
     let mut world = with_controllers(0, 3);
     let dead = world.active().unwrap();

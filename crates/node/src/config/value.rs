@@ -113,7 +113,7 @@ words! {
     Role: "\"broker\" or \"controller\"", role;
     Mechanism: "\"SCRAM-SHA-256\", \"SCRAM-SHA-512\" or \"PLAIN\"", Mechanism::named;
     Address: "a host and a port, such as \"10.0.0.7:9092\" or \"[::1]:9092\"", Address::parse;
-    Voter: "a controller's id and peer Address::parse, such as \"1001@10.0.0.7:9093\"", voter;
+    Voter: "a controller's id and peer address, such as \"1001@10.0.0.7:9093\"", voter;
 }
 
 fn quantity<T: TryFrom<u64>>(word: &str) -> Option<T> {
