@@ -38,6 +38,11 @@ A wrong guess: that rationing would cover every listing. It cannot see work that
 
 DescribeProducers used to leave out idle producers without saying so. It now refuses. An answer of a million producers took most of a second, so the limit is 250,000.
 
+The test of that limit once found only 150,000 of its 250,000 producers. It sent 50,000 batches in a request and did not read the answers.
+On a starved machine such a request kept the only broker from its heartbeats for 2 s, so it was fenced. That request was answered with
+`REQUEST_TIMED_OUT` and the next with `NOT_LEADER_OR_FOLLOWER`. We repeated it eight times with four clusters to a busy core: four runs listed
+too few producers, one of them exactly 150,000, and none lacked a producer whose batch had been acknowledged.
+
 ## Found, and not fixed
 
 - DescribeConfigs of 46 MB of configs, from 60 connections, still holds up writes for 2 to 7 s. Answers are not paged.

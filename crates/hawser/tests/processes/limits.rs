@@ -35,6 +35,7 @@ fn describe_producers_lists_all_of_a_partitions_producers_or_refuses() -> Result
         for first in ids.clone().step_by(PER_REQUEST as usize) {
             let batches = Vec::from_iter((first..ids.end.min(first + PER_REQUEST)).map(batch));
             let request = produce_request(TOPIC, batches.iter().map(|it| (0, it)));
+            // On a busy machine the only broker can miss its heartbeats and lose the leadership.
             wait_until("the batches to be acknowledged", || {
                 let topics = connection.call(&request, 9).unwrap().responses;
                 topics.iter().flat_map(|it| &it.partition_responses).all(|it| it.error_code == 0)
