@@ -19,7 +19,7 @@ We could have modelled the cluster's segments and predicted each start. That wou
 | by size | records of `retention.bytes` have been sent after it, counting 256 bytes more for each |
 | by request | a DeleteRecords that covers it has been sent, answered or not |
 | by compaction | `min.compaction.lag.ms` has passed, and a later committed record of its key has been sent, or it was aborted |
-| as a tombstone | that lag and `delete.retention.ms` have passed, and no older record of its key is left. A partition's last record never goes |
+| as a tombstone | that lag has passed and then `delete.retention.ms`, and no older record of its key is left. A partition's last record never goes |
 
 Configs count from when they are sent. They stop counting 2 s after every broker has described later ones, and never if their request got no answer.
 Time is the machine's monotonic clock, with 50 ms to spare, and 1/64 of any time for which most clocks were wrong. Producers and group offsets

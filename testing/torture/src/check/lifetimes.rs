@@ -88,16 +88,22 @@ impl<'a> Traffic<'_, 'a> {
                 overwritten.insert(write.key, write.sent.min(needless.unwrap_or(write.sent)));
             }
             let compactable = |it: &Policy| it.compacts.then(|| aged(it.compaction_lag));
-            // The lag holds back only the first pass over a tombstone, which may be under other
-            // configs.
+            // A tombstone's retention counts from the first pass over it. The lag holds back only
+            // that pass, which may be under other configs.
             let first_pass = earliest(&compactable).filter(|_| write.digest.is_none());
-            let purgeable = |it: &Policy| it.compacts.then(|| aged(it.tombstone_retention));
+            let purgeable =
+                |it: &Policy| {
+                    Some(facts.may_seem_to_pass(
+                        first_pass.filter(|_| it.compacts)?,
+                        it.tombstone_retention,
+                    ))
+                };
             lifetimes.push(Lifetime {
                 offset,
                 record,
                 deletable: [expired, surplus, deleted].into_iter().flatten().min(),
                 obsolete: earliest(&|it| Some(compactable(it)?.max(needless?))),
-                spent: earliest(&|it| Some(purgeable(it)?.max(first_pass?))),
+                spent: earliest(&purgeable),
             });
         }
         lifetimes.reverse();

@@ -149,6 +149,23 @@ fn a_tombstone_stays_for_its_retention_and_any_record_for_the_compaction_lag() {
 }
 
 #[test]
+fn a_tombstones_retention_begins_only_when_the_compaction_lag_has_passed() {
+    let remove_after = |seconds| {
+        move |story: &mut Story| {
+            let (lag, retention) =
+                (("min.compaction.lag.ms", "1000000"), ("delete.retention.ms", "1000000"));
+            story.configure(RECENT, &[("cleanup.policy", "compact"), lag, retention]);
+            story.write(RECENT, "van#2", Some("a"), None, None);
+            story.write(RECENT, "van#3", Some("b"), DIGEST, None);
+            story.wait(seconds);
+            remove(story, RECENT, &[2]);
+        }
+    };
+    allows(remove_after(2 * AGE_SECONDS));
+    catches(AcknowledgedWritesSurvive, remove_after(AGE_SECONDS + 10));
+}
+
+#[test]
 fn a_tombstone_may_have_gone_before_its_key_was_written_again() {
     allows(|story| {
         story.wait(AGE_SECONDS);

@@ -51,7 +51,11 @@ fn only_a_committed_value_replaces_another() {
 
 #[test]
 fn a_marker_that_goes_before_its_records_is_caught() {
-    catches(CompactionKeepsTheTable, without(Outcome::Committed, &[4]));
+    catches(CompactionKeepsTheTable, |story| {
+        without(Outcome::Committed, &[4])(story);
+        // Otherwise it would be caught merely for being the partition's last record.
+        story.write(LATEST, "bike#3", Some("c"), DIGEST, None);
+    });
     catches(CompactionKeepsTheTable, |story| {
         without(Outcome::Aborted, &[4])(story);
         story.store(LATEST, Content::Commit);
