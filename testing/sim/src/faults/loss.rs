@@ -107,7 +107,13 @@ impl Losses {
             let kind = sim.dice.one_of(kinds);
             // A controller's spare file is never read.
             let is_any_of_a_store = kind.is_empty() && matches!(bay, Bay::Store(_));
-            sim.corrupt(bay, if is_any_of_a_store { ".log" } else { kind });
+            let kind = if is_any_of_a_store { ".log" } else { kind };
+            // In the journal, recovery corrects a single bit and gives up on two.
+            if sim.dice.chance(0.3) {
+                sim.flip_any_bit(bay, kind);
+            } else {
+                sim.corrupt(bay, kind);
+            }
         }
     }
 
