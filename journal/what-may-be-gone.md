@@ -12,7 +12,7 @@ more than an hour, so that no producer would expire.
 |---|---|
 | every `Expired` from a disk | A start that is published, given to a disk, found on a disk or told to a client passes only batches that a client asked to delete, that are truly older than `retention.ms`, or that `retention.bytes` of later batches follow |
 | any earliest offset, unless DeleteRecords had said otherwise | No earliest offset is below one that ListOffsets, Fetch, Produce or OFFSET_OUT_OF_RANGE had told any client |
-| that any tombstone or marker may go at any time | It is truly older than `delete.retention.ms`, and is not the partition's last record |
+| that any tombstone or marker may go at any time | It is truly older than `min.compaction.lag.ms` and `delete.retention.ms` together, and is not the partition's last record |
 | that any replaced record may go at once | It is truly older than `min.compaction.lag.ms` |
 | a topic's settings as the controller had parsed them | The checks parse the names and values themselves, and the client that sets them requires that it asked for each |
 | a partition's `min_in_sync` | The topic's `min.insync.replicas`, or the number of replicas if that is less |
@@ -23,12 +23,14 @@ more than an hour, so that no producer would expire.
 | that a broker was removed, or a short-lived topic deleted | Somebody asked for that |
 
 Producers, offsets and transactional ids never expired in a run. They now do, and each may be forgotten only after a true silence of
-its whole expiry.
+its whole expiry. Even then a producer may only repeat an earlier batch: it skips no sequence, and its older epochs stay fenced. A group
+may count its generations afresh only if it has also gone that long without a commit.
 
 What is still believed:
 
 - A transactional producer that has a rival, or an unanswered InitProducerId, accepts any fencing.
 - A disk that was corrupted and says so may reopen with any loss. The other replicas must still have everything.
+- A group's offset may expire by its age alone, even if the group has members. Only a story of the coordinator shows that members keep it.
 - Nothing checks that what has expired ever goes. A campaign only requires that some of each kind does.
 
 ## Choices

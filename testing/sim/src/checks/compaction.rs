@@ -3,19 +3,17 @@
 //! # Invariant
 //!
 //! A record is absent only if its topic has been compacted, it is truly older than
-//! `min.compaction.lag.ms`, and it was aborted, was replaced by a committed record, or is a tombstone
-//! or a marker older than `delete.retention.ms`. A partition's last record stays. All that is
-//! present is as it was written. In the end each replica gives every key its true last value, and
-//! holds no transaction without its marker.
+//! `min.compaction.lag.ms`, and it was aborted, was replaced by a committed record, or is a
+//! tombstone or a marker for which `delete.retention.ms` has passed after that lag. A partition's
+//! last record stays. All that is present is as it was written. In the end each replica gives every
+//! key its true last value, and holds no transaction without its marker.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use hawser_model::{Offset, PartitionId, Timestamp};
 use hawser_protocol::batch::{Batch, Kind, Outcome};
 
-use super::policy::Policy;
 use super::{Checks, Entry};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -132,11 +130,11 @@ impl Checks {
 
     fn may_go(&self, id: PartitionId, entry: &Entry, record: &Written) -> bool {
         let history = &self.histories[&id];
-        let is_older_than = |interval: fn(Policy) -> Duration| {
-            let mut policies = self.policies(id.topic).filter(|(policy, _)| policy.compacts);
-            let appended_at = history.appended_at(entry);
-            policies.any(|(it, until)| self.time.had_passed(interval(it), appended_at, until))
-        };
+        let appended_at = history.appended_at(entry);
+        let policies = || self.policies(id.topic).filter(|(policy, _)| policy.compacts);
+        let lags = policies().map(|(policy, until)| (policy.min_compaction_lag, until));
+        let passed = lags.filter(|&(lag, until)| self.time.had_passed(lag, appended_at, until));
+        let Some((lag, _)) = passed.min() else { return false };
         let replaces = |later: &Entry| {
             let mut records = self.written(id, later).iter();
             records.any(|it| it.offset > record.offset && it.key == record.key)
@@ -147,13 +145,14 @@ impl Checks {
                 || record.key.is_some() && history.from(record.offset).any(replaces)
         };
         let is_spent = || {
+            let first_pass = appended_at + lag.saturating_sub(self.time.leeway());
             (is_marker(entry) || record.value.is_none())
-                && is_older_than(|policy| policy.tombstone_retention)
+                && policies().any(|(it, until)| {
+                    self.time.had_passed(it.tombstone_retention, first_pass, until)
+                })
         };
         let is_last = record.offset + 1 >= history.end();
-        !is_last
-            && is_older_than(|policy| policy.min_compaction_lag)
-            && (is_spent() || !is_marker(entry) && is_dead())
+        !is_last && (is_spent() || !is_marker(entry) && is_dead())
     }
 
     /// Whether a batch's records bear on their keys' values.

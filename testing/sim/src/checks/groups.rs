@@ -5,7 +5,7 @@
 //! An offset never goes back: no read returns a commit that had been acknowledged before a later
 //! acknowledged one was even sent. A commit that was refused for good is never read. An offset is
 //! gone only once its last commit is truly older than `offset_retention`. A generation has one
-//! leader.
+//! leader, unless all the group's offsets were that old at some moment between the two.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +20,8 @@ pub struct Offsets {
     commits: Vec<Commit>,
     /// Of each group, the acknowledged commit that was sent last.
     floors: BTreeMap<StrBytes, usize>,
+    /// Of each group, when a commit last ended a silence in which the group may have expired.
+    revivals: BTreeMap<StrBytes, Time>,
 }
 
 struct Commit {
@@ -55,6 +57,12 @@ impl Checks {
         self.time.has_passed(self.setup.broker.coordinator.offset_retention, sent_at)
     }
 
+    /// Whether the group may have no offset now, in which case it may have been deleted.
+    fn group_may_have_expired(&self, group: &StrBytes) -> bool {
+        let latest = self.offsets.floor(group).map(|it| &self.offsets.commits[it]);
+        latest.is_none_or(|commit| self.offset_may_have_expired(commit.sent_at))
+    }
+
     pub fn offset_read(&mut self, offset: i64, floor: Option<usize>) {
         let Ok(number) = usize::try_from(offset) else {
             let Some(sent_at) = floor.map(|it| self.offsets.commits[it].sent_at) else { return };
@@ -73,7 +81,8 @@ impl Checks {
 
     pub fn commit_answered(&mut self, offset: i64, code: i16) {
         self.coverage.count_code("offset commit:", code);
-        let Offsets { commits, floors } = &mut self.offsets;
+        let was_silent = self.group_may_have_expired(&self.offsets.commits[offset as usize].group);
+        let Offsets { commits, floors, revivals } = &mut self.offsets;
         let (number, sent) = (offset as usize, commits.len());
         let commit = &mut commits[number];
         match ErrorCode::try_from_code(code) {
@@ -83,6 +92,9 @@ impl Checks {
                 commit.fate = Fate::Acknowledged(sent);
                 let floor = floors.entry(commit.group.clone()).or_default();
                 *floor = number.max(*floor);
+                if was_silent {
+                    revivals.insert(commit.group.clone(), self.time.now());
+                }
             }
         }
     }
@@ -90,9 +102,11 @@ impl Checks {
     pub fn generation_formed(&mut self, group: StrBytes, generation: i32, leader: StrBytes) {
         self.coverage.count("group: a member joined a generation");
         let named = (leader.clone(), self.time.now());
-        if let Some((first, at)) = self.group_leaders.insert((group, generation), named) {
+        if let Some((first, at)) = self.group_leaders.insert((group.clone(), generation), named) {
             // A group that has expired counts its generations from the beginning again.
-            let is_new_group = self.offset_may_have_expired(at);
+            let was_silent = self.group_may_have_expired(&group)
+                || self.offsets.revivals.get(&group).is_some_and(|revived| *revived >= at);
+            let is_new_group = was_silent && self.offset_may_have_expired(at);
             assert!(first == leader || is_new_group, "generation {generation} has two leaders");
         }
     }

@@ -162,12 +162,12 @@ impl Checks {
             let due = self.min_isr_due(id, partition);
             let minimum = self.metadata.minimums.entry(id).or_insert(due);
             *minimum = due.min(*minimum);
+            if before.partition(id).is_none_or(|before| before.start != partition.start) {
+                self.start_claimed(id, partition.start.offset);
+            }
             let Some(before) = before.partition(id) else { continue };
             let is_monotonic = partition.start >= before.start || self.metadata.has_lost_decisions;
             assert!(is_monotonic, "{id} went back from {before:?} to {partition:?}");
-            if partition.start != before.start {
-                self.start_claimed(id, partition.start.offset);
-            }
             // The log start offset changes without a new version.
             if *partition != (Partition { start: partition.start, ..before.clone() }) {
                 self.check_partition(id, before, partition);

@@ -2,8 +2,10 @@
 //!
 //! # Invariant
 //!
-//! A producer's batches commit once and in order, and none commits after a later epoch has. The
-//! only excuse is that the producer had truly been silent in the partition for `producer_expiry`.
+//! A producer's batches commit once and in order, and none commits after a later epoch has. A
+//! producer that has truly been silent in the partition for `producer_expiry` may have an earlier
+//! batch stored twice. Even then it skips no sequence, and an older epoch stays fenced: no run has
+//! so many producers that a partition may forget those.
 
 use hawser_model::{Offset, PartitionId, ProducerEpoch, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;
@@ -18,8 +20,7 @@ pub struct Writer {
     due: Sequence,
     /// When its last batch was appended.
     seen_at: Option<Time>,
-    /// The last batch that followed a silence long enough to be forgotten in, and the highest epoch
-    /// that the producer had used by then.
+    /// The last batch that followed a silence long enough to be forgotten in, and its epoch.
     returned: Option<(Offset, ProducerEpoch)>,
 }
 
@@ -70,13 +71,11 @@ impl Checks {
         let writer = self.histories.entry(id).or_default().writers.entry(stamp.id).or_default();
         let Writer { epoch, due, .. } = *writer;
         let due = if stamp.epoch == epoch { due } else { Sequence::ZERO };
+        assert!(stamp.epoch >= epoch, "{entry:?} committed after epoch {epoch} had fenced it");
+        let is_due = stamp.sequence.is_none_or(|it| it == due || has_expired && due.is_after(it));
+        assert!(is_due, "{entry:?} committed where sequence {due} was due");
         if has_expired {
-            let highest = writer.returned.map_or(epoch, |(_, highest)| highest.max(epoch));
-            writer.returned = Some((entry.base, highest.max(stamp.epoch)));
-        } else {
-            assert!(stamp.epoch >= epoch, "{entry:?} committed after epoch {epoch} had fenced it");
-            let is_due = stamp.sequence.is_none_or(|sequence| sequence == due);
-            assert!(is_due, "{entry:?} committed where sequence {due} was due");
+            writer.returned = Some((entry.base, stamp.epoch));
         }
         if let Some(earlier) = earlier {
             let is_excused = writer.returned.is_some_and(|(returned, _)| returned > earlier);

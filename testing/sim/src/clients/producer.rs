@@ -372,10 +372,7 @@ impl Client for Producer {
             Purpose::Haunt(id, stamp) => {
                 let response = reply.to::<ProduceRequest>();
                 let code = response.map(|it| it.responses[0].partition_responses[0].error_code);
-                assert!(
-                    code != Some(0) || port.sim.checks.may_have_forgotten(id, stamp),
-                    "a batch of a fenced epoch was acknowledged"
-                );
+                assert!(code != Some(0), "{stamp:?} was acknowledged in {id}, though it is fenced");
             }
         }
     }
