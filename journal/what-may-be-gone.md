@@ -95,6 +95,7 @@ Each was switched on in a build of the mended code, and seeds were run in order 
 | expire-by-own-clock | 8 | a start that passed a young record |
 | expire-offsets-early | 15 | a group that lacked the offset of a committed transaction |
 | expire-producers-early | 268 | a producer's batches out of order after too short a silence |
+| unfence-an-expired-producer | 3 | a batch that skipped sequences after its producer had expired |
 
 ## What it costs
 
