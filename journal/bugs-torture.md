@@ -200,3 +200,13 @@ jumped. We noticed only from its count of jumps. The later script logs the jump 
 epoch 30 while the group went on to 32, and unsubscribed before the refusal came. The client retries that only while it is a member, so
 its next poll threw. Reading offsets fences nothing, so the coordinator now accepts an earlier epoch.
 Test: `a_member_whose_question_crossed_a_heartbeat_may_still_read_offsets`.
+
+## After the oracles for deletion
+
+**A Java consumer threw `UnknownMemberIdException`** (seed 7, once, on a machine with seven times more runnable threads than cores). Its request to
+leave had timed out, it joined again under the same id, and a moment later the coordinator did not know it. Our guess, not proved, is that the
+request to leave was served late. The consumer would have joined again by itself, but its OffsetFetch was refused first, and that it throws. OffsetFetch
+now checks no membership at all. Story: `a_member_that_has_been_removed_or_is_behind_may_still_read_offsets`.
+
+**`hawser verify` called sound replicas different**, for good, after a topic's policy had changed from `compact` to `delete` while one replica had
+yet to compact. Test: `verify_accepts_a_replica_that_had_yet_to_compact_when_compaction_was_turned_off`.

@@ -45,7 +45,7 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetF
         broker.call_coordinator(
             &asked.group_id,
             Intent::Read,
-            |groups: &mut Groups, context| reader.read(groups, context.cluster, &asked),
+            |groups: &mut Groups, context| Ok(reader.read(groups, context.cluster, &asked)),
             |broker, group| part.fill(broker, group.unwrap_or_else(refusal)),
         );
     };
@@ -69,18 +69,10 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn read(
-        self,
-        groups: &Groups,
-        cluster: &Cluster,
-        asked: &AskedGroup,
-    ) -> Result<Group, ErrorCode> {
+    /// The asker's membership is not checked: reading offsets changes nothing, and a commit is
+    /// fenced.
+    fn read(self, groups: &Groups, cluster: &Cluster, asked: &AskedGroup) -> Group {
         let group = asked.group_id.as_str();
-        groups.admit_reader(
-            group,
-            asked.member_id.as_deref().unwrap_or_default(),
-            asked.member_epoch,
-        )?;
         let read_topic = |asked: &AskedTopic| {
             let topic = self.topic_id(cluster, asked);
             let name = topic.and_then(|id| cluster.topic(id)).map(|topic| topic.name.as_str());
@@ -103,7 +95,7 @@ impl Reader<'_> {
                 .map(read_topic)
                 .collect(),
         };
-        Ok(Group::default().with_group_id(asked.group_id.clone()).with_topics(topics))
+        Group::default().with_group_id(asked.group_id.clone()).with_topics(topics)
     }
 
     fn topic_id(self, cluster: &Cluster, asked: &AskedTopic) -> Option<TopicId> {

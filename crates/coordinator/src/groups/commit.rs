@@ -114,15 +114,6 @@ impl Groups {
         charge
     }
 
-    /// Refuses an OffsetFetch that names an unknown member, or an epoch that the member has not
-    /// reached.
-    pub fn admit_reader(&self, group: &str, member: &str, epoch: i32) -> Result<(), ErrorCode> {
-        match self.groups.get(group).map(|group| &group.membership) {
-            Some(Membership::Consumer(group)) if epoch >= 0 => group.admit_reader(member, epoch),
-            _ => Ok(()),
-        }
-    }
-
     pub fn position(&self, group: &str, partition: PartitionId) -> Position<'_> {
         let offsets = self.groups.get(group).map(|group| &group.offsets);
         Position {

@@ -240,13 +240,6 @@ impl Consumer {
         }
     }
 
-    /// Checks the member epoch in an OffsetFetch. An earlier epoch is accepted, because the request
-    /// may have crossed a heartbeat, and it changes nothing.
-    pub fn admit_reader(&self, member: &str, epoch: i32) -> Result<(), ErrorCode> {
-        let has_had_it = epoch <= self.identify(member, None)?.epoch;
-        if has_had_it { Ok(()) } else { Err(ErrorCode::StaleMemberEpoch) }
-    }
-
     pub fn member_count(&self) -> usize {
         self.members.len()
     }

@@ -206,21 +206,6 @@ fn a_commit_from_an_older_epoch_counts_only_for_partitions_held_ever_since() {
 }
 
 #[test]
-fn a_member_whose_offset_fetch_crossed_a_heartbeat_may_still_read_offsets() {
-    let mut stage = stage_with(2);
-    let mut members = [Member::new("a"), Member::new("b")];
-    stage.call_in(&mut members[0]).unwrap();
-    let first_epoch = members[0].epoch;
-    stage.settle(&mut members);
-    let epoch = members[0].epoch;
-    assert!(first_epoch < epoch);
-
-    assert_eq!(stage.machine.admit_reader(GROUP, "a", first_epoch), Ok(()));
-    assert_eq!(stage.machine.admit_reader(GROUP, "a", epoch + 1), Err(StaleMemberEpoch));
-    assert_eq!(stage.machine.admit_reader(GROUP, "stranger", epoch), Err(UnknownMemberId));
-}
-
-#[test]
 fn an_empty_group_changes_protocol_and_keeps_its_offsets() {
     let mut stage = stage_with(1);
     let scans = at(stage.topic("scans", 1), 0);

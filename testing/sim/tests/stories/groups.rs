@@ -3,9 +3,12 @@
 use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
+use hawser_protocol::kafka::messages::offset_fetch_request::{
+    OffsetFetchRequestGroup, OffsetFetchRequestTopics,
+};
 use hawser_protocol::kafka::messages::{
-    DeleteGroupsRequest, FindCoordinatorRequest, HeartbeatRequest, JoinGroupRequest,
-    SyncGroupRequest,
+    ConsumerGroupHeartbeatRequest, DeleteGroupsRequest, FindCoordinatorRequest, HeartbeatRequest,
+    JoinGroupRequest, OffsetFetchRequest, SyncGroupRequest,
 };
 use hawser_protocol::peer::admin;
 use hawser_sim::clients::requests;
@@ -230,4 +233,34 @@ fn one_request_deletes_only_so_many_large_groups_and_its_retry_deletes_the_rest(
     };
     assert_eq!(delete(), [None, Some(ErrorCode::CoordinatorLoadInProgress)]);
     assert_eq!(delete(), [Some(ErrorCode::GroupIdNotFound), None]);
+}
+
+#[test]
+fn a_member_that_has_been_removed_or_is_behind_may_still_read_offsets() {
+    let (mut sim, scans, _) = three_replicas_in(setup());
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let coordinator = sim.leader(offsets).unwrap();
+    commit_offset(&mut sim, coordinator, scans, 17).unwrap();
+    let topic = sim.target(scans).topic;
+    let join = ConsumerGroupHeartbeatRequest::default()
+        .with_group_id(GROUP.into())
+        .with_member_id("present".into())
+        .with_rebalance_timeout_ms(1000)
+        .with_subscribed_topic_names(Some(vec![topic.clone()]))
+        .with_topic_partitions(Some(Vec::new()));
+    let epoch = sim.request(coordinator, &join, 1).unwrap().member_epoch;
+    assert!(epoch > 0);
+
+    for (member, epoch) in [("present", epoch - 1), ("removed", epoch)] {
+        let wanted = OffsetFetchRequestTopics::default().with_name(topic.clone());
+        let group = OffsetFetchRequestGroup::default()
+            .with_group_id(GROUP.into())
+            .with_member_id(Some(member.into()))
+            .with_member_epoch(epoch)
+            .with_topics(Some(vec![wanted.with_partition_indexes(vec![0])]));
+        let request = OffsetFetchRequest::default().with_groups(vec![group]);
+        let answer = sim.request(coordinator, &request, 9).unwrap().groups.remove(0);
+        assert_eq!(answer.error_code, 0, "{member}");
+        assert_eq!(answer.topics[0].partitions[0].committed_offset, 17);
+    }
 }
