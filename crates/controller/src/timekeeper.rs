@@ -61,6 +61,8 @@ pub struct Timekeeper {
     steady_at: Instant,
     /// The steady time has not been compared with a majority since this controller took over.
     is_inherited: bool,
+    /// This controller's own clocks in its first step as the active one.
+    took_over_at: Option<Now>,
     /// For how long the majority has differed from the steady time.
     gap_age: Duration,
     review: Review,
@@ -96,6 +98,7 @@ impl Timekeeper {
             steady: inherited,
             steady_at: awake,
             is_inherited: true,
+            took_over_at: None,
             gap_age: Duration::ZERO,
             review: Review::default(),
             has_new_reading: false,
@@ -110,6 +113,7 @@ impl Timekeeper {
             self.steady.time = self.steady.time + pause.min(now.wall - self.now.wall);
         }
         (self.now, self.awake, self.paused_for) = (now, awake, Some(paused_for));
+        self.took_over_at.get_or_insert(now);
     }
 
     pub fn hear(&mut self, broker: NodeId, reading: ClockReading) {
@@ -149,8 +153,13 @@ impl Timekeeper {
             && majority.distance(time) <= LONGEST_BELIEVED_OUTAGE;
         let is_overruled = self.review.agreeing_clocks > agreeing_clocks
             && (agreeing_clocks == 0 || majority <= time);
-        if is_short_outage || is_overruled {
+        if is_overruled {
             return self.trust_clocks();
+        }
+        if is_short_outage {
+            self.trust_clocks();
+            self.steady.time = self.discount_leap(time, majority);
+            return;
         }
         let has_gap = majority.distance(time) > AGREEMENT;
         if !has_gap {
@@ -161,6 +170,15 @@ impl Timekeeper {
         let most =
             elapsed.saturating_mul(2_u32.saturating_pow(doublings)) / FIRST_CORRECTION_DIVISOR;
         self.steady.time = majority.clamp(time - most, time + most);
+    }
+
+    /// Moves an inherited time to the majority's, less any leap that this controller's wall clock
+    /// has made while it waited for a majority. Such a leap is no part of the outage.
+    fn discount_leap(&self, inherited: Timestamp, majority: Timestamp) -> Timestamp {
+        let first = self.took_over_at.unwrap_or(self.now);
+        let expected = first.wall + (self.now.instant - first.instant);
+        let (forwards, backwards) = (self.now.wall - expected, expected - self.now.wall);
+        inherited.clamp(majority - forwards, majority + backwards)
     }
 
     /// Sets the steady time to the majority's time at once, if there is a majority.

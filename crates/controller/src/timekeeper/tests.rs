@@ -127,6 +127,23 @@ fn a_short_outage_is_made_up_at_once() {
     assert_eq!(cluster.errors_told(), (Some(0), 0));
 }
 
+/// The simulator found this as seed 22804290.
+#[test]
+fn a_leap_while_a_new_controller_waits_for_a_majority_is_not_taken_for_an_outage() {
+    for leap in [40_000, -40_000] {
+        let mut cluster = Cluster::new();
+        cluster.restart_after(Duration::ZERO);
+        cluster.errors = [None, None, Some(0), Some(0)];
+        cluster.run_for(10 * SECOND);
+
+        cluster.errors = [Some(leap); 4];
+        cluster.run_for(SECOND);
+
+        let (earliest, latest) = cluster.errors_told();
+        assert!(earliest.unwrap() <= 0 && latest >= -1000, "{earliest:?}, {latest}");
+    }
+}
+
 #[test]
 fn a_long_outage_is_made_up_within_a_day_or_when_an_operator_says_so() {
     let after_a_year_off = || {
