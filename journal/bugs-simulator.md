@@ -180,3 +180,14 @@ A run now fails after 20 million steps, so that the next such bug is reported an
 acknowledges its last writes once they commit. It put its own start in that answer, and it had read the metadata sooner than its successor,
 who then gave an earlier one to ListOffsets. Such an acknowledgement now names no start (-1).
 Test: `a_former_leader_tells_no_log_start_that_its_successor_has_yet_to_learn`.
+
+**A producer was refused for two minutes by a healthy leader** (21105860 on `3bbcace`). A batch that is out of order inherits the retriable error that an
+earlier batch got on the same connection. That memory lasted 60 s, whatever was retried meanwhile, and did not tell topics apart. A producer
+that had expired inherited one topic's timeout in another for a minute, and then an error whose batch had since been written, for another.
+The memory is now kept by topic, and a batch inherits each error once.
+Tests: `a_retriable_error_in_one_topic_is_not_passed_on_to_another` and the one after it.
+
+**A leap of all clocks passed for an outage** (22804290 on `3bbcace`). A new active controller believes the first majority that it hears, within five minutes
+of its predecessor's time. This one heard none for 0.8 s, since one broker was away and another's clock was wrong. Then every clock jumped by 39 s, and records
+expired early. It now subtracts any leap that its own wall clock has made since it took over. A leap of most clocks that spares its own is still believed in that interval.
+Test: `a_leap_while_a_new_controller_waits_for_a_majority_is_not_taken_for_an_outage`.

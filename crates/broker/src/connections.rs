@@ -9,6 +9,7 @@ use hawser_access::User;
 use hawser_model::{Instant, Map};
 
 use self::retriable_errors::RetriableErrors;
+pub use self::retriable_errors::Writer;
 use crate::ConnectionId;
 use crate::authorization::Caller;
 

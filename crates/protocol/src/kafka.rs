@@ -34,7 +34,7 @@ use hawser_model::metadata::Address;
 use hawser_model::{LeaderEpoch, NodeId};
 
 /// A topic as a client names it: newer versions of some requests go by id.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TopicRef {
     Name(StrBytes),
     Id(uuid::Uuid),

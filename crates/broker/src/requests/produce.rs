@@ -125,7 +125,7 @@ fn write(broker: &mut Broker, batch: Submitted, timeout: Duration, reply: Reply)
                 reply.refuse(broker, if confirmed { code } else { ErrorCode::NotLeaderOrFollower });
             });
         }
-        Ok(Decision::TryAgain(code)) => return reply.send(broker, Err(code.into())),
+        Ok(Decision::TryAgain(code)) => return reply.pass_on(broker, code),
         Err(code) => return reply.refuse(broker, code),
     };
     broker.when_committed(

@@ -166,6 +166,22 @@ impl Sim {
         self.receipt(&pending)
     }
 
+    /// Like [`Self::write_at`] for a single broker, but all its writes share one connection.
+    pub fn connect_to(
+        &mut self,
+        node: NodeId,
+    ) -> impl Fn(&mut Self, &Parcel) -> Answer<u64> + use<> {
+        let pending = Pending::default();
+        let client = self.add_client(pending.clone());
+        move |sim, parcel| {
+            let target = sim.target(parcel.partition);
+            let request = requests::produce(&[(&target, &parcel.batch)], WRITE_TIMEOUT);
+            pending.0.take();
+            sim.call((client, node), &request, 13, WRITE_TIMEOUT * 3);
+            sim.receipt(&pending)
+        }
+    }
+
     /// Retries at whoever leads, until it is acknowledged.
     #[track_caller]
     pub fn write(&mut self, parcel: &Parcel) -> u64 {

@@ -135,3 +135,36 @@ fn a_producer_that_is_younger_than_a_re_created_topic_starts_at_zero() {
     }
     assert_eq!([sim.write(&first), sim.write(&second)], [0, 1]);
 }
+
+/// The simulator found this and the next as seed 21105860.
+#[test]
+fn a_retriable_error_in_one_topic_is_not_passed_on_to_another() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let elsewhere = sim.create_partition([B, A, C]);
+    let misdirected = truck.carried_over_to(elsewhere).pack("misdirected");
+    sim.write(&truck.pack("first"));
+    sim.run_for(seconds(10));
+    let write = sim.connect_to(A);
+    assert!(is_retriable(write(&mut sim, &misdirected)));
+
+    truck.pack("skipped");
+
+    assert_eq!(write(&mut sim, &truck.pack("out of order")), OUT_OF_ORDER);
+    assert_eq!(sim.consume(scans), ["first"]);
+}
+
+#[test]
+fn a_batch_is_given_the_retriable_error_of_an_earlier_batch_only_once() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("first"));
+    let [refused, _skipped, out_of_order] = ["2", "3", "4"].map(|value| truck.pack(value));
+    let write = sim.connect_to(B);
+    assert!(is_retriable(write(&mut sim, &refused)));
+    reassign(&mut sim, scans, [B, A, C]);
+    lead_again(&mut sim, scans, B);
+    sim.run_for(seconds(10));
+
+    assert!(is_retriable(write(&mut sim, &out_of_order)));
+    assert_eq!(write(&mut sim, &refused), Ok(1));
+    assert_eq!(write(&mut sim, &out_of_order), OUT_OF_ORDER);
+}

@@ -1,11 +1,12 @@
 //! Answers one partition of a Produce request, and records a retriable error for the sake of the
 //! batches that are pipelined behind it.
 
-use hawser_model::{Offset, ReplicaId, Timestamp};
+use hawser_model::{Offset, ReplicaId, Sequence, Timestamp};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::produce::{PartitionResult, Refusal, Written};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
+use crate::connections::Writer;
 use crate::gather::Part;
 use crate::{Broker, ConnectionId};
 
@@ -21,7 +22,23 @@ pub struct Reply {
 impl Reply {
     pub fn inherited_retriable_error(&self, broker: &Broker) -> Option<ErrorCode> {
         let retriable_errors = &broker.connections.get(self.connection)?.retriable_errors;
-        retriable_errors.inherited(self.index, self.stamp?, broker.clock.now())
+        let (writer, sequence) = self.writer()?;
+        retriable_errors.inherited(writer, sequence, broker.clock.now())
+    }
+
+    /// Refuses the batch with the error that it has inherited.
+    pub fn pass_on(self, broker: &mut Broker, code: ErrorCode) {
+        if let Some(connection) = broker.connections.get_mut(self.connection)
+            && let Some((writer, sequence)) = self.writer()
+        {
+            connection.retriable_errors.record_heir(writer, sequence);
+        }
+        self.send(broker, Err(code.into()));
+    }
+
+    fn writer(&self) -> Option<(Writer, Sequence)> {
+        let stamp = self.stamp?;
+        Some((Writer::new(&self.topic, self.index, stamp.id), stamp.sequence?))
     }
 
     pub fn acknowledge(
@@ -42,8 +59,10 @@ impl Reply {
         let leader = named.and_then(|named| broker.hint(named.partition, code));
         let partition = named.map(|named| named.id);
         if let Some(stamp) = self.stamp.filter(|_| code.is_retriable()) {
-            if let Some(connection) = broker.connections.get_mut(self.connection) {
-                connection.retriable_errors.record(self.index, stamp, code, broker.clock.now());
+            if let Some(connection) = broker.connections.get_mut(self.connection)
+                && let Some((writer, sequence)) = self.writer()
+            {
+                connection.retriable_errors.record(writer, sequence, code, broker.clock.now());
             }
             if let Some(partition) = partition {
                 broker.resume_points.refused(partition, stamp, self.connection);
