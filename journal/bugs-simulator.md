@@ -191,3 +191,6 @@ Tests: `a_retriable_error_in_one_topic_is_not_passed_on_to_another` and the one 
 of its predecessor's time. This one heard none for 0.8 s, since one broker was away and another's clock was wrong. Then every clock jumped by 39 s, and records
 expired early. It now subtracts any leap that its own wall clock has made since it took over. A leap of most clocks that spares its own is still believed in that interval.
 Test: `a_leap_while_a_new_controller_waits_for_a_majority_is_not_taken_for_an_outage`.
+
+**A transactional id expired just after it was used** (seed 30801187 on `2c70f58`). A repeated EndTxn was granted without being saved, so it did not
+count as a use. Test: `a_repeated_end_counts_as_a_use_of_the_id`.

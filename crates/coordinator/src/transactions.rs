@@ -139,7 +139,9 @@ impl Transactions {
         }
         let verdict = transaction.state.decide(context, call)?;
         let granted = transaction.state.granted();
-        if matches!(verdict, Verdict::Changed | Verdict::Aborting) {
+        // A repeated EndTxn changes nothing else, but it shows that the id is still in use.
+        let could_expire = matches!(transaction.state.phase, Phase::Idle { .. });
+        if could_expire || matches!(verdict, Verdict::Changed | Verdict::Aborting) {
             self.save(context, id);
         }
         Ok(matches!(verdict, Verdict::Changed | Verdict::Unchanged).then_some(granted))

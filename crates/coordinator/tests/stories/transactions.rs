@@ -222,3 +222,15 @@ fn an_id_is_forgotten_after_a_week_of_silence() {
     stage.fail_over();
     assert_eq!(stage.call(add(truck, &both)), Err(InvalidProducerIdMapping));
 }
+
+#[test]
+fn a_repeated_end_counts_as_a_use_of_the_id() {
+    let (mut stage, truck, _) = under_way();
+    stage.call(end(truck, Commit, Protocol::V1)).unwrap();
+    stage.deliver();
+    stage.pass(6 * DAY);
+    stage.call(end(truck, Commit, Protocol::V1)).unwrap();
+
+    stage.pass(6 * DAY);
+    assert_eq!(stage.state(), "CompleteCommit");
+}
