@@ -194,3 +194,8 @@ Test: `a_leap_while_a_new_controller_waits_for_a_majority_is_not_taken_for_an_ou
 
 **A transactional id expired just after it was used** (seed 30801187 on `2c70f58`). A repeated EndTxn was granted without being saved, so it did not
 count as a use. Test: `a_repeated_end_counts_as_a_use_of_the_id`.
+
+**A sound follower was refused as being in conflict** (31702163 and 30603132 on `2c70f58`). It read a new log start offset in the metadata before its leader did,
+deleted all its committed records, and forgot their epoch. All that it had left was an uncommitted tail from an epoch that the leader never saw, so the two logs
+had no epoch in common. A replica now keeps the epoch of the last record that it deleted.
+Test: `a_follower_that_deletes_all_its_committed_records_before_its_leader_does_may_still_follow`.

@@ -326,6 +326,23 @@ fn a_replica_keeps_committed_records_that_its_leader_lacks() {
 }
 
 #[test]
+fn a_follower_that_deletes_all_its_committed_records_before_its_leader_does_may_still_follow() {
+    let mut trio = Trio::led_by_a();
+    trio.commit(scan(0));
+    trio.elect(B);
+    trio.append(scan(1));
+    trio.elect(A);
+    trio.delete_before(1, B);
+    assert_eq!((trio.log(A).start(), trio.log(B).start()), (at(0), at(1)));
+
+    trio.follow(B);
+    trio.feed(B);
+
+    assert!(trio.replicas[B].follower().unwrap().is_accepted());
+    assert_eq!(trio.log(B).end(), at(1));
+}
+
+#[test]
 fn a_new_leader_starts_at_the_committed_log_start_though_it_never_heard_of_the_commit() {
     let mut trio = Trio::led_by_a();
     trio.append(scan(0));

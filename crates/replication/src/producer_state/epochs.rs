@@ -51,9 +51,10 @@ impl Epochs {
         shared.unwrap_or(Offset::ZERO)
     }
 
-    /// Forgets the epochs that ended at or before `start`. The last is always kept.
+    /// Forgets the epochs that ended before `start`. The epoch of the last deleted record is kept,
+    /// since it may be the only one shared with a leader that has yet to learn of `start`.
     pub fn trim(&mut self, start: Offset) {
-        let begun = self.0.partition_point(|&(_, first)| first <= start);
+        let begun = self.0.partition_point(|&(_, first)| first < start);
         self.0.drain(..begun.saturating_sub(1));
     }
 }
