@@ -199,3 +199,8 @@ count as a use. Test: `a_repeated_end_counts_as_a_use_of_the_id`.
 deleted all its committed records, and forgot their epoch. All that it had left was an uncommitted tail from an epoch that the leader never saw, so the two logs
 had no epoch in common. A replica now keeps the epoch of the last record that it deleted.
 Test: `a_follower_that_deletes_all_its_committed_records_before_its_leader_does_may_still_follow`.
+
+**A new partition never got a leader** (31101305 on `2c70f58`). Placement ranked a broker whose disks had all failed the same as one that was only fenced,
+so both replicas went to failed disks, which never opened again. Such a broker now comes last, and a request that leaves a partition nothing but
+failed disks is refused.
+Test: `no_partition_starts_out_on_failed_disks_alone`.

@@ -48,6 +48,8 @@ struct DiskRank {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     is_unhealthy: bool,
+    /// Such a broker comes last, so that no partition starts out with failed disks alone.
+    has_only_failed_disks: bool,
     placed: u32,
     load_per_disk: u64,
 }
@@ -57,7 +59,11 @@ impl Placer {
         let rank = |broker: &Broker| {
             let disks = healthy_disks(pending, broker).count() as u64;
             let load_per_disk = pending.index.broker(broker.id).load / disks.max(1);
-            (broker.id, Rank { is_unhealthy: disks == 0, placed: 0, load_per_disk })
+            let has_only_failed_disks = has_only_failed_disks(pending, broker.id);
+            (
+                broker.id,
+                Rank { is_unhealthy: disks == 0, has_only_failed_disks, placed: 0, load_per_disk },
+            )
         };
         let has_disks = |broker: &&Broker| listed_disks(pending, broker).next().is_some();
         let ranks: Map<_, _> = pending.cluster().brokers().filter(has_disks).map(rank).collect();
@@ -196,6 +202,12 @@ pub fn listed_disks<'a>(
     let present = broker.disks.iter().filter(|(_, disk)| disk.state != DiskState::Replaced);
     let places = present.map(|(&disk, _)| Place { broker: broker.id, disk });
     places.filter(|&place| !pending.notes().is_draining(place))
+}
+
+/// Whether a new replica on this broker could only go to a disk that may never open again.
+pub fn has_only_failed_disks(pending: &PendingImage, broker: NodeId) -> bool {
+    let has_failed = |place| pending.health(place) == Health::Gone;
+    pending.cluster().broker(broker).is_none_or(|it| listed_disks(pending, it).all(has_failed))
 }
 
 pub fn healthy_disks<'a>(

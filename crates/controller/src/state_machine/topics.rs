@@ -15,7 +15,7 @@ use hawser_protocol::peer::admin::{
 use hawser_protocol::peer::admin::{Place, Rejection};
 
 use super::pending::PendingImage;
-use super::placement::{Placer, listed_disks, usable_brokers};
+use super::placement::{Placer, has_only_failed_disks, listed_disks, usable_brokers};
 use super::{EventText, Outcome, StateMachine, reject};
 use crate::notes::Note;
 use crate::rules;
@@ -247,6 +247,10 @@ impl StateMachine {
                     format!("every partition must have {replicas} replicas, not {}", brokers.len());
                 return reject(ErrorCode::InvalidReplicaAssignment, why);
             }
+            if brokers.iter().all(|&id| has_only_failed_disks(&self.pending, id)) {
+                let why = "every disk of a partition's brokers has failed; choose another broker";
+                return reject(ErrorCode::InvalidReplicaAssignment, why);
+            }
         }
         let placer = Placer::new(&self.pending, self.settings.copyset_peers);
         if !(1..=placer.brokers()).contains(&replicas) {
@@ -254,6 +258,10 @@ impl StateMachine {
                 "{replicas} replicas cannot be placed on {} usable brokers",
                 placer.brokers()
             );
+            return reject(ErrorCode::InvalidReplicationFactor, why);
+        }
+        if self.pending.cluster().brokers().all(|it| has_only_failed_disks(&self.pending, it.id)) {
+            let why = "every disk that could take a replica has failed; replace one and try again";
             return reject(ErrorCode::InvalidReplicationFactor, why);
         }
         let Some(left) = budget.checked_sub(partitions.saturating_mul(replicas)) else {

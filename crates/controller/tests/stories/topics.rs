@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hawser_controller::{Event, Settings};
-use hawser_model::metadata::{LogStart, Topic};
+use hawser_model::metadata::{DiskState, LogStart, Topic};
 use hawser_model::{Cleanup, NodeId, Nonce, Offset};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
@@ -256,4 +256,27 @@ fn changes_to_the_configs_of_many_topics_wait_for_the_brokers_too() {
     assert!(retention(&world) <= Some(millis(100)), "most brokers have applied none of them");
     world.paused.clear();
     world.wait_for(seconds(1), |world| retention(world) == Some(millis(300))).unwrap();
+}
+
+#[test]
+fn no_partition_starts_out_on_failed_disks_alone() {
+    let fail_disks = |world: &mut World, id| {
+        world.broker(id).disks.iter_mut().for_each(|disk| disk.state = DiskState::Failed);
+        world.run_for(seconds(1));
+    };
+    let mut world = World::with_brokers(3);
+    [B, C].into_iter().for_each(|id| fail_disks(&mut world, id));
+    world.kill(A);
+    world.run_for(seconds(5));
+
+    world.try_create("scans", counts(6, 2)).unwrap();
+    assert_eq!(world.replicas_on(A), 6);
+    let refusal = world.try_create("chosen", Layout::Assigned(vec![vec![B, C]])).unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::InvalidReplicaAssignment.code());
+
+    world.start(A);
+    world.run_for(seconds(2));
+    fail_disks(&mut world, A);
+    let refusal = world.try_create("late", counts(1, 2)).unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::InvalidReplicationFactor.code());
 }
