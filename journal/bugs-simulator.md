@@ -204,3 +204,7 @@ Test: `a_follower_that_deletes_all_its_committed_records_before_its_leader_does_
 so both replicas went to failed disks, which never opened again. Such a broker now comes last, and a request that leaves a partition nothing but
 failed disks is refused.
 Test: `no_partition_starts_out_on_failed_disks_alone`.
+
+**Records expired early after the brokers' clocks had all jumped two minutes** (seed 41202704 on `ca08f87`). The new controller had not heard a majority
+yet, and its own clock had meanwhile gone wrong in another way, so it took the jump for an outage. It now goes by what its clock said at the takeover.
+Test: `a_leap_of_the_brokers_clocks_alone_is_not_taken_for_an_outage_either`.

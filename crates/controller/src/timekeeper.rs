@@ -172,11 +172,15 @@ impl Timekeeper {
         self.steady.time = majority.clamp(time - most, time + most);
     }
 
-    /// Moves an inherited time to the majority's, less any leap that this controller's wall clock
-    /// has made while it waited for a majority. Such a leap is no part of the outage.
+    /// Moves an inherited time to the majority's, less any leap that the clocks have made while
+    /// this controller waited for a majority. Such a leap is no part of the outage.
     fn discount_leap(&self, inherited: Timestamp, majority: Timestamp) -> Timestamp {
         let first = self.took_over_at.unwrap_or(self.now);
         let expected = first.wall + (self.now.instant - first.instant);
+        if expected.distance(majority) <= LONGEST_BELIEVED_OUTAGE {
+            // Its clock was plausible at the takeover, whatever has happened to it since.
+            return expected.clamp(inherited.min(majority), inherited.max(majority));
+        }
         let (forwards, backwards) = (self.now.wall - expected, expected - self.now.wall);
         inherited.clamp(majority - forwards, majority + backwards)
     }

@@ -208,3 +208,15 @@ fn a_long_pause_is_not_believed_since_both_kinds_of_clock_may_have_leapt() {
 
     assert!(cluster.errors_told().0.unwrap() < 1000 - DAY_MS);
 }
+
+#[test]
+fn a_leap_of_the_brokers_clocks_alone_is_not_taken_for_an_outage_either() {
+    let mut cluster = Cluster::new();
+    cluster.errors = [None, None, None, Some(0)];
+    cluster.restart_after(SECOND);
+    cluster.run_for(5 * SECOND);
+    cluster.errors = [Some(120_000), Some(120_000), Some(120_000), Some(-DAY_MS)];
+    cluster.run_for(SECOND);
+
+    assert_eq!(cluster.errors_told().0, Some(0));
+}
