@@ -208,3 +208,8 @@ Test: `no_partition_starts_out_on_failed_disks_alone`.
 **Records expired early after the brokers' clocks had all jumped two minutes** (seed 41202704 on `ca08f87`). The new controller had not heard a majority
 yet, and its own clock had meanwhile gone wrong in another way, so it took the jump for an outage. It now goes by what its clock said at the takeover.
 Test: `a_leap_of_the_brokers_clocks_alone_is_not_taken_for_an_outage_either`.
+
+**Not mended: a replaced record was compacted 0.9 s before its lag had passed** (seed 51102037 on `25fdd52`). A new controller's steady time began 2.1 s
+behind the true time, and small gaps close only at 1/64. Every clock then fell ten years behind for two seconds, so records were stamped with that steady
+time. The next controller made the 2.1 s up at once, and the records seemed that much older. Our guess, not proved, is that the first majority was
+made of heartbeats that had been delayed: a reading counts as of its arrival, and the one chance to make up an outage is spent on the first majority.
