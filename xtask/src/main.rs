@@ -25,6 +25,8 @@ enum Chore {
     Quick,
     /// Formatting, clippy, rustdoc, and the repository's own conventions.
     Lint,
+    /// Only the repository's own conventions: file sizes, import circles, and the documents' links.
+    Tidy,
     /// Installs Apache Kafka and the stock clients, under target/clients.
     Install,
 }
@@ -37,6 +39,7 @@ fn main() -> Result<()> {
     let started = Instant::now();
     match Chore::parse() {
         Chore::Lint => lint()?,
+        Chore::Tidy => step("tidy", tidy::check)?,
         Chore::Install => install()?,
         Chore::Quick => {
             lint()?;

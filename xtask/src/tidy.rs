@@ -1,5 +1,6 @@
 //! The conventions that neither rustfmt nor clippy checks.
 
+mod circles;
 mod documents;
 
 use std::fs;
@@ -18,6 +19,7 @@ pub fn check() -> Result<()> {
         visit(&hawser_stock::root().join(folder), &mut complaints)?;
     }
     complaints.extend(documents::broken_references(hawser_stock::root())?);
+    complaints.extend(circles::in_workspace(hawser_stock::root())?);
     ensure!(complaints.is_empty(), "{}", complaints.join("\n"));
     Ok(())
 }
