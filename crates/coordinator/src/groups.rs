@@ -9,37 +9,39 @@
 
 mod admin;
 mod classic;
+mod client;
 mod commit;
 mod consumer;
 mod group;
+mod membership;
 mod memory_size;
 mod offsets;
 mod record;
 mod scope;
 
 pub use admin::Progress;
-pub use commit::{Commit, Committer, Position};
+pub use client::Client;
+pub use commit::Position;
 pub use consumer::Rejection;
-pub use offsets::Committed;
+pub use offsets::{Commit, Committed, Committer};
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 
 use hawser_model::{Instant, PartitionId, ProducerId};
 use hawser_protocol::batch::Outcome;
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{
     ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest,
     JoinGroupRequest, SyncGroupRequest,
 };
-use hawser_protocol::kafka::{ErrorCode, StrBytes};
-use serde::{Deserialize, Serialize};
 
-use self::group::{Group, Membership};
+use self::group::{Group, MOST_MEMBER_BYTES};
+use self::membership::Membership;
 use self::record::Key;
 use self::scope::Scope;
 use crate::alarms::Alarms;
 use crate::entry::Record;
-use crate::memory_budget::{self, MemoryBudget};
+use crate::memory_budget::{self, Charge, MemoryBudget};
 use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
 
 #[derive(Debug, Default)]
@@ -52,22 +54,6 @@ pub struct Groups {
     memory_budget: MemoryBudget,
 }
 
-/// The client that a member connects from, as the describe requests show it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Client {
-    pub id: Name,
-    pub host: IpAddr,
-    /// The principal, or `None` if ACLs do not apply to this client.
-    pub user: Option<Name>,
-}
-
-impl Client {
-    /// The address as Java prints it, which is what Kafka's tools expect.
-    fn shown_host(&self) -> StrBytes {
-        format!("/{}", self.host).into()
-    }
-}
-
 impl Groups {
     pub fn join(
         &mut self,
@@ -78,27 +64,23 @@ impl Groups {
         request: &JoinGroupRequest,
     ) {
         let id = &request.group_id;
-        let result = self
-            .check_memory(context, id, memory_size::of_join(&client, request))
-            .and_then(|bytes| {
-                self.with_group(context, id, |group, scope| {
-                    let join =
-                        classic::Join::new(ticket, client, version, request, scope.settings)?;
-                    group.join(scope, join).inspect(|()| group.member_bytes += bytes)
-                })
-            });
+        let charge = memory_size::of_join(&client, request);
+        let result = self.check_memory(context, id, charge).and_then(|()| {
+            let join = classic::Join::new(ticket, client, version, request, context.settings)?;
+            check_group_id(id)?;
+            self.with_members(context, id, charge.bytes, |members, scope| members.join(scope, join))
+        });
         context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
     }
 
     pub fn sync(&mut self, context: &mut Context, ticket: Ticket, request: &SyncGroupRequest) {
-        let id = &request.group_id;
-        let checked =
-            check_group_id(id).and(self.check_memory(context, id, memory_size::of_sync(request)));
-        let result = checked.and_then(|bytes| {
-            self.with_group(context, id, |group, scope| {
-                group.sync(scope, ticket, request).inspect(|()| group.member_bytes += bytes)
-            })
-        });
+        let (id, charge) = (&request.group_id, memory_size::of_sync(request));
+        let result =
+            check_group_id(id).and(self.check_memory(context, id, charge)).and_then(|()| {
+                self.with_members(context, id, charge.bytes, |it, scope| {
+                    it.sync(scope, ticket, request)
+                })
+            });
         context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
     }
 
@@ -107,10 +89,8 @@ impl Groups {
         context: &mut Context,
         request: &HeartbeatRequest,
     ) -> Result<(), ErrorCode> {
-        self.with_members(context, &request.group_id, |members, scope| match members {
-            Membership::Classic(group) => group.heartbeat(scope, request),
-            Membership::Consumer(group) => group.classic_heartbeat(scope, request),
-        })
+        check_group_id(&request.group_id)?;
+        self.with_members(context, &request.group_id, 0, |it, scope| it.heartbeat(scope, request))
     }
 
     /// Removes members, each named by its member id, its instance id, or both.
@@ -120,10 +100,8 @@ impl Groups {
         group: &str,
         leavers: &[(&str, Option<&str>)],
     ) -> Result<Vec<Result<(), ErrorCode>>, ErrorCode> {
-        self.with_members(context, group, |members, scope| match members {
-            Membership::Classic(group) => Ok(group.leave(scope, leavers)),
-            Membership::Consumer(group) => Ok(group.evict(scope, leavers)),
-        })
+        check_group_id(group)?;
+        self.with_members(context, group, 0, |members, scope| Ok(members.leave(scope, leavers)))
     }
 
     pub fn consumer_heartbeat(
@@ -136,21 +114,38 @@ impl Groups {
         let charge = memory_size::of_heartbeat(&client, request);
         let heartbeat = consumer::Heartbeat::new(client, version, request, context.cluster)?;
         let checked = self.check_memory(context, &request.group_id, charge);
-        let bytes = checked.map_err(|code| Rejection::new(code, memory_budget::ADVICE))?;
-        self.with_group(context, &request.group_id, |group, scope| {
-            let members = group.for_consumer_heartbeat(scope, heartbeat.is_joining())?;
-            members.heartbeat(scope, heartbeat).inspect(|_| group.member_bytes += bytes)
+        checked.map_err(|code| Rejection::new(code, memory_budget::ADVICE))?;
+        self.with_members(context, &request.group_id, charge.bytes, |members, scope| {
+            let group = members.for_consumer_heartbeat(scope, heartbeat.is_joining())?;
+            group.heartbeat(scope, heartbeat)
         })
     }
 
-    fn with_members<T>(
+    /// Refuses a member's request if it does not fit its group or the memory budget.
+    fn check_memory(
+        &mut self,
+        context: &Context,
+        id: &str,
+        charge: Charge,
+    ) -> Result<(), ErrorCode> {
+        let (own, fits_group) = match self.groups.get(id) {
+            _ if charge.bytes == 0 => return Ok(()),
+            Some(group) => (0, group.can_grow_by(id, charge.bytes)),
+            None => (memory_size::empty_group_bytes(id), charge.bytes <= MOST_MEMBER_BYTES),
+        };
+        let whole = Charge { bytes: own + charge.bytes, ..charge };
+        let fits = fits_group && self.memory_budget.admits(context, id, whole);
+        fits.then_some(()).ok_or(ErrorCode::GroupMaxSizeReached)
+    }
+
+    fn with_members<T, E>(
         &mut self,
         context: &mut Context,
         id: &str,
-        act: impl FnOnce(&mut Membership, &mut Scope) -> Result<T, ErrorCode>,
-    ) -> Result<T, ErrorCode> {
-        check_group_id(id)?;
-        self.with_group(context, id, |group, scope| act(&mut group.membership, scope))
+        bytes: usize,
+        act: impl FnOnce(&mut Membership, &mut Scope) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.with_group(context, id, |group, scope| group.with_members(bytes, |it| act(it, scope)))
     }
 
     /// Runs `act` on a group. A group that does not exist is created blank, and is kept only if
@@ -165,12 +160,8 @@ impl Groups {
         let group = self.groups.entry(id.clone()).or_default();
         let mut scope = Scope::new(context, &id, &mut self.alarms, &mut self.member_ids_issued);
         let result = act(group, &mut scope);
-        group.convert_to_classic_if_ready(&mut scope);
-        group.plan_sweep(&mut scope);
+        group.settle(&mut scope, &mut self.memory_budget);
         scope.finish();
-        let bytes = if group.is_blank() { 0 } else { group.memory_size(&id) };
-        self.memory_budget.used_bytes += bytes;
-        self.memory_budget.used_bytes -= std::mem::replace(&mut group.charged_bytes, bytes);
         if group.is_blank() {
             self.groups.remove(&id);
             self.alarms.cancel(&id);
@@ -183,17 +174,17 @@ impl Groups {
         record: &Record,
         producer: Option<ProducerId>,
     ) -> Result<(), Unreadable> {
-        let (Key { group: id, item }, value) = record.read()?;
+        let (Key { group: id, item }, kind) = record.read()?;
         if let (Some(producer), record::Item::Offset(partition)) = (producer, &item) {
             self.pending.entry(producer).or_default().insert((id.clone(), *partition));
         }
-        self.groups.entry(id).or_default().replay(item, value, producer)
+        self.groups.entry(id).or_default().replay(item, kind, record, producer)
     }
 
     fn end_transaction(&mut self, producer: ProducerId, outcome: Outcome) {
         for (id, partition) in self.pending.remove(&producer).unwrap_or_default() {
             if let Some(group) = self.groups.get_mut(&id) {
-                group.offsets.resolve(partition, producer, outcome);
+                group.end_transaction(partition, producer, outcome);
             }
         }
     }

@@ -16,7 +16,7 @@ use crate::Context;
 pub const GROUP_BYTES: usize = 2048;
 pub const MEMBER_BYTES: usize = 1024;
 pub const OFFSET_BYTES: usize = 160;
-pub const TOPIC_NAME_BYTES: usize = 64;
+const TOPIC_NAME_BYTES: usize = 64;
 pub const ASSIGNED_PARTITION_BYTES: usize = 64;
 pub const TRANSACTION_BYTES: usize = 512;
 pub const TRANSACTION_PARTITION_BYTES: usize = 16;
@@ -27,7 +27,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub struct MemoryBudget {
-    pub used_bytes: usize,
+    used_bytes: usize,
     next_warning: Instant,
 }
 
@@ -40,6 +40,11 @@ pub struct Charge {
 }
 
 impl MemoryBudget {
+    /// Changes what one group or transactional id is charged, from `charged` to `bytes`.
+    pub fn recharge(&mut self, charged: &mut usize, bytes: usize) {
+        self.used_bytes = self.used_bytes + bytes - std::mem::replace(charged, bytes);
+    }
+
     /// Whether the request fits the budget. Most responses have no field for advice, so a refusal
     /// is logged.
     pub fn admits(&mut self, context: &Context, name: &str, charge: Charge) -> bool {
@@ -52,4 +57,9 @@ impl MemoryBudget {
         }
         fits
     }
+}
+
+/// The estimated memory of one topic or protocol name in a member's list, in bytes.
+pub fn of_item(name: &str) -> usize {
+    TOPIC_NAME_BYTES + name.len()
 }

@@ -27,7 +27,6 @@ use source::{Crate, ModuleId};
 const EXEMPT: &[&str] = &[
     "crates/broker",
     "crates/controller",
-    "crates/coordinator",
     "crates/hawser",
     "crates/model",
     "crates/node",

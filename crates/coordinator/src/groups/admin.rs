@@ -9,7 +9,8 @@ use hawser_protocol::kafka::messages::{
 };
 
 use super::Groups;
-use super::group::{Group, Membership};
+use super::group::Group;
+use super::membership::Membership;
 use crate::wire::text;
 use crate::{Context, Name};
 
@@ -24,33 +25,30 @@ pub struct Progress {
 impl Groups {
     pub fn list(&self) -> impl Iterator<Item = ListedGroup> {
         self.groups.iter().filter(|(_, group)| !group.is_blank()).map(|(id, group)| {
-            let (kind, protocol_type, state) = match &group.membership {
-                Membership::Classic(group) => ("classic", group.protocol_type(), group.state()),
-                Membership::Consumer(group) => ("consumer", "consumer", group.state()),
+            let (kind, protocol_type) = match group.membership() {
+                Membership::Classic(group) => ("classic", group.protocol_type()),
+                Membership::Consumer(_) => ("consumer", "consumer"),
             };
             ListedGroup::default()
                 .with_group_id(text(id).into())
                 .with_group_type(kind.into())
                 .with_protocol_type(text(protocol_type))
-                .with_group_state(state.into())
+                .with_group_state(group.membership().state().into())
         })
     }
 
     /// This visits every committed offset, so call it only on demand.
     pub fn progress(&self) -> impl Iterator<Item = Progress> {
         self.groups.iter().filter(|(_, group)| !group.is_blank()).map(|(id, group)| {
-            let (state, members) = match &group.membership {
-                Membership::Classic(group) => (group.state(), group.member_count()),
-                Membership::Consumer(group) => (group.state(), group.member_count()),
-            };
-            let offsets = group.offsets.committed().map(|(id, it)| (id, it.offset)).collect();
+            let (state, members) = (group.membership().state(), group.membership().count());
+            let offsets = group.offsets().committed().map(|(id, it)| (id, it.offset)).collect();
             Progress { group: id.clone(), state, members, offsets }
         })
     }
 
     /// `None` unless it is a classic group.
     pub fn describe_classic(&self, id: &str) -> Option<classic::DescribedGroup> {
-        let Membership::Classic(group) = &self.existing(id)?.membership else { return None };
+        let Membership::Classic(group) = self.existing(id)? else { return None };
         Some(group.describe())
     }
 
@@ -60,25 +58,15 @@ impl Groups {
         id: &str,
         cluster: &Cluster,
     ) -> Option<consumer::DescribedGroup> {
-        let Membership::Consumer(group) = &self.existing(id)?.membership else { return None };
+        let Membership::Consumer(group) = self.existing(id)? else { return None };
         Some(group.describe(cluster))
     }
 
     pub fn delete(&mut self, context: &mut Context, id: &str) -> Result<(), ErrorCode> {
-        self.with_group(context, id, |group, scope| {
-            if group.is_blank() {
-                return Err(ErrorCode::GroupIdNotFound);
-            }
-            if group.has_members() {
-                return Err(ErrorCode::NonEmptyGroup);
-            }
-            scope.begin_deletion();
-            group.delete(scope);
-            Ok(())
-        })
+        self.with_group(context, id, Group::delete)
     }
 
-    fn existing(&self, id: &str) -> Option<&Group> {
-        self.groups.get(id).filter(|group| !group.is_blank())
+    fn existing(&self, id: &str) -> Option<&Membership> {
+        self.groups.get(id).filter(|group| !group.is_blank()).map(Group::membership)
     }
 }

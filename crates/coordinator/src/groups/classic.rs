@@ -29,8 +29,8 @@ use hawser_protocol::kafka::{ErrorCode, consumer};
 use serde::{Deserialize, Serialize};
 
 use self::member::Member;
-use super::Commit;
-use super::record::{Item, Value};
+use super::offsets::Commit;
+use super::record::{Item, Kind};
 use super::scope::Scope;
 use crate::Name;
 use crate::wire::text;
@@ -187,6 +187,15 @@ impl Classic {
         Ok(())
     }
 
+    fn all_support(&self, protocol: &str) -> bool {
+        self.members.values().all(|member| member.profile.metadata(protocol).is_some())
+    }
+
+    fn insert(&mut self, id: &Name, profile: Profile) -> &mut Member {
+        self.instances.extend(profile.instance.clone().map(|instance| (instance, id.clone())));
+        self.members.entry(id.clone()).or_insert(Member::new(profile))
+    }
+
     fn remove(&mut self, scope: &mut Scope, id: &Name, why: ErrorCode) -> Profile {
         let mut member = self.members.remove(id).expect("only a member is removed");
         member.refuse_waiting(scope, why);
@@ -200,7 +209,7 @@ impl Classic {
     fn enter(&mut self, scope: &mut Scope, phase: Phase) {
         self.generation.phase = phase;
         self.generation.changed_at = Some(scope.now.latest);
-        scope.write(Item::Group, Value::ClassicGroup(self.generation.clone()));
+        scope.write(Item::Group, Kind::ClassicGroup, &self.generation);
     }
 
     pub fn is_blank(&self) -> bool {

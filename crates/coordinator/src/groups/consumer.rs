@@ -30,9 +30,9 @@ use serde::{Deserialize, Serialize};
 
 use self::assignor::{Assignor, Reader};
 use self::member::Member;
-use self::subscription::{Resolver, Subscription};
-use super::Commit;
-use super::record::{Item, Value};
+use self::subscription::Resolver;
+use super::offsets::Commit;
+use super::record::{Item, Kind};
 use super::scope::Scope;
 use crate::Name;
 
@@ -189,7 +189,7 @@ impl Consumer {
     fn begin_epoch(&mut self, scope: &mut Scope) {
         self.revision = Revision { epoch: self.revision.epoch + 1, changed_at: scope.now.latest };
         self.reassigned_at = Some(scope.now.instant);
-        scope.write(Item::Group, Value::ConsumerGroup(self.revision.clone()));
+        scope.write(Item::Group, Kind::ConsumerGroup, &self.revision);
     }
 
     /// Runs the assignor, and returns whether any member's target changed.

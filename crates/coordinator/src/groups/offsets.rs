@@ -8,13 +8,36 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::{LeaderEpoch, PartitionId, ProducerId, Timestamp};
+use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, Timestamp};
 use hawser_protocol::batch::Outcome;
 use serde::{Deserialize, Serialize};
 
-use super::record::Item;
-use super::scope::Scope;
 use crate::memory_budget::OFFSET_BYTES;
+
+/// The first OffsetCommit version that knows of member epochs and their errors.
+const MEMBER_EPOCH_VERSION: i16 = 9;
+
+#[derive(Debug)]
+pub struct Commit<'a> {
+    pub group: &'a str,
+    /// The member id. Empty if the client is not a member of the group.
+    pub member: &'a str,
+    pub instance: Option<&'a str>,
+    /// The generation, or the member epoch in the consumer protocol. Negative if the client is not
+    /// a member of the group.
+    pub generation: i32,
+    pub by: Committer,
+    pub offsets: Vec<(PartitionId, Committed)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Committer {
+    Client {
+        version: i16,
+    },
+    /// The broker has made sure that this partition is part of the producer's open transaction.
+    Transaction(ProducerIdentity),
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Committed {
@@ -35,6 +58,24 @@ pub struct Offsets {
     pending: BTreeMap<PartitionId, Vec<(ProducerId, Committed)>>,
     /// The estimated memory of all committed and pending offsets, in bytes.
     bytes: usize,
+}
+
+impl Commit<'_> {
+    pub(super) fn is_anonymous(&self) -> bool {
+        self.generation < 0 && self.member.is_empty() && self.instance.is_none()
+    }
+
+    pub(super) fn producer(&self) -> Option<ProducerIdentity> {
+        if let Committer::Transaction(producer) = self.by { Some(producer) } else { None }
+    }
+
+    pub(super) fn is_transactional(&self) -> bool {
+        self.producer().is_some()
+    }
+
+    pub(super) fn knows_member_epochs(&self) -> bool {
+        matches!(self.by, Committer::Client { version } if version >= MEMBER_EPOCH_VERSION)
+    }
 }
 
 impl Committed {
@@ -67,8 +108,9 @@ impl Offsets {
         self.pending.contains_key(&partition)
     }
 
-    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
-        self.committed.keys().copied()
+    /// The partitions that have a committed offset, and then those that have a pending one.
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.committed.keys().chain(self.pending.keys()).copied().collect()
     }
 
     pub fn committed(&self) -> impl Iterator<Item = (PartitionId, &Committed)> {
@@ -109,21 +151,9 @@ impl Offsets {
         self.bytes -= before - self.bytes_at(partition);
     }
 
-    pub fn remove(&mut self, partition: PartitionId) {
+    /// Forgets a partition's committed and pending offsets, and returns whether it had any.
+    pub fn remove(&mut self, partition: PartitionId) -> bool {
         self.bytes -= self.bytes_at(partition);
-        self.committed.remove(&partition);
-        self.pending.remove(&partition);
-    }
-
-    pub fn erase(&mut self, scope: &mut Scope, partition: PartitionId) {
-        if self.committed.contains_key(&partition) || self.is_pending(partition) {
-            self.remove(partition);
-            scope.erase(Item::Offset(partition));
-        }
-    }
-
-    pub fn erase_all(&mut self, scope: &mut Scope) {
-        let all: Vec<_> = self.committed.keys().chain(self.pending.keys()).copied().collect();
-        all.into_iter().for_each(|partition| self.erase(scope, partition));
+        self.committed.remove(&partition).is_some() | self.pending.remove(&partition).is_some()
     }
 }

@@ -3,10 +3,10 @@
 //! Each member has a record of its own, so that one member's change writes one member's bytes.
 
 use hawser_model::PartitionId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Committed, classic, consumer};
-use crate::Name;
+use crate::{Name, Record, Unreadable};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Key {
@@ -21,14 +21,19 @@ pub enum Item {
     Offset(PartitionId),
 }
 
+/// What a value holds. The group's part that owns the state encodes the rest.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Value {
-    Offset(Committed),
-    ClassicGroup(classic::Generation),
-    ClassicMember(classic::Profile),
-    ConsumerGroup(consumer::Revision),
-    ConsumerMember(consumer::Profile),
+pub enum Kind {
+    Offset,
+    ClassicGroup,
+    ClassicMember,
+    ConsumerGroup,
+    ConsumerMember,
     /// Marks the start of an empty group's deletion. The tombstones of its offsets follow, and then
     /// its own.
     Deleting,
+}
+
+pub fn value_of<T: DeserializeOwned>(record: &Record) -> Result<T, Unreadable> {
+    record.read::<Key, (Kind, T)>()?.1.map(|(_, value)| value).ok_or(Unreadable)
 }

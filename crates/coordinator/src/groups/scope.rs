@@ -8,9 +8,10 @@
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{ClusterNow, Instant, LeaderEpoch};
+use serde::Serialize;
 use uuid::Uuid;
 
-use super::record::{Item, Key, Value};
+use super::record::{Item, Key, Kind};
 use crate::alarms::Alarms;
 use crate::entry::Record;
 use crate::{Context, Entry, Name, Output, Reply, Settings, Ticket};
@@ -50,13 +51,14 @@ impl<'a> Scope<'a> {
         }
     }
 
-    pub fn write(&mut self, item: Item, value: Value) {
-        self.records.push(Record::new(&Key { group: self.group.clone(), item }, Some(&value)));
+    pub fn write(&mut self, item: Item, kind: Kind, value: &impl Serialize) {
+        self.records
+            .push(Record::new(&Key { group: self.group.clone(), item }, Some(&(kind, value))));
     }
 
     pub fn erase(&mut self, item: Item) {
         let is_offset = matches!(item, Item::Offset(_));
-        let tombstone = Record::new(&Key { group: self.group.clone(), item }, None::<&Value>);
+        let tombstone = Record::new(&Key { group: self.group.clone(), item }, None::<&Kind>);
         if !is_offset {
             return self.records.push(tombstone);
         }
@@ -72,7 +74,7 @@ impl<'a> Scope<'a> {
     /// ends before the group's own tombstone, the next coordinator finishes the deletion.
     pub fn begin_deletion(&mut self) {
         let key = Key { group: self.group.clone(), item: Item::Group };
-        self.out.entries.push(Entry::Records(vec![Record::new(&key, Some(&Value::Deleting))]));
+        self.out.entries.push(Entry::Records(vec![Record::new(&key, Some(&Kind::Deleting))]));
     }
 
     /// Takes what has been written so far, for an entry of another kind.

@@ -66,7 +66,7 @@ impl<'a> Filter<'a> {
 
 impl Transactions {
     pub fn list(&self, filter: &Filter, now: Timestamp) -> Vec<listed::TransactionState> {
-        let states = self.ids.iter().map(|(id, transaction)| (id, &transaction.state));
+        let states = self.ids.iter().map(|(id, transaction)| (id, transaction.state()));
         let matching = states.filter(|(id, state)| filter.matches(id, state, now));
         let listed = matching.map(|(id, state)| {
             listed::TransactionState::default()
@@ -78,7 +78,7 @@ impl Transactions {
     }
 
     pub fn describe(&self, id: &str, cluster: &Cluster) -> Option<described::TransactionState> {
-        let state = &self.ids.get(id)?.state;
+        let state = self.ids.get(id)?.state();
         let (since, topics) = match unfinished(state) {
             Some((since, partitions)) => (since.get(), by_topic(partitions, cluster)),
             None => (-1, Vec::new()),

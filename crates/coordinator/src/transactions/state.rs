@@ -16,11 +16,35 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Marker, Protocol};
 use serde::{Deserialize, Serialize};
 
-use super::Call;
 use crate::{Context, Granted};
 
 /// No producer is given this epoch, so that there is always one left for a marker to fence with.
 const LAST_EPOCH: ProducerEpoch = ProducerEpoch::new(i16::MAX as u16);
+
+#[derive(Clone, Debug)]
+pub enum Call {
+    /// InitProducerId: fences the previous producer with this transactional id. A producer that
+    /// gives its `former` id and epoch is refused if another has replaced it.
+    Init {
+        timeout: Duration,
+        former: Option<ProducerIdentity>,
+    },
+    /// Adds partitions to the transaction, opening one if none is open.
+    Add {
+        producer: ProducerIdentity,
+        partitions: Vec<PartitionId>,
+    },
+    /// Succeeds only if all these partitions have been added to the open transaction.
+    Verify {
+        producer: ProducerIdentity,
+        partitions: Vec<PartitionId>,
+    },
+    End {
+        producer: ProducerIdentity,
+        outcome: Outcome,
+        protocol: Protocol,
+    },
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct State {
@@ -95,14 +119,22 @@ impl State {
 
     /// Applies a call. On an error, the state is unchanged.
     pub fn decide(&mut self, context: &mut Context, call: &Call) -> Result<Verdict, ErrorCode> {
-        match call {
+        let decided = self.marker();
+        let verdict = match call {
             Call::Init { timeout, former } => self.init(context, *timeout, *former),
             Call::Add { producer, partitions } => self.add(context, *producer, partitions),
             Call::Verify { producer, partitions } => self.verify(*producer, partitions),
             Call::End { producer, outcome, protocol } => {
                 self.end(context, *producer, *outcome, *protocol)
             }
-        }
+        };
+        assert!(decided.is_none() || decided == self.marker(), "an outcome was decided twice");
+        assert!(self.producer.epoch < LAST_EPOCH, "no epoch is left for a marker to fence with");
+        verdict
+    }
+
+    fn marker(&self) -> Option<Marker> {
+        if let Phase::Ending { marker, .. } = self.phase { Some(marker) } else { None }
     }
 
     fn init(

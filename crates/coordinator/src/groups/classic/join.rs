@@ -9,7 +9,7 @@ use bytes::Bytes;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupRequest, JoinGroupResponse};
 
-use super::member::{Member, Profile};
+use super::member::Profile;
 use super::{Classic, Phase};
 use crate::groups::Client;
 use crate::groups::scope::Scope;
@@ -109,10 +109,6 @@ impl Classic {
             && protocols.any(|(name, _)| self.all_support(name))
     }
 
-    pub(super) fn all_support(&self, protocol: &str) -> bool {
-        self.members.values().all(|member| member.profile.metadata(protocol).is_some())
-    }
-
     fn add_pending_member(&mut self, scope: &mut Scope, join: Join) {
         scope.reply(join.ticket, join.member_id_required());
         let lapses_at = scope.now.instant + join.profile.session_timeout;
@@ -121,15 +117,12 @@ impl Classic {
     }
 
     fn add(&mut self, scope: &mut Scope, join: Join) {
+        let instance = join.profile.instance.as_ref();
+        assert!(instance.is_none_or(|it| !self.instances.contains_key(it)), "instance id in use");
         self.generation.protocol_type = join.protocol_type;
         self.insert(&join.id, join.profile);
         self.extend_initial_delay(scope);
         self.join_rebalance(scope, &join.id, join.ticket);
-    }
-
-    pub(super) fn insert(&mut self, id: &Name, profile: Profile) -> &mut Member {
-        self.instances.extend(profile.instance.clone().map(|instance| (instance, id.clone())));
-        self.members.entry(id.clone()).or_insert(Member::new(profile))
     }
 
     /// Handles a JoinGroup from a known member. If its protocols are unchanged, it may only have

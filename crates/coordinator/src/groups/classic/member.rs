@@ -15,9 +15,9 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes, consumer};
 use serde::{Deserialize, Serialize};
 
 use crate::groups::Client;
-use crate::groups::memory_size::of_item;
-use crate::groups::record::{Item, Value};
+use crate::groups::record::{Item, Kind};
 use crate::groups::scope::Scope;
+use crate::memory_budget::of_item;
 use crate::wire::text;
 use crate::{Name, Reply, Ticket};
 
@@ -83,7 +83,7 @@ impl Member {
     }
 
     pub fn save(&self, scope: &mut Scope, id: &Name) {
-        scope.write(Item::Member(id.clone()), Value::ClassicMember(self.profile.clone()));
+        scope.write(Item::Member(id.clone()), Kind::ClassicMember, &self.profile);
     }
 }
 

@@ -21,6 +21,7 @@ use crate::{Name, Reply, Ticket};
 impl Classic {
     pub(super) fn join_rebalance(&mut self, scope: &mut Scope, id: &str, ticket: Ticket) {
         self.begin_rebalance(scope);
+        assert!(self.deadline.is_some(), "a JoinGroup waits without a deadline");
         self.members.get_mut(id).expect("only a member joins a rebalance").wait(scope, ticket);
         self.end_rebalance_if_ready(scope);
     }

@@ -35,6 +35,8 @@ impl Classic {
             hand_over(scope, generation, member);
         } else if *generation.leader == *id {
             self.assign(scope, request);
+        } else {
+            assert!(self.deadline.is_some(), "a SyncGroup waits without a deadline");
         }
         Ok(())
     }

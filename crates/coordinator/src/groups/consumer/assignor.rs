@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Map, PartitionId, TopicId};
+use hawser_model::{Map, PartitionId, Set, TopicId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +63,10 @@ impl Assignor {
             Self::Uniform => UniformAssignment::new(readers, &pools, size).even_out(&pools),
             Self::Range => in_ranges(readers.len(), &pools, size),
         };
+        let mut given = Set::default();
+        assert!(assignments.iter().flatten().all(|it| given.insert(it)), "assigned twice");
+        let topics = pools.iter().flat_map(|pool| &pool.topics);
+        assert_eq!(given.len(), topics.map(|it| size(*it) as usize).sum(), "left unassigned");
         assignments.into_iter().map(BTreeSet::from_iter).collect()
     }
 }

@@ -6,49 +6,20 @@
 //! none computes an assignment.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use bytes::Bytes;
 use hawser_model::PartitionId;
 use hawser_model::metadata::Cluster;
-use hawser_protocol::kafka::messages::consumer_protocol_assignment::TopicPartition;
 use hawser_protocol::kafka::messages::{
     HeartbeatRequest, JoinGroupResponse, SyncGroupRequest, SyncGroupResponse,
 };
 use hawser_protocol::kafka::{ErrorCode, consumer as wire_format};
 
-use super::member::{ClassicMember, Member, Profile};
-use super::{Consumer, Subscription};
-use crate::groups::classic::{self, Join};
+use super::Consumer;
+use super::member::{Member, Profile};
+use crate::groups::classic::Join;
 use crate::groups::scope::Scope;
-use crate::wire::{by_topic, name, text};
+use crate::wire::text;
 use crate::{Name, Reply};
-
-impl Profile {
-    /// Updates this profile from the data in a classic member's JoinGroup.
-    pub(super) fn update_from_classic(
-        &mut self,
-        classic_member: classic::Profile,
-        subscription: &wire_format::Subscription,
-    ) {
-        let classic::Profile { client, session_timeout, rebalance_timeout, protocols, .. } =
-            classic_member;
-        let topics = Arc::new(subscription.topics.iter().map(name).collect());
-        self.subscription = Subscription { topics, ..Subscription::default() };
-        self.rack = subscription.rack_id.as_ref().map(name);
-        (self.client, self.rebalance_timeout) = (client, rebalance_timeout);
-        (self.assignor, self.away) = (None, false);
-        self.classic_member = Some(ClassicMember { session_timeout, protocols });
-    }
-
-    pub(super) fn classic_assignment(&self, cluster: &Cluster) -> Bytes {
-        let topics = by_topic(self.assigned(), cluster).map(|(topic, indexes)| {
-            TopicPartition::default().with_topic(text(&topic.name).into()).with_partitions(indexes)
-        });
-        let assignment = wire_format::Assignment::default();
-        wire_format::encode(&assignment.with_assigned_partitions(topics.collect()), 0)
-    }
-}
 
 impl Consumer {
     pub fn join(&mut self, scope: &mut Scope, mut join: Join) -> Result<(), ErrorCode> {

@@ -7,22 +7,25 @@
 //! that the group's current targets give to another member.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, PartitionId, Set};
+use hawser_protocol::kafka::consumer as wire_format;
 use hawser_protocol::kafka::messages::consumer_group_describe_response as described;
+use hawser_protocol::kafka::messages::consumer_protocol_assignment::TopicPartition;
 use serde::{Deserialize, Serialize};
 
 use super::assignor::Assignor;
 use super::subscription::Subscription;
 use crate::Name;
-use crate::groups::Client;
-use crate::groups::memory_size::of_item;
-use crate::groups::record::{Item, Value};
+use crate::groups::record::{Item, Kind};
 use crate::groups::scope::Scope;
-use crate::wire::{by_topic, text};
+use crate::groups::{Client, classic};
+use crate::memory_budget::of_item;
+use crate::wire::{by_topic, name, text};
 
 /// The member epoch that a static member sends when it leaves temporarily, in order to restart.
 pub const LEAVE_TEMPORARILY: i32 = -2;
@@ -103,7 +106,7 @@ impl Member {
     }
 
     pub fn save(&self, scope: &mut Scope, id: &Name) {
-        scope.write(Item::Member(id.clone()), Value::ConsumerMember(self.profile.clone()));
+        scope.write(Item::Member(id.clone()), Kind::ConsumerMember, &self.profile);
     }
 }
 
@@ -220,6 +223,7 @@ impl Profile {
         }
         let free = self.target.iter().filter(|partition| held.insert(**partition));
         self.assigned.extend(free.map(|partition| (*partition, group_epoch)));
+        assert!(self.holdings().all(|it| self.target.contains(&it)), "its epoch rose too soon");
         before != (self.epoch, self.assigned.len())
     }
 
@@ -228,6 +232,30 @@ impl Profile {
         for partition in std::mem::take(&mut self.revoking).into_keys() {
             held.remove(&partition);
         }
+    }
+
+    /// Updates this profile from the data in a classic member's JoinGroup.
+    pub fn update_from_classic(
+        &mut self,
+        classic_member: classic::Profile,
+        subscription: &wire_format::Subscription,
+    ) {
+        let classic::Profile { client, session_timeout, rebalance_timeout, protocols, .. } =
+            classic_member;
+        let topics = Arc::new(subscription.topics.iter().map(name).collect());
+        self.subscription = Subscription { topics, ..Subscription::default() };
+        self.rack = subscription.rack_id.as_ref().map(name);
+        (self.client, self.rebalance_timeout) = (client, rebalance_timeout);
+        (self.assignor, self.away) = (None, false);
+        self.classic_member = Some(ClassicMember { session_timeout, protocols });
+    }
+
+    pub fn classic_assignment(&self, cluster: &Cluster) -> Bytes {
+        let topics = by_topic(self.assigned(), cluster).map(|(topic, indexes)| {
+            TopicPartition::default().with_topic(text(&topic.name).into()).with_partitions(indexes)
+        });
+        let assignment = wire_format::Assignment::default();
+        wire_format::encode(&assignment.with_assigned_partitions(topics.collect()), 0)
     }
 
     pub fn describe(&self, id: &str, cluster: &Cluster) -> described::Member {
