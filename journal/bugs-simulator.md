@@ -209,7 +209,11 @@ Test: `no_partition_starts_out_on_failed_disks_alone`.
 yet, and its own clock had meanwhile gone wrong in another way, so it took the jump for an outage. It now goes by what its clock said at the takeover.
 Test: `a_leap_of_the_brokers_clocks_alone_is_not_taken_for_an_outage_either`.
 
-**Not mended: a replaced record was compacted 0.9 s before its lag had passed** (seed 51102037 on `25fdd52`). A new controller's steady time began 2.1 s
-behind the true time, and small gaps close only at 1/64. Every clock then fell ten years behind for two seconds, so records were stamped with that steady
-time. The next controller made the 2.1 s up at once, and the records seemed that much older. Our guess, not proved, is that the first majority was
-made of heartbeats that had been delayed: a reading counts as of its arrival, and the one chance to make up an outage is spent on the first majority.
+**A replaced record was compacted 0.9 s before its lag had passed** (seed 51102037 on `25fdd52`). A split healed just after a controller had taken over, and
+delivered a Register that had waited for 2.1 s. The trace shows it completing the first majority, whose time is that of its earliest clock, so the steady
+time began 2.1 s late. Every clock then fell ten years behind for two seconds, and records were stamped with that steady time. The next controller made
+the 2.1 s up at once, and the records seemed that much older. The delay was only one way in: one broker's or the controller's own clock, if behind at a takeover,
+did the same. The cause was that one steady time, set cautiously for counting ages, was also the floor for stamps, where caution points the other way.
+[The floor now has a value of its own](cluster-time.md#later-a-floor-for-stamps).
+Tests: `heartbeats_that_reach_a_new_controller_late_do_not_make_records_expire_early` and
+`clocks_that_are_behind_at_a_takeover_do_not_make_stamps_early_in_a_later_leap`.

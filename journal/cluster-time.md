@@ -43,3 +43,19 @@ and in whichever direction, things seem younger than they are.
   would have extended it again and again. It is now worked out once, and left to the monotonic clock.
 
 The stories are in `testing/sim/tests/stories/clocks.rs`: each node's clock in turn, and all together, ten days ahead and behind.
+
+## Later: a floor for stamps
+
+The steady time did two jobs: it capped the time up to which ages are counted, and it was the floor for stamps. It is set by the earliest clock of a
+majority, so it can start late, and [then stamps were early](bugs-simulator.md#after-the-checks-of-what-may-be-gone) once all clocks fell behind.
+These cures were weighed, and only the last was built.
+
+| cure | why not |
+|---|---|
+| Bound each reading's delay by a round trip | Leaves the same hole to one clock that is a few seconds behind |
+| Set the steady time by the median, or by the controller's own clock | Turns the hole around: it can start early, and a leap ahead then deletes |
+| A floor that always follows the median up at once, within five minutes | Any leap ahead of two minutes, however brief, leaves `LogAppendTime` wrong for over an hour |
+| **A floor that does so for a minute after the steady time was set, and otherwise moves at the steady time's rate** | Chosen |
+
+The floor is not written to the metadata log: a successor that hears right clocks finds it again, and one that hears wrong clocks has its five minutes'
+allowance. A takeover also no longer moves the steady time back, since no outage has a negative length.

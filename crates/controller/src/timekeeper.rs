@@ -10,6 +10,10 @@
 //!
 //! A long outage looks exactly like a leap, so the steady time does close a gap in the end: slowly
 //! at first, and faster for each hour that the majority goes on differing from it.
+//!
+//! No one steady time is safe both for counting ages and for stamping, because the clocks that it
+//! is set by may be wrong either way. So it is set by the cautious end of what they say, and counts
+//! ages. Stamps add the `lag` by which the clocks have shown that it may be behind.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +31,10 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(128);
 /// A new active controller cannot have measured the time since its predecessor's last note, and a
 /// paused one cannot tell the pause from a leap. An interval of up to this length is believed.
 const LONGEST_BELIEVED_OUTAGE: Duration = Duration::from_secs(300);
+/// The readings that the steady time was set by may have been delayed, or have come from the few
+/// nodes that are behind. Any lag that a majority shows for this long afterwards is believed. One
+/// that appears later is a leap, and must not leave stamps ahead once it is undone.
+const SETTLING_TIME: Duration = Duration::from_secs(60);
 /// Once this many clocks have agreed with the steady time, no greater number overrules it.
 const ENOUGH_AGREEING_CLOCKS: usize = 3;
 /// In the first hour of a gap the steady time runs this fraction faster or slower. The correction
@@ -59,6 +67,10 @@ pub struct Timekeeper {
     /// The steady time as of `steady_at`, which is on the same clock as `awake`.
     steady: SteadyTime,
     steady_at: Instant,
+    /// How far the steady time may be behind the true time.
+    lag: Duration,
+    /// What is left of [`SETTLING_TIME`]. It runs only while a majority agrees.
+    settling: Duration,
     /// The steady time has not been compared with a majority since this controller took over.
     is_inherited: bool,
     /// This controller's own clocks in its first step as the active one.
@@ -97,6 +109,8 @@ impl Timekeeper {
             brokers: BTreeMap::new(),
             steady: inherited,
             steady_at: awake,
+            lag: Duration::ZERO,
+            settling: SETTLING_TIME,
             is_inherited: true,
             took_over_at: None,
             gap_age: Duration::ZERO,
@@ -109,8 +123,9 @@ impl Timekeeper {
     pub fn advance(&mut self, now: Now, awake: Instant) {
         let paused_for = now.instant - awake;
         let pause = paused_for.saturating_sub(self.paused_for.unwrap_or(paused_for));
-        if pause <= LONGEST_BELIEVED_OUTAGE {
+        if !pause.is_zero() && pause <= LONGEST_BELIEVED_OUTAGE {
             self.steady.time = self.steady.time + pause.min(now.wall - self.now.wall);
+            self.settling = SETTLING_TIME;
         }
         (self.now, self.awake, self.paused_for) = (now, awake, Some(paused_for));
         self.took_over_at.get_or_insert(now);
@@ -144,21 +159,21 @@ impl Timekeeper {
         (self.steady.time, self.steady_at) = (self.steady.time + elapsed, self.steady_at + elapsed);
         if let Some(majority) = self.review.majority {
             self.correct_steady_time(majority, elapsed);
+            self.settle(elapsed);
         }
     }
 
     fn correct_steady_time(&mut self, majority: Timestamp, elapsed: Duration) {
         let SteadyTime { time, agreeing_clocks } = self.steady;
-        let is_short_outage = std::mem::take(&mut self.is_inherited)
-            && majority.distance(time) <= LONGEST_BELIEVED_OUTAGE;
+        let is_inherited = std::mem::take(&mut self.is_inherited);
         let is_overruled = self.review.agreeing_clocks > agreeing_clocks
             && (agreeing_clocks == 0 || majority <= time);
         if is_overruled {
             return self.trust_clocks();
         }
-        if is_short_outage {
+        if is_inherited && majority.distance(time) <= LONGEST_BELIEVED_OUTAGE {
             self.trust_clocks();
-            self.steady.time = self.discount_leap(time, majority);
+            self.steady.time = time.max(self.discount_leap(majority));
             return;
         }
         let has_gap = majority.distance(time) > AGREEMENT;
@@ -169,20 +184,29 @@ impl Timekeeper {
         let doublings = self.gap_age.div_duration_f64(CORRECTION_DOUBLES_AFTER) as u32;
         let most =
             elapsed.saturating_mul(2_u32.saturating_pow(doublings)) / FIRST_CORRECTION_DIVISOR;
-        self.steady.time = majority.clamp(time - most, time + most);
+        let approach = |from: Timestamp, to: Timestamp| to.clamp(from - most, from + most);
+        self.steady.time = approach(time, majority);
+        self.lag = approach(time + self.lag, self.review.median) - self.steady.time;
     }
 
-    /// Moves an inherited time to the majority's, less any leap that the clocks have made while
-    /// this controller waited for a majority. Such a leap is no part of the outage.
-    fn discount_leap(&self, inherited: Timestamp, majority: Timestamp) -> Timestamp {
+    /// The majority's time, less any leap ahead that the clocks have made while this controller
+    /// waited for a majority. Such a leap is no part of the outage.
+    fn discount_leap(&self, majority: Timestamp) -> Timestamp {
         let first = self.took_over_at.unwrap_or(self.now);
         let expected = first.wall + (self.now.instant - first.instant);
         if expected.distance(majority) <= LONGEST_BELIEVED_OUTAGE {
             // Its clock was plausible at the takeover, whatever has happened to it since.
-            return expected.clamp(inherited.min(majority), inherited.max(majority));
+            return majority.min(expected);
         }
-        let (forwards, backwards) = (self.now.wall - expected, expected - self.now.wall);
-        inherited.clamp(majority - forwards, majority + backwards)
+        majority - (self.now.wall - expected)
+    }
+
+    fn settle(&mut self, elapsed: Duration) {
+        let lag = self.review.median - self.steady.time;
+        if !self.settling.is_zero() && lag <= LONGEST_BELIEVED_OUTAGE {
+            self.lag = self.lag.max(lag);
+        }
+        self.settling = self.settling.saturating_sub(elapsed);
     }
 
     /// Sets the steady time to the majority's time at once, if there is a majority.
@@ -190,6 +214,7 @@ impl Timekeeper {
         if let Some(time) = self.review.majority {
             let agreeing_clocks = self.steady.agreeing_clocks.max(self.review.agreeing_clocks);
             (self.steady, self.gap_age) = (SteadyTime { time, agreeing_clocks }, Duration::ZERO);
+            (self.lag, self.settling) = (Duration::ZERO, SETTLING_TIME);
         }
     }
 
@@ -200,7 +225,7 @@ impl Timekeeper {
         TimeReply {
             asked,
             earliest: majority.map(|time| time.min(self.steady.time) + since_review),
-            latest: median.max(self.steady.time) + since_review,
+            latest: median.max(self.steady.time + self.lag) + since_review,
         }
     }
 

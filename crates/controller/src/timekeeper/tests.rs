@@ -220,3 +220,50 @@ fn a_leap_of_the_brokers_clocks_alone_is_not_taken_for_an_outage_either() {
 
     assert_eq!(cluster.errors_told().0, Some(0));
 }
+
+/// A clock reading that the network has delayed looks like a clock that is behind.
+#[test]
+fn clocks_that_are_behind_at_a_takeover_do_not_make_stamps_early_in_a_later_leap() {
+    let one_broker = [None, Some(0), Some(-5000), Some(0)];
+    let every_broker = [Some(-20_000), Some(-20_000), Some(-20_000), Some(0)];
+    let the_controller = [Some(0), Some(0), Some(0), Some(-100_000)];
+    for errors in [one_broker, every_broker, the_controller] {
+        let mut cluster = Cluster::new();
+        cluster.errors = errors;
+        cluster.restart_after(30 * SECOND);
+        cluster.run_for(SECOND);
+        cluster.errors = [Some(0); 4];
+        cluster.run_for(SECOND);
+
+        cluster.errors = [Some(-DAY_MS); 4];
+        cluster.run_for(SECOND);
+
+        assert!(cluster.errors_told().1 >= -1000 / 64 - 1, "{errors:?}");
+    }
+}
+
+#[test]
+fn a_pause_that_the_controllers_wall_clock_missed_does_not_make_stamps_early_in_a_later_leap() {
+    let mut cluster = Cluster::new();
+    cluster.run_for(HOUR);
+    cluster.errors[CONTROLLER] = Some(-100_000);
+    cluster.pause_for(100 * SECOND);
+    cluster.run_for(SECOND);
+
+    cluster.errors = [Some(-DAY_MS); 4];
+    cluster.run_for(SECOND);
+
+    assert!(cluster.errors_told().1 >= -1000 / 64 - 1);
+}
+
+#[test]
+fn stamps_are_right_again_as_soon_as_a_leap_ahead_is_undone() {
+    let mut cluster = Cluster::new();
+    cluster.run_for(HOUR);
+    cluster.errors = [Some(120_000); 4];
+    cluster.run_for(SECOND);
+    cluster.errors = [Some(0); 4];
+    cluster.run_for(SECOND);
+
+    assert_eq!(cluster.errors_told(), (Some(0), 0));
+}

@@ -119,3 +119,39 @@ fn records_that_expire_while_no_controller_runs_are_deleted_once_one_does() {
     sim.run_for(seconds(6));
     assert_eq!(sim.start_offset(scans), 1);
 }
+
+/// The simulator found this as seed 51102037.
+#[test]
+fn heartbeats_that_reach_a_new_controller_late_do_not_make_records_expire_early() {
+    let mut sim = Sim::with(Setup::default());
+    let configs = [("retention.ms", "20000"), ("message.timestamp.type", "LogAppendTime")];
+    let scans = sim.create_partition_with([A, B, C], &configs);
+    let nodes: Vec<_> = sim.nodes().collect();
+    let stop_controllers = |sim: &mut Sim| {
+        let controllers = sim.nodes().filter(|node| ![A, B, C].contains(node));
+        controllers.for_each(|controller| sim.kill(controller, Crash));
+        sim.run_for(seconds(1));
+    };
+
+    // The first clock readings that the new controller gets are three seconds old.
+    sim.run_for(seconds(2));
+    stop_controllers(&mut sim);
+    let delay = sim.hold(|packet| matches!(packet.message, Some(Message::ToController(_))));
+    start_all(&mut sim);
+    sim.run_for(seconds(3));
+    sim.clear(delay);
+    sim.run_for(seconds(3));
+
+    // While every clock is behind, the record is stamped by the controller's steady time.
+    skew(&mut sim, &nodes, -10 * DAY_MS);
+    sim.run_for(seconds(1));
+    sim.write(&stamped_now(&sim, scans, "parcel-17"));
+    skew(&mut sim, &nodes, 0);
+    sim.run_for(seconds(2));
+
+    // The next controller starts from prompt readings.
+    stop_controllers(&mut sim);
+    start_all(&mut sim);
+    sim.run_for(millis(16_500));
+    assert_eq!(sim.consume(scans), ["parcel-17"]);
+}
