@@ -71,6 +71,9 @@ pub struct Findings {
     pub passed: u64,
     pub simulated: Duration,
     pub coverage: Coverage,
+    /// The sum of the passed seeds' traces, which hash every byte sent and its time. A change that
+    /// is meant to alter no behaviour must leave it the same.
+    pub digest: u64,
     /// In order of seed, each with its reason.
     pub failures: Vec<(u64, String)>,
 }
@@ -132,6 +135,7 @@ impl Findings {
         match result {
             Ok(outcome) => {
                 self.passed += 1;
+                self.digest = self.digest.wrapping_add(outcome.trace);
                 self.simulated += outcome.simulated;
                 self.coverage.add(&outcome.coverage);
             }

@@ -101,7 +101,7 @@ fn wage(seeds: std::ops::Range<u64>, time_limit: Duration, limits: &Limits) -> b
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let (threads, began) = (limits.threads.unwrap_or(cores), Instant::now());
     let findings = Campaign { seeds, time_limit, most_failures: limits.failures, threads }.wage();
-    println!("{}", findings.coverage);
+    println!("{}digest of all traces: {:016x}", findings.coverage, findings.digest);
     for (seed, reason) in &findings.failures {
         let reason: String = reason.replace('\n', " ").chars().take(REASON_CHARACTERS).collect();
         println!("seed {seed} failed at {reason}");
